@@ -1,0 +1,1 @@
+//! Wire format and sans-IO engines.
