@@ -1,1 +1,26 @@
-//! Wire format and sans-IO engines.
+//! Farlink's wire format and its two sans-IO engines.
+//!
+//! [`RankEngine`] owns reliability: sequence numbers, checksums, acknowledgments, resends, matching and failure
+//! verdicts. [`RelayEngine`] forwards, paces and reports, and holds nothing that the ranks cannot restore. Both
+//! implement [`Engine`], through which the socket driver and the simulator run them.
+#![allow(unused)]
+
+mod engine;
+mod ledger;
+mod matcher;
+mod rank;
+mod rank_set;
+mod relay;
+mod time;
+mod wire;
+
+pub use engine::{Action, CloseReason, ConnectionId, Engine, Lane, Network};
+pub use ledger::{Cause, Ledger, Verdict};
+pub use matcher::{Envelope, Matcher, Pattern};
+pub use rank::RankEngine;
+pub use rank::api::*;
+pub use rank_set::RankSet;
+pub use relay::RelayEngine;
+pub use relay::api::*;
+pub use time::Time;
+pub use wire::{Frame, FrameDecoder, HEADER_LENGTH, WireError, decode_operator_response, encode_operator_request};

@@ -1,0 +1,102 @@
+//! The boundary between an engine, which makes every decision, and a driver, which performs I/O.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Frame, Time};
+
+/// Identifies a connection of one engine. The engine assigns it and never reuses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// One of the two addresses of a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Network {
+    /// `lan_address`, for the site's ranks.
+    Lan,
+    /// `wan_address`, for other sites' relays.
+    Wan,
+}
+
+/// The traffic class of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small frames. The driver serves these connections first.
+    Control,
+    /// Payload chunks.
+    Bulk,
+}
+
+/// The reason why a connection or a connection attempt ended.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum CloseReason {
+    /// The TLS handshake showed that the peer has another secret.
+    #[error("authentication failed: the two sides have different secrets")]
+    Authentication,
+    /// Any other failure, including an orderly close by the peer.
+    #[error("{0}")]
+    Transport(String),
+}
+
+/// A request from an engine to its driver.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Dial a relay and authenticate, then call `handle_connected` or `handle_closed`. The engine times it out.
+    Connect {
+        /// The id of the new connection.
+        connection: ConnectionId,
+        /// Index into `Job::relays`.
+        relay: usize,
+        /// The address to dial.
+        network: Network,
+        /// The traffic class.
+        lane: Lane,
+    },
+    /// The lane of an accepted connection is now known.
+    Classify {
+        /// The accepted connection.
+        connection: ConnectionId,
+        /// Its traffic class.
+        lane: Lane,
+    },
+    /// `poll_frame` has a frame for a connection on which it last returned `None`.
+    Wake(ConnectionId),
+    /// Reset the connection or abandon the attempt, discarding unsent bytes. No `handle_closed` is expected.
+    Close(ConnectionId),
+}
+
+/// A protocol state machine without sockets, threads, clocks or global randomness.
+///
+/// `now` must never decrease. After any call with `&mut self`, including the engine's inherent methods, the driver
+/// drains [`poll_action`](Self::poll_action) and reads [`poll_timeout`](Self::poll_timeout) again. Calls that name a
+/// closed connection are ignored, so a multi-threaded driver need not order them with [`Action::Close`].
+pub trait Engine {
+    /// Reports that a dialed connection is authenticated. `segment_size` is the TCP maximum segment size, if known.
+    fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>);
+
+    /// Reports that an inbound connection is authenticated. An engine without listeners closes it.
+    fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId;
+
+    /// Reports that `byte_count` more plaintext bytes were read, and passes the frames that they completed.
+    ///
+    /// Call it also when no frame is complete: on a slow link, partial frames are the evidence of progress.
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>);
+
+    /// Reports that a connection or a connection attempt ended.
+    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason);
+
+    /// Runs the timers that are due. An early call is harmless.
+    fn handle_timeout(&mut self, now: Time);
+
+    /// Returns the next frame to write.
+    ///
+    /// Call it only while the connection is established and writable, starting as soon as it is established. The
+    /// call tells the engine that this connection can send now. After `None`, wait for [`Action::Wake`]. Small frames
+    /// may be collected into one write, but never fetch a frame while 64 KiB of earlier ones are unwritten.
+    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame>;
+
+    /// Returns the next request to the driver.
+    fn poll_action(&mut self) -> Option<Action>;
+
+    /// Returns the time at which [`handle_timeout`](Self::handle_timeout) is due. It takes constant time.
+    fn poll_timeout(&self) -> Option<Time>;
+}

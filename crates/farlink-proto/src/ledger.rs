@@ -1,0 +1,153 @@
+//! The permanent facts of a run: failure verdicts and the progress of finalization.
+//!
+//! Facts are only ever added, so ranks and relays exchange whole ledgers and merge them in any order. A restarted
+//! relay gets its ledger back from the ranks.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::RankSet;
+
+/// The reason for a [`Verdict`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's documentation describes its fields")]
+pub enum Cause {
+    /// No relay heard `ranks` of `site` for longer than `timeout`.
+    Silent { ranks: RankSet, site: String, timeout: Duration },
+    /// The process of `rank` ended without finalizing. `status` describes how.
+    Exited { rank: u32, status: String },
+    /// The link between two `sites` made no progress for longer than `timeout`.
+    LinkDown { sites: [String; 2], timeout: Duration },
+    /// `rank` heard no relay of `site` for longer than `timeout`. `detail` has the last connection error.
+    Isolated { rank: u32, site: String, timeout: Duration, detail: String },
+    /// `source` had no route to `destination`, or no acknowledgment from it, for longer than `timeout`.
+    Unreachable { source: u32, destination: u32, timeout: Duration },
+    /// `rank` aborted the job with `code`.
+    Aborted { rank: u32, code: i32 },
+    /// `rank` revoked all cross-site communication.
+    Revoked { rank: u32 },
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let timeout = match self {
+            Cause::Exited { rank, status } => return write!(formatter, "rank {rank} ended without finalizing ({status})"),
+            Cause::Aborted { rank, code } => return write!(formatter, "rank {rank} aborted the job with code {code}"),
+            Cause::Revoked { rank } => return write!(formatter, "rank {rank} revoked cross-site communication"),
+            Cause::Silent { ranks, site, timeout } => {
+                write!(formatter, "no relay heard {ranks} of site {site:?}")?;
+                timeout
+            }
+            Cause::LinkDown { sites: [first, second], timeout } => {
+                write!(formatter, "the link between sites {first:?} and {second:?} made no progress")?;
+                timeout
+            }
+            Cause::Isolated { rank, site, timeout, detail } => {
+                write!(formatter, "rank {rank} reached no relay of site {site:?} ({detail})")?;
+                timeout
+            }
+            Cause::Unreachable { source, destination, timeout } => {
+                write!(formatter, "rank {destination} was unreachable from rank {source}")?;
+                timeout
+            }
+        };
+        write!(formatter, " for longer than failure_timeout ({timeout:?})")
+    }
+}
+
+/// The permanent decision that no rank of `first` can communicate with any rank of `second` across sites.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// One side. For the failure of ranks, these ranks.
+    pub first: RankSet,
+    /// The other side. For the failure of ranks, the whole job.
+    pub second: RankSet,
+    /// The reason.
+    pub cause: Cause,
+}
+
+impl Verdict {
+    fn list_orientations(&self) -> [(&RankSet, &RankSet); 2] {
+        [(&self.first, &self.second), (&self.second, &self.first)]
+    }
+
+    /// Returns whether the verdict applies between the two ranks.
+    pub fn separates_ranks(&self, rank: u32, peer: u32) -> bool {
+        self.list_orientations().iter().any(|(near, far)| near.contains(rank) && far.contains(peer))
+    }
+
+    /// Returns whether the verdict applies between any members of `group`.
+    pub fn divides_group(&self, group: &RankSet) -> bool {
+        group.overlaps(&self.first) && group.overlaps(&self.second)
+    }
+
+    fn implies_verdict(&self, other: &Verdict) -> bool {
+        let is_abort = |verdict: &Verdict| matches!(verdict.cause, Cause::Aborted { .. });
+        let mut orientations = self.list_orientations().into_iter();
+        (is_abort(self) || !is_abort(other))
+            && orientations.any(|(near, far)| near.contains_all(&other.first) && far.contains_all(&other.second))
+    }
+}
+
+/// The permanent facts of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Verdicts in the order in which the holder learned them. None is implied by an earlier one.
+    pub verdicts: Vec<Verdict>,
+    /// Ranks that are finalizing, and whose envelopes are all acknowledged: no new message will come from them.
+    pub closed: RankSet,
+    /// Closed ranks whose messages are all acknowledged or rejected.
+    pub settled: RankSet,
+    /// Settled ranks that know that every rank that they can reach is settled. They may exit at any time.
+    pub confirmed: RankSet,
+}
+
+impl Ledger {
+    fn implies_verdict(&self, verdict: &Verdict) -> bool {
+        self.verdicts.iter().any(|known| known.implies_verdict(verdict))
+    }
+
+    /// Returns whether `other` has no fact that this ledger lacks.
+    pub(crate) fn includes_ledger(&self, other: &Ledger) -> bool {
+        self.closed.contains_all(&other.closed)
+            && self.settled.contains_all(&other.settled)
+            && self.confirmed.contains_all(&other.confirmed)
+            && other.verdicts.iter().all(|verdict| self.implies_verdict(verdict))
+    }
+
+    /// Adds a verdict, and returns whether it is new.
+    pub(crate) fn add_verdict(&mut self, verdict: &Verdict) -> bool {
+        let is_new = !self.implies_verdict(verdict);
+        if is_new {
+            self.verdicts.push(verdict.clone());
+        }
+        is_new
+    }
+
+    /// Adds the facts of `other`, and returns whether any is new.
+    pub(crate) fn merge_ledger(&mut self, other: &Ledger) -> bool {
+        if self.includes_ledger(other) {
+            return false;
+        }
+        self.closed.insert_all(&other.closed);
+        self.settled.insert_all(&other.settled);
+        self.confirmed.insert_all(&other.confirmed);
+        for verdict in &other.verdicts {
+            self.add_verdict(verdict);
+        }
+        true
+    }
+
+    /// Returns the ranks that a verdict separates from `rank`.
+    pub(crate) fn find_separated_ranks(&self, rank: u32) -> RankSet {
+        let mut separated = RankSet::default();
+        for (near, far) in self.verdicts.iter().flat_map(Verdict::list_orientations) {
+            if near.contains(rank) {
+                separated.insert_all(far);
+            }
+        }
+        separated
+    }
+}

@@ -1,0 +1,259 @@
+//! The types with which a front end posts operations to a rank engine and gets their results.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use farlink_codec::{ByteOrder, Layout};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cause, Envelope, Pattern, RankSet, Verdict};
+
+/// The most sends that one rank may have outstanding across sites.
+pub const OUTSTANDING_SEND_LIMIT: usize = 1 << 22;
+
+/// The source of a message. Offsets refer to the packed message, and ranges end on primitive boundaries.
+pub trait SendBuffer: Any + Send {
+    /// Returns the packed size in bytes. It never changes.
+    fn get_length(&self) -> u64;
+
+    /// Fills `destination` with the bytes from `offset`. Ranges are read in any order, possibly more than once.
+    fn read_range(&self, offset: u64, destination: &mut [u8]);
+}
+
+/// The destination of a message. Offsets refer to the packed message, and ranges end on primitive boundaries.
+pub trait ReceiveBuffer: Any + Send {
+    /// Returns the packed size of the largest message that fits.
+    fn get_capacity(&self) -> u64;
+
+    /// Announces the matched message, before any write. Its length is at most the capacity.
+    fn begin_message(&mut self, _envelope: &Envelope) {}
+
+    /// Stores verified bytes in native byte order. Ranges arrive in any order, each exactly once.
+    fn write_range(&mut self, offset: u64, source: &[u8]);
+}
+
+impl SendBuffer for Vec<u8> {
+    fn get_length(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read_range(&self, offset: u64, destination: &mut [u8]) {
+        destination.copy_from_slice(&self[offset as usize..][..destination.len()]);
+    }
+}
+
+/// Accepts a message of any length, and is resized to it.
+impl ReceiveBuffer for Vec<u8> {
+    fn get_capacity(&self) -> u64 {
+        isize::MAX as u64
+    }
+
+    fn begin_message(&mut self, envelope: &Envelope) {
+        self.resize(envelope.length as usize, 0);
+    }
+
+    fn write_range(&mut self, offset: u64, source: &[u8]) {
+        self[offset as usize..][..source.len()].copy_from_slice(source);
+    }
+}
+
+/// The answer of a [`MatchGate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// The receive takes this message.
+    Granted,
+    /// The receive has matched on another path. It completes here with [`Error::Cancelled`].
+    Lost,
+    /// Not yet known. Matching in this context waits for `RankEngine::resume_matching`, which asks again.
+    Pending,
+}
+
+/// Arbitrates a wildcard receive that is posted on more than one path.
+pub trait MatchGate: Send + Sync {
+    /// Asks whether the receive may take the message. It runs on the progress thread and must not block.
+    fn claim_receive(&self, envelope: &Envelope) -> Claim;
+}
+
+/// Determines when a send completes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendMode {
+    /// Completes once the unacknowledged bytes are copied within the send budget, or are acknowledged. A large
+    /// message is read in place.
+    Standard,
+    /// Like `Standard`, but the caller waits for it, so a message of any size is copied at once if the budget allows.
+    Blocking,
+    /// Completes once the message is acknowledged and has matched a receive.
+    Synchronous,
+}
+
+/// The parameters of a send.
+pub struct SendRequest {
+    /// World rank at another site.
+    pub destination: u32,
+    /// Id of the communicator.
+    pub context: u64,
+    /// The tag.
+    pub tag: u32,
+    /// The primitive widths of the packed message.
+    pub layout: Layout,
+    /// Determines when the send completes.
+    pub mode: SendMode,
+    /// The payload.
+    pub buffer: Box<dyn SendBuffer>,
+}
+
+/// The parameters of a receive.
+pub struct ReceiveRequest {
+    /// The messages that match.
+    pub pattern: Pattern,
+    /// For a wildcard source or a step of a collective: the communicator's members. While the receive is unmatched, a
+    /// verdict between any two of them fails it.
+    pub group: Option<Arc<RankSet>>,
+    /// Present if the receive is also posted on another path.
+    pub gate: Option<Arc<dyn MatchGate>>,
+    /// The destination.
+    pub buffer: Box<dyn ReceiveBuffer>,
+}
+
+/// Identifies a posted send or receive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OperationId(pub u64);
+
+/// A message that a matched probe removed from matching.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ClaimedMessage {
+    pub(super) envelope: Envelope,
+    pub(super) sequence: u64,
+}
+
+impl ClaimedMessage {
+    /// Returns the message's envelope.
+    pub fn get_envelope(&self) -> Envelope {
+        self.envelope
+    }
+}
+
+/// The failure of an operation.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes its fields")]
+pub enum Error {
+    /// A verdict applies to the peer or the communicator.
+    #[error("{0}")]
+    Failed(Arc<Cause>),
+    /// The receive buffer is too small. The message stays available to the next receive.
+    #[error(
+        "the message from rank {} with tag {} has {} bytes, but the receive buffer holds {capacity}; \
+         the message remains available",
+        envelope.source, envelope.tag, envelope.length
+    )]
+    Truncated { envelope: Envelope, capacity: u64 },
+    /// The peer is finalizing: it sends no further message, or it rejected this one.
+    #[error("rank {rank} finalized without a matching operation")]
+    PeerFinalized { rank: u32 },
+    /// The receive was cancelled before it matched.
+    #[error("the receive was cancelled")]
+    Cancelled,
+    /// Too many sends are outstanding.
+    #[error("{limit} sends are outstanding, which is the limit for one rank")]
+    TooManySends { limit: usize },
+    /// The rank is outside the job, or not served by this path.
+    #[error("rank {rank} is not a valid peer for this operation")]
+    InvalidRank { rank: u32 },
+    /// The operation was posted before join completed or after finalize began.
+    #[error("the rank has not joined or has begun to finalize")]
+    NotRunning,
+}
+
+/// The failure of a join.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes its fields")]
+pub enum JoinError {
+    /// A relay refused this rank, or two relays refuse each other.
+    #[error("relay {relay:?}: {reason}")]
+    Refused { relay: String, reason: String },
+    /// The site's ranks have joined a run that does not include this process.
+    #[error("a run of this job is already in progress at site {site:?}")]
+    RunInProgress { site: String },
+    /// `join_timeout` expired.
+    #[error("join_timeout ({timeout:?}) expired: {obstacle}")]
+    Timeout { timeout: std::time::Duration, obstacle: String },
+}
+
+/// The outcome of a finalize.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalizeReport {
+    /// The first verdict that applies to this rank, or else the first rejection of a send that had already completed.
+    pub error: Option<Error>,
+    /// The number of messages from other sites that no receive matched.
+    pub unreceived_message_count: u64,
+}
+
+/// An output of a rank engine for its front end.
+#[allow(missing_docs, reason = "each variant's documentation describes its fields")]
+pub enum RankEvent {
+    /// Join still waits, for the reason in `obstacle`. Emitted after 5 s, and then whenever the reason changes.
+    JoinWaiting { obstacle: String },
+    /// Join completed. `contacts` has the contact bytes of each rank of this site, in rank order.
+    Joined { run_id: u64, contacts: Vec<Vec<u8>> },
+    /// Join failed. The engine does nothing further.
+    JoinFailed(JoinError),
+    /// A send completed. The engine no longer accesses `buffer`.
+    SendCompleted { operation: OperationId, result: Result<(), Error>, buffer: Box<dyn SendBuffer> },
+    /// A receive completed. The engine no longer accesses `buffer`.
+    ReceiveCompleted { operation: OperationId, result: Result<Envelope, Error>, buffer: Box<dyn ReceiveBuffer> },
+    /// The result of a probe may have changed.
+    ProbeChanged,
+    /// The rank learned a verdict, which need not concern it. The operations that it fails complete after this event.
+    Verdict(Verdict),
+    /// Finalize completed. The process may exit.
+    Finalized(FinalizeReport),
+}
+
+/// The identity of a rank process.
+#[derive(Clone, Debug)]
+pub struct RankOptions {
+    /// World rank.
+    pub rank: u32,
+    /// A random number that differs for each process. It also seeds the engine's jitter.
+    pub incarnation: u64,
+    /// The random number of the `farlink exec` process that will report this process's exit.
+    pub supervisor: Option<u64>,
+    /// The byte order of the buffers: `ByteOrder::NATIVE`, except in simulation.
+    pub byte_order: ByteOrder,
+    /// Opaque addresses of the local path, which join passes to every rank of the site.
+    pub contact: Vec<u8>,
+}
+
+/// Counters and gauges of a rank engine.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RankStatistics {
+    /// Messages that were posted.
+    pub sent_messages: u64,
+    /// Payload bytes transmitted for the first time.
+    pub sent_bytes: u64,
+    /// Payload bytes transmitted again after a timeout or a drop.
+    pub resent_bytes: u64,
+    /// Payload bytes that compression removed from transmitted chunks.
+    pub saved_bytes: u64,
+    /// Receives that completed successfully.
+    pub received_messages: u64,
+    /// Payload bytes that arrived more than once, including redundant copies of small messages.
+    pub duplicate_bytes: u64,
+    /// Frames whose acknowledgment timer expired.
+    pub timed_out_frames: u64,
+    /// Frames that a relay reported as dropped.
+    pub dropped_frames: u64,
+    /// Frames that failed a checksum or were malformed.
+    pub corrupt_frames: u64,
+    /// Incoming messages whose payload was deferred until a receive matched.
+    pub deferred_messages: u64,
+    /// Sends that were posted without envelope credit.
+    pub credit_waits: u64,
+    /// Established relay connections that were lost or replaced.
+    pub lost_connections: u64,
+    /// Gauge: bytes of the send budget in use.
+    pub buffered_send_bytes: u64,
+    /// Gauge: bytes of the receive budget in use.
+    pub buffered_receive_bytes: u64,
+}

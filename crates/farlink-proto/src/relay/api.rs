@@ -1,0 +1,198 @@
+//! The types with which a relay process and an operator observe and control a relay engine.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CloseReason, Ledger, RankSet};
+
+/// The progress of a drain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainState {
+    /// In service.
+    #[default]
+    Serving,
+    /// Traffic is moving to other relays.
+    Draining,
+    /// Ranks and peers avoid this relay and it holds no payload, so it can stop without causing a resend.
+    Drained,
+}
+
+/// The reason why a relay refuses a connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's message describes its fields")]
+pub enum Refusal {
+    /// The protocol versions differ.
+    #[error("the protocol versions differ: the relay has version {relay} and its client has version {client}")]
+    VersionMismatch { relay: u32, client: u32 },
+    /// The job files differ.
+    #[error("the job files differ in name, sites, rank counts, relay names or failure_timeout")]
+    JobMismatch,
+    /// The address leads to another relay, or to the other address of this one.
+    #[error("the address leads to the wrong listener, which belongs to relay {relay:?}")]
+    WrongListener { relay: String },
+    /// Another live process has the same rank.
+    #[error("another running process is attached as rank {rank}")]
+    RankInUse { rank: u32 },
+}
+
+/// The reason why a connection to a relay failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ConnectError {
+    /// The transport or the authentication failed.
+    #[error("{0}")]
+    Closed(CloseReason),
+    /// The relay refused the connection.
+    #[error("{0}")]
+    Refused(Refusal),
+    /// The relay did not answer.
+    #[error("no answer")]
+    Timeout,
+}
+
+impl ConnectError {
+    /// Returns whether only a change of the job file, the secret or the software can remove the error.
+    pub fn is_misconfiguration(&self) -> bool {
+        matches!(
+            self,
+            Self::Closed(CloseReason::Authentication)
+                | Self::Refused(Refusal::VersionMismatch { .. } | Refusal::JobMismatch)
+        )
+    }
+}
+
+/// A request from `farlink status`, `drain` or `exec`. The relay answers each with its [`RelayStatus`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorRequest {
+    /// Changes nothing.
+    GetStatus,
+    /// Starts or ends the operator's drain. A drain for another reason continues.
+    SetDrain(bool),
+    /// Reports that a supervised process ended. Unless it had finalized, this is a verdict.
+    ReportExit {
+        /// World rank.
+        rank: u32,
+        /// The value of `RankOptions::supervisor`.
+        supervisor: u64,
+        /// A description, such as `exit status 3`.
+        status: String,
+    },
+}
+
+/// A change that is worth a log line.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "`relay` is an index into `Job::relays`")]
+pub enum RelayEvent {
+    /// A peer relay is heard, for the first time or after a silence.
+    PeerUp { relay: usize },
+    /// A peer relay is silent, and traffic avoids it.
+    PeerDown { relay: usize },
+    /// Dialing a peer relay fails, for another reason than before.
+    PeerUnreachable { relay: usize, error: ConnectError },
+    /// This relay refused a connection.
+    Refused(Refusal),
+    /// The drain state changed.
+    DrainChanged(DrainState),
+    /// The relay learned a verdict.
+    Verdict(crate::Verdict),
+}
+
+/// Counters and gauges of a relay engine. Byte counts are frame bytes, without TLS or packet headers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RelayStatistics {
+    /// Bulk bytes forwarded to other sites.
+    pub outbound_bytes: u64,
+    /// Bulk bytes forwarded to this site's ranks.
+    pub inbound_bytes: u64,
+    /// Control frames forwarded in either direction.
+    pub control_frames: u64,
+    /// Payload bytes whose byte order was converted.
+    pub converted_bytes: u64,
+    /// Frames dropped for lack of a route or of memory.
+    pub dropped_frames: u64,
+    /// Frames that failed a checksum or were malformed.
+    pub corrupt_frames: u64,
+    /// Grants that a rank did not use in time.
+    pub expired_grants: u64,
+    /// Wide-area connections that were closed because they made no progress.
+    pub replaced_connections: u64,
+    /// Transitions of a peer relay from heard to silent.
+    pub peer_suspicions: u64,
+    /// Gauge: bytes that are queued, or written to a bulk connection and not yet confirmed by the next hop.
+    pub held_bytes: u64,
+    /// The maximum of `held_bytes`.
+    pub peak_held_bytes: u64,
+}
+
+/// A relay's view of a relay at another site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// Index into `Job::relays`.
+    pub relay: usize,
+    /// Whether it is heard now.
+    pub is_live: bool,
+    /// Whether it is draining or drained.
+    pub is_draining: bool,
+    /// The smoothed round-trip time, once measured.
+    pub round_trip_time: Option<Duration>,
+    /// Established connections that this relay dialed.
+    pub outbound_connections: usize,
+    /// Established connections that the peer dialed.
+    pub inbound_connections: usize,
+    /// The last failure to dial it, unless a later attempt succeeded.
+    pub error: Option<ConnectError>,
+}
+
+/// A relay's view of the link to another site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// Index into `Job::sites`.
+    pub site: usize,
+    /// This relay's pacing rate, in bytes per second.
+    pub pacing_rate: u64,
+    /// The recent delivery rate of all of this site's relays, in bytes per second.
+    pub delivery_rate: u64,
+    /// The measured queueing delay toward that site.
+    pub queue_delay: Duration,
+    /// Bytes that wait in this site's ranks.
+    pub backlog_bytes: u64,
+    /// The time since the last two-way progress, if there was any.
+    pub progress_age: Option<Duration>,
+}
+
+/// A relay's view of one run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunStatus {
+    /// The run id.
+    pub run_id: u64,
+    /// The ranks of all sites that are heard now.
+    pub heard: RankSet,
+    /// Verdicts and finalization.
+    pub ledger: Ledger,
+}
+
+/// Everything that a relay reports to an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// Index into `Job::relays`.
+    pub relay: usize,
+    /// The time since the relay started.
+    pub uptime: Duration,
+    /// The progress of a drain.
+    pub drain_state: DrainState,
+    /// The reasons for the drain.
+    pub drain_reasons: Vec<String>,
+    /// The ranks of all sites that this relay can reach, whether they have joined or not.
+    pub reachable: RankSet,
+    /// Recent runs, the most recently active first.
+    pub runs: Vec<RunStatus>,
+    /// The relays of the other sites.
+    pub peers: Vec<PeerStatus>,
+    /// The links to the other sites.
+    pub links: Vec<LinkStatus>,
+    /// Counters and gauges.
+    pub statistics: RelayStatistics,
+    /// Sensor readings and similar lines, as set by the relay process.
+    pub annotations: Vec<String>,
+}

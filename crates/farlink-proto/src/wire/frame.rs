@@ -1,0 +1,209 @@
+//! Framing: a fixed header, checksummed metadata and a payload.
+
+use bytes::Bytes;
+use farlink_codec::{ByteOrder, compute_crc};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
+
+use super::pool::PooledBuffer;
+
+/// The size of a frame header in bytes.
+pub const HEADER_LENGTH: usize = 22;
+/// The largest payload of a frame.
+pub(crate) const MAX_PAYLOAD_LENGTH: usize = 256 << 10;
+/// The largest metadata of a frame. A site's contact table is the largest message.
+const MAX_METADATA_LENGTH: usize = 16 << 20;
+const CRC_LENGTH: usize = size_of::<u32>();
+
+#[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct Header {
+    is_routed: u8,
+    is_big_endian: u8,
+    hop_sequence: U64,
+    metadata_length: U32,
+    payload_length: U32,
+    /// Covers the preceding fields, so that lengths are verified before they are used.
+    crc: U32,
+}
+
+impl Header {
+    fn compute_crc(&self) -> u32 {
+        compute_crc(&self.as_bytes()[..HEADER_LENGTH - CRC_LENGTH])
+    }
+}
+
+/// Invalid data on a connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid frame: {0}")]
+pub struct WireError(pub(crate) &'static str);
+
+/// The unit of transmission. On the wire it is [`encode_header`](Self::encode_header), `metadata`, then `payload`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// Whether the frame travels from rank to rank. Otherwise it ends at the next hop.
+    pub(crate) is_routed: bool,
+    /// The current byte order of the payload's values.
+    pub(crate) byte_order: ByteOrder,
+    /// Identifies the copies of a control frame between two relays. Zero elsewhere.
+    pub(crate) hop_sequence: u64,
+    /// The serialized message and its CRC, both from the originator.
+    pub metadata: Bytes,
+    /// Message data, whose CRCs are in the metadata.
+    pub payload: Bytes,
+}
+
+impl Frame {
+    pub(crate) fn encode_message(is_routed: bool, message: &impl Serialize) -> Frame {
+        let mut metadata = postcard::to_extend(message, Vec::with_capacity(64)).expect("serialization is infallible");
+        metadata.extend(compute_crc(&metadata).to_le_bytes());
+        let metadata = Bytes::from(metadata);
+        Frame { is_routed, byte_order: ByteOrder::Little, hop_sequence: 0, metadata, payload: Bytes::new() }
+    }
+
+    /// Verifies the metadata, and deserializes the message or a prefix of it.
+    pub(crate) fn decode_message<T: DeserializeOwned>(&self) -> Result<T, WireError> {
+        let (content, crc) = self.metadata.split_last_chunk().ok_or(WireError("the metadata has no CRC"))?;
+        if compute_crc(content) != u32::from_le_bytes(*crc) {
+            return Err(WireError("the metadata fails its CRC"));
+        }
+        postcard::from_bytes(content).map_err(|_| WireError("the metadata is malformed"))
+    }
+
+    /// Returns the bytes that precede the metadata.
+    pub fn encode_header(&self) -> [u8; HEADER_LENGTH] {
+        let mut header = Header {
+            is_routed: self.is_routed.into(),
+            is_big_endian: (self.byte_order == ByteOrder::Big).into(),
+            hop_sequence: self.hop_sequence.into(),
+            metadata_length: (self.metadata.len() as u32).into(),
+            payload_length: (self.payload.len() as u32).into(),
+            crc: U32::ZERO,
+        };
+        header.crc = header.compute_crc().into();
+        zerocopy::transmute!(header)
+    }
+
+    /// Returns the size on the wire, header included.
+    pub fn get_length(&self) -> usize {
+        HEADER_LENGTH + self.metadata.len() + self.payload.len()
+    }
+
+    /// Returns whether the frame travels from rank to rank.
+    pub fn is_routed(&self) -> bool {
+        self.is_routed
+    }
+}
+
+/// Cuts a byte stream into frames. Between frames it holds no heap memory.
+#[derive(Debug, Default)]
+pub struct FrameDecoder {
+    header: [u8; HEADER_LENGTH],
+    metadata: Vec<u8>,
+    payload: PooledBuffer,
+    /// The number of bytes of the current frame that have arrived.
+    position: usize,
+}
+
+impl FrameDecoder {
+    /// Consumes all of `input`, and appends the frames that it completes. After an error, close the connection.
+    pub fn decode_frames(&mut self, mut input: &[u8], frames: &mut Vec<Frame>) -> Result<(), WireError> {
+        while !input.is_empty() {
+            if self.position < HEADER_LENGTH {
+                if !fill_section(&mut self.header, 0, &mut self.position, &mut input) {
+                    break;
+                }
+                self.allocate_sections()?;
+            }
+            let payload_start = HEADER_LENGTH + self.metadata.len();
+            if fill_section(&mut self.metadata, HEADER_LENGTH, &mut self.position, &mut input)
+                && fill_section(self.payload.as_mut(), payload_start, &mut self.position, &mut input)
+            {
+                let complete = std::mem::take(self);
+                let header: Header = zerocopy::transmute!(complete.header);
+                frames.push(Frame {
+                    is_routed: header.is_routed != 0,
+                    byte_order: if header.is_big_endian != 0 { ByteOrder::Big } else { ByteOrder::Little },
+                    hop_sequence: header.hop_sequence.get(),
+                    metadata: complete.metadata.into(),
+                    payload: complete.payload.into_bytes(),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn allocate_sections(&mut self) -> Result<(), WireError> {
+        let header: Header = zerocopy::transmute!(self.header);
+        let metadata_length = header.metadata_length.get() as usize;
+        let payload_length = header.payload_length.get() as usize;
+        if header.compute_crc() != header.crc.get() {
+            return Err(WireError("the header fails its CRC"));
+        }
+        if metadata_length > MAX_METADATA_LENGTH || payload_length > MAX_PAYLOAD_LENGTH {
+            return Err(WireError("a length exceeds its limit"));
+        }
+        self.metadata = vec![0; metadata_length];
+        self.payload = PooledBuffer::allocate(payload_length);
+        Ok(())
+    }
+}
+
+/// Moves bytes from `input` to the section at frame offset `start`, and returns whether the section is complete.
+fn fill_section(section: &mut [u8], start: usize, position: &mut usize, input: &mut &[u8]) -> bool {
+    let missing = section.get_mut(*position - start..).unwrap_or_default();
+    let (copied, remainder) = input.split_at(missing.len().min(input.len()));
+    missing[..copied.len()].copy_from_slice(copied);
+    *position += copied.len();
+    *input = remainder;
+    copied.len() == missing.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn serialize_frame(frame: &Frame) -> Vec<u8> {
+        [&frame.encode_header()[..], &frame.metadata, &frame.payload].concat()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+        #[test]
+        fn frames_survive_any_segmentation(
+            contents in vec((any::<String>(), vec(any::<u8>(), 0..100)), 1..6),
+            read_length in 1..200usize,
+        ) {
+            let expected: Vec<_> = contents
+                .into_iter()
+                .map(|(message, payload)| Frame { payload: payload.into(), ..Frame::encode_message(true, &message) })
+                .collect();
+            let stream: Vec<u8> = expected.iter().flat_map(serialize_frame).collect();
+            let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+            for input in stream.chunks(read_length) {
+                decoder.decode_frames(input, &mut frames).unwrap();
+            }
+            prop_assert_eq!(frames, expected);
+        }
+    }
+
+    #[test]
+    fn every_bit_flip_in_header_or_metadata_is_detected() {
+        let original = serialize_frame(&Frame::encode_message(false, &"message"));
+        for bit_index in 0..original.len() * 8 {
+            let mut stream = original.clone();
+            stream[bit_index / 8] ^= 1 << (bit_index % 8);
+            let mut frames = Vec::new();
+            let result = FrameDecoder::default()
+                .decode_frames(&stream, &mut frames)
+                .and_then(|()| frames[0].decode_message::<String>());
+            assert!(result.is_err(), "bit {bit_index}");
+        }
+    }
+}
