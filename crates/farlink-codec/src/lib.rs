@@ -1,0 +1,21 @@
+//! Type layouts, checksums and byte-order conversion. Nothing here performs I/O or reads a clock.
+
+mod checksum;
+mod layout;
+
+pub use checksum::{compute_canonical_crc, compute_crc};
+pub use layout::{Layout, LayoutError};
+
+/// The order in which a machine stores the bytes of a primitive value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum ByteOrder {
+    /// Least significant byte first.
+    Little,
+    /// Most significant byte first.
+    Big,
+}
+
+impl ByteOrder {
+    /// The byte order of this machine.
+    pub const NATIVE: Self = if cfg!(target_endian = "big") { Self::Big } else { Self::Little };
+}

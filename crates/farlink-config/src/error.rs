@@ -1,0 +1,60 @@
+//! Errors that name a file, a line and a cause.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// An invalid or unreadable file or environment variable. Commands exit with status 2 on it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct ConfigError {
+    /// The file, if there is one.
+    pub path: Option<PathBuf>,
+    /// The line number, from 1.
+    pub line: Option<usize>,
+    /// The cause.
+    pub message: String,
+}
+
+impl ConfigError {
+    /// Creates an error with no location.
+    pub fn new(message: impl fmt::Display) -> Self {
+        Self { path: None, line: None, message: message.to_string() }
+    }
+
+    /// Creates an error for the byte range `span` of `text`, as given by `toml::Spanned::span`.
+    pub fn from_span(text: &str, span: Range<usize>, message: impl fmt::Display) -> Self {
+        let line = 1 + text.bytes().take(span.start).filter(|byte| *byte == b'\n').count();
+        Self { line: Some(line), ..Self::new(message) }
+    }
+
+    /// Names the file that the error is in.
+    #[must_use]
+    pub fn with_path(self, path: impl AsRef<Path>) -> Self {
+        Self { path: Some(path.as_ref().to_owned()), ..self }
+    }
+}
+
+impl fmt::Display for ConfigError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(path) = &self.path {
+            write!(formatter, "{}: ", path.display())?;
+        }
+        if let Some(line) = self.line {
+            write!(formatter, "line {line}: ")?;
+        }
+        formatter.write_str(&self.message)
+    }
+}
+
+/// Reads a UTF-8 text file.
+pub fn read_text(path: impl AsRef<Path>) -> Result<String, ConfigError> {
+    std::fs::read_to_string(&path).map_err(|error| ConfigError::new(error).with_path(path))
+}
+
+/// Deserializes TOML. An error names its line but never quotes it, because the text might be a secret file.
+pub fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
+    toml::from_str(text).map_err(|error| match error.span() {
+        Some(span) => ConfigError::from_span(text, span, error.message()),
+        None => ConfigError::new(error.message()),
+    })
+}

@@ -1,0 +1,196 @@
+//! A validated job: its sites, relays and links.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use sha2::{Digest, Sha256};
+
+use crate::{Address, BitRate, ConfigError, job_file, read_text};
+
+/// The contents of a job file. Sites and relays are identified by their index, in file order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Job {
+    /// The job's name.
+    pub name: String,
+    /// The secret file, resolved against the job file's directory.
+    pub secret_file: PathBuf,
+    /// How long a cut or a silent rank is tolerated.
+    pub failure_timeout: Duration,
+    /// How long a rank waits for all other ranks to start.
+    pub join_timeout: Duration,
+    /// The bytes that one relay may use for queues and socket buffers.
+    pub relay_memory: u64,
+    /// The bytes of unacknowledged messages that one rank may copy so that their sends complete at once.
+    pub send_buffer: u64,
+    /// The bytes of unmatched messages that one rank may store.
+    pub receive_buffer: u64,
+    /// Whether ranks compress large wide-area messages.
+    pub compression: bool,
+    /// The sites, in world rank order.
+    pub sites: Vec<Site>,
+    /// The relays of all sites, in site order.
+    pub relays: Vec<Relay>,
+    /// The settings of pairs of sites.
+    pub links: Vec<Link>,
+}
+
+/// One cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Site {
+    /// The site's name.
+    pub name: String,
+    /// The site's world ranks.
+    pub ranks: Range<u32>,
+    /// The site's indexes into [`Job::relays`].
+    pub relays: Range<usize>,
+}
+
+/// One relay process on a gateway node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Relay {
+    /// The relay's name, unique in the job.
+    pub name: String,
+    /// The index of its site.
+    pub site: usize,
+    /// The address that its site's ranks dial.
+    pub lan_address: Address,
+    /// The address that other sites' relays dial.
+    pub wan_address: Address,
+    /// The address to bind instead of `lan_address`.
+    pub lan_listen: Option<Address>,
+    /// The address to bind instead of `wan_address`, for example behind NAT.
+    pub wan_listen: Option<Address>,
+}
+
+impl Relay {
+    /// Returns the address to bind for ranks.
+    pub fn get_lan_listen_address(&self) -> &Address {
+        self.lan_listen.as_ref().unwrap_or(&self.lan_address)
+    }
+
+    /// Returns the address to bind for other sites' relays.
+    pub fn get_wan_listen_address(&self) -> &Address {
+        self.wan_listen.as_ref().unwrap_or(&self.wan_address)
+    }
+}
+
+/// The settings of the link between two sites.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// The two site indexes.
+    pub sites: [usize; 2],
+    /// The cap on the rate in each direction, packet headers included.
+    pub max_rate: Option<BitRate>,
+}
+
+impl Job {
+    /// The most ranks in one job.
+    pub const MAX_WORLD_SIZE: u32 = 1 << 20;
+    /// The most relays in one job.
+    pub const MAX_RELAY_COUNT: usize = 64;
+
+    /// Creates a job with default settings and no sites.
+    pub fn new(name: impl Into<String>, secret_file: impl Into<PathBuf>) -> Self {
+        Self {
+            name: name.into(),
+            secret_file: secret_file.into(),
+            failure_timeout: Duration::from_mins(10),
+            join_timeout: Duration::from_hours(12),
+            relay_memory: 256 << 20,
+            send_buffer: 64 << 20,
+            receive_buffer: 128 << 20,
+            compression: true,
+            sites: Vec::new(),
+            relays: Vec::new(),
+            links: Vec::new(),
+        }
+    }
+
+    /// Appends a site with no relays. Only [`Job::parse`] validates a job.
+    pub fn add_site(&mut self, name: impl Into<String>, rank_count: u32) {
+        let first_rank = self.get_world_size();
+        let ranks = first_rank..first_rank.saturating_add(rank_count);
+        self.sites.push(Site { name: name.into(), ranks, relays: self.relays.len()..self.relays.len() });
+    }
+
+    /// Appends a relay to the last site, and panics if there is no site.
+    pub fn add_relay(&mut self, name: impl Into<String>, lan_address: Address, wan_address: Address) -> &mut Relay {
+        self.sites.last_mut().expect("add_site precedes add_relay").relays.end += 1;
+        let site = self.sites.len() - 1;
+        self.relays.push_mut(Relay {
+            name: name.into(),
+            site,
+            lan_address,
+            wan_address,
+            lan_listen: None,
+            wan_listen: None,
+        })
+    }
+
+    /// Reads and validates a job file. It does not read the secret file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref();
+        Self::parse(&read_text(path)?, path.parent().unwrap_or(path)).map_err(|error| error.with_path(path))
+    }
+
+    /// Parses and validates a job file's `text`. A relative `secret_file` is resolved against `directory`.
+    pub fn parse(text: &str, directory: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        job_file::parse_job(text, directory.as_ref())
+    }
+
+    /// Returns the normalized job file, with every default written out.
+    pub fn to_toml(&self) -> String {
+        job_file::format_job(self)
+    }
+
+    /// Returns the count of ranks at all sites.
+    pub fn get_world_size(&self) -> u32 {
+        self.sites.last().map_or(0, |site| site.ranks.end)
+    }
+
+    /// Returns the index of the site of a world rank, or `sites.len()` if `rank` is out of range.
+    pub fn find_site_of_rank(&self, rank: u32) -> usize {
+        self.sites.partition_point(|site| site.ranks.end <= rank)
+    }
+
+    /// Returns the index of the site called `name`.
+    pub fn find_site(&self, name: &str) -> Option<usize> {
+        self.sites.iter().position(|site| site.name == name)
+    }
+
+    /// Returns the index of the relay called `name`.
+    pub fn find_relay(&self, name: &str) -> Option<usize> {
+        self.relays.iter().position(|relay| relay.name == name)
+    }
+
+    /// Like [`Job::find_site`], with an error that lists the job's sites.
+    pub fn require_site(&self, name: &str) -> Result<usize, ConfigError> {
+        self.find_site(name).ok_or_else(|| report_unknown("site", name, self.sites.iter().map(|site| &*site.name)))
+    }
+
+    /// Like [`Job::find_relay`], with an error that lists the job's relays.
+    pub fn require_relay(&self, name: &str) -> Result<usize, ConfigError> {
+        self.find_relay(name).ok_or_else(|| report_unknown("relay", name, self.relays.iter().map(|relay| &*relay.name)))
+    }
+
+    /// Returns the rate cap between two sites, given in either order.
+    pub fn get_max_rate(&self, site: usize, other_site: usize) -> Option<BitRate> {
+        self.links.iter().find(|link| link.sites == [site, other_site] || link.sites == [other_site, site])?.max_rate
+    }
+
+    /// Returns a hash of what all processes must agree on: the name, `failure_timeout`, the sites with their rank
+    /// counts, and the relay names. Addresses and paths may differ between the sites' copies of the file.
+    pub fn compute_digest(&self) -> u64 {
+        let mut text = format!("{}\n{}", self.name, self.failure_timeout.as_nanos());
+        for site in &self.sites {
+            text += &format!("\n{} {}", site.name, site.ranks.len());
+            text.extend(self.relays[site.relays.clone()].iter().flat_map(|relay| [" ", &relay.name]));
+        }
+        Sha256::digest(text)[..8].iter().fold(0, |digest, byte| digest << 8 | u64::from(*byte))
+    }
+}
+
+fn report_unknown<'a>(kind: &str, name: &str, known_names: impl Iterator<Item = &'a str>) -> ConfigError {
+    ConfigError::new(format!("unknown {kind} {name:?}; the job has {}", known_names.collect::<Vec<_>>().join(", ")))
+}

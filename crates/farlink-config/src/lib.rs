@@ -1,0 +1,31 @@
+//! The job file, the job's secret, and the environment variables through which a rank finds them.
+//!
+//! ```
+//! let text = r#"
+//!     name = "coupled-run"
+//!     secret_file = "job.secret"
+//!
+//!     [[site]]
+//!     name = "ocean"
+//!     ranks = 480
+//!     relay = [{ name = "ocean-1", lan_address = "192.0.2.1:7400", wan_address = "gateway.example.org:7401" }]
+//! "#;
+//! let job = farlink_config::Job::parse(text, "/home/user/run")?;
+//! assert_eq!(job.get_world_size(), 480);
+//! # Ok::<(), farlink_config::ConfigError>(())
+//! ```
+
+mod address;
+mod environment;
+mod error;
+mod job;
+mod job_file;
+mod secret;
+mod values;
+
+pub use address::Address;
+pub use environment::RankEnvironment;
+pub use error::{ConfigError, parse_toml, read_text};
+pub use job::{Job, Link, Relay, Site};
+pub use secret::Secret;
+pub use values::{BitRate, ValueError, duration, format_duration, format_size, parse_duration, parse_size, size};
