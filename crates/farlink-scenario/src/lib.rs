@@ -1,0 +1,3 @@
+//! Scenario files, workloads and the history checker, shared by the simulator and the testbed.
+
+pub mod workload;
