@@ -1,0 +1,14 @@
+//! Runs a Farlink job as real processes on one machine, over an emulated wide-area link.
+//!
+//! - [`isolate`] confines the calling program so that nothing that it starts outlives it.
+//! - [`Network`] is the emulated topology: hosts, their LANs and the links between sites.
+//! - [`run_striped_tcp`] measures what bare TCP reaches on that link.
+
+mod network;
+mod priority;
+mod sandbox;
+mod striped_tcp;
+
+pub use network::{Backend, Host, LinkSettings, LinkStatistics, Network, NetworkOptions, WAN_SUBNET};
+pub use sandbox::{Sandbox, isolate};
+pub use striped_tcp::{CompetingTraffic, StripedTcpOptions, StripedTcpResult, run_striped_tcp};

@@ -1,0 +1,252 @@
+//! The emulated network: sites with a LAN each, joined pairwise by wide-area links.
+
+mod emulator;
+mod forwarder;
+mod link;
+mod namespace;
+mod netlink;
+mod packet;
+mod proxy;
+mod topology;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use emulator::Emulator;
+use link::Direction;
+pub use link::{LinkSettings, LinkStatistics};
+use proxy::Proxy;
+use topology::Topology;
+pub use topology::WAN_SUBNET;
+
+use crate::priority::request_relay_priority;
+
+/// Each pair of sites costs eight threads.
+const MAX_SITE_COUNT: usize = 16;
+/// The kernel's neighbor table, which all namespaces share, holds 1024 entries by default.
+const MAX_HOST_COUNT: usize = 256;
+
+/// An emulated machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Host {
+    /// The machine that runs a site's ranks, by site index.
+    Site(usize),
+    /// A relay's machine. Gateways are numbered across sites, in site order.
+    Gateway(usize),
+    /// A machine for ranks that can fail apart from their site, by index into [`NetworkOptions::node_sites`].
+    Node(usize),
+}
+
+/// What carries the wide-area traffic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Backend {
+    /// The packet-level emulator, between network namespaces.
+    Emulator,
+    /// TCP proxies, which hide congestion control and packet loss.
+    Proxy {
+        /// Why the emulator is not in use.
+        reason: String,
+    },
+}
+
+/// The topology of a [`Network`].
+#[derive(Clone, Debug)]
+pub struct NetworkOptions {
+    /// The number of gateways of each site. Its length is the number of sites.
+    pub gateway_counts: Vec<usize>,
+    /// The site of each [`Host::Node`].
+    pub node_sites: Vec<usize>,
+    /// The MTU of the wide-area interfaces.
+    pub mtu: u16,
+    /// The initial settings of every link direction.
+    pub link: LinkSettings,
+    /// The hosts' default TCP congestion control, if not this machine's.
+    pub congestion_control: Option<String>,
+    /// Seeds loss and jitter.
+    pub seed: u64,
+    /// Uses the proxy even where the emulator is permitted.
+    pub force_proxy: bool,
+}
+
+impl Default for NetworkOptions {
+    /// Two sites without gateways on the reference link.
+    fn default() -> Self {
+        Self {
+            gateway_counts: vec![0, 0],
+            node_sites: Vec::new(),
+            mtu: 9000,
+            link: LinkSettings::default(),
+            congestion_control: None,
+            seed: 0,
+            force_proxy: false,
+        }
+    }
+}
+
+enum Transport {
+    Emulator(Emulator),
+    Proxy { proxy: Proxy, reason: String },
+}
+
+/// A running network. Methods panic if given a host or site that the options did not create.
+pub struct Network {
+    topology: Arc<Topology>,
+    transport: Transport,
+}
+
+impl Network {
+    /// Starts the emulator, or the proxy if this process may not create network namespaces and TUN devices. A user
+    /// other than root gains that permission, where the machine allows it, through [`isolate`](crate::isolate).
+    pub fn start(options: &NetworkOptions) -> io::Result<Self> {
+        let site_count = options.gateway_counts.len();
+        let host_count = site_count + options.gateway_counts.iter().sum::<usize>() + options.node_sites.len();
+        if site_count > MAX_SITE_COUNT || host_count > MAX_HOST_COUNT {
+            return Err(io::Error::other(format!(
+                "the testbed supports {MAX_SITE_COUNT} sites and {MAX_HOST_COUNT} hosts, not {site_count} and {host_count}"
+            )));
+        }
+        let topology = Arc::new(Topology::new(options));
+        let permission = if options.force_proxy {
+            Err("the proxy was requested".to_owned())
+        } else {
+            Emulator::check_permissions().map_err(|error| error.to_string())
+        };
+        let transport = match permission {
+            Ok(()) => Transport::Emulator(Emulator::start(topology.clone(), options.congestion_control.clone())?),
+            Err(reason) => Transport::Proxy { proxy: Proxy::new(topology.clone()), reason },
+        };
+        Ok(Self { topology, transport })
+    }
+
+    /// Returns what carries the traffic. Every result should name it.
+    pub fn get_backend(&self) -> Backend {
+        match &self.transport {
+            Transport::Emulator(_) => Backend::Emulator,
+            Transport::Proxy { reason, .. } => Backend::Proxy { reason: reason.clone() },
+        }
+    }
+
+    /// Returns the address at which the hosts of the same site reach `host`.
+    pub fn get_lan_address(&self, host: Host) -> Ipv4Addr {
+        self.get_address(host, Topology::get_lan_address)
+    }
+
+    /// Returns the address on which `host` listens for other sites. Clients dial [`Self::create_route`]'s result.
+    pub fn get_wan_address(&self, host: Host) -> Ipv4Addr {
+        self.get_address(host, Topology::get_wan_address)
+    }
+
+    fn get_address(&self, host: Host, get_emulated_address: fn(&Topology, usize) -> Ipv4Addr) -> Ipv4Addr {
+        let host_index = self.topology.get_host_index(host);
+        match &self.transport {
+            Transport::Emulator(_) => get_emulated_address(&self.topology, host_index),
+            Transport::Proxy { proxy, .. } => proxy.get_address(host_index),
+        }
+    }
+
+    /// Returns the address that `client` dials to reach `server_address` on `server` through the link. Under the
+    /// emulator that is `server_address` itself.
+    pub fn create_route(&self, client: Host, server: Host, server_address: SocketAddr) -> io::Result<SocketAddr> {
+        match &self.transport {
+            Transport::Emulator(_) => Ok(server_address),
+            Transport::Proxy { proxy, .. } => {
+                let [client, server] = [client, server].map(|host| self.topology.get_host_index(host));
+                proxy.create_route(client, server, server_address)
+            }
+        }
+    }
+
+    /// Runs `action` on a thread of `host`. Sockets, threads and processes that it creates belong to that host.
+    pub fn run_on_host<T: Send>(&self, host: Host, action: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+        match &self.transport {
+            Transport::Emulator(emulator) => emulator.run_on_host(self.topology.get_host_index(host), action),
+            Transport::Proxy { .. } => namespace::run_on_thread(action),
+        }
+    }
+
+    /// Starts `command` on `host`. On a gateway it gets a raised scheduling priority, where that is permitted.
+    pub fn spawn(&self, host: Host, command: &mut Command) -> io::Result<Child> {
+        self.run_on_host(host, || {
+            if matches!(host, Host::Gateway(_)) {
+                request_relay_priority();
+            }
+            command.spawn()
+        })
+    }
+
+    /// Opens `count` TCP connections through the link, and returns the client's and the server's end of each.
+    pub fn connect_hosts(&self, client: Host, server: Host, count: usize) -> io::Result<Vec<[TcpStream; 2]>> {
+        let connect = || {
+            let listener = self.run_on_host(server, || TcpListener::bind((self.get_wan_address(server), 0)))?;
+            let address = self.create_route(client, server, listener.local_addr()?)?;
+            Ok([self.run_on_host(client, || TcpStream::connect(address))?, listener.accept()?.0])
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..count).map(|_| scope.spawn(connect)).collect();
+            threads.into_iter().map(|thread| thread.join().expect("connecting does not panic")).collect()
+        })
+    }
+
+    /// Replaces the settings of the link direction from `source_site` to `destination_site`. Packets that it has
+    /// already accepted keep their delivery times.
+    pub fn set_link(&self, source_site: usize, destination_site: usize, settings: LinkSettings) {
+        self.topology.get_direction(source_site, destination_site).bottleneck.lock().settings = settings;
+    }
+
+    /// Silently drops the packets of every existing TCP connection between two sites, as a restarted firewall does.
+    /// New connections work.
+    pub fn forget_connections(&self, site: usize, other_site: usize) {
+        for (source, destination) in [(site, other_site), (other_site, site)] {
+            self.topology.get_direction(source, destination).firewall_epoch.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Cuts or restores the wide-area interface of `host`. Its LAN keeps working.
+    pub fn set_wan_cut(&self, host: Host, is_cut: bool) {
+        self.topology.hosts[self.topology.get_host_index(host)].is_wan_cut.store(is_cut, Ordering::Relaxed);
+    }
+
+    /// Drops all packets to and from a gateway or node while it is paused. Its connections stay open.
+    pub fn set_paused(&self, host: Host, is_paused: bool) -> io::Result<()> {
+        let host_index = self.set_running(host, !is_paused);
+        match &self.transport {
+            Transport::Emulator(emulator) => emulator.set_lan_connected(host_index, !is_paused),
+            Transport::Proxy { .. } => Ok(()),
+        }
+    }
+
+    /// Makes a gateway or node disappear without closing its connections. Kill its processes afterwards. Under the
+    /// proxy, peers on its LAN then see the connections close.
+    pub fn power_off(&self, host: Host) -> io::Result<()> {
+        let host_index = self.set_running(host, false);
+        match &self.transport {
+            Transport::Emulator(emulator) => emulator.power_off(host_index)?,
+            Transport::Proxy { proxy, .. } => proxy.power_off(host_index),
+        }
+        Ok(())
+    }
+
+    /// Brings back a host after [`Self::power_off`], with the same addresses and no connections.
+    pub fn power_on(&self, host: Host) -> io::Result<()> {
+        let host_index = self.set_running(host, true);
+        match &self.transport {
+            Transport::Emulator(emulator) => emulator.power_on(host_index),
+            Transport::Proxy { .. } => Ok(()),
+        }
+    }
+
+    fn set_running(&self, host: Host, is_running: bool) -> usize {
+        let host_index = self.topology.get_host_index(host);
+        self.topology.hosts[host_index].is_running.store(is_running, Ordering::Relaxed);
+        host_index
+    }
+
+    /// Returns the counters of all links together.
+    pub fn get_statistics(&self) -> LinkStatistics {
+        let statistics = self.topology.get_directions().iter().map(Direction::get_statistics);
+        statistics.fold(LinkStatistics::default(), LinkStatistics::merge)
+    }
+}

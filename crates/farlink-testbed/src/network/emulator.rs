@@ -1,0 +1,117 @@
+//! The packet-level backend: one network namespace for each host.
+//!
+//! Every host has a TUN device `wan` and an interface `lan`. In a site's own namespace `lan` is a bridge, and the
+//! site's gateways and nodes are attached to it by veth pairs.
+
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::RwLock;
+
+use super::forwarder::Forwarder;
+use super::namespace::Namespace;
+use super::netlink;
+use super::topology::Topology;
+
+const LAN_INTERFACE: &str = "lan";
+const WAN_INTERFACE: &str = "wan";
+/// The kernel's maximum, so that only the emulated queue drops packets.
+const TUN_QUEUE_LENGTH: u32 = 32_767;
+
+pub struct Emulator {
+    topology: Arc<Topology>,
+    forwarder: Forwarder,
+    /// `None` while the host is powered off.
+    namespaces: Vec<RwLock<Option<Namespace>>>,
+    congestion_control: Option<String>,
+}
+
+impl Emulator {
+    /// Fails if this process may not create network namespaces and TUN devices.
+    pub fn check_permissions() -> io::Result<()> {
+        let namespace = Namespace::create().map_err(|error| add_context("creating a network namespace", &error))?;
+        namespace.run(|| create_tun_device(1500)).map(drop).map_err(|error| add_context("opening /dev/net/tun", &error))
+    }
+
+    pub fn start(topology: Arc<Topology>, congestion_control: Option<String>) -> io::Result<Self> {
+        let namespaces = topology.hosts.iter().map(|_| RwLock::new(None)).collect();
+        let emulator =
+            Self { forwarder: Forwarder::start(topology.clone())?, topology, namespaces, congestion_control };
+        (0..emulator.namespaces.len()).try_for_each(|host_index| emulator.power_on(host_index))?;
+        Ok(emulator)
+    }
+
+    pub fn run_on_host<T: Send>(
+        &self,
+        host_index: usize,
+        action: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        match &*self.namespaces[host_index].read() {
+            Some(namespace) => namespace.run(action),
+            None => Err(io::Error::other(format!("host {host_index} is powered off"))),
+        }
+    }
+
+    /// Gives the host a new network stack, which knows none of its earlier connections.
+    pub fn power_on(&self, host_index: usize) -> io::Result<()> {
+        let namespace = Namespace::create()?;
+        let site = self.topology.hosts[host_index].site;
+        let lan_address = self.topology.get_lan_address(host_index);
+        if host_index == site {
+            namespace.run(|| netlink::create_bridge(LAN_INTERFACE, lan_address))?;
+        } else {
+            let (port_name, descriptor) = (get_port_name(host_index), namespace.get_descriptor());
+            self.run_on_host(site, || netlink::create_bridge_port(LAN_INTERFACE, &port_name, descriptor, lan_address))?;
+            self.set_lan_connected(host_index, true)?;
+        }
+        let device = namespace.run(|| {
+            if let Some(name) = &self.congestion_control {
+                fs::write("/proc/sys/net/ipv4/tcp_congestion_control", name)
+                    .map_err(|error| add_context(&format!("selecting the congestion control {name:?}"), &error))?;
+            }
+            // Announces the host to peers whose ARP entries failed during its absence.
+            fs::write(format!("/proc/sys/net/ipv4/conf/{LAN_INTERFACE}/arp_notify"), "1")?;
+            netlink::set_link_up("lo", true)?;
+            netlink::enable_interface(LAN_INTERFACE, lan_address)?;
+            let device = create_tun_device(self.topology.mtu)?;
+            netlink::enable_interface(WAN_INTERFACE, self.topology.get_wan_address(host_index))?;
+            Ok(device)
+        })?;
+        *self.namespaces[host_index].write() = Some(namespace);
+        self.forwarder.attach_device(host_index, device)
+    }
+
+    /// Deletes the host's interfaces, so that it sends nothing more: no FIN and no reset.
+    pub fn power_off(&self, host_index: usize) -> io::Result<()> {
+        let Some(namespace) = self.namespaces[host_index].write().take() else { return Ok(()) };
+        namespace.run(|| [LAN_INTERFACE, WAN_INTERFACE].into_iter().try_for_each(netlink::delete_link))
+    }
+
+    pub fn set_lan_connected(&self, host_index: usize, is_connected: bool) -> io::Result<()> {
+        let site = self.topology.hosts[host_index].site;
+        self.run_on_host(site, || netlink::set_link_up(&get_port_name(host_index), is_connected))
+    }
+}
+
+impl Drop for Emulator {
+    /// Deleting the TUN devices ends the forwarder's threads.
+    fn drop(&mut self) {
+        for namespace in self.namespaces.iter_mut().filter_map(|namespace| namespace.get_mut().take()) {
+            let _ = namespace.run(|| netlink::delete_link(WAN_INTERFACE));
+        }
+    }
+}
+
+fn get_port_name(host_index: usize) -> String {
+    format!("port{host_index}")
+}
+
+fn create_tun_device(mtu: usize) -> io::Result<tun_rs::SyncDevice> {
+    let device = tun_rs::DeviceBuilder::new().name(WAN_INTERFACE).mtu(mtu as u16).offload(true).build_sync()?;
+    device.set_tx_queue_len(TUN_QUEUE_LENGTH)?;
+    Ok(device)
+}
+
+fn add_context(action: &str, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{action} failed: {error}"))
+}

@@ -1,0 +1,241 @@
+//! The model of one direction of a link: a drop-tail queue in front of a serializer, then propagation delay.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// Preamble, Ethernet header, frame check sequence and interpacket gap.
+const ETHERNET_OVERHEAD: usize = 38;
+/// A packet delivered later than this after its scheduled time counts as late.
+const LATENESS_THRESHOLD: Duration = Duration::from_millis(2);
+/// Shorter sleeps would cost a context switch for nearly every packet.
+const MINIMUM_SLEEP: Duration = Duration::from_micros(50);
+
+/// The properties of one direction of a link. All can change while it carries traffic.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LinkSettings {
+    /// Bits per second, packet headers included. Must be positive.
+    pub rate: u64,
+    /// One-way propagation delay.
+    pub delay: Duration,
+    /// Upper bound of a uniformly distributed extra delay. Packets are not reordered.
+    pub jitter: Duration,
+    /// Capacity of the drop-tail queue, as transmission time at `rate`.
+    pub queue: Duration,
+    /// Probability of losing each packet, from 0 to 1.
+    pub loss: f64,
+    /// Whether every packet is dropped.
+    pub is_cut: bool,
+    /// IP packets above this size are dropped without an ICMP error.
+    pub max_packet_size: Option<usize>,
+}
+
+impl Default for LinkSettings {
+    /// The reference link: 10 Gbps, a 45 ms round trip and a 45 ms queue.
+    fn default() -> Self {
+        Self {
+            rate: 10_000_000_000,
+            delay: Duration::from_micros(22_500),
+            jitter: Duration::ZERO,
+            queue: Duration::from_millis(45),
+            loss: 0.0,
+            is_cut: false,
+            max_packet_size: None,
+        }
+    }
+}
+
+/// Counters of one or several link directions since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkStatistics {
+    /// Bytes transmitted, packet headers included.
+    pub wire_bytes: u64,
+    /// Packets that reached their delivery time.
+    pub delivered_packets: u64,
+    /// Packets that the emulator delivered more than 2 ms after their scheduled time.
+    pub late_packets: u64,
+    /// The longest time by which a packet missed its scheduled delivery.
+    pub max_lateness: Duration,
+    /// Packets dropped because the queue was full.
+    pub overflow_packets: u64,
+    /// Packets dropped by random loss, a cut or the size limit.
+    pub lost_packets: u64,
+}
+
+impl LinkStatistics {
+    /// Returns the fraction of packets that were late. Above 0.01, the emulator limited the run.
+    pub fn get_late_fraction(&self) -> f64 {
+        self.late_packets as f64 / self.delivered_packets.max(1) as f64
+    }
+
+    pub(super) fn merge(self, other: Self) -> Self {
+        Self {
+            wire_bytes: self.wire_bytes + other.wire_bytes,
+            delivered_packets: self.delivered_packets + other.delivered_packets,
+            late_packets: self.late_packets + other.late_packets,
+            max_lateness: self.max_lateness.max(other.max_lateness),
+            overflow_packets: self.overflow_packets + other.overflow_packets,
+            lost_packets: self.lost_packets + other.lost_packets,
+        }
+    }
+}
+
+/// The queue and serializer. It reads no clock.
+pub(super) struct Bottleneck {
+    pub settings: LinkSettings,
+    busy_until: Instant,
+    last_delivery: Instant,
+    random: ChaCha8Rng,
+    statistics: LinkStatistics,
+}
+
+impl Bottleneck {
+    fn new(settings: LinkSettings, seed: u64, now: Instant) -> Self {
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        Self { settings, busy_until: now, last_delivery: now, random, statistics: LinkStatistics::default() }
+    }
+
+    /// Returns how long a packet offered at `now` would wait before its transmission.
+    pub fn get_backlog(&self, now: Instant) -> Duration {
+        self.busy_until.saturating_duration_since(now)
+    }
+
+    /// Returns whether a cut or the size limit drops every IP packet of `size` bytes.
+    pub fn is_blocked(&self, size: usize) -> bool {
+        self.settings.is_cut || self.settings.max_packet_size.is_some_and(|limit| size > limit)
+    }
+
+    /// Offers an IP packet of `size` bytes, and returns its delivery time unless it is dropped.
+    pub fn offer_packet(&mut self, now: Instant, size: usize) -> Option<Instant> {
+        if self.is_blocked(size) || (self.settings.loss > 0.0 && self.random.random::<f64>() < self.settings.loss) {
+            self.statistics.lost_packets += 1;
+            None
+        } else if self.get_backlog(now) > self.settings.queue {
+            self.statistics.overflow_packets += 1;
+            None
+        } else {
+            Some(self.transmit_packet(now, size))
+        }
+    }
+
+    /// Transmits an IP packet of `size` bytes unconditionally, and returns its delivery time.
+    pub fn transmit_packet(&mut self, now: Instant, size: usize) -> Instant {
+        let wire_bytes = (size + ETHERNET_OVERHEAD) as u64;
+        self.statistics.wire_bytes += wire_bytes;
+        let transmission_time = Duration::from_nanos((wire_bytes * 8_000_000_000).div_ceil(self.settings.rate));
+        self.busy_until = self.busy_until.max(now) + transmission_time;
+        let mut delivery = self.busy_until + self.settings.delay;
+        if !self.settings.jitter.is_zero() {
+            delivery += self.settings.jitter.mul_f64(self.random.random());
+        }
+        self.last_delivery = self.last_delivery.max(delivery);
+        self.last_delivery
+    }
+}
+
+/// One direction of a link, shared by the threads that feed it and those that deliver from it.
+pub(super) struct Direction {
+    pub bottleneck: Mutex<Bottleneck>,
+    /// Counts the times that a firewall on this link lost its connection table.
+    pub firewall_epoch: AtomicU64,
+    delivered_packets: AtomicU64,
+    late_packets: AtomicU64,
+    max_lateness_ns: AtomicU64,
+}
+
+impl Direction {
+    pub fn new(settings: LinkSettings, seed: u64) -> Self {
+        Self {
+            bottleneck: Mutex::new(Bottleneck::new(settings, seed, Instant::now())),
+            firewall_epoch: AtomicU64::new(0),
+            delivered_packets: AtomicU64::new(0),
+            late_packets: AtomicU64::new(0),
+            max_lateness_ns: AtomicU64::new(0),
+        }
+    }
+
+    /// Sleeps until `delivery`, and records how late the `packet_count` packets due then are.
+    pub fn wait_for_delivery(&self, delivery: Instant, packet_count: usize) {
+        if let Some(remaining) = delivery.checked_duration_since(Instant::now()) {
+            std::thread::sleep(remaining.max(MINIMUM_SLEEP));
+        }
+        let lateness = delivery.elapsed();
+        self.delivered_packets.fetch_add(packet_count as u64, Ordering::Relaxed);
+        self.max_lateness_ns.fetch_max(lateness.as_nanos() as u64, Ordering::Relaxed);
+        if lateness > LATENESS_THRESHOLD {
+            self.late_packets.fetch_add(packet_count as u64, Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_statistics(&self) -> LinkStatistics {
+        LinkStatistics {
+            delivered_packets: self.delivered_packets.load(Ordering::Relaxed),
+            late_packets: self.late_packets.load(Ordering::Relaxed),
+            max_lateness: Duration::from_nanos(self.max_lateness_ns.load(Ordering::Relaxed)),
+            ..self.bottleneck.lock().statistics
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 1000 bytes on the wire: 1 ms at 8 Mbps.
+    const PACKET_SIZE: usize = 1000 - ETHERNET_OVERHEAD;
+
+    fn create_bottleneck(settings: LinkSettings) -> (Bottleneck, Instant) {
+        let now = Instant::now();
+        (Bottleneck::new(LinkSettings { rate: 8_000_000, ..settings }, 1, now), now)
+    }
+
+    #[test]
+    fn queue_holds_a_fixed_time_at_any_rate() {
+        for (rate, expected_count) in [(8_000_000, 46), (80_000_000, 451)] {
+            let (mut bottleneck, now) = create_bottleneck(LinkSettings::default());
+            bottleneck.settings.rate = rate;
+            let accepted_count = (0..1000).filter_map(|_| bottleneck.offer_packet(now, PACKET_SIZE)).count();
+            assert_eq!(accepted_count, expected_count);
+            assert_eq!(bottleneck.statistics.overflow_packets, 1000 - expected_count as u64);
+        }
+    }
+
+    #[test]
+    fn delivery_follows_queueing_transmission_and_propagation() {
+        let (mut bottleneck, now) = create_bottleneck(LinkSettings::default());
+        assert_eq!(bottleneck.offer_packet(now, PACKET_SIZE), Some(now + Duration::from_micros(23_500)));
+        assert_eq!(bottleneck.offer_packet(now, PACKET_SIZE), Some(now + Duration::from_micros(24_500)));
+        let later = now + Duration::from_secs(1);
+        assert_eq!(bottleneck.offer_packet(later, PACKET_SIZE), Some(later + Duration::from_micros(23_500)));
+    }
+
+    #[test]
+    fn loss_and_jitter_follow_their_settings_without_reordering() {
+        let jitter = Duration::from_millis(10);
+        let (mut bottleneck, start) = create_bottleneck(LinkSettings { loss: 0.1, jitter, ..LinkSettings::default() });
+        let mut deliveries = Vec::new();
+        let mut max_delay = Duration::ZERO;
+        for now in (0..10_000).map(|index| start + Duration::from_millis(2 * index)) {
+            if let Some(delivery) = bottleneck.offer_packet(now, PACKET_SIZE) {
+                max_delay = max_delay.max(delivery - now);
+                deliveries.push(delivery);
+            }
+        }
+        assert!(deliveries.is_sorted());
+        assert!((8_850..9_150).contains(&deliveries.len()), "{} packets delivered", deliveries.len());
+        assert!((33_000..=33_500).contains(&max_delay.as_micros()), "max_delay is {max_delay:?}");
+    }
+
+    #[test]
+    fn size_limit_drops_only_larger_packets_and_a_cut_drops_all() {
+        let settings = LinkSettings { max_packet_size: Some(1500), ..LinkSettings::default() };
+        let (mut bottleneck, now) = create_bottleneck(settings);
+        assert!(bottleneck.offer_packet(now, 1500).is_some());
+        assert!(bottleneck.offer_packet(now, 1501).is_none());
+        bottleneck.settings.is_cut = true;
+        assert!(bottleneck.offer_packet(now, 40).is_none());
+    }
+}

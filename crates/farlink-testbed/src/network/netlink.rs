@@ -1,0 +1,86 @@
+//! The few rtnetlink requests that build a host's interfaces, in the calling thread's network namespace.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+use netlink_packet_core::{Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_route::address::{AddressAttribute, AddressMessage};
+use netlink_packet_route::link::{InfoData, InfoKind, InfoVeth, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+use nix::net::if_::if_nametoindex;
+
+use super::topology::PREFIX_LENGTH;
+
+const LAN_MTU: u32 = 9000;
+
+fn send_request(request: RouteNetlinkMessage, flags: u16) -> io::Result<()> {
+    let mut message = NetlinkMessage::from(request);
+    message.header.flags = NLM_F_REQUEST | NLM_F_ACK | flags;
+    let mut buffer = Vec::new();
+    message.emit(&mut buffer).map_err(io::Error::other)?;
+    let socket = netlink_sys::Socket::new(libc::NETLINK_ROUTE)?;
+    socket.send(&buffer, 0)?;
+    let (reply, _) = socket.recv_from_full()?;
+    match NetlinkMessage::<RouteNetlinkMessage>::deserialize(&reply).map_err(io::Error::other)?.payload {
+        NetlinkPayload::Error(error) if !error.is_ack() => Err(error.to_io()),
+        _ => Ok(()),
+    }
+}
+
+fn describe_link(name: &str, attributes: impl IntoIterator<Item = LinkAttribute>) -> LinkMessage {
+    let mut link = LinkMessage::default();
+    link.attributes.push(LinkAttribute::IfName(name.to_owned()));
+    link.attributes.extend(attributes);
+    link
+}
+
+/// A MAC address that follows from the IP address stays valid in ARP caches when a host restarts.
+fn describe_lan_interface(name: &str, address: Ipv4Addr, extra: LinkAttribute) -> LinkMessage {
+    let mac_address = [&[2, 0], &address.octets()[..]].concat();
+    describe_link(name, [LinkAttribute::Address(mac_address), LinkAttribute::Mtu(LAN_MTU), extra])
+}
+
+pub fn create_bridge(name: &str, address: Ipv4Addr) -> io::Result<()> {
+    let bridge = describe_lan_interface(name, address, LinkAttribute::LinkInfo(vec![LinkInfo::Kind(InfoKind::Bridge)]));
+    send_request(RouteNetlinkMessage::NewLink(bridge), NLM_F_CREATE)
+}
+
+/// Creates the port `port_name` on the bridge `lan_name`, whose other end is `lan_name` in `peer_namespace`.
+pub fn create_bridge_port(
+    lan_name: &str,
+    port_name: &str,
+    peer_namespace: BorrowedFd<'_>,
+    peer_address: Ipv4Addr,
+) -> io::Result<()> {
+    let peer = describe_lan_interface(lan_name, peer_address, LinkAttribute::NetNsFd(peer_namespace.as_raw_fd()));
+    let kind = vec![LinkInfo::Kind(InfoKind::Veth), LinkInfo::Data(InfoData::Veth(vec![InfoVeth::Peer(peer)]))];
+    let attributes = [
+        LinkAttribute::Mtu(LAN_MTU),
+        LinkAttribute::Controller(if_nametoindex(lan_name)?),
+        LinkAttribute::LinkInfo(kind),
+    ];
+    send_request(RouteNetlinkMessage::NewLink(describe_link(port_name, attributes)), NLM_F_CREATE)
+}
+
+pub fn set_link_up(name: &str, is_up: bool) -> io::Result<()> {
+    let mut link = describe_link(name, []);
+    link.header.change_mask = LinkFlags::Up;
+    link.header.flags.set(LinkFlags::Up, is_up);
+    send_request(RouteNetlinkMessage::SetLink(link), 0)
+}
+
+pub fn delete_link(name: &str) -> io::Result<()> {
+    send_request(RouteNetlinkMessage::DelLink(describe_link(name, [])), 0)
+}
+
+/// Assigns `address` to the interface and brings it up.
+pub fn enable_interface(name: &str, address: Ipv4Addr) -> io::Result<()> {
+    let mut message = AddressMessage::default();
+    message.header.family = AddressFamily::Inet;
+    message.header.prefix_len = PREFIX_LENGTH;
+    message.header.index = if_nametoindex(name)?;
+    message.attributes = vec![AddressAttribute::Local(address.into()), AddressAttribute::Address(address.into())];
+    send_request(RouteNetlinkMessage::NewAddress(message), NLM_F_CREATE)?;
+    set_link_up(name, true)
+}

@@ -1,0 +1,171 @@
+//! The backend that needs no privileges: TCP proxies on loopback addresses.
+//!
+//! It applies rate, delay, jitter and cuts to byte streams. It terminates TCP, so it hides congestion windows and
+//! slow start, and it stalls a stream where the emulator would drop packets. Random loss has no effect.
+
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::Rng;
+use socket2::SockRef;
+
+use super::link::Direction;
+use super::topology::Topology;
+
+const READ_SIZE: usize = 64 * 1024;
+/// IPv4 and TCP headers with timestamps.
+const HEADER_SIZE: usize = 52;
+/// Bounds a stream's bytes in flight to 8 MiB, as a receive window would.
+const MAX_READS_IN_FLIGHT: usize = 128;
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
+struct Shared {
+    topology: Arc<Topology>,
+    /// Counts each host's power losses. Its earlier connections carry nothing more.
+    power_epochs: Vec<AtomicU64>,
+}
+
+pub struct Proxy {
+    shared: Arc<Shared>,
+    /// A random range of 127.0.0.0/8, so that simultaneous testbeds share no address.
+    base_address: u32,
+    listeners: Mutex<Vec<TcpListener>>,
+}
+
+impl Proxy {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        let power_epochs = topology.hosts.iter().map(|_| AtomicU64::new(0)).collect();
+        let base_address = 127 << 24 | rand::rng().random_range(0x01_0000..0xfe_0000);
+        Self { shared: Arc::new(Shared { topology, power_epochs }), base_address, listeners: Mutex::default() }
+    }
+
+    pub fn get_address(&self, host_index: usize) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.base_address + host_index as u32)
+    }
+
+    pub fn power_off(&self, host_index: usize) {
+        self.shared.power_epochs[host_index].fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Starts a proxy from host `client` to `server_address` on host `server`, and returns its address.
+    pub fn create_route(&self, client: usize, server: usize, server_address: SocketAddr) -> io::Result<SocketAddr> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let address = listener.local_addr()?;
+        self.listeners.lock().push(listener.try_clone()?);
+        let shared = self.shared.clone();
+        thread::spawn(move || {
+            while let Ok((client_stream, _)) = listener.accept() {
+                let path = Path::new(shared.clone(), client, server);
+                thread::spawn(move || forward_connection(&path, &client_stream, server_address));
+            }
+        });
+        Ok(address)
+    }
+}
+
+impl Drop for Proxy {
+    /// Shutting a listener down fails its pending `accept`.
+    fn drop(&mut self) {
+        for listener in self.listeners.get_mut() {
+            let _ = SockRef::from(&*listener).shutdown(Shutdown::Both);
+        }
+    }
+}
+
+/// One direction of one connection.
+struct Path {
+    shared: Arc<Shared>,
+    source: usize,
+    destination: usize,
+    initial_epoch: u64,
+}
+
+impl Path {
+    fn new(shared: Arc<Shared>, source: usize, destination: usize) -> Self {
+        let path = Self { shared, source, destination, initial_epoch: 0 };
+        Self { initial_epoch: path.get_epoch(), ..path }
+    }
+
+    fn get_direction(&self) -> &Direction {
+        let topology = &self.shared.topology;
+        topology.get_direction(topology.hosts[self.source].site, topology.hosts[self.destination].site)
+    }
+
+    /// The result changes when either host loses power or the firewall loses its table.
+    fn get_epoch(&self) -> u64 {
+        let power_epochs = &self.shared.power_epochs;
+        let epochs =
+            [&power_epochs[self.source], &power_epochs[self.destination], &self.get_direction().firewall_epoch];
+        epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed)).sum()
+    }
+
+    /// Waits until the link accepts `length` bytes, and returns their delivery time and packet count. Returns `None`
+    /// if the connection can never carry anything again.
+    fn transmit_bytes(&self, length: usize) -> Option<(Instant, usize)> {
+        let topology = &self.shared.topology;
+        let segment_size = topology.mtu - HEADER_SIZE;
+        while self.get_epoch() == self.initial_epoch {
+            let mut bottleneck = self.get_direction().bottleneck.lock();
+            let now = Instant::now();
+            if topology.is_connected(self.source)
+                && topology.is_connected(self.destination)
+                && !bottleneck.is_blocked(length.min(segment_size) + HEADER_SIZE)
+                && bottleneck.get_backlog(now) <= bottleneck.settings.queue
+            {
+                let packet_count = length.div_ceil(segment_size).max(1);
+                let sizes = (0..packet_count).map(|index| segment_size.min(length - index * segment_size));
+                let delivery = sizes.fold(now, |_, size| bottleneck.transmit_packet(now, size + HEADER_SIZE));
+                return Some((delivery, packet_count));
+            }
+            drop(bottleneck);
+            thread::sleep(RETRY_INTERVAL);
+        }
+        None
+    }
+
+    /// Copies `input` to `output` until either closes. A connection that the link has forgotten discards its input.
+    fn forward_stream(&self, mut input: &TcpStream, mut output: &TcpStream) {
+        let (sender, receiver) = mpsc::sync_channel::<(Vec<u8>, Instant, usize)>(MAX_READS_IN_FLIGHT);
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                for (bytes, delivery, packet_count) in receiver {
+                    self.get_direction().wait_for_delivery(delivery, packet_count);
+                    if bytes.is_empty() || output.write_all(&bytes).is_err() {
+                        let _ = output.shutdown(Shutdown::Write);
+                        return;
+                    }
+                }
+            });
+            let mut buffer = vec![0; READ_SIZE];
+            loop {
+                let length = input.read(&mut buffer).unwrap_or(0);
+                let is_closed = self.transmit_bytes(length).is_some_and(|(delivery, packet_count)| {
+                    sender.send((buffer[..length].to_vec(), delivery, packet_count)).is_err()
+                });
+                if is_closed || length == 0 {
+                    break;
+                }
+            }
+            drop(sender);
+        });
+    }
+}
+
+fn forward_connection(path: &Path, client_stream: &TcpStream, server_address: SocketAddr) -> io::Result<()> {
+    // Stands in for the SYN: no connection reaches the server during a cut.
+    path.transmit_bytes(0).ok_or(io::ErrorKind::ConnectionReset)?;
+    let server_stream = TcpStream::connect(server_address)?;
+    client_stream.set_nodelay(true)?;
+    server_stream.set_nodelay(true)?;
+    let reverse_path = Path::new(path.shared.clone(), path.destination, path.source);
+    thread::scope(|scope| {
+        scope.spawn(|| reverse_path.forward_stream(&server_stream, client_stream));
+        path.forward_stream(client_stream, &server_stream);
+    });
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! Bare TCP through the link: the practical ceiling for an exchange, and other users' traffic.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use socket2::SockRef;
+
+use crate::{Host, Network};
+
+const BLOCK_SIZE: usize = 128 * 1024;
+static BLOCK: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+const CONTROL_INTERVAL: Duration = Duration::from_millis(1);
+/// A stream that makes no progress for this long fails the run.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The workload of [`run_striped_tcp`].
+#[derive(Clone, Debug)]
+pub struct StripedTcpOptions {
+    /// Bytes sent each way in one exchange.
+    pub bytes: u64,
+    /// The number of bulk connections, each of which carries both directions.
+    pub stream_count: usize,
+    /// The number of exchanges.
+    pub exchange_count: usize,
+    /// Idle time between exchanges.
+    pub idle_time: Duration,
+    /// Limits the payload of all streams together to this many bits per second each way.
+    pub pacing_rate: Option<u64>,
+}
+
+impl Default for StripedTcpOptions {
+    fn default() -> Self {
+        Self { bytes: 3_000_000_000, stream_count: 32, exchange_count: 3, idle_time: Duration::ZERO, pacing_rate: None }
+    }
+}
+
+/// What [`run_striped_tcp`] measured.
+#[derive(Clone, Debug, Default)]
+pub struct StripedTcpResult {
+    /// The time from the start of each exchange until both sides had received everything.
+    pub exchange_times: Vec<Duration>,
+    /// Sorted one-way latencies, from the scheduled send time, of small messages on a separate connection.
+    pub control_latencies: Vec<Duration>,
+}
+
+/// Exchanges data between sites 0 and 1 over parallel TCP connections, with no relay, framing or encryption.
+pub fn run_striped_tcp(network: &Network, options: &StripedTcpOptions) -> io::Result<StripedTcpResult> {
+    let mut connections = network.connect_hosts(Host::Site(0), Host::Site(1), options.stream_count + 1)?;
+    for stream in connections.iter().flatten() {
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(STALL_TIMEOUT))?;
+        stream.set_write_timeout(Some(STALL_TIMEOUT))?;
+        SockRef::from(stream).set_tcp_notsent_lowat(BLOCK_SIZE as u32)?;
+    }
+    let control = connections.pop().expect("the connection count is positive");
+    if let Some(rate) = options.pacing_rate {
+        let stream_rate = rate / options.stream_count as u64;
+        connections.iter().flatten().try_for_each(|stream| set_pacing_rate(stream, stream_rate))?;
+    }
+
+    let mut result = StripedTcpResult::default();
+    for exchange_index in 0..options.exchange_count {
+        if exchange_index > 0 {
+            thread::sleep(options.idle_time);
+        }
+        let is_finished = AtomicBool::new(false);
+        let start = Instant::now();
+        thread::scope(|scope| {
+            let probes = [0, 1].map(|side| start_probe(scope, &control[side], &control[1 - side], start, &is_finished));
+            let outcome = exchange_bytes(&connections, options.bytes);
+            result.exchange_times.push(start.elapsed());
+            is_finished.store(true, Ordering::Relaxed);
+            for probe in probes {
+                result.control_latencies.extend(join_thread(probe)?);
+            }
+            outcome
+        })?;
+    }
+    result.control_latencies.sort();
+    Ok(result)
+}
+
+fn join_thread<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+}
+
+/// Sends `bytes` each way. Each block goes to whichever stream can take it, after a 4-byte length; 0 ends a stream.
+fn exchange_bytes(connections: &[[TcpStream; 2]], bytes: u64) -> io::Result<()> {
+    let send_blocks = |mut stream: &TcpStream, claimed_bytes: &AtomicU64| loop {
+        let offset = claimed_bytes.fetch_add(BLOCK_SIZE as u64, Ordering::Relaxed);
+        let length = bytes.saturating_sub(offset).min(BLOCK_SIZE as u64) as usize;
+        SockRef::from(stream)
+            .send_with_flags(&(length as u32).to_le_bytes(), if length > 0 { libc::MSG_MORE } else { 0 })?;
+        if length == 0 {
+            return Ok(0);
+        }
+        stream.write_all(&BLOCK[..length])?;
+    };
+    let receive_blocks = |mut stream: &TcpStream| {
+        let (mut block, mut length, mut received_bytes) = (vec![0; BLOCK_SIZE], [0; 4], 0);
+        loop {
+            stream.read_exact(&mut length)?;
+            match u32::from_le_bytes(length) as usize {
+                0 => return Ok(received_bytes),
+                length => stream.read_exact(&mut block[..length]).map(|()| received_bytes += length as u64)?,
+            }
+        }
+    };
+    let claimed_bytes = [AtomicU64::new(0), AtomicU64::new(0)];
+    let received_bytes = thread::scope(|scope| {
+        let mut threads = Vec::new();
+        for (stream, claimed_bytes) in connections.iter().flat_map(|ends| ends.iter().zip(&claimed_bytes)) {
+            threads.push(scope.spawn(move || send_blocks(stream, claimed_bytes)));
+            threads.push(scope.spawn(move || receive_blocks(stream)));
+        }
+        threads.into_iter().map(join_thread).sum::<io::Result<u64>>()
+    })?;
+    if received_bytes != 2 * bytes {
+        return Err(io::Error::other(format!("received {received_bytes} bytes, expected {}", 2 * bytes)));
+    }
+    Ok(())
+}
+
+/// Sends one byte every `CONTROL_INTERVAL` until `is_finished`. The returned thread collects their latencies.
+fn start_probe<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    mut sender: &'scope TcpStream,
+    mut receiver: &'scope TcpStream,
+    start: Instant,
+    is_finished: &'scope AtomicBool,
+) -> ScopedJoinHandle<'scope, io::Result<Vec<Duration>>> {
+    scope.spawn(move || {
+        for index in 0.. {
+            thread::sleep((start + CONTROL_INTERVAL * index).saturating_duration_since(Instant::now()));
+            let is_last = is_finished.load(Ordering::Relaxed);
+            if sender.write_all(&[u8::from(is_last)]).is_err() || is_last {
+                return;
+            }
+        }
+    });
+    scope.spawn(move || {
+        let (mut latencies, mut is_last) = (Vec::new(), [0]);
+        while is_last == [0] {
+            receiver.read_exact(&mut is_last)?;
+            latencies.push((start + CONTROL_INTERVAL * latencies.len() as u32).elapsed());
+        }
+        Ok(latencies)
+    })
+}
+
+#[allow(unsafe_code)]
+fn set_pacing_rate(stream: &TcpStream, bits_per_second: u64) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    let bytes_per_second = u32::try_from(bits_per_second / 8).unwrap_or(u32::MAX);
+    let value = (&raw const bytes_per_second).cast();
+    // SAFETY: the descriptor is open, and `value` points to 4 readable bytes.
+    let status = unsafe { libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, 4) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Other users' TCP flows on a link, in both directions, until dropped.
+pub struct CompetingTraffic {
+    streams: Vec<Arc<TcpStream>>,
+    received_bytes: Arc<AtomicU64>,
+}
+
+impl CompetingTraffic {
+    /// Starts `flow_count` Reno flows each way between two sites, limited to `rate` bits per second in total.
+    pub fn start(network: &Network, sites: [usize; 2], flow_count: usize, rate: Option<u64>) -> io::Result<Self> {
+        let mut traffic = Self { streams: Vec::new(), received_bytes: Arc::default() };
+        for stream in
+            network.connect_hosts(Host::Site(sites[0]), Host::Site(sites[1]), flow_count)?.into_iter().flatten()
+        {
+            SockRef::from(&stream).set_tcp_congestion(b"reno")?;
+            // Closing then discards unsent data, so that the flows end at once.
+            SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+            if let Some(rate) = rate {
+                set_pacing_rate(&stream, rate / flow_count as u64)?;
+            }
+            let (sender, received_bytes) = (Arc::new(stream), traffic.received_bytes.clone());
+            let receiver = sender.clone();
+            traffic.streams.push(sender.clone());
+            thread::spawn(move || while (&*sender).write_all(&BLOCK).is_ok() {});
+            thread::spawn(move || {
+                let mut block = vec![0; BLOCK_SIZE];
+                while let Ok(length @ 1..) = (&*receiver).read(&mut block) {
+                    received_bytes.fetch_add(length as u64, Ordering::Relaxed);
+                }
+            });
+        }
+        Ok(traffic)
+    }
+
+    /// Returns the payload bytes that the flows have delivered, in both directions together.
+    pub fn get_received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for CompetingTraffic {
+    fn drop(&mut self) {
+        for stream in &self.streams {
+            let _ = stream.shutdown(Shutdown::Both);
+        }
+    }
+}

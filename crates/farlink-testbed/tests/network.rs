@@ -1,0 +1,151 @@
+//! Real TCP through both backends. The emulator's tests need root, or `unshare --map-root-user` and a usable
+//! `/dev/net/tun`.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use farlink_testbed::{
+    Backend, CompetingTraffic, Host, LinkSettings, Network, NetworkOptions, StripedTcpOptions, run_striped_tcp,
+};
+
+/// How long a connection must stay silent to count as blocked.
+const SILENCE: Duration = Duration::from_millis(400);
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn create_link() -> LinkSettings {
+    LinkSettings { rate: 200_000_000, delay: Duration::from_millis(5), ..LinkSettings::default() }
+}
+
+fn start_network(force_proxy: bool, link: LinkSettings) -> Network {
+    let options = NetworkOptions { gateway_counts: vec![2, 1, 0], link, force_proxy, ..NetworkOptions::default() };
+    let network = Network::start(&options).unwrap();
+    assert!(force_proxy || network.get_backend() == Backend::Emulator, "{:?}", network.get_backend());
+    network
+}
+
+fn connect(network: &Network, client: Host, server: Host) -> [TcpStream; 2] {
+    network.connect_hosts(client, server, 1).unwrap().remove(0)
+}
+
+fn receive(mut stream: &TcpStream, length: usize, timeout: Duration) -> Result<Vec<u8>, ErrorKind> {
+    let mut bytes = vec![0; length];
+    stream.set_read_timeout(Some(timeout)).unwrap();
+    stream.read_exact(&mut bytes).map(|()| bytes).map_err(|error| error.kind())
+}
+
+#[track_caller]
+fn assert_delivered([sender, receiver]: &[TcpStream; 2], length: usize) {
+    let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+    let received = std::thread::scope(|scope| {
+        scope.spawn(|| { sender }.write_all(&bytes).unwrap());
+        receive(receiver, length, DELIVERY_TIMEOUT)
+    });
+    assert!(received == Ok(bytes), "received {:?} of {length} bytes", received.map(|bytes| bytes.len()));
+}
+
+#[track_caller]
+fn assert_blocked([sender, receiver]: &[TcpStream; 2], length: usize) {
+    { sender }.write_all(&vec![0; length]).unwrap();
+    assert_eq!(receive(receiver, length, SILENCE), Err(ErrorKind::WouldBlock));
+}
+
+#[test]
+fn exchange_is_never_faster_than_the_link() {
+    for force_proxy in [false, true] {
+        let network = start_network(force_proxy, create_link());
+        let options = StripedTcpOptions { bytes: 5_000_000, stream_count: 4, exchange_count: 1, ..Default::default() };
+        let result = run_striped_tcp(&network, &options).unwrap();
+        assert!(result.exchange_times[0] >= Duration::from_millis(205), "{:?}", result.exchange_times);
+        assert!(result.control_latencies[0] >= Duration::from_millis(5));
+        assert!(network.get_statistics().wire_bytes > 10_000_000);
+    }
+}
+
+#[test]
+fn stream_stays_intact_when_losses_split_offloaded_packets() {
+    let network = start_network(false, LinkSettings { loss: 0.03, rate: 1_000_000_000, ..create_link() });
+    assert_delivered(&connect(&network, Host::Gateway(0), Host::Gateway(2)), 20_000_000);
+    assert!(network.get_statistics().lost_packets > 20);
+}
+
+#[test]
+fn cut_affects_one_site_pair_until_it_heals() {
+    for force_proxy in [false, true] {
+        let network = start_network(force_proxy, create_link());
+        let connection = connect(&network, Host::Site(0), Host::Site(1));
+        network.set_link(0, 1, LinkSettings { is_cut: true, ..create_link() });
+        assert_blocked(&connection, 1);
+        assert_delivered(&connect(&network, Host::Site(0), Host::Site(2)), 1000);
+        network.set_link(0, 1, create_link());
+        assert_eq!(receive(&connection[1], 1, DELIVERY_TIMEOUT), Ok(vec![0]));
+    }
+}
+
+#[test]
+fn gateway_cut_spares_the_other_gateway() {
+    for force_proxy in [false, true] {
+        let network = start_network(force_proxy, create_link());
+        let connection = connect(&network, Host::Gateway(0), Host::Gateway(2));
+        network.set_wan_cut(Host::Gateway(0), true);
+        assert_blocked(&connection, 1);
+        assert_delivered(&connect(&network, Host::Gateway(1), Host::Gateway(2)), 1000);
+    }
+}
+
+#[test]
+fn size_limit_blocks_only_large_packets() {
+    for force_proxy in [false, true] {
+        let network = start_network(force_proxy, LinkSettings { max_packet_size: Some(1500), ..create_link() });
+        let connection = connect(&network, Host::Site(0), Host::Site(1));
+        assert_delivered(&connection, 1000);
+        assert_blocked(&connection, 5000);
+    }
+}
+
+#[test]
+fn forgotten_connections_stay_silent_and_new_ones_work() {
+    for force_proxy in [false, true] {
+        let network = start_network(force_proxy, create_link());
+        for _ in 0..2 {
+            let connection = connect(&network, Host::Site(0), Host::Site(1));
+            assert_delivered(&connection, 1000);
+            network.forget_connections(0, 1);
+            assert_blocked(&connection, 1);
+        }
+    }
+}
+
+#[test]
+fn host_without_power_sends_no_reset_and_restarts_without_connections() {
+    let network = start_network(false, create_link());
+    let gateway = Host::Gateway(0);
+    let [wan_peer, wan_end] = connect(&network, Host::Gateway(2), gateway);
+    let address = (network.get_lan_address(gateway), 7400);
+    let listener = network.run_on_host(gateway, || std::net::TcpListener::bind(address)).unwrap();
+    let lan_peer = network.run_on_host(Host::Site(0), || TcpStream::connect(address)).unwrap();
+    let lan_end = listener.accept().unwrap();
+
+    network.power_off(gateway).unwrap();
+    drop((wan_end, lan_end, listener));
+    for mut peer in [&wan_peer, &lan_peer] {
+        peer.write_all(&[0]).unwrap();
+        assert_eq!(receive(peer, 1, SILENCE), Err(ErrorKind::WouldBlock));
+    }
+    network.power_on(gateway).unwrap();
+    for peer in [&wan_peer, &lan_peer] {
+        assert_eq!(receive(peer, 1, DELIVERY_TIMEOUT), Err(ErrorKind::ConnectionReset));
+    }
+}
+
+#[test]
+fn competing_traffic_uses_the_link() {
+    let network = start_network(false, create_link());
+    let traffic = CompetingTraffic::start(&network, [0, 1], 2, Some(50_000_000)).unwrap();
+    let deadline = Instant::now() + DELIVERY_TIMEOUT;
+    while traffic.get_received_bytes() < 2_000_000 {
+        assert!(Instant::now() < deadline, "received {} bytes", traffic.get_received_bytes());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(network.get_statistics().wire_bytes >= 2_000_000);
+}
