@@ -1,0 +1,215 @@
+//! Operations that move data without combining it.
+
+use std::collections::VecDeque;
+
+use super::tree::{broadcast_in_tree, gather_in_tree, scatter_in_tree};
+use super::{Participant, Root, RootedCall, compute_ranges, select_leader};
+use crate::group::{Group, SiteMembers};
+use crate::schedule::{Block, Builder, Payload, Schedule, Value};
+
+/// An all-to-all goes through leaders while each block is at most this long...
+const MAX_AGGREGATED_BLOCK_LENGTH: usize = 1 << 10;
+/// ...and all blocks together, which bounds a leader's memory, are at most this long.
+const MAX_AGGREGATED_TOTAL_LENGTH: usize = 64 << 20;
+
+impl Participant {
+    /// Copies the root's `payload` to every member. The output, except at the root, is the data that `block` describes.
+    pub fn plan_broadcast(&self, root: Root, payload: Option<Payload>, block: Block) -> Schedule {
+        let call = self.resolve_root(root);
+        let mut builder = self.create_builder();
+        let value = (call.root == self.rank).then(|| builder.add_input(payload.expect("the root has a payload")));
+        if let Some(value) = self.broadcast_value(&mut builder, &call, value, block.length)
+            && call.root != self.rank
+        {
+            builder.add_output(value, block.layout);
+        }
+        builder.finish_schedule()
+    }
+
+    /// Sends each member's `payload` to the root. There, `blocks` and the outputs have one entry for each peer.
+    pub fn plan_gather(&self, root: Root, payload: Option<Payload>, blocks: Vec<Block>) -> Schedule {
+        let call = self.resolve_root(root);
+        let sends = (root != Root::ThisRank).then(|| (call.root, payload.expect("a member has a payload")));
+        let receives = if call.root == self.rank { pair_with_members(call.group, blocks) } else { Vec::new() };
+        self.plan_transfers(Vec::from_iter(sends), receives)
+    }
+
+    /// Sends the root's `payloads`, one for each peer, to the members. The output is the data that `block` describes.
+    pub fn plan_scatter(&self, root: Root, payloads: Vec<Payload>, block: Option<Block>) -> Schedule {
+        let call = self.resolve_root(root);
+        let sends = if call.root == self.rank { pair_with_members(call.group, payloads) } else { Vec::new() };
+        let receives = (root != Root::ThisRank).then(|| (call.root, block.expect("a member has a block")));
+        self.plan_transfers(sends, Vec::from_iter(receives))
+    }
+
+    /// Copies `payload` to every peer. `blocks` and the outputs have one entry for each peer.
+    pub fn plan_all_gather(&self, payload: Payload, blocks: Vec<Block>) -> Schedule {
+        let peers = self.get_peers();
+        assert_eq!(blocks.len(), peers.get_size(), "blocks must have one entry for each peer");
+        let mut builder = self.create_builder();
+        let input = builder.add_input(payload);
+        if self.is_intercommunicator() {
+            // A member does not know the lengths in its own group, so it broadcasts its data itself.
+            self.broadcast_value(&mut builder, &self.resolve_root(Root::ThisRank), Some(input), input.length);
+            for (index, block) in blocks.into_iter().enumerate() {
+                let value =
+                    self.broadcast_value(&mut builder, &self.resolve_root(Root::Peer(index)), None, block.length);
+                builder.add_output(value.expect("every member receives a broadcast"), block.layout);
+            }
+            return builder.finish_schedule();
+        }
+        let input = builder.check_length(input, blocks[self.get_index()].length);
+        let mut values = vec![None; blocks.len()];
+        for site in peers.get_sites() {
+            let indexes = list_indexes(peers, site);
+            let lengths: Vec<usize> = indexes.iter().map(|&index| blocks[index].length).collect();
+            let gathered = gather_in_tree(&mut builder, &site.members, Some(input), &lengths);
+            let call = RootedCall { root: site.members[0], root_site: site, group: peers };
+            let whole = self.broadcast_value(&mut builder, &call, gathered, lengths.iter().sum());
+            for (index, range) in indexes.into_iter().zip(compute_ranges(lengths)) {
+                values[index] = whole.map(|whole| whole.get_slice(range));
+            }
+        }
+        for (value, block) in values.into_iter().zip(blocks) {
+            builder.add_output(value.expect("every member receives a broadcast"), block.layout);
+        }
+        builder.finish_schedule()
+    }
+
+    /// Sends one of `payloads` to each peer, where all blocks of all members have the same length.
+    /// The outputs are one `block` from each peer.
+    ///
+    /// Small blocks travel through one leader a site, in one message for each pair of sites.
+    pub fn plan_all_to_all(&self, payloads: Vec<Payload>, block: Block) -> Schedule {
+        let (group, size, length) = (&self.group, self.get_peers().get_size(), block.length);
+        if self.is_intercommunicator()
+            || length > MAX_AGGREGATED_BLOCK_LENGTH
+            || length.saturating_mul(size * size) > MAX_AGGREGATED_TOTAL_LENGTH
+        {
+            return self.plan_all_to_all_varying(payloads, vec![block; size]);
+        }
+        assert_eq!(payloads.len(), size, "payloads must have one entry for each peer");
+        let mut builder = self.create_builder();
+        let site = group.find_site(self.get_index());
+        let (leader, local_count) = (site.members[0], site.members.len());
+        let get_block = |value: Value, index: usize| value.get_slice(index * length..(index + 1) * length);
+
+        // A row holds one member's blocks, grouped by site. `order` maps a position in a row to a group index.
+        let order: Vec<usize> = group.get_sites().iter().flat_map(|site| list_indexes(group, site)).collect();
+        let add_input = |payload| {
+            let input = builder.add_input(payload);
+            builder.check_length(input, length)
+        };
+        let inputs: Vec<Value> = payloads.into_iter().map(add_input).collect();
+        let row = builder.concatenate_values(order.iter().map(|&index| inputs[index]));
+        let row_lengths = vec![size * length; local_count];
+        let sent_rows = gather_in_tree(&mut builder, &site.members, Some(row), &row_lengths);
+
+        let received_rows = sent_rows.map(|rows| {
+            let column_ranges = compute_ranges(group.get_sites().iter().map(|site| site.members.len()));
+            // Each matrix has a row for each destination and a column for each source.
+            let mut matrices = Vec::new();
+            for (other_site, columns) in group.get_sites().iter().zip(column_ranges) {
+                let blocks = columns.flat_map(|column| (0..local_count).map(move |row| row * size + column));
+                let outgoing = builder.concatenate_values(blocks.map(|index| get_block(rows, index)));
+                let other_leader = other_site.members[0];
+                let incoming = builder
+                    .transfer_value(leader, other_leader, Some(outgoing), outgoing.length)
+                    .or_else(|| builder.transfer_value(other_leader, leader, None, outgoing.length));
+                matrices
+                    .push((incoming.expect("a leader receives from every site"), other_site.members.len() * length));
+            }
+            builder.concatenate_values((0..local_count).flat_map(|row| {
+                matrices.iter().map(move |&(matrix, width)| matrix.get_slice(row * width..(row + 1) * width))
+            }))
+        });
+        let row =
+            scatter_in_tree(&mut builder, &site.members, received_rows, &row_lengths).expect("this rank is a member");
+        let mut positions: Vec<usize> = (0..size).collect();
+        positions.sort_by_key(|&position| order[position]);
+        for position in positions {
+            builder.add_output(get_block(row, position), block.layout.clone());
+        }
+        builder.finish_schedule()
+    }
+
+    /// Sends one of `payloads` to each peer, directly. `blocks` and the outputs have one entry for each peer.
+    /// An empty block costs no message.
+    pub fn plan_all_to_all_varying(&self, payloads: Vec<Payload>, blocks: Vec<Block>) -> Schedule {
+        self.plan_transfers(pair_with_members(self.get_peers(), payloads), pair_with_members(self.get_peers(), blocks))
+    }
+
+    /// Exchanges data with neighbors, which are indexes of peers and may repeat. Messages between two ranks match in
+    /// list order. There is one output for each of `receives`.
+    pub fn plan_neighbor_exchange(&self, sends: Vec<(usize, Payload)>, receives: Vec<(usize, Block)>) -> Schedule {
+        let members = self.get_peers().get_members();
+        let sends = sends.into_iter().map(|(index, payload)| (members[index], payload)).collect();
+        self.plan_transfers(sends, receives.into_iter().map(|(index, block)| (members[index], block)).collect())
+    }
+
+    /// Posts every message at once. They share a tag, so the transport keeps them in order for each pair of ranks.
+    fn plan_transfers(&self, sends: Vec<(u32, Payload)>, receives: Vec<(u32, Block)>) -> Schedule {
+        let mut builder = self.create_builder();
+        let mut own_inputs = VecDeque::new();
+        for (destination, payload) in sends.into_iter().filter(|(_, payload)| !payload.data.is_empty()) {
+            let input = builder.add_input(payload);
+            if destination == self.rank {
+                own_inputs.push_back(input);
+            } else {
+                builder.add_send(destination, 0, input);
+            }
+        }
+        for (source, block) in receives {
+            let value = if block.length == 0 {
+                builder.concatenate_values([])
+            } else if source == self.rank {
+                let input = own_inputs.pop_front().unwrap_or_else(|| builder.concatenate_values([]));
+                builder.check_length(input, block.length)
+            } else {
+                builder.add_receive(source, 0, block.length)
+            };
+            builder.add_output(value, block.layout);
+        }
+        builder.finish_schedule()
+    }
+
+    /// Copies `value` from the root to every member of the call's group.
+    fn broadcast_value(
+        &self,
+        builder: &mut Builder,
+        call: &RootedCall,
+        value: Option<Value>,
+        length: usize,
+    ) -> Option<Value> {
+        let local_members = call.group.get_site_members(call.root_site.site);
+        let is_root_member = call.group.find_index(call.root).is_some();
+        let mut pieces = Vec::new();
+        for (piece_index, range) in self.cut_pieces(length, 1) {
+            let length = range.len();
+            let mut held = value.map(|value| value.get_slice(range));
+            let mut sender = call.root;
+            if is_root_member {
+                sender = select_leader(local_members, Some(call.root), piece_index);
+                held = broadcast_in_tree(builder, local_members, call.root, held, length);
+                pieces.extend(held);
+            }
+            for site in call.group.get_sites().iter().filter(|site| !is_root_member || site.site != call.root_site.site)
+            {
+                let leader = select_leader(&site.members, None, piece_index);
+                let received = builder.transfer_value(sender, leader, held, length);
+                pieces.extend(broadcast_in_tree(builder, &site.members, leader, received, length));
+            }
+        }
+        (!pieces.is_empty()).then(|| builder.concatenate_values(pieces))
+    }
+}
+
+/// Returns the index in `group` of each member of `site`.
+pub(super) fn list_indexes(group: &Group, site: &SiteMembers) -> Vec<usize> {
+    site.members.iter().map(|&member| group.find_index(member).expect("the site belongs to the group")).collect()
+}
+
+fn pair_with_members<T>(group: &Group, items: Vec<T>) -> Vec<(u32, T)> {
+    assert_eq!(items.len(), group.get_size(), "the list must have one entry for each peer");
+    group.get_members().iter().copied().zip(items).collect()
+}

@@ -1,0 +1,340 @@
+//! Operations that combine data.
+//!
+//! A group is cut into *segments* that each lie within one site: whole sites for a commutative operation, and runs of
+//! consecutive members otherwise. A tree reduces each segment, and the partial results are folded in segment order.
+//! The order therefore depends neither on timing, nor on the root, nor on the leaders.
+
+use bytes::Bytes;
+use farlink_codec::Layout;
+
+use super::distribution::list_indexes;
+use super::tree::{broadcast_in_tree, combine_in_tree, scatter_in_tree};
+use super::{Participant, Root, compute_ranges, select_leader};
+use crate::group::Group;
+use crate::schedule::{Builder, Payload, Schedule, Value};
+
+/// The properties of a reduction that shape its schedule. The function itself is the executor's
+/// [`Reducer`](crate::Reducer).
+#[derive(Clone, Debug)]
+pub struct Reduction {
+    /// The layout of one element.
+    pub layout: Layout,
+    /// The packed size of one element, in bytes. Data is cut only between elements.
+    pub element_size: usize,
+    /// Whether operands may be combined out of group order.
+    pub is_commutative: bool,
+    /// Whether no send may depend on a reduction, because the reducer is available only when the caller waits.
+    ///
+    /// Each rank that needs a result then receives all operands, which costs the group's size times the memory and
+    /// the traffic.
+    pub is_deferred: bool,
+}
+
+impl Participant {
+    /// Waits until every peer has entered the call. There is no output.
+    pub fn plan_barrier(&self) -> Schedule {
+        let reduction = Reduction { layout: Layout::BYTES, element_size: 1, is_commutative: true, is_deferred: false };
+        let mut builder = self.create_builder();
+        let input = builder.concatenate_values([]);
+        self.reduce_to_all(&mut builder, input, &reduction);
+        builder.finish_schedule()
+    }
+
+    /// Combines each member's `data` of `length` bytes. The output, at the root, is the result.
+    pub fn plan_reduce(&self, root: Root, data: Option<Bytes>, length: usize, reduction: &Reduction) -> Schedule {
+        let call = self.resolve_root(root);
+        let mut builder = self.create_builder();
+        let input =
+            (root != Root::ThisRank).then(|| add_operand(&mut builder, data.expect("a member has data"), reduction));
+        // Only members of the reducing group take part, so an intercommunicator's root has no helpers.
+        let helpers = if self.is_intercommunicator() { &[call.root][..] } else { &call.root_site.members };
+        if let Some(result) =
+            self.reduce_to_root(&mut builder, call.group, input, length, (call.root, helpers), reduction)
+        {
+            builder.add_output(result, reduction.layout.clone());
+        }
+        builder.finish_schedule()
+    }
+
+    /// Combines the `data` of every peer. The output is the result, which is identical at every member.
+    pub fn plan_all_reduce(&self, data: Bytes, reduction: &Reduction) -> Schedule {
+        let mut builder = self.create_builder();
+        let input = add_operand(&mut builder, data, reduction);
+        let result = self.reduce_to_all(&mut builder, input, reduction);
+        builder.add_output(result, reduction.layout.clone());
+        builder.finish_schedule()
+    }
+
+    /// Combines the `data` of every peer, and cuts the result into `lengths`, one for each member of this rank's
+    /// group. The output is this rank's part.
+    pub fn plan_reduce_scatter(&self, data: Bytes, lengths: &[usize], reduction: &Reduction) -> Schedule {
+        assert_eq!(lengths.len(), self.group.get_size(), "lengths must have one entry for each member");
+        assert_eq!(lengths.iter().sum::<usize>(), data.len(), "lengths must add up to the length of data");
+        let ranges = compute_ranges(lengths.iter().copied());
+        let mut builder = self.create_builder();
+        let input = add_operand(&mut builder, data, reduction);
+        let mut output = None;
+        if self.is_intercommunicator() {
+            // Neither group knows the other's lengths, so each site receives the whole result.
+            output =
+                Some(self.reduce_to_all(&mut builder, input, reduction).get_slice(ranges[self.get_index()].clone()));
+        } else if reduction.is_deferred {
+            for (&member, range) in self.group.get_members().iter().zip(ranges) {
+                let part = input.get_slice(range);
+                output = self
+                    .reduce_to_root(&mut builder, &self.group, Some(part), part.length, (member, &[]), reduction)
+                    .or(output);
+            }
+        } else {
+            for site in self.group.get_sites() {
+                let indexes = list_indexes(&self.group, site);
+                let part =
+                    builder.concatenate_values(indexes.iter().map(|&index| input.get_slice(ranges[index].clone())));
+                let root = (site.members[0], &site.members[..]);
+                let result = self.reduce_to_root(&mut builder, &self.group, Some(part), part.length, root, reduction);
+                let site_lengths: Vec<usize> = indexes.iter().map(|&index| lengths[index]).collect();
+                output = scatter_in_tree(&mut builder, &site.members, result, &site_lengths).or(output);
+            }
+        }
+        builder.add_output(output.expect("this rank is a member"), reduction.layout.clone());
+        builder.finish_schedule()
+    }
+
+    /// Combines the `data` of the members before this rank, and its own if `is_inclusive`. The output is the result;
+    /// the first member of an exclusive scan has none. A scan is not defined on an intercommunicator.
+    pub fn plan_scan(&self, data: Bytes, is_inclusive: bool, reduction: &Reduction) -> Schedule {
+        assert!(!self.is_intercommunicator(), "a scan is not defined on an intercommunicator");
+        let mut builder = self.create_builder();
+        let input = add_operand(&mut builder, data, reduction);
+        let (members, index) = (self.group.get_members(), self.get_index());
+        let mut pieces = Vec::new();
+        if reduction.is_deferred {
+            for &destination in &members[index + 1..] {
+                builder.transfer_value(self.rank, destination, Some(input), input.length);
+            }
+            let receive = |&source: &u32| builder.transfer_value(source, self.rank, None, input.length);
+            let operands: Vec<Value> =
+                members[..index].iter().filter_map(receive).chain(is_inclusive.then_some(input)).collect();
+            pieces.extend(fold_values(&mut builder, operands, reduction));
+        } else {
+            for (piece_index, range) in self.cut_pieces(input.length, reduction.element_size) {
+                pieces.extend(self.scan_piece(
+                    &mut builder,
+                    input.get_slice(range),
+                    piece_index,
+                    is_inclusive,
+                    reduction,
+                ));
+            }
+        }
+        if !pieces.is_empty() {
+            let result = builder.concatenate_values(pieces);
+            builder.add_output(result, reduction.layout.clone());
+        }
+        builder.finish_schedule()
+    }
+
+    /// Scans each run, and prepends the total of the earlier runs, which one leader at each site accumulates.
+    fn scan_piece(
+        &self,
+        builder: &mut Builder,
+        input: Value,
+        piece_index: usize,
+        is_inclusive: bool,
+        reduction: &Reduction,
+    ) -> Option<Value> {
+        let length = input.length;
+        let runs: Vec<_> = self.group.get_runs().collect();
+        let sites = self.group.get_sites();
+        let last_runs: Vec<_> = sites.iter().map(|site| runs.iter().rposition(|run| run.1.site == site.site)).collect();
+        let (mut accumulated, mut result) = (None, None);
+        for (run_index, &(run, run_site)) in runs.iter().enumerate() {
+            let mut prefix = None;
+            if run_index > 0 {
+                let leader = select_leader(&run_site.members, None, piece_index);
+                let first = builder.transfer_value(leader, run[0], accumulated, length);
+                prefix = broadcast_in_tree(builder, run, run[0], first, length);
+            }
+            let mut total = None;
+            if let Some(position) = run.iter().position(|&member| member == self.rank) {
+                let (exclusive, inclusive) = scan_by_doubling(builder, run, position, input, is_inclusive, reduction);
+                let local = if is_inclusive { Some(inclusive) } else { exclusive };
+                result = fold_values(builder, prefix.into_iter().chain(local), reduction);
+                total = Some(inclusive);
+            }
+            let last_member = run[run.len() - 1];
+            let run_leader = select_leader(run, Some(last_member), piece_index);
+            let total = builder.transfer_value(last_member, run_leader, total, length);
+            for (site, _) in sites.iter().zip(&last_runs).filter(|(_, last_run)| **last_run > Some(run_index)) {
+                let leader = select_leader(&site.members, None, piece_index);
+                if let Some(total) = builder.transfer_value(run_leader, leader, total, length) {
+                    accumulated = fold_values(builder, accumulated.into_iter().chain([total]), reduction);
+                }
+            }
+        }
+        result
+    }
+
+    /// Reduces `input` over the peers, for every member.
+    fn reduce_to_all(&self, builder: &mut Builder, input: Value, reduction: &Reduction) -> Value {
+        let mut pieces = Vec::new();
+        for (sources, destinations) in self.list_directions() {
+            let is_source = sources.find_index(self.rank).is_some();
+            if reduction.is_deferred {
+                let operands = share_operands(builder, sources, destinations.get_members(), input);
+                pieces.extend(operands.map(|operands| reduce_locally(builder, sources, &operands, reduction)));
+                continue;
+            }
+            for (piece_index, range) in self.cut_pieces(input.length, reduction.element_size) {
+                let (length, piece) = (range.len(), is_source.then(|| input.get_slice(range)));
+                let partials = reduce_segments(builder, sources, piece, length, None, piece_index, reduction);
+                for site in destinations.get_sites() {
+                    let leader = select_leader(&site.members, None, piece_index);
+                    let result = fold_partials(builder, &partials, leader, length, reduction);
+                    pieces.extend(broadcast_in_tree(builder, &site.members, leader, result, length));
+                }
+            }
+        }
+        builder.concatenate_values(pieces)
+    }
+
+    /// Returns each group that sends, with the group that receives its data.
+    fn list_directions(&self) -> Vec<(&Group, &Group)> {
+        let mut directions = vec![(&self.group, self.get_peers())];
+        directions.extend(self.remote_group.as_ref().map(|remote_group| (remote_group, &self.group)));
+        directions
+    }
+
+    /// Reduces `input` over `group` to `root`. The `helpers`, which include the root, fold one piece each.
+    fn reduce_to_root(
+        &self,
+        builder: &mut Builder,
+        group: &Group,
+        input: Option<Value>,
+        length: usize,
+        (root, helpers): (u32, &[u32]),
+        reduction: &Reduction,
+    ) -> Option<Value> {
+        if reduction.is_deferred {
+            let transfer = |&member: &u32| builder.transfer_value(member, root, input, length);
+            let operands: Vec<Value> = group.get_members().iter().filter_map(transfer).collect();
+            return (root == self.rank).then(|| reduce_locally(builder, group, &operands, reduction));
+        }
+        let mut pieces = Vec::new();
+        for (piece_index, range) in self.cut_pieces(length, reduction.element_size) {
+            let (length, piece) = (range.len(), input.map(|input| input.get_slice(range)));
+            let partials = reduce_segments(builder, group, piece, length, Some(root), piece_index, reduction);
+            let leader = select_leader(helpers, Some(root), piece_index);
+            let result = fold_partials(builder, &partials, leader, length, reduction);
+            pieces.extend(builder.transfer_value(leader, root, result, length));
+        }
+        (root == self.rank).then(|| builder.concatenate_values(pieces))
+    }
+}
+
+fn add_operand(builder: &mut Builder, data: Bytes, reduction: &Reduction) -> Value {
+    builder.add_input(Payload { data, layout: reduction.layout.clone() })
+}
+
+fn list_segments<'a>(group: &'a Group, reduction: &Reduction) -> Vec<&'a [u32]> {
+    if reduction.is_commutative {
+        group.get_sites().iter().map(|site| &site.members[..]).collect()
+    } else {
+        group.get_runs().map(|(run, _)| run).collect()
+    }
+}
+
+/// Reduces each segment of `group` to a leader. Returns the leaders, with the partial result that this rank holds.
+fn reduce_segments(
+    builder: &mut Builder,
+    group: &Group,
+    input: Option<Value>,
+    length: usize,
+    root: Option<u32>,
+    piece_index: usize,
+    reduction: &Reduction,
+) -> Vec<(u32, Option<Value>)> {
+    let combine = |builder: &mut Builder, left, right| builder.reduce_values(left, right, &reduction.layout);
+    let partials = list_segments(group, reduction).into_iter().map(|segment| {
+        let leader = select_leader(segment, root, piece_index);
+        (leader, combine_in_tree(builder, segment, leader, input, |_| length, combine))
+    });
+    partials.collect()
+}
+
+/// Sends the partial results to `destination`, which folds them in segment order.
+fn fold_partials(
+    builder: &mut Builder,
+    partials: &[(u32, Option<Value>)],
+    destination: u32,
+    length: usize,
+    reduction: &Reduction,
+) -> Option<Value> {
+    let transfer = |&(leader, partial): &(u32, _)| builder.transfer_value(leader, destination, partial, length);
+    let received: Vec<Value> = partials.iter().filter_map(transfer).collect();
+    fold_values(builder, received, reduction)
+}
+
+fn fold_values(builder: &mut Builder, values: impl IntoIterator<Item = Value>, reduction: &Reduction) -> Option<Value> {
+    values.into_iter().reduce(|left, right| builder.reduce_values(left, right, &reduction.layout))
+}
+
+/// Sends every source's `input` to every destination. Returns the operands in group order at a destination.
+fn share_operands(builder: &mut Builder, sources: &Group, destinations: &[u32], input: Value) -> Option<Vec<Value>> {
+    let rank = builder.rank;
+    if sources.find_index(rank).is_some() {
+        for &destination in destinations.iter().filter(|&&destination| destination != rank) {
+            builder.transfer_value(rank, destination, Some(input), input.length);
+        }
+    }
+    let receive = |&source: &u32| builder.transfer_value(source, rank, Some(input), input.length);
+    destinations.contains(&rank).then(|| sources.get_members().iter().filter_map(receive).collect())
+}
+
+/// Combines `operands`, one for each member of `group`, in the same order as the distributed algorithm.
+fn reduce_locally(builder: &mut Builder, group: &Group, operands: &[Value], reduction: &Reduction) -> Value {
+    fn reduce_halves(
+        builder: &mut Builder,
+        group: &Group,
+        members: &[u32],
+        operands: &[Value],
+        layout: &Layout,
+    ) -> Value {
+        if let [member] = members {
+            return operands[group.find_index(*member).expect("a segment belongs to its group")];
+        }
+        let (first, second) = members.split_at(members.len().div_ceil(2));
+        let [left, right] = [first, second].map(|half| reduce_halves(builder, group, half, operands, layout));
+        builder.reduce_values(left, right, layout)
+    }
+    let reduce_segment = |segment| reduce_halves(builder, group, segment, operands, &reduction.layout);
+    let partials: Vec<Value> = list_segments(group, reduction).into_iter().map(reduce_segment).collect();
+    fold_values(builder, partials, reduction).expect("a group has a member")
+}
+
+/// Scans `run` in log2(n) rounds. Returns the exclusive result, unless `is_inclusive`, and the inclusive result.
+fn scan_by_doubling(
+    builder: &mut Builder,
+    run: &[u32],
+    position: usize,
+    input: Value,
+    is_inclusive: bool,
+    reduction: &Reduction,
+) -> (Option<Value>, Value) {
+    let (mut exclusive, mut inclusive) = (None, input);
+    for distance in (0..).map(|round| 1 << round).take_while(|&distance| distance < run.len()) {
+        if let Some(&destination) = run.get(position + distance) {
+            builder.transfer_value(run[position], destination, Some(inclusive), input.length);
+        }
+        let source = position.checked_sub(distance).map(|source_position| run[source_position]);
+        if let Some(earlier) =
+            source.and_then(|source| builder.transfer_value(source, run[position], None, input.length))
+        {
+            if !is_inclusive {
+                exclusive = fold_values(builder, [earlier].into_iter().chain(exclusive), reduction);
+            }
+            inclusive = builder.reduce_values(earlier, inclusive, &reduction.layout);
+        }
+    }
+    (exclusive, inclusive)
+}

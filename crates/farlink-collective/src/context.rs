@@ -1,0 +1,62 @@
+//! Context ids, which separate the traffic of different communicators.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// The context id of the world communicator.
+pub const WORLD_CONTEXT: u64 = 0;
+
+const COLLECTIVE_BIT: u64 = 1 << 63;
+const COUNTER_BITS: u32 = 39;
+
+/// Returns the context id of a communicator's collective traffic, which no point-to-point receive can match.
+pub const fn get_collective_context(context: u64) -> u64 {
+    context | COLLECTIVE_BIT
+}
+
+/// Issues context ids that are unique in the job, without communication: an id is a world rank and a counter.
+///
+/// One member of a new communicator allocates the id and sends it to the others. Ids are never reused, so a late
+/// message cannot reach a later communicator.
+#[derive(Debug)]
+pub struct ContextAllocator {
+    next_context: AtomicU64,
+}
+
+impl ContextAllocator {
+    /// Creates the allocator of `world_rank`. A process must have only one.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `world_rank` is 2^24 or more.
+    pub fn new(world_rank: u32) -> Self {
+        let first_context = u64::from(world_rank) << COUNTER_BITS | 1;
+        assert!(world_rank < 1 << (63 - COUNTER_BITS), "world_rank {world_rank} does not fit in a context id");
+        Self { next_context: AtomicU64::new(first_context) }
+    }
+
+    /// Returns a new context id. The 2^39 ids of a rank last 6 days at one allocation each microsecond.
+    pub fn allocate_context(&self) -> u64 {
+        let context = self.next_context.fetch_add(1, Ordering::Relaxed);
+        assert!(!context.is_multiple_of(1 << COUNTER_BITS), "this rank has allocated all of its context ids");
+        context
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn contexts_are_distinct_across_ranks_and_traffic_classes() {
+        let mut contexts = HashSet::from([WORLD_CONTEXT, get_collective_context(WORLD_CONTEXT)]);
+        for world_rank in [0, 1, 2, (1 << 24) - 1] {
+            let allocator = ContextAllocator::new(world_rank);
+            for _ in 0..100 {
+                let context = allocator.allocate_context();
+                assert!(contexts.insert(context) && contexts.insert(get_collective_context(context)));
+            }
+        }
+    }
+}

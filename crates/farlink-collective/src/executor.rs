@@ -1,0 +1,282 @@
+//! The state machine that runs a schedule.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+
+use bytes::Bytes;
+use farlink_codec::{ByteOrder, Layout};
+
+use crate::schedule::{MESSAGE_INDEX_BITS, Schedule, Step};
+
+/// A failure notice replaces a message. It has this prefix, and a length other than the expected one.
+const NOTICE_PREFIX: &[u8] = b"\xfffarlink failure\xff";
+
+/// Identifies the send or receive of an [`Action`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct StepId(usize);
+
+/// An operation for the driver to post, in the order of emission, on the communicator's collective context.
+#[derive(Debug)]
+pub enum Action {
+    /// Send untyped bytes, and then call [`Executor::handle_sent`].
+    Send {
+        /// Identifies the operation.
+        id: StepId,
+        /// A world rank other than this one.
+        destination: u32,
+        /// The message's tag.
+        tag: u32,
+        /// The message.
+        data: Bytes,
+    },
+    /// Receive a message of **any** length, and then call [`Executor::handle_received`].
+    Receive {
+        /// Identifies the operation.
+        id: StepId,
+        /// A world rank other than this one.
+        source: u32,
+        /// The message's tag.
+        tag: u32,
+        /// The length of the message unless it is a failure notice or the members' arguments disagree.
+        expected_length: usize,
+    },
+}
+
+/// Computes `right = left ⊕ right` on packed elements in this rank's byte order, as an MPI user function does.
+pub type Reducer<'a> = dyn FnMut(&[u8], &mut [u8]) + 'a;
+
+/// The reason that a collective call failed. `E` is the driver's error type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CollectiveError<E> {
+    /// A send or receive of this rank failed, or the driver aborted the call.
+    #[error(transparent)]
+    Transport(E),
+    /// The call failed at another member, on whose data this rank depends.
+    #[error("the collective operation failed at another member: {cause}")]
+    Member {
+        /// The text of that member's error.
+        cause: String,
+    },
+    /// The members passed different counts or types.
+    #[error("rank {peer} sent {actual_length} bytes in a collective operation; expected {expected_length} bytes")]
+    LengthMismatch {
+        /// The world rank of the sender.
+        peer: u32,
+        /// The length that follows from this rank's arguments.
+        expected_length: usize,
+        /// The length that arrived.
+        actual_length: usize,
+    },
+}
+
+#[derive(Debug)]
+struct StepState {
+    /// `None` until the step has run, after its last use, and if it failed.
+    data: Option<Bytes>,
+    missing_operand_count: usize,
+    remaining_use_count: usize,
+    dependents: Vec<usize>,
+    is_finished: bool,
+}
+
+/// Runs one [`Schedule`].
+///
+/// The driver calls [`poll_action`](Self::poll_action) until it returns `None`, waits for a posted operation to
+/// complete, reports it, and repeats until [`is_finished`](Self::is_finished). After a failure the schedule still runs
+/// to its end, and sends a failure notice in place of each value that is missing.
+#[derive(Debug)]
+pub struct Executor<E> {
+    schedule: Schedule,
+    states: Vec<StepState>,
+    ready_steps: VecDeque<usize>,
+    ready_reductions: Vec<usize>,
+    unfinished_count: usize,
+    base_tag: u32,
+    byte_order: ByteOrder,
+    error: Option<CollectiveError<E>>,
+}
+
+impl<E: Display> Executor<E> {
+    /// Prepares `schedule`. `call_index` counts the earlier collective calls on the communicator, and may wrap.
+    /// `byte_order` is that of the inputs, the outputs and the reducer's operands.
+    pub fn new(schedule: Schedule, call_index: u32, byte_order: ByteOrder) -> Self {
+        let mut states: Vec<StepState> = Vec::with_capacity(schedule.steps.len());
+        let mut ready_steps = VecDeque::new();
+        for (index, step) in schedule.steps.iter().enumerate() {
+            let operands = list_operands(step);
+            for &operand in &operands {
+                states[operand].dependents.push(index);
+                states[operand].remaining_use_count += 1;
+            }
+            if operands.is_empty() {
+                ready_steps.push_back(index);
+            }
+            states.push(StepState {
+                data: None,
+                missing_operand_count: operands.len(),
+                remaining_use_count: 0,
+                dependents: Vec::new(),
+                is_finished: false,
+            });
+        }
+        for (step, _) in &schedule.outputs {
+            states[*step].remaining_use_count += 1;
+        }
+        let (unfinished_count, base_tag) = (states.len(), call_index << MESSAGE_INDEX_BITS);
+        let ready_reductions = Vec::new();
+        Self { schedule, states, ready_steps, ready_reductions, unfinished_count, base_tag, byte_order, error: None }
+    }
+
+    /// Runs local steps until there is an operation to post.
+    ///
+    /// A thread that must not run the reduction passes `None`: reductions then wait for a call that has a `reducer`.
+    pub fn poll_action(&mut self, mut reducer: Option<&mut Reducer<'_>>) -> Option<Action> {
+        if reducer.is_some() {
+            self.ready_steps.extend(self.ready_reductions.drain(..));
+        }
+        while let Some(index) = self.ready_steps.pop_front() {
+            let id = StepId(index);
+            let data = match &mut self.schedule.steps[index] {
+                &mut Step::Receive { source, message_index, length } => {
+                    return Some(Action::Receive {
+                        id,
+                        source,
+                        tag: self.base_tag | message_index,
+                        expected_length: length,
+                    });
+                }
+                &mut Step::Send { destination, message_index, operand } => {
+                    let data = take_data(&mut self.states, operand).unwrap_or_else(|| self.encode_notice(operand));
+                    return Some(Action::Send { id, destination, tag: self.base_tag | message_index, data });
+                }
+                Step::Input(payload) => {
+                    Some(convert_data(std::mem::take(&mut payload.data), &payload.layout, self.byte_order))
+                }
+                &mut Step::Reject { rank: peer, expected_length, actual_length } => {
+                    self.error.get_or_insert(CollectiveError::LengthMismatch { peer, expected_length, actual_length });
+                    None
+                }
+                Step::Concatenate(parts) => {
+                    let parts = parts.iter().map(|part| {
+                        take_data(&mut self.states, part.step)
+                            .map(|data| data.slice(part.offset..part.offset + part.length))
+                    });
+                    let parts = parts.collect::<Option<Vec<Bytes>>>();
+                    parts.map(|mut parts| if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+                }
+                Step::Reduce { left, right, layout } => {
+                    let Some(reducer) = reducer.as_deref_mut() else {
+                        self.ready_reductions.push(index);
+                        continue;
+                    };
+                    let operands = take_data(&mut self.states, *left).zip(take_data(&mut self.states, *right));
+                    operands.map(|(left, right)| {
+                        let mut result = Vec::from(convert_data(right, layout, self.byte_order));
+                        reducer(&convert_data(left, layout, self.byte_order), &mut result);
+                        convert_data(result.into(), layout, self.byte_order)
+                    })
+                }
+            };
+            self.finish_step(index, data);
+        }
+        None
+    }
+
+    /// Reports the completion of an [`Action::Send`].
+    pub fn handle_sent(&mut self, id: StepId, result: Result<(), E>) {
+        if let Err(error) = result {
+            self.error.get_or_insert(CollectiveError::Transport(error));
+        }
+        self.finish_step(id.0, None);
+    }
+
+    /// Reports the completion of an [`Action::Receive`].
+    pub fn handle_received(&mut self, id: StepId, result: Result<Bytes, E>) {
+        let Step::Receive { source: peer, length: expected_length, .. } = self.schedule.steps[id.0] else {
+            panic!("{id:?} is not a receive");
+        };
+        let error = match result {
+            Ok(data) if data.len() == expected_length => return self.finish_step(id.0, Some(data)),
+            Ok(data) => match data.strip_prefix(NOTICE_PREFIX) {
+                Some(cause) => CollectiveError::Member { cause: String::from_utf8_lossy(cause).trim_end().to_owned() },
+                None => CollectiveError::LengthMismatch { peer, expected_length, actual_length: data.len() },
+            },
+            Err(error) => CollectiveError::Transport(error),
+        };
+        self.error.get_or_insert(error);
+        self.finish_step(id.0, None);
+    }
+
+    /// Returns whether every step has run and every posted operation has been reported.
+    pub fn is_finished(&self) -> bool {
+        self.unfinished_count == 0
+    }
+
+    /// Returns the outputs that the schedule's constructor documents, packed, or the first error.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless [`is_finished`](Self::is_finished).
+    pub fn into_outputs(mut self) -> Result<Vec<Bytes>, CollectiveError<E>> {
+        assert!(self.is_finished(), "{} steps are unfinished", self.unfinished_count);
+        if let Some(error) = self.error {
+            return Err(error);
+        }
+        let outputs = self.schedule.outputs.iter().map(|(step, layout)| {
+            convert_data(take_data(&mut self.states, *step).expect("no step has failed"), layout, self.byte_order)
+        });
+        Ok(outputs.collect())
+    }
+
+    fn finish_step(&mut self, index: usize, data: Option<Bytes>) {
+        let state = &mut self.states[index];
+        assert!(!state.is_finished, "step {index} was reported twice");
+        (state.data, state.is_finished) = (data, true);
+        self.unfinished_count -= 1;
+        for dependent in std::mem::take(&mut state.dependents) {
+            self.states[dependent].missing_operand_count -= 1;
+            if self.states[dependent].missing_operand_count == 0 {
+                self.ready_steps.push_back(dependent);
+            }
+        }
+    }
+
+    /// Returns the notice that replaces the value of the failed step `operand`.
+    fn encode_notice(&self, operand: usize) -> Bytes {
+        let cause = match self.error.as_ref().expect("a step fails only after an error") {
+            CollectiveError::Member { cause } => cause.clone(),
+            error => error.to_string(),
+        };
+        let mut notice = [NOTICE_PREFIX, cause.as_bytes()].concat();
+        if notice.len() == self.schedule.lengths[operand] {
+            notice.push(b' ');
+        }
+        notice.into()
+    }
+}
+
+fn list_operands(step: &Step) -> Vec<usize> {
+    match step {
+        Step::Input(_) | Step::Receive { .. } | Step::Reject { .. } => Vec::new(),
+        Step::Send { operand, .. } => vec![*operand],
+        Step::Concatenate(parts) => parts.iter().map(|part| part.step).collect(),
+        Step::Reduce { left, right, .. } => vec![*left, *right],
+    }
+}
+
+/// Returns the value of `step`, or `None` if it failed. The last use releases the memory.
+fn take_data(states: &mut [StepState], step: usize) -> Option<Bytes> {
+    let state = &mut states[step];
+    state.remaining_use_count -= 1;
+    if state.remaining_use_count == 0 { state.data.take() } else { state.data.clone() }
+}
+
+/// Converts between `byte_order` and little-endian, in either direction.
+fn convert_data(data: Bytes, layout: &Layout, byte_order: ByteOrder) -> Bytes {
+    if byte_order == ByteOrder::Little {
+        return data;
+    }
+    let mut data = Vec::from(data);
+    layout.swap_bytes(0, &mut data);
+    data.into()
+}

@@ -1,0 +1,28 @@
+//! Groups, context ids and collective operations, without I/O.
+//!
+//! A collective call has two stages:
+//!
+//! 1. A [`Participant`] turns the call's arguments into a [`Schedule`]: this rank's part of a dataflow graph of
+//!    sends, receives, reductions and copies.
+//! 2. An [`Executor`] runs the schedule. Its driver posts the [`Action`]s that it emits and reports their completion.
+//!
+//! The algorithms are hierarchical. Data is combined inside a site, crosses each wide-area link once, and is
+//! distributed inside the destination site, so no result depends on two consecutive crossings. Large data is cut into
+//! pieces that cross through different leaders. The order of a reduction depends only on the group.
+//!
+//! Values inside a schedule are little-endian. The executor converts inputs, outputs and reduction operands with
+//! their [`Layout`](farlink_codec::Layout), so a driver sends every message as untyped bytes.
+//!
+//! A failure is a value too: it flows along the same edges as the data, so every rank that depends on it is told.
+
+mod algorithms;
+mod context;
+mod executor;
+mod group;
+mod schedule;
+
+pub use algorithms::{Participant, Reduction, Root};
+pub use context::{ContextAllocator, WORLD_CONTEXT, get_collective_context};
+pub use executor::{Action, CollectiveError, Executor, Reducer, StepId};
+pub use group::Group;
+pub use schedule::{Block, Payload, Schedule};

@@ -1,0 +1,217 @@
+//! One rank's dataflow graph for one collective call, and the builder that the algorithms share.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use farlink_codec::Layout;
+use rustc_hash::FxHashMap;
+
+/// The low bits of a tag number the messages between two ranks within one call. The high bits number the call.
+pub(crate) const MESSAGE_INDEX_BITS: u32 = 12;
+
+/// Packed data in the byte order of this rank.
+#[derive(Clone, Debug)]
+pub struct Payload {
+    /// The packed elements.
+    pub data: Bytes,
+    /// The layout of one element.
+    pub layout: Layout,
+}
+
+impl Payload {
+    /// Creates a payload of untyped bytes, which are never converted.
+    pub fn from_bytes(data: impl Into<Bytes>) -> Self {
+        Self { data: data.into(), layout: Layout::BYTES }
+    }
+
+    /// Returns the length and the layout.
+    pub fn get_block(&self) -> Block {
+        Block { length: self.data.len(), layout: self.layout.clone() }
+    }
+}
+
+/// The description of packed data that a rank expects to receive.
+#[derive(Clone, Debug)]
+pub struct Block {
+    /// The length in bytes.
+    pub length: usize,
+    /// The layout of one element.
+    pub layout: Layout,
+}
+
+/// One rank's steps for one collective call. [`Participant`](crate::Participant) builds it.
+#[derive(Debug)]
+pub struct Schedule {
+    /// Every step follows its operands.
+    pub(crate) steps: Vec<Step>,
+    /// The length of each step's value.
+    pub(crate) lengths: Vec<usize>,
+    pub(crate) outputs: Vec<(usize, Layout)>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    Input(Payload),
+    Receive {
+        source: u32,
+        message_index: u32,
+        length: usize,
+    },
+    Send {
+        destination: u32,
+        message_index: u32,
+        operand: usize,
+    },
+    /// Fails, because this rank's own data has the wrong length.
+    Reject {
+        rank: u32,
+        expected_length: usize,
+        actual_length: usize,
+    },
+    Concatenate(Vec<Value>),
+    Reduce {
+        left: usize,
+        right: usize,
+        layout: Layout,
+    },
+}
+
+/// A range of the bytes that a step produces.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Value {
+    pub step: usize,
+    pub offset: usize,
+    pub length: usize,
+}
+
+impl Value {
+    pub fn get_slice(self, range: Range<usize>) -> Self {
+        assert!(range.end <= self.length, "range {range:?} exceeds a value of length {}", self.length);
+        Self { step: self.step, offset: self.offset + range.start, length: range.len() }
+    }
+}
+
+/// Builds a schedule. Every member runs the same algorithm, and the builder keeps the steps of one rank.
+///
+/// An algorithm passes `Option<Value>`s, which are `Some` at the ranks that hold the data. Both ends of a message
+/// reach it in the same order, so counting the messages to and from each peer gives matching tags.
+pub(crate) struct Builder {
+    pub rank: u32,
+    steps: Vec<Step>,
+    lengths: Vec<usize>,
+    outputs: Vec<(usize, Layout)>,
+    send_counts: FxHashMap<u32, u32>,
+    receive_counts: FxHashMap<u32, u32>,
+}
+
+impl Builder {
+    pub fn new(rank: u32) -> Self {
+        let (send_counts, receive_counts) = Default::default();
+        Self { rank, steps: Vec::new(), lengths: Vec::new(), outputs: Vec::new(), send_counts, receive_counts }
+    }
+
+    pub fn add_input(&mut self, payload: Payload) -> Value {
+        let length = payload.data.len();
+        self.add_step(Step::Input(payload), length)
+    }
+
+    pub fn add_output(&mut self, value: Value, layout: Layout) {
+        let step = self.materialize_value(value);
+        self.outputs.push((step, layout));
+    }
+
+    /// Moves `length` bytes from `source`, where `value` is `Some`, to `destination`, where the result is `Some`.
+    pub fn transfer_value(
+        &mut self,
+        source: u32,
+        destination: u32,
+        value: Option<Value>,
+        length: usize,
+    ) -> Option<Value> {
+        match (source == self.rank, destination == self.rank) {
+            (true, true) => value,
+            (true, false) => {
+                let message_index = allocate_message_index(&mut self.send_counts, destination);
+                self.add_send(destination, message_index, value.expect("the source holds the value"));
+                None
+            }
+            (false, true) => {
+                let message_index = allocate_message_index(&mut self.receive_counts, source);
+                Some(self.add_receive(source, message_index, length))
+            }
+            (false, false) => None,
+        }
+    }
+
+    pub fn add_send(&mut self, destination: u32, message_index: u32, value: Value) {
+        let operand = self.materialize_value(value);
+        self.add_step(Step::Send { destination, message_index, operand }, 0);
+    }
+
+    pub fn add_receive(&mut self, source: u32, message_index: u32, length: usize) -> Value {
+        self.add_step(Step::Receive { source, message_index, length }, length)
+    }
+
+    /// Returns `value` if it has `expected_length`, and otherwise a failed value of that length.
+    pub fn check_length(&mut self, value: Value, expected_length: usize) -> Value {
+        if value.length == expected_length {
+            return value;
+        }
+        self.add_step(Step::Reject { rank: self.rank, expected_length, actual_length: value.length }, expected_length)
+    }
+
+    /// Concatenates `parts`. Adjacent slices of one step are merged, so that they need no copy.
+    pub fn concatenate_values(&mut self, parts: impl IntoIterator<Item = Value>) -> Value {
+        let mut merged: Vec<Value> = Vec::new();
+        for part in parts {
+            match merged.last_mut() {
+                Some(last) if last.step == part.step && last.offset + last.length == part.offset => {
+                    last.length += part.length;
+                }
+                _ => merged.push(part),
+            }
+        }
+        if let [value] = merged[..] {
+            return value;
+        }
+        let length = merged.iter().map(|part| part.length).sum();
+        self.add_step(Step::Concatenate(merged), length)
+    }
+
+    /// Returns `left` ⊕ `right`, element by element.
+    pub fn reduce_values(&mut self, left: Value, right: Value, layout: &Layout) -> Value {
+        if right.length == 0 {
+            // The result still depends on both operands, which makes an empty allreduce a barrier.
+            return self.concatenate_values([left, right]);
+        }
+        let length = right.length;
+        let (left, right) = (self.materialize_value(left), self.materialize_value(right));
+        self.add_step(Step::Reduce { left, right, layout: layout.clone() }, length)
+    }
+
+    pub fn finish_schedule(self) -> Schedule {
+        Schedule { steps: self.steps, lengths: self.lengths, outputs: self.outputs }
+    }
+
+    /// Returns a step that produces exactly `value`.
+    fn materialize_value(&mut self, value: Value) -> usize {
+        if value.length == self.lengths[value.step] {
+            value.step
+        } else {
+            self.add_step(Step::Concatenate(vec![value]), value.length).step
+        }
+    }
+
+    fn add_step(&mut self, step: Step, length: usize) -> Value {
+        self.steps.push(step);
+        self.lengths.push(length);
+        Value { step: self.steps.len() - 1, offset: 0, length }
+    }
+}
+
+fn allocate_message_index(counts: &mut FxHashMap<u32, u32>, peer: u32) -> u32 {
+    let count = counts.entry(peer).or_default();
+    assert!(*count < 1 << MESSAGE_INDEX_BITS, "one collective call has {count} messages for rank {peer}");
+    *count += 1;
+    *count - 1
+}

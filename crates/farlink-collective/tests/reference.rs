@@ -1,0 +1,335 @@
+//! Runs every schedule over random groups, site splits, byte orders and delivery orders, against a naive reference.
+
+mod network;
+
+use bytes::Bytes;
+use farlink_codec::Layout;
+use farlink_collective::{Block, CollectiveError, Reduction, Root, Schedule};
+use network::{Job, Run, combine_words};
+use rand::Rng;
+
+const SEED_COUNT: u64 = 300;
+
+fn describe_words(word_count: usize) -> Block {
+    Block { length: word_count * 8, layout: Layout::primitive(8) }
+}
+
+fn describe_reduction(is_commutative: bool, is_deferred: bool) -> Reduction {
+    Reduction { layout: Layout::primitive(8), element_size: 8, is_commutative, is_deferred }
+}
+
+/// Returns the words that `source` contributes for `destination`.
+fn generate_words(source: u32, destination: u32, word_count: usize) -> Vec<u64> {
+    let base = u64::from(source) << 40 | u64::from(destination) << 20;
+    (0..word_count as u64).map(|index| (base + index + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)).collect()
+}
+
+fn reduce_naively(members: &[u32], word_count: usize, is_commutative: bool) -> Vec<u64> {
+    let operands = members.iter().map(|&member| generate_words(member, 0, word_count));
+    let combine = |left: Vec<u64>, right: Vec<u64>| {
+        left.iter().zip(right).map(|(&left, right)| combine_words(left, right, is_commutative)).collect()
+    };
+    operands.reduce(combine).unwrap()
+}
+
+/// Checks every rank's outputs. Then fails one rank's transport, and checks that every other rank still finishes,
+/// with the right outputs or with the cause.
+fn check_collective(
+    job: &mut Job,
+    reduction: Option<&Reduction>,
+    plan: impl Fn(&Job, u32) -> Option<Schedule>,
+    get_expected: impl Fn(&Job, u32) -> Vec<Vec<u64>>,
+) -> Run {
+    let run = job.run_collective(reduction, None, &plan);
+    for (&rank, outcome) in &run.outcomes {
+        assert_eq!(outcome.as_ref(), Ok(&get_expected(job, rank)), "seed {}, rank {rank}", job.seed);
+    }
+    assert!(run.max_crossing_depth <= 1, "seed {}: data crossed the link twice in a row", job.seed);
+    let failed_rank = job.select_member();
+    for (rank, outcome) in job.run_collective(reduction, Some(failed_rank), &plan).outcomes {
+        match outcome {
+            Ok(outputs) => assert_eq!(outputs, get_expected(job, rank), "seed {}, rank {rank}", job.seed),
+            Err(error) => assert!(error.to_string().ends_with(&format!("rank {failed_rank} died")), "{error}"),
+        }
+    }
+    run
+}
+
+#[test]
+fn barrier_completes_only_after_every_peer_has_entered() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, true);
+        let plan = |job: &Job, rank| Some(job.get_participant(rank).plan_barrier());
+        check_collective(&mut job, None, plan, |_, _| Vec::new());
+        let failed_rank = job.select_member();
+        for (rank, outcome) in job.run_collective(None, Some(failed_rank), plan).outcomes {
+            let depends_on_failed_rank = job.get_participant(rank).get_peers().find_index(failed_rank).is_some();
+            assert!(outcome.is_err() || !depends_on_failed_rank, "seed {seed}: rank {rank} left the barrier");
+        }
+    }
+}
+
+#[test]
+fn broadcast_reaches_each_other_site_once() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, true);
+        let (root, word_count) = (job.select_member(), job.random.random_range(0..40));
+        let run = check_collective(
+            &mut job,
+            None,
+            |job, rank| {
+                let payload = (rank == root).then(|| job.encode_words(rank, &generate_words(root, 0, word_count)));
+                Some(job.get_participant(rank).plan_broadcast(
+                    job.get_root(rank, root)?,
+                    payload,
+                    describe_words(word_count),
+                ))
+            },
+            |_, rank| Vec::from_iter((rank != root).then(|| generate_words(root, 0, word_count))),
+        );
+        let other_site_count = job.count_other_sites(root);
+        assert_eq!(run.wide_area_bytes, other_site_count * word_count * 8, "seed {seed}");
+    }
+}
+
+#[test]
+fn gather_and_scatter_move_blocks_of_varying_length() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, true);
+        let root = job.select_member();
+        let get_words = |member: u32| generate_words(member, root, (member as usize + seed as usize) % 4);
+        let peers = job.get_participant(root).get_peers().get_members().to_vec();
+        check_collective(
+            &mut job,
+            None,
+            |job, rank| {
+                let blocks = peers.iter().map(|&peer| describe_words(get_words(peer).len())).collect();
+                let payload = job.encode_words(rank, &get_words(rank));
+                Some(job.get_participant(rank).plan_gather(job.get_root(rank, root)?, Some(payload), blocks))
+            },
+            |_, rank| peers.iter().filter(|_| rank == root).map(|&peer| get_words(peer)).collect(),
+        );
+        check_collective(
+            &mut job,
+            None,
+            |job, rank| {
+                let payloads = peers.iter().map(|&peer| job.encode_words(rank, &get_words(peer))).collect();
+                let block = describe_words(get_words(rank).len());
+                Some(job.get_participant(rank).plan_scatter(job.get_root(rank, root)?, payloads, Some(block)))
+            },
+            |_, rank| Vec::from_iter(peers.contains(&rank).then(|| get_words(rank))),
+        );
+    }
+}
+
+#[test]
+fn all_gather_sends_each_block_once_to_each_site() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, true);
+        let get_words = |member: u32| generate_words(member, 0, (member as usize * 5 + seed as usize) % 9);
+        let run = check_collective(
+            &mut job,
+            None,
+            |job, rank| {
+                let blocks = job.list_peers(rank).map(|peer| describe_words(get_words(peer).len())).collect();
+                Some(job.get_participant(rank).plan_all_gather(job.encode_words(rank, &get_words(rank)), blocks))
+            },
+            |job, rank| job.list_peers(rank).map(get_words).collect(),
+        );
+        let expected_bytes = run.outcomes.keys().map(|&rank| get_words(rank).len() * 8 * job.count_other_sites(rank));
+        assert_eq!(run.wide_area_bytes, expected_bytes.sum::<usize>(), "seed {seed}");
+    }
+}
+
+#[test]
+fn all_to_all_transposes_blocks() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, true);
+        let fixed_count = [None, Some(0), Some(1), Some(3), Some(129)][seed as usize % 5];
+        let get_words = |source: u32, destination: u32| {
+            generate_words(source, destination, fixed_count.unwrap_or((source + 2 * destination) as usize % 3))
+        };
+        check_collective(
+            &mut job,
+            None,
+            |job, rank| {
+                let payloads =
+                    job.list_peers(rank).map(|peer| job.encode_words(rank, &get_words(rank, peer))).collect();
+                let blocks = job.list_peers(rank).map(|peer| describe_words(get_words(peer, rank).len())).collect();
+                Some(match fixed_count {
+                    Some(word_count) => job.get_participant(rank).plan_all_to_all(payloads, describe_words(word_count)),
+                    None => job.get_participant(rank).plan_all_to_all_varying(payloads, blocks),
+                })
+            },
+            |job, rank| job.list_peers(rank).map(|peer| get_words(peer, rank)).collect(),
+        );
+    }
+}
+
+#[test]
+fn neighbor_exchange_matches_repeated_edges_in_order() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, false);
+        let edges: Vec<(u32, u32, Vec<u64>)> = (0..30)
+            .map(|edge_index| {
+                (job.select_member(), job.select_member(), generate_words(edge_index, 0, edge_index as usize % 3))
+            })
+            .collect();
+        check_collective(
+            &mut job,
+            None,
+            |job, rank| {
+                let participant = job.get_participant(rank);
+                let find_index = |member| participant.get_group().find_index(member).unwrap();
+                let sends = edges.iter().filter(|edge| edge.0 == rank);
+                let receives = edges.iter().filter(|edge| edge.1 == rank);
+                Some(participant.plan_neighbor_exchange(
+                    sends.map(|edge| (find_index(edge.1), job.encode_words(rank, &edge.2))).collect(),
+                    receives.map(|edge| (find_index(edge.0), describe_words(edge.2.len()))).collect(),
+                ))
+            },
+            |_, rank| edges.iter().filter(|edge| edge.1 == rank).map(|edge| edge.2.clone()).collect(),
+        );
+    }
+}
+
+/// Calls `check` with a job, a reduction, a word count, and a function that returns a rank's operand.
+fn check_reductions(
+    allows_intercommunicator: bool,
+    check: impl Fn(&mut Job, &Reduction, usize, &dyn Fn(&Job, u32) -> Bytes),
+) {
+    for seed in 0..SEED_COUNT * 2 {
+        let mut job = Job::generate(seed, allows_intercommunicator);
+        let word_count = job.random.random_range(0..40);
+        let get_operand = |job: &Job, rank| job.encode_words(rank, &generate_words(rank, 0, word_count)).data;
+        check(&mut job, &describe_reduction(seed % 2 == 0, seed % 3 == 0), word_count, &get_operand);
+    }
+}
+
+#[test]
+fn reduce_combines_in_group_order() {
+    check_reductions(true, |job, reduction, word_count, get_operand| {
+        let root = job.select_member();
+        let expected = reduce_naively(&job.list_peers(root).collect::<Vec<_>>(), word_count, reduction.is_commutative);
+        check_collective(
+            job,
+            Some(reduction),
+            |job, rank| {
+                let (root, data) = (job.get_root(rank, root)?, Some(get_operand(job, rank)));
+                Some(job.get_participant(rank).plan_reduce(root, data, word_count * 8, reduction))
+            },
+            |_, rank| Vec::from_iter((rank == root).then(|| expected.clone())),
+        );
+    });
+}
+
+#[test]
+fn all_reduce_combines_in_group_order() {
+    check_reductions(true, |job, reduction, word_count, get_operand| {
+        check_collective(
+            job,
+            Some(reduction),
+            |job, rank| Some(job.get_participant(rank).plan_all_reduce(get_operand(job, rank), reduction)),
+            |job, rank| {
+                vec![reduce_naively(&job.list_peers(rank).collect::<Vec<_>>(), word_count, reduction.is_commutative)]
+            },
+        );
+    });
+}
+
+#[test]
+fn reduce_scatter_delivers_each_members_part() {
+    check_reductions(true, |job, reduction, word_count, get_operand| {
+        let get_boundary = |index: usize, size: usize| word_count * index * index / (size * size);
+        check_collective(
+            job,
+            Some(reduction),
+            |job, rank| {
+                let size = job.get_participant(rank).get_group().get_size();
+                let lengths = (0..size).map(|index| (get_boundary(index + 1, size) - get_boundary(index, size)) * 8);
+                Some(job.get_participant(rank).plan_reduce_scatter(
+                    get_operand(job, rank),
+                    &Vec::from_iter(lengths),
+                    reduction,
+                ))
+            },
+            |job, rank| {
+                let (index, size) =
+                    (job.get_participant(rank).get_index(), job.get_participant(rank).get_group().get_size());
+                let whole =
+                    reduce_naively(&job.list_peers(rank).collect::<Vec<_>>(), word_count, reduction.is_commutative);
+                vec![whole[get_boundary(index, size)..get_boundary(index + 1, size)].to_vec()]
+            },
+        );
+    });
+}
+
+#[test]
+fn scans_combine_the_earlier_members() {
+    check_reductions(false, |job, reduction, word_count, get_operand| {
+        let is_inclusive = job.random.random();
+        check_collective(
+            job,
+            Some(reduction),
+            |job, rank| Some(job.get_participant(rank).plan_scan(get_operand(job, rank), is_inclusive, reduction)),
+            |job, rank| {
+                let member_count = job.get_participant(rank).get_index() + usize::from(is_inclusive);
+                let members: Vec<u32> = job.list_peers(rank).take(member_count).collect();
+                Vec::from_iter(
+                    (member_count > 0).then(|| reduce_naively(&members, word_count, reduction.is_commutative)),
+                )
+            },
+        );
+    });
+}
+
+#[test]
+fn reduction_order_depends_only_on_the_group() {
+    for seed in 0..SEED_COUNT {
+        let mut job = Job::generate(seed, false);
+        job.is_associative = false;
+        let mut results = Vec::new();
+        for is_deferred in [false, true] {
+            let (reduction, root) = (describe_reduction(seed % 2 == 0, is_deferred), job.select_member());
+            let get_operand = |job: &Job, rank| job.encode_words(rank, &generate_words(rank, 0, 33)).data;
+            let all_reduce = job.run_collective(Some(&reduction), None, |job, rank| {
+                Some(job.get_participant(rank).plan_all_reduce(get_operand(job, rank), &reduction))
+            });
+            let reduce = job.run_collective(Some(&reduction), None, |job, rank| {
+                let (root, data) = (job.get_root(rank, root)?, Some(get_operand(job, rank)));
+                Some(job.get_participant(rank).plan_reduce(root, data, 33 * 8, &reduction))
+            });
+            results.extend(
+                all_reduce.outcomes.into_values().chain(reduce.outcomes.into_values()).flat_map(Result::unwrap),
+            );
+        }
+        assert!(results.len() >= 4 && results.iter().all(|result| *result == results[0]), "seed {seed}");
+    }
+}
+
+#[test]
+fn large_all_reduce_crosses_once_through_eight_leaders_a_site() {
+    let mut job = Job::create_two_sites(480);
+    let reduction = describe_reduction(true, false);
+    for (word_count, expected_sender_count) in [(1, 2), (1024, 16)] {
+        let run = job.run_collective(Some(&reduction), None, |job, rank| {
+            let operand = job.encode_words(rank, &generate_words(rank, 0, word_count)).data;
+            Some(job.get_participant(rank).plan_all_reduce(operand, &reduction))
+        });
+        assert_eq!((run.wide_area_senders.len(), run.wide_area_bytes), (expected_sender_count, 2 * word_count * 8));
+        assert_eq!(run.max_crossing_depth, 1);
+    }
+}
+
+#[test]
+fn mismatched_lengths_fail_at_the_receiver_and_its_dependents() {
+    let mut job = Job::create_two_sites(2);
+    let run = job.run_collective(None, None, |job, rank| {
+        let (payload, block) = (job.encode_words(rank, &[7]), describe_words(if rank == 2 { 2 } else { 1 }));
+        Some(job.get_participant(rank).plan_broadcast(Root::Peer(0), Some(payload), block))
+    });
+    assert_eq!(run.outcomes[&1], Ok(vec![vec![7]]));
+    let expected_error = CollectiveError::LengthMismatch { peer: 0, expected_length: 16, actual_length: 8 };
+    assert_eq!(run.outcomes[&3], Err(CollectiveError::Member { cause: expected_error.to_string() }));
+    assert_eq!(run.outcomes[&2], Err(expected_error));
+}
