@@ -1,0 +1,187 @@
+//! The thread that accepts connections and authenticates them.
+//!
+//! Neither the engine nor a worker sees a connection before its peer has proved that it holds the secret, so
+//! unauthenticated peers can occupy only this thread and a bounded number of descriptors.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use farlink_proto::Engine;
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token, Waker};
+
+use crate::connection::Connection;
+use crate::shared::{Command, Shared, WAKER_TOKEN};
+use crate::stream::{FrameStream, Input, Scratch};
+use crate::{ConnectionError, Listener, socket};
+
+/// The most unauthenticated connections of one listener. Further ones wait in the kernel's backlog.
+pub const MAX_HANDSHAKE_COUNT: usize = 256;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout while a listener has `MAX_HANDSHAKE_COUNT` handshakes.
+const OVERLOAD_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which timeouts are checked, and at which `accept` is retried after an error such as `EMFILE`.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Counts of inbound connections that never reached the engine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AcceptStatistics {
+    /// Handshakes with a peer that has another secret.
+    pub authentication_failures: u64,
+    /// Handshakes that timed out, were abandoned or were not TLS.
+    pub failed_handshakes: u64,
+    /// Failed calls of `accept`, usually for lack of descriptors.
+    pub accept_errors: u64,
+}
+
+struct Handshake {
+    connection: Box<Connection>,
+    peer: SocketAddr,
+    start_time: Instant,
+}
+
+struct Port {
+    listener: Listener,
+    /// The earliest time of the next `accept`, or `None` if the backlog is empty.
+    accept_time: Option<Instant>,
+    /// The oldest first.
+    handshakes: BTreeMap<Token, Handshake>,
+}
+
+pub(crate) struct Acceptor<E> {
+    shared: Arc<Shared<E>>,
+    poll: Poll,
+    /// A listener's token is its index. Handshakes have the later tokens.
+    ports: Vec<Port>,
+    next_token: usize,
+    scratch: Scratch,
+}
+
+impl<E: Engine> Acceptor<E> {
+    /// Returns the acceptor, and the waker that stops it.
+    pub fn new(shared: Arc<Shared<E>>, listeners: Vec<Listener>) -> io::Result<(Self, Waker)> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
+        let mut ports = Vec::new();
+        for mut listener in listeners {
+            poll.registry().register(&mut listener.socket, Token(ports.len()), Interest::READABLE)?;
+            ports.push(Port { listener, accept_time: None, handshakes: BTreeMap::new() });
+        }
+        Ok((Self { shared, poll, next_token: ports.len(), ports, scratch: Scratch::default() }, waker))
+    }
+
+    pub fn run_event_loop(mut self) {
+        let mut events = Events::with_capacity(2 * MAX_HANDSHAKE_COUNT);
+        loop {
+            let is_idle = self.ports.iter().all(|port| port.accept_time.is_none() && port.handshakes.is_empty());
+            match self.poll.poll(&mut events, (!is_idle).then_some(RETRY_INTERVAL)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result.expect("the epoll descriptor is valid"),
+            }
+            let now = Instant::now();
+            for event in &events {
+                if event.token() == WAKER_TOKEN {
+                    return;
+                } else if let Some(port) = self.ports.get_mut(event.token().0) {
+                    port.accept_time.get_or_insert(now);
+                } else {
+                    (0..self.ports.len()).for_each(|port_index| self.continue_handshake(port_index, event));
+                }
+            }
+            for port_index in 0..self.ports.len() {
+                self.expire_handshakes(port_index, now);
+                self.accept_connections(port_index, now);
+            }
+        }
+    }
+
+    fn accept_connections(&mut self, port_index: usize, now: Instant) {
+        // The bound on iterations keeps a flood of aborted connections from starving the other listener.
+        for _ in 0..2 * MAX_HANDSHAKE_COUNT {
+            let port = &mut self.ports[port_index];
+            if port.accept_time.is_none_or(|time| time > now) || port.handshakes.len() >= MAX_HANDSHAKE_COUNT {
+                return;
+            }
+            match port.listener.socket.accept() {
+                Ok((socket, peer)) => {
+                    if let Err(error) = self.start_handshake(port_index, socket, peer) {
+                        self.report_failure(peer, &error);
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => port.accept_time = None,
+                Err(error) if matches!(error.kind(), ErrorKind::ConnectionAborted | ErrorKind::Interrupted) => {}
+                Err(error) => {
+                    port.accept_time = Some(now + RETRY_INTERVAL);
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.shared.access_state(None, |state, _| state.accept_statistics.accept_errors += 1);
+                }
+            }
+        }
+    }
+
+    fn start_handshake(
+        &mut self,
+        port_index: usize,
+        mut socket: TcpStream,
+        peer: SocketAddr,
+    ) -> Result<(), ConnectionError> {
+        let token = Token(self.next_token);
+        self.next_token += 1;
+        self.poll.registry().register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let port = &mut self.ports[port_index];
+        let stream = FrameStream::start_server(socket, &self.shared.credentials)?;
+        let connection = Box::new(Connection::new(stream, port.listener.network));
+        port.handshakes.insert(token, Handshake { connection, peer, start_time: Instant::now() });
+        Ok(())
+    }
+
+    fn continue_handshake(&mut self, port_index: usize, event: &mio::event::Event) {
+        let Some(mut handshake) = self.ports[port_index].handshakes.remove(&event.token()) else { return };
+        let connection = &mut handshake.connection;
+        connection.record_event(event);
+        let mut input = Input::default();
+        while connection.is_ready() && !connection.stream.is_authenticated() {
+            if let Err(error) = connection.transfer_records(&mut self.scratch, &mut input) {
+                return self.report_failure(handshake.peer, &error);
+            }
+        }
+        if !connection.stream.is_authenticated() {
+            self.ports[port_index].handshakes.insert(event.token(), handshake);
+            return;
+        }
+        let _ = self.poll.registry().deregister(&mut connection.stream.socket);
+        let (network, segment_size) = (connection.network, socket::get_segment_size(&connection.stream.socket));
+        self.shared.access_state(None, |state, now| {
+            let id = state.engine.handle_accepted(now, network, segment_size);
+            state.assign_worker(id, network, None);
+            state.send_command(id, Command::Adopt(id, handshake.connection));
+            if input.byte_count > 0 {
+                state.engine.handle_input(now, id, input.byte_count, input.frames);
+            }
+        });
+    }
+
+    fn expire_handshakes(&mut self, port_index: usize, now: Instant) {
+        let is_full = self.ports[port_index].handshakes.len() >= MAX_HANDSHAKE_COUNT;
+        let timeout = if is_full { OVERLOAD_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        while let Some(oldest) = self.ports[port_index].handshakes.first_entry()
+            && oldest.get().start_time + timeout <= now
+        {
+            let peer = oldest.remove().peer;
+            self.report_failure(peer, &io::Error::from(ErrorKind::TimedOut).into());
+        }
+    }
+
+    fn report_failure(&self, peer: SocketAddr, error: &ConnectionError) {
+        if matches!(error, ConnectionError::Authentication) {
+            tracing::warn!(%peer, %error, "refused a connection");
+            self.shared.access_state(None, |state, _| state.accept_statistics.authentication_failures += 1);
+        } else {
+            tracing::debug!(%peer, %error, "a handshake failed");
+            self.shared.access_state(None, |state, _| state.accept_statistics.failed_handshakes += 1);
+        }
+    }
+}

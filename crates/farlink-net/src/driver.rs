@@ -1,0 +1,121 @@
+//! Starts and stops the threads that run an engine.
+
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use farlink_config::{Job, Secret};
+use farlink_proto::{Engine, Time};
+use mio::{Poll, Waker};
+use parking_lot::Mutex;
+
+use crate::acceptor::Acceptor;
+use crate::shared::{CONTROL_WORKER, Shared};
+use crate::worker::Worker;
+use crate::{AcceptStatistics, Credentials, Listener};
+
+/// The settings of a [`Driver`].
+#[derive(Debug)]
+pub struct DriverOptions {
+    /// The job, whose relay addresses the driver dials.
+    pub job: Arc<Job>,
+    /// The TLS identity.
+    pub credentials: Credentials,
+    /// The number of threads for bulk connections, at most [`MAX_BULK_WORKER_COUNT`](Self::MAX_BULK_WORKER_COUNT).
+    /// With 0, the control thread serves them too, one chunk at a time.
+    pub bulk_worker_count: usize,
+    /// The sockets to accept connections on. If there are any, one more thread runs their handshakes.
+    pub listeners: Vec<Listener>,
+}
+
+impl DriverOptions {
+    /// The limit of `bulk_worker_count`.
+    pub const MAX_BULK_WORKER_COUNT: usize = 63;
+
+    /// Returns the settings for a rank: one thread and no listener.
+    pub fn new(job: Arc<Job>, secret: &Secret) -> Self {
+        let credentials = Credentials::derive_from_secret(secret.as_bytes());
+        Self { job, credentials, bulk_worker_count: 0, listeners: Vec::new() }
+    }
+}
+
+/// Runs an [`Engine`] on real sockets. Dropping it closes every connection at once.
+pub struct Driver<E: Engine> {
+    shared: Arc<Shared<E>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+    acceptor_waker: Option<Waker>,
+}
+
+impl<E: Engine + Send + 'static> Driver<E> {
+    /// Starts the threads. Create `engine` with the time from [`read_clock`](crate::read_clock).
+    ///
+    /// `hook` runs after every access to the engine, on the accessing thread and under the lock, so that the owner
+    /// can drain the engine's events. It must be quick, and must not call the driver.
+    ///
+    /// A panic on one of the threads aborts the process: without them, every operation would hang.
+    pub fn start(
+        engine: E,
+        options: DriverOptions,
+        hook: impl FnMut(&mut E, Time) + Send + 'static,
+    ) -> io::Result<Self> {
+        let (count, limit) = (options.bulk_worker_count, DriverOptions::MAX_BULK_WORKER_COUNT);
+        if count > limit {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("bulk_worker_count {count} exceeds {limit}"),
+            ));
+        }
+        let polls = (0..=count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+        let shared = Arc::new(Shared::new(engine, &options, Box::new(hook), &polls)?);
+        let mut driver = Self { shared: shared.clone(), threads: Mutex::default(), acceptor_waker: None };
+        for (index, poll) in polls.into_iter().enumerate() {
+            let worker = Worker::new(index, shared.clone(), poll);
+            let name = if index == CONTROL_WORKER { "farlink-control".into() } else { format!("farlink-bulk-{index}") };
+            driver.spawn_thread(name, move || worker.run_event_loop())?;
+        }
+        if !options.listeners.is_empty() {
+            let (acceptor, waker) = Acceptor::new(shared, options.listeners)?;
+            driver.acceptor_waker = Some(waker);
+            driver.spawn_thread("farlink-accept".into(), move || acceptor.run_event_loop())?;
+        }
+        driver.with_engine(|_, _| ());
+        Ok(driver)
+    }
+
+    fn spawn_thread(&self, name: String, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let run_body = || std::panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
+        self.threads.lock().push(std::thread::Builder::new().name(name).spawn(run_body)?);
+        Ok(())
+    }
+}
+
+impl<E: Engine> Driver<E> {
+    /// Runs `operation` and then the hook under the engine's lock, and carries out what the engine requests.
+    pub fn with_engine<T>(&self, operation: impl FnOnce(&mut E, Time) -> T) -> T {
+        self.shared.access_state(None, |state, now| operation(&mut state.engine, now))
+    }
+
+    /// Returns the counts of inbound connections that never reached the engine.
+    pub fn get_accept_statistics(&self) -> AcceptStatistics {
+        self.shared.access_state(None, |state, _| state.accept_statistics)
+    }
+
+    /// Writes the frames that the engine has queued, for at most `timeout`, then closes every socket and joins the
+    /// threads. The engine stays accessible, but makes no more progress.
+    pub fn shut_down(&self, timeout: Duration) {
+        let mut threads = self.threads.lock();
+        if let Some(waker) = &self.acceptor_waker {
+            waker.wake().expect("an eventfd accepts a write");
+        }
+        self.shared.access_state(None, |state, _| state.stop_workers(Instant::now() + timeout));
+        threads.drain(..).for_each(|thread| thread.join().expect("a panic aborts the process"));
+    }
+}
+
+impl<E: Engine> Drop for Driver<E> {
+    fn drop(&mut self) {
+        self.shut_down(Duration::ZERO);
+    }
+}

@@ -1,0 +1,33 @@
+//! The socket and TLS driver that ranks and relays share.
+//!
+//! A [`Driver`] keeps one [`Engine`](farlink_proto::Engine) behind a mutex and runs it from these threads:
+//!
+//! | Thread | Count | Serves |
+//! | --- | --- | --- |
+//! | control | 1 | Control connections and the engine's timer; in a rank, bulk connections too |
+//! | bulk | `bulk_worker_count` | A share of the bulk connections |
+//! | accept | 1, with listeners | Inbound connections until they are authenticated |
+//!
+//! System calls, TLS and frame decoding run outside the lock. Dialing, backoff, pacing and every timeout of an
+//! authenticated connection are the engine's decisions. Every connection uses mutual TLS 1.3 with [`Credentials`]
+//! derived from the job secret.
+
+mod acceptor;
+mod connection;
+mod credentials;
+mod driver;
+mod operator;
+mod resolver;
+mod shared;
+mod socket;
+mod stream;
+mod tls;
+mod worker;
+
+pub use acceptor::{AcceptStatistics, MAX_HANDSHAKE_COUNT};
+pub use credentials::Credentials;
+pub use driver::{Driver, DriverOptions};
+pub use operator::OperatorClient;
+pub use shared::read_clock;
+pub use socket::Listener;
+use tls::ConnectionError;

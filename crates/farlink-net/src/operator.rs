@@ -1,0 +1,78 @@
+//! The blocking client of `farlink status`, `drain`, `check` and `exec`.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use farlink_config::{Job, Secret};
+use farlink_proto::{CloseReason, ConnectError, Frame, Network, OperatorRequest, RelayStatus};
+
+use crate::resolver::get_relay_address;
+use crate::stream::{FrameStream, Input, Scratch};
+use crate::{ConnectionError, Credentials};
+
+/// Sends requests to the relays of a job, each on a new connection.
+#[derive(Debug)]
+pub struct OperatorClient<'a> {
+    job: &'a Job,
+    credentials: Credentials,
+    timeout: Duration,
+}
+
+impl<'a> OperatorClient<'a> {
+    /// `timeout` applies to each address that a request tries.
+    pub fn new(job: &'a Job, secret: &Secret, timeout: Duration) -> Self {
+        Self { job, credentials: Credentials::derive_from_secret(secret.as_bytes()), timeout }
+    }
+
+    /// Sends `request` to one side of `job.relays[relay]`, and returns the relay's status after the request.
+    pub fn send_request(
+        &self,
+        relay: usize,
+        network: Network,
+        request: OperatorRequest,
+    ) -> Result<RelayStatus, ConnectError> {
+        let name = get_relay_address(self.job, relay, network);
+        let create_error =
+            |cause| ConnectError::Closed(CloseReason::Transport(format!("cannot resolve {name}: {cause}")));
+        let request = farlink_proto::encode_operator_request(self.job, relay, request);
+        let mut result = Err(create_error("it has no address".to_owned()));
+        for address in name.to_socket_addrs().map_err(|error| create_error(error.to_string()))? {
+            let attempt = match self.exchange_frames(address, &request) {
+                Ok(response) => farlink_proto::decode_operator_response(&response),
+                Err(ConnectionError::Io(error)) if error.kind() == ErrorKind::TimedOut => Err(ConnectError::Timeout),
+                Err(error) => Err(ConnectError::Closed(error.into())),
+            };
+            // A wrong secret at one address says more than a refused connection at another.
+            if attempt.is_ok() || !result.as_ref().is_err_and(ConnectError::is_misconfiguration) {
+                result = attempt;
+            }
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    fn exchange_frames(&self, address: SocketAddr, request: &Frame) -> Result<Frame, ConnectionError> {
+        let deadline = Instant::now() + self.timeout;
+        let socket = TcpStream::connect_timeout(&address, self.timeout)?;
+        let _ = socket.set_nodelay(true);
+        let mut stream = FrameStream::start_client(socket, &self.credentials)?;
+        let (mut scratch, mut input, mut request) = (Scratch::default(), Input::default(), Some(request));
+        while input.frames.is_empty() {
+            let time_left = deadline.saturating_duration_since(Instant::now());
+            if time_left.is_zero() {
+                return Err(io::Error::from(ErrorKind::TimedOut).into());
+            }
+            stream.socket.set_read_timeout(Some(time_left))?;
+            stream.socket.set_write_timeout(Some(time_left))?;
+            if let Some(request) = request.take_if(|_| stream.is_authenticated()) {
+                stream.write_frames(&mut scratch, std::slice::from_ref(request))?;
+            }
+            stream.flush_records()?;
+            stream.read_frames(&mut scratch, &mut input)?;
+        }
+        Ok(input.frames.swap_remove(0))
+    }
+}

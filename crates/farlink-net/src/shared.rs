@@ -1,0 +1,215 @@
+//! The state that a driver's threads share: the engine, its timer, and one command queue for each worker.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use farlink_config::{Address, Job};
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Lane, Network, Time};
+use mio::unix::SourceFd;
+use mio::{Interest, Poll, Token, Waker};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use crate::acceptor::AcceptStatistics;
+use crate::connection::Connection;
+use crate::resolver::{Resolver, get_relay_address};
+use crate::{Credentials, DriverOptions};
+
+/// The worker that serves control connections and the engine's timer.
+pub(crate) const CONTROL_WORKER: usize = 0;
+pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
+pub(crate) const TIMER_TOKEN: Token = Token(usize::MAX - 1);
+
+pub(crate) type Hook<E> = Box<dyn FnMut(&mut E, Time) + Send>;
+
+/// The destination of a dialed connection.
+pub(crate) struct Target {
+    pub name: Address,
+    pub network: Network,
+    pub lane: Lane,
+}
+
+/// A request to the worker that owns a connection.
+pub(crate) enum Command {
+    Resolve(ConnectionId, Target),
+    Connect(ConnectionId, Target, SocketAddr),
+    Adopt(ConnectionId, Box<Connection>),
+    Classify(ConnectionId, Lane),
+    Wake(ConnectionId),
+    Close(ConnectionId),
+    /// Write what the engine has queued, until this time at the latest, and exit.
+    Stop(Instant),
+}
+
+#[derive(Default)]
+struct Inbox {
+    commands: Vec<Command>,
+    /// Whether the worker may block without looking at `commands` again.
+    is_waiting: bool,
+}
+
+/// Everything behind the driver's one lock.
+pub(crate) struct State<E> {
+    pub engine: E,
+    pub accept_statistics: AcceptStatistics,
+    hook: Hook<E>,
+    /// The worker that owns each open connection.
+    owners: FxHashMap<ConnectionId, usize>,
+    inboxes: Vec<Inbox>,
+    /// The number of bulk connections assigned so far, for each network.
+    bulk_counts: [usize; 2],
+    timer_deadline: Option<Time>,
+}
+
+impl<E: Engine> State<E> {
+    /// Makes a worker for `lane` the owner of `connection`. Without a lane, that is the control worker.
+    pub fn assign_worker(&mut self, connection: ConnectionId, network: Network, lane: Option<Lane>) {
+        let bulk_worker_count = self.inboxes.len() - 1;
+        let mut worker = CONTROL_WORKER;
+        if lane == Some(Lane::Bulk) && bulk_worker_count > 0 {
+            let count = &mut self.bulk_counts[network as usize];
+            *count += 1;
+            worker = 1 + *count % bulk_worker_count;
+        }
+        self.owners.insert(connection, worker);
+    }
+
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.owners.contains_key(&connection)
+    }
+
+    /// Queues `command` for the owner of `connection`, or drops it if the connection is closed.
+    pub fn send_command(&mut self, connection: ConnectionId, command: Command) {
+        if let Some(&worker) = self.owners.get(&connection) {
+            self.inboxes[worker].commands.push(command);
+        }
+    }
+
+    pub fn report_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
+        if self.owners.remove(&connection).is_some() {
+            self.engine.handle_closed(now, connection, reason);
+        }
+    }
+
+    pub fn run_timers(&mut self, now: Time) {
+        self.timer_deadline = None;
+        self.engine.handle_timeout(now);
+    }
+
+    pub fn stop_workers(&mut self, deadline: Instant) {
+        self.inboxes.iter_mut().for_each(|inbox| inbox.commands.push(Command::Stop(deadline)));
+    }
+
+    fn dispatch_action(&mut self, job: &Job, action: Action) {
+        match action {
+            Action::Connect { connection, relay, network, lane } => {
+                self.assign_worker(connection, network, Some(lane));
+                let target = Target { name: get_relay_address(job, relay, network).clone(), network, lane };
+                self.send_command(connection, Command::Resolve(connection, target));
+            }
+            Action::Classify { connection, lane } => self.send_command(connection, Command::Classify(connection, lane)),
+            Action::Wake(connection) => self.send_command(connection, Command::Wake(connection)),
+            Action::Close(connection) => {
+                self.send_command(connection, Command::Close(connection));
+                self.owners.remove(&connection);
+            }
+        }
+    }
+}
+
+pub(crate) struct Shared<E> {
+    pub credentials: Credentials,
+    pub resolver: Resolver,
+    job: Arc<Job>,
+    state: Mutex<State<E>>,
+    wakers: Vec<Waker>,
+    /// A `timerfd`, because pacing needs a finer resolution than the milliseconds of `epoll_wait`, and because any
+    /// thread can advance it without waking the control worker.
+    timer: OwnedFd,
+}
+
+impl<E: Engine> Shared<E> {
+    /// `polls` has one element for each worker, and at most 64.
+    pub fn new(engine: E, options: &DriverOptions, hook: Hook<E>, polls: &[Poll]) -> io::Result<Self> {
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        polls[CONTROL_WORKER].registry().register(
+            &mut SourceFd(&timer.as_raw_fd()),
+            TIMER_TOKEN,
+            Interest::READABLE,
+        )?;
+        Ok(Self {
+            credentials: options.credentials.clone(),
+            resolver: Resolver::default(),
+            job: options.job.clone(),
+            state: Mutex::new(State {
+                engine,
+                accept_statistics: AcceptStatistics::default(),
+                hook,
+                owners: FxHashMap::default(),
+                inboxes: polls.iter().map(|_| Inbox::default()).collect(),
+                bulk_counts: [0; 2],
+                timer_deadline: None,
+            }),
+            wakers: polls.iter().map(|poll| Waker::new(poll.registry(), WAKER_TOKEN)).collect::<io::Result<_>>()?,
+            timer,
+        })
+    }
+
+    /// Runs `operation` and the hook under the lock, then carries out what the engine requests.
+    /// `worker` is the calling worker, which therefore needs no wake-up.
+    pub fn access_state<T>(&self, worker: Option<usize>, operation: impl FnOnce(&mut State<E>, Time) -> T) -> T {
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        // The clock is read under the lock, so that the engine never sees it decrease.
+        let now = read_clock();
+        let result = operation(state, now);
+        (state.hook)(&mut state.engine, now);
+        while let Some(action) = state.engine.poll_action() {
+            state.dispatch_action(&self.job, action);
+        }
+        if let Some(deadline) = state.engine.poll_timeout()
+            && state.timer_deadline.is_none_or(|armed_deadline| deadline < armed_deadline)
+        {
+            state.timer_deadline = Some(deadline);
+            self.arm_timer(deadline);
+        }
+        let mut wake_mask = 0u64;
+        for (index, inbox) in state.inboxes.iter_mut().enumerate() {
+            if worker == Some(index) {
+                inbox.is_waiting = false;
+            } else if !inbox.commands.is_empty() && std::mem::take(&mut inbox.is_waiting) {
+                wake_mask |= 1 << index;
+            }
+        }
+        drop(guard);
+        for (_, waker) in self.wakers.iter().enumerate().filter(|(index, _)| wake_mask & (1 << index) != 0) {
+            waker.wake().expect("an eventfd accepts a write");
+        }
+        result
+    }
+
+    /// Moves the worker's commands to the empty `commands`. If there are none and the worker `is_idle`, it may block.
+    pub fn take_commands(&self, worker: usize, is_idle: bool, commands: &mut Vec<Command>) {
+        let inbox = &mut self.state.lock().inboxes[worker];
+        std::mem::swap(&mut inbox.commands, commands);
+        inbox.is_waiting = is_idle && commands.is_empty();
+    }
+
+    /// Arming also resets the expiration count, so the descriptor is never read.
+    fn arm_timer(&self, deadline: Time) {
+        // A zero value would disarm the timer.
+        let it_value = Duration::from_nanos(deadline.0.max(1)).try_into().expect("64-bit nanoseconds fit a timespec");
+        let setting = Itimerspec { it_value, it_interval: Timespec::default() };
+        rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting).expect("the setting is valid");
+    }
+}
+
+/// Returns the time that a driver passes to its engine: `CLOCK_MONOTONIC`, which all processes of a host share.
+pub fn read_clock() -> Time {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    Time(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}

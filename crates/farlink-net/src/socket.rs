@@ -1,0 +1,85 @@
+//! Socket creation and tuning. A kernel may lack or refuse any tuning option, so those errors are ignored.
+
+use std::io;
+use std::net::SocketAddr;
+
+use farlink_proto::{Lane, Network};
+use mio::net::{TcpListener, TcpStream};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use socket2::{Domain, SockRef, Socket, Type};
+
+/// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
+/// most one chunk and a half.
+const BULK_UNSENT_LIMIT: u32 = 256 << 10;
+
+/// Every rank of a site may dial a restarted relay at once. The kernel caps this at `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 65535;
+
+/// A bound socket on which a driver accepts connections.
+#[derive(Debug)]
+pub struct Listener {
+    pub(crate) socket: TcpListener,
+    pub(crate) network: Network,
+}
+
+impl Listener {
+    /// Binds `address`, even while connections of an earlier process still linger on it.
+    pub fn bind_address(address: SocketAddr, network: Network) -> io::Result<Self> {
+        let socket = create_socket(address)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(Self { socket: TcpListener::from_std(socket.into()), network })
+    }
+
+    /// Returns the bound address.
+    pub fn get_address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+}
+
+/// Accepted sockets inherit these options from the listener.
+fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    let _ = socket.set_tcp_nodelay(true);
+    // BBR would pace small frames, and hold them back during its ProbeRTT phase.
+    let _ = socket.set_tcp_congestion(b"reno");
+    Ok(socket)
+}
+
+pub(crate) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    // A dialer's ephemeral port may be the port of a relay that is about to restart on this host.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::INPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+pub(crate) fn tune_for_lane(stream: &TcpStream, network: Network, lane: Lane) {
+    let socket = SockRef::from(stream);
+    match lane {
+        Lane::Control => drop(socket.set_tcp_thin_linear_timeouts(true)),
+        Lane::Bulk => drop(socket.set_tcp_notsent_lowat(BULK_UNSENT_LIMIT)),
+    }
+    if (network, lane) == (Network::Wan, Lane::Bulk) {
+        // Where BBR is not allowed, CUBIC regains its window after a loss far sooner than Reno.
+        let _ = socket.set_tcp_congestion(b"bbr").or_else(|_| socket.set_tcp_congestion(b"cubic"));
+    }
+}
+
+pub(crate) fn get_segment_size(stream: &TcpStream) -> Option<u32> {
+    SockRef::from(stream).tcp_mss().ok()
+}
+
+/// After `false`, the kernel sends an edge-triggered event once the socket is writable.
+pub(crate) fn is_writable(stream: &TcpStream) -> bool {
+    let mut descriptors = [PollFd::new(stream, PollFlags::OUT)];
+    rustix::event::poll(&mut descriptors, Some(&Timespec::default())) != Ok(0)
+}
+
+/// Makes the close discard unsent bytes and reset the peer.
+pub(crate) fn reset_on_close(stream: &TcpStream) {
+    let _ = SockRef::from(stream).set_linger(Some(std::time::Duration::ZERO));
+}

@@ -1,0 +1,135 @@
+//! Frames over TLS over one socket. An idle stream holds no buffer.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use bytes::{Buf, Bytes};
+use farlink_proto::{Frame, FrameDecoder};
+
+use crate::tls::{RECORD_SIZE, RecordBuffer, TlsSession};
+use crate::{ConnectionError, Credentials};
+
+/// The size of one read: a whole chunk with its record overhead, and still within the L2 cache.
+const READ_SIZE: usize = 288 << 10;
+
+/// The buffers that all streams of one thread share.
+pub(crate) struct Scratch {
+    input: Box<[u8]>,
+    /// Short pieces of plaintext, collected into common records.
+    plaintext: Vec<u8>,
+    output: RecordBuffer,
+}
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Self { input: vec![0; READ_SIZE].into(), plaintext: Vec::new(), output: RecordBuffer::default() }
+    }
+}
+
+/// The result of one read.
+#[derive(Default)]
+pub(crate) struct Input {
+    pub byte_count: usize,
+    pub frames: Vec<Frame>,
+}
+
+pub(crate) struct FrameStream<S> {
+    pub socket: S,
+    session: TlsSession,
+    decoder: FrameDecoder,
+    /// Records that the socket has not accepted yet.
+    unsent: Bytes,
+}
+
+impl<S: Read + Write> FrameStream<S> {
+    /// Starts the dialing side. The socket may still be connecting: nothing is written before `flush_records`.
+    pub fn start_client(socket: S, credentials: &Credentials) -> Result<Self, ConnectionError> {
+        let mut output = RecordBuffer::default();
+        let session = TlsSession::start_client(credentials, &mut output)?;
+        Ok(Self { socket, session, decoder: FrameDecoder::default(), unsent: output.get_records().to_vec().into() })
+    }
+
+    pub fn start_server(socket: S, credentials: &Credentials) -> Result<Self, ConnectionError> {
+        let session = TlsSession::start_server(credentials)?;
+        Ok(Self { socket, session, decoder: FrameDecoder::default(), unsent: Bytes::new() })
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        self.session.is_authenticated()
+    }
+
+    pub fn has_unsent_records(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Reads once, adds to `input`, and returns whether the socket may hold more. After an error, `input` still
+    /// holds the frames that preceded it.
+    pub fn read_frames(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<bool, ConnectionError> {
+        scratch.output.clear();
+        let result =
+            self.session.read_records(&mut self.socket, &mut scratch.input, &mut scratch.output, |plaintext| {
+                input.byte_count += plaintext.len();
+                let result = self.decoder.decode_frames(plaintext, &mut input.frames);
+                result.map_err(|error| ConnectionError::Protocol(error.to_string()))
+            });
+        let write_result = self.write_records(scratch.output.get_records());
+        match result {
+            Err(ConnectionError::Io(error)) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            Err(ConnectionError::Io(error)) if error.kind() == ErrorKind::Interrupted => Ok(true),
+            Ok(is_full) => write_result.map(|()| is_full).map_err(Into::into),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Encrypts `frames` and writes them with one system call. What the socket does not accept is kept.
+    pub fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
+        let Scratch { plaintext, output, .. } = scratch;
+        plaintext.clear();
+        output.clear();
+        for frame in frames {
+            plaintext.extend_from_slice(&frame.encode_header());
+            for section in [&frame.metadata, &frame.payload] {
+                if section.len() < RECORD_SIZE {
+                    plaintext.extend_from_slice(section);
+                } else {
+                    self.session.encrypt_plaintext(plaintext, output)?;
+                    self.session.encrypt_plaintext(section, output)?;
+                    plaintext.clear();
+                }
+            }
+        }
+        self.session.encrypt_plaintext(plaintext, output)?;
+        Ok(self.write_records(output.get_records())?)
+    }
+
+    /// Writes kept records until none are left or the socket would block.
+    pub fn flush_records(&mut self) -> io::Result<()> {
+        let written_size = write_until_blocked(&mut self.socket, &self.unsent)?;
+        self.unsent.advance(written_size);
+        if self.unsent.is_empty() {
+            self.unsent = Bytes::new();
+        }
+        Ok(())
+    }
+
+    fn write_records(&mut self, records: &[u8]) -> io::Result<()> {
+        let written_size = if self.unsent.is_empty() { write_until_blocked(&mut self.socket, records)? } else { 0 };
+        if written_size < records.len() {
+            self.unsent = [&self.unsent, &records[written_size..]].concat().into();
+        }
+        Ok(())
+    }
+}
+
+/// Uses `write`, because `write_vectored` lacks `MSG_NOSIGNAL` and a rank may not ignore `SIGPIPE`.
+fn write_until_blocked(socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
+    let mut offset = 0;
+    while offset < bytes.len() {
+        match socket.write(&bytes[offset..]) {
+            Ok(size) => offset += size,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(offset)
+}

@@ -1,0 +1,217 @@
+//! The event loop of one thread. System calls, TLS and frame decoding run outside the engine's lock.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use farlink_proto::{CloseReason, ConnectionId, Engine, Frame, Lane, Time};
+use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
+
+use crate::connection::Connection;
+use crate::shared::{Command, Shared, State, TIMER_TOKEN, Target};
+use crate::stream::{FrameStream, Input, Scratch};
+use crate::{ConnectionError, socket};
+
+/// Frames are collected into one write until they reach this size.
+const WRITE_BATCH_SIZE: usize = 64 << 10;
+
+pub(crate) struct Worker<E> {
+    index: usize,
+    shared: Arc<Shared<E>>,
+    poll: Poll,
+    connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// The connections to serve in the next round, each with whether it is a bulk connection.
+    ready_queue: Vec<(bool, ConnectionId)>,
+    scratch: Scratch,
+    outgoing_frames: Vec<Frame>,
+    stop_deadline: Option<Instant>,
+}
+
+impl<E: Engine + Send + 'static> Worker<E> {
+    pub fn new(index: usize, shared: Arc<Shared<E>>, poll: Poll) -> Self {
+        Self {
+            index,
+            shared,
+            poll,
+            connections: FxHashMap::default(),
+            ready_queue: Vec::new(),
+            scratch: Scratch::default(),
+            outgoing_frames: Vec::new(),
+            stop_deadline: None,
+        }
+    }
+
+    /// Each round gives every ready connection one read and one write, control connections first.
+    pub fn run_event_loop(mut self) {
+        let mut events = Events::with_capacity(256);
+        let (mut commands, mut round) = (Vec::new(), Vec::new());
+        loop {
+            self.shared.take_commands(self.index, self.ready_queue.is_empty(), &mut commands);
+            let is_idle = self.ready_queue.is_empty() && commands.is_empty();
+            commands.drain(..).for_each(|command| self.execute_command(command));
+            let time_left = self.stop_deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+            if time_left.is_some_and(|time_left| {
+                time_left.is_zero() || !self.connections.values().any(|connection| connection.has_pending_output())
+            }) {
+                return;
+            }
+            match self.poll.poll(&mut events, if is_idle { time_left } else { Some(Duration::ZERO) }) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result.expect("the epoll descriptor is valid"),
+            }
+            for event in &events {
+                self.update_connection(ConnectionId(event.token().0 as u64), |connection| {
+                    connection.record_event(event)
+                });
+            }
+            std::mem::swap(&mut round, &mut self.ready_queue);
+            round.sort_by_key(|(is_bulk, _)| *is_bulk);
+            round.drain(..).for_each(|(_, id)| self.serve_connection(id));
+            // Timers run after input, so that a thread that was descheduled does not mistake its delay for silence.
+            if events.iter().any(|event| event.token() == TIMER_TOKEN) {
+                self.access_state(State::run_timers);
+            }
+        }
+    }
+
+    fn access_state<T>(&self, operation: impl FnOnce(&mut State<E>, Time) -> T) -> T {
+        self.shared.access_state(Some(self.index), operation)
+    }
+
+    /// Applies `update`, and queues the connection if it can then make progress.
+    fn update_connection(&mut self, id: ConnectionId, update: impl FnOnce(&mut Connection)) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        update(connection);
+        if connection.is_ready() && !std::mem::replace(&mut connection.is_queued, true) {
+            self.ready_queue.push((connection.lane == Some(Lane::Bulk), id));
+        }
+    }
+
+    fn execute_command(&mut self, command: Command) {
+        match command {
+            Command::Resolve(id, target) => {
+                let (shared, name) = (Arc::downgrade(&self.shared), target.name.clone());
+                self.shared.resolver.resolve_address(&name, move |result| {
+                    let Some(shared) = shared.upgrade() else { return };
+                    shared.access_state(None, |state, now| match result {
+                        Ok(address) => state.send_command(id, Command::Connect(id, target, address)),
+                        Err(cause) => state.report_closed(now, id, CloseReason::Transport(cause)),
+                    });
+                });
+            }
+            Command::Connect(id, target, address) => match self.dial_address(&target, address) {
+                Ok(connection) => self.adopt_connection(id, connection),
+                Err(error) => {
+                    self.shared.resolver.report_failure(&target.name, address);
+                    self.close_connection(id, error);
+                }
+            },
+            Command::Adopt(id, connection) => self.adopt_connection(id, connection),
+            Command::Classify(id, lane) => self.classify_connection(id, lane),
+            Command::Wake(id) => self.update_connection(id, |connection| connection.may_have_frame = true),
+            Command::Close(id) => {
+                if let Some(connection) = self.remove_connection(id) {
+                    socket::reset_on_close(&connection.stream.socket);
+                }
+            }
+            Command::Stop(deadline) => self.stop_deadline = Some(deadline),
+        }
+    }
+
+    fn dial_address(&self, target: &Target, address: SocketAddr) -> Result<Box<Connection>, ConnectionError> {
+        let stream = FrameStream::start_client(socket::start_connect(address)?, &self.shared.credentials)?;
+        let mut connection = Box::new(Connection::new(stream, target.network));
+        connection.set_lane(target.lane);
+        connection.dial = Some((target.name.clone(), address));
+        Ok(connection)
+    }
+
+    fn adopt_connection(&mut self, id: ConnectionId, mut connection: Box<Connection>) {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        if let Err(error) = self.poll.registry().register(&mut connection.stream.socket, Token(id.0 as usize), interest)
+        {
+            return self.close_connection(id, error.into());
+        }
+        self.connections.insert(id, connection);
+        // A wake-up may have gone to the previous owner.
+        self.update_connection(id, |connection| (connection.may_have_frame, connection.is_queued) = (true, false));
+    }
+
+    fn classify_connection(&mut self, id: ConnectionId, lane: Lane) {
+        self.update_connection(id, |connection| connection.set_lane(lane));
+        if lane == Lane::Bulk
+            && let Some(connection) = self.remove_connection(id)
+        {
+            self.access_state(|state, _| {
+                if state.is_open(id) {
+                    state.assign_worker(id, connection.network, connection.lane);
+                    state.send_command(id, Command::Adopt(id, connection));
+                }
+            });
+        }
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
+        let mut connection = self.connections.remove(&id)?;
+        // Closing would not deregister a descriptor that a forked child still holds.
+        let _ = self.poll.registry().deregister(&mut connection.stream.socket);
+        if let Some((name, address)) = &connection.dial {
+            self.shared.resolver.report_failure(name, *address);
+        }
+        Some(connection)
+    }
+
+    fn close_connection(&mut self, id: ConnectionId, error: ConnectionError) {
+        self.remove_connection(id);
+        self.access_state(|state, now| state.report_closed(now, id, error.into()));
+    }
+
+    fn serve_connection(&mut self, id: ConnectionId) {
+        match self.transfer_frames(id) {
+            Ok(()) => self.update_connection(id, |connection| connection.is_queued = false),
+            Err(error) => self.close_connection(id, error),
+        }
+    }
+
+    /// Reads once and writes once, with one engine access between them.
+    fn transfer_frames(&mut self, id: ConnectionId) -> Result<(), ConnectionError> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        let mut input = Input::default();
+        let result = connection.transfer_records(&mut self.scratch, &mut input);
+        let is_new = connection.stream.is_authenticated() && connection.dial.take().is_some();
+        let segment_size = is_new.then(|| socket::get_segment_size(&connection.stream.socket));
+        let can_send = result.is_ok() && connection.can_send_frame();
+        if is_new || input.byte_count > 0 || can_send {
+            self.shared.access_state(Some(self.index), |state, now| {
+                if let Some(segment_size) = segment_size {
+                    state.engine.handle_connected(now, id, segment_size);
+                }
+                if input.byte_count > 0 {
+                    state.engine.handle_input(now, id, input.byte_count, input.frames);
+                }
+                if can_send {
+                    connection.may_have_frame = collect_frames(&mut state.engine, now, id, &mut self.outgoing_frames);
+                }
+            });
+        }
+        if self.outgoing_frames.is_empty() {
+            return result;
+        }
+        let result = connection.write_frames(&mut self.scratch, &self.outgoing_frames);
+        self.outgoing_frames.clear();
+        result
+    }
+}
+
+/// Collects the frames of one write, and returns whether the engine may have more.
+fn collect_frames(engine: &mut impl Engine, now: Time, id: ConnectionId, frames: &mut Vec<Frame>) -> bool {
+    let mut batch_size = 0;
+    while batch_size < WRITE_BATCH_SIZE {
+        let Some(frame) = engine.poll_frame(now, id) else { return false };
+        batch_size += frame.get_length();
+        frames.push(frame);
+    }
+    true
+}
