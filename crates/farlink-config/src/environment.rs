@@ -54,7 +54,8 @@ impl RankEnvironment {
     }
 }
 
-fn parse_variable<T: FromStr>(name: &str) -> Result<Option<T>, ConfigError> {
+/// Parses the environment variable `name`, if it is set.
+pub fn parse_variable<T: FromStr>(name: &str) -> Result<Option<T>, ConfigError> {
     let Some(value) = env::var_os(name) else { return Ok(None) };
     let parsed = value.to_str().and_then(|text| text.parse().ok());
     parsed.map(Some).ok_or_else(|| ConfigError::new(format!("{name} has the invalid value {value:?}")))

@@ -24,7 +24,7 @@ mod secret;
 mod values;
 
 pub use address::Address;
-pub use environment::RankEnvironment;
+pub use environment::{RankEnvironment, parse_variable};
 pub use error::{ConfigError, parse_toml, read_text};
 pub use job::{Job, Link, Relay, Site};
 pub use secret::Secret;

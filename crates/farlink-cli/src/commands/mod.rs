@@ -3,6 +3,7 @@
 //! An error exits with status 2 if a `ConfigError` is among its causes, and otherwise with status 1.
 
 mod completions;
+mod exec;
 mod init;
 
 use std::process::ExitCode;
@@ -10,6 +11,7 @@ use std::process::ExitCode;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Init(init::Arguments),
+    Exec(exec::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -17,6 +19,7 @@ impl Command {
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Init(arguments) => init::run_command(arguments),
+            Self::Exec(arguments) => exec::run_command(arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }
     }

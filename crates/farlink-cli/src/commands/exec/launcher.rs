@@ -1,0 +1,54 @@
+//! Which ranks this process starts, according to `-n` or the launcher's environment variables.
+
+use std::ops::Range;
+
+use farlink_config::{ConfigError, Site};
+
+/// Each launcher's variables for the rank and, if it has one, the rank count. MPI launchers precede Slurm, whose
+/// variables they inherit inside an allocation. A batch script has `SLURM_PROCID`, but only `srun` sets the step's count.
+const LAUNCHER_VARIABLES: [(&str, Option<&str>); 6] = [
+    ("FARLINK_RANK", None),
+    ("OMPI_COMM_WORLD_RANK", Some("OMPI_COMM_WORLD_SIZE")),
+    ("PMI_RANK", Some("PMI_SIZE")),
+    ("PALS_RANKID", None),
+    ("SLURM_PROCID", Some("SLURM_STEP_NUM_TASKS")),
+    ("PMIX_RANK", None),
+];
+
+pub struct Launch {
+    /// Indexes within the site.
+    pub ranks: Range<u32>,
+    /// Whether a launcher started this process, and so signals its process group.
+    pub has_launcher: bool,
+}
+
+pub fn plan_launch(site: &Site, requested_count: Option<u32>) -> Result<Launch, ConfigError> {
+    let site_count = site.ranks.len() as u32;
+    let check_count = |source: &str, count: u32| {
+        let cause = format!("{source} is {count}, but site {:?} has ranks = {site_count} in the job file", site.name);
+        if count == site_count { Ok(()) } else { Err(ConfigError::new(cause)) }
+    };
+    if let Some(count) = requested_count {
+        check_count("-n", count)?;
+        return Ok(Launch { ranks: 0..count, has_launcher: false });
+    }
+    for (rank_variable, count_variable) in LAUNCHER_VARIABLES {
+        let Some(rank) = farlink_config::parse_variable::<u32>(rank_variable)? else { continue };
+        if let Some(count_variable) = count_variable {
+            let Some(count) = farlink_config::parse_variable(count_variable)? else { continue };
+            check_count(&format!("the launcher's rank count ({count_variable})"), count)?;
+        }
+        if rank >= site_count {
+            let cause = format!("{rank_variable} is {rank}, but site {:?} has ranks = {site_count}", site.name);
+            return Err(ConfigError::new(cause));
+        }
+        return Ok(Launch { ranks: rank..rank + 1, has_launcher: rank_variable != "FARLINK_RANK" });
+    }
+    if site_count == 1 {
+        return Ok(Launch { ranks: 0..1, has_launcher: false });
+    }
+    Err(ConfigError::new(format!(
+        "site {:?} has {site_count} ranks: run this command under mpirun or srun, or pass -n {site_count}",
+        site.name
+    )))
+}

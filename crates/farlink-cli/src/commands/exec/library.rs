@@ -1,0 +1,56 @@
+//! Extraction of the embedded MPI library to a path that no other user can replace.
+
+use std::fs::{self, DirBuilder};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use rustix::fs::{Mode, StatVfsMountFlags};
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libfarlink_mpi.so"));
+const FILE_NAME: &str = concat!("libfarlink_mpi-", env!("MPI_LIBRARY_DIGEST"), ".so");
+
+/// Returns the library's path. All ranks of a user on one node share the file, and may extract it concurrently.
+pub fn extract_library() -> anyhow::Result<PathBuf> {
+    let parent = std::env::temp_dir();
+    extract_into(&parent).with_context(|| {
+        format!("cannot extract the MPI library under {} (set TMPDIR to another directory)", parent.display())
+    })
+}
+
+fn extract_into(parent: &Path) -> anyhow::Result<PathBuf> {
+    let path = create_private_directory(&parent.canonicalize()?)?.join(FILE_NAME);
+    if !fs::read(&path).is_ok_and(|contents| contents == LIBRARY) {
+        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+        file.write_all(LIBRARY)?;
+        file.persist(&path)?;
+    }
+    Ok(path)
+}
+
+fn create_private_directory(parent: &Path) -> anyhow::Result<PathBuf> {
+    // The dynamic loader skips a library that it cannot preload, and the program would then run on one site alone.
+    ensure!(!parent.to_string_lossy().contains([' ', ':', '$']), "LD_PRELOAD cannot hold a path with ' ', ':' or '$'");
+    let mount_flags = rustix::fs::statvfs(parent)?.f_flag;
+    ensure!(!mount_flags.contains(StatVfsMountFlags::NOEXEC), "the file system is mounted noexec");
+    let user_id = rustix::process::geteuid().as_raw();
+    for ancestor in parent.ancestors() {
+        let metadata = ancestor.metadata()?;
+        let mode = Mode::from_raw_mode(metadata.mode());
+        // Under a umask of 002 a user's own directories are writable by a group that has no other member.
+        let has_private_group = metadata.uid() == user_id && metadata.gid() == user_id;
+        let is_shared = mode.contains(Mode::WOTH) || (mode.contains(Mode::WGRP) && !has_private_group);
+        ensure!(
+            !is_shared || mode.contains(Mode::SVTX),
+            "other users can rename the entries of {}",
+            ancestor.display()
+        );
+    }
+    let directory = parent.join(format!("farlink-{user_id}"));
+    DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+    let metadata = directory.symlink_metadata()?;
+    let is_private = metadata.is_dir() && metadata.uid() == user_id && metadata.mode() & 0o077 == 0;
+    ensure!(is_private, "{} is not a directory of user {user_id} with mode 0700", directory.display());
+    Ok(directory)
+}

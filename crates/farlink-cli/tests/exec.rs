@@ -1,0 +1,175 @@
+//! `farlink exec` with shell commands as ranks. No relay runs.
+
+use std::fs::{self, Permissions};
+use std::io::{BufRead, BufReader, Read};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use farlink_config::{Job, Secret};
+use rustix::process::{Pid, Signal, geteuid, kill_process, kill_process_group};
+use socket2::{Domain, Socket, Type};
+use tempfile::TempDir;
+
+/// A job whose site `ocean` has 3 ranks.
+struct Fixture {
+    directory: TempDir,
+    /// Bound but not listening: it reserves the relay's port and refuses connections.
+    _relay_socket: Socket,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let directory = TempDir::new().unwrap();
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        let address = socket.local_addr().unwrap().as_socket().unwrap();
+        let mut job = Job::new("test", "job.secret");
+        for site in ["atmosphere", "ocean"] {
+            job.add_site(site, 3);
+            job.add_relay(format!("{site}-1"), address.into(), address.into());
+        }
+        fs::write(directory.path().join("job.toml"), job.to_toml()).unwrap();
+        Secret::generate().save(directory.path().join("job.secret")).unwrap();
+        Self { directory, _relay_socket: socket }
+    }
+
+    fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_farlink"));
+        command
+            .current_dir(&self.directory)
+            .env_clear()
+            .env("PATH", "/usr/bin:/bin")
+            .env("TMPDIR", self.directory.path());
+        command.args(["exec", "--config", "job.toml", "--site", "ocean"]).args(arguments);
+        command
+    }
+
+    fn get_library_directory(&self) -> PathBuf {
+        self.directory.path().join(format!("farlink-{}", geteuid().as_raw()))
+    }
+}
+
+/// Returns the sorted lines of standard output.
+#[track_caller]
+fn expect_exit(command: &mut Command, expected_code: i32, expected_error: &str) -> Vec<String> {
+    let output = command.output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(expected_code), "{error}");
+    assert!(error.contains(expected_error), "{error}");
+    let mut lines: Vec<_> = output.stdout.lines().map(Result::unwrap).collect();
+    lines.sort();
+    lines
+}
+
+/// Starts `command` in its own process group and waits until `rank_count` ranks have printed a newline.
+fn start_ranks(command: &mut Command, rank_count: usize) -> Child {
+    let mut child = command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut vec![0; rank_count]).unwrap();
+    child
+}
+
+#[test]
+fn starts_each_rank_with_its_environment_and_the_library() {
+    let fixture = Fixture::new();
+    let script =
+        "cd / && test -f $FARLINK_CONFIG && grep -q libfarlink_mpi /proc/$$/maps && echo $FARLINK_SITE $FARLINK_RANK";
+    let lines = expect_exit(&mut fixture.build_command(&["-n", "3", "--", "sh", "-c", script]), 0, "");
+    assert_eq!(lines, ["ocean 0", "ocean 1", "ocean 2"]);
+}
+
+#[test]
+fn takes_the_rank_from_the_innermost_launcher() {
+    let fixture = Fixture::new();
+    let slurm_daemon = [("SLURM_PROCID", "0"), ("SLURM_STEP_NUM_TASKS", "1")];
+    for launcher in [
+        [("OMPI_COMM_WORLD_RANK", "2"), ("OMPI_COMM_WORLD_SIZE", "3")],
+        [("PMI_RANK", "2"), ("PMI_SIZE", "3")],
+        [("SLURM_PROCID", "2"), ("SLURM_STEP_NUM_TASKS", "3")],
+    ] {
+        let mut command = fixture.build_command(&["printenv", "FARLINK_RANK"]);
+        assert_eq!(expect_exit(command.envs(slurm_daemon).envs(launcher), 0, ""), ["2"]);
+    }
+}
+
+#[test]
+fn refuses_a_rank_count_that_differs_from_the_job_file() {
+    let fixture = Fixture::new();
+    expect_exit(&mut fixture.build_command(&["-n", "2", "true"]), 2, "-n is 2, but site \"ocean\" has ranks = 3");
+    expect_exit(fixture.build_command(&["true"]).envs([("PMI_RANK", "0"), ("PMI_SIZE", "4")]), 2, "(PMI_SIZE) is 4");
+    expect_exit(fixture.build_command(&["true"]).env("PMIX_RANK", "3"), 2, "PMIX_RANK is 3");
+    expect_exit(fixture.build_command(&["true"]).env("SLURM_PROCID", "0"), 2, "under mpirun or srun, or pass -n 3");
+}
+
+#[test]
+fn passes_on_the_status_of_a_failed_rank_and_lets_the_others_finish() {
+    let fixture = Fixture::new();
+    let script = "test $FARLINK_RANK = 1 && exit 3; sleep 0.2; echo finished";
+    assert_eq!(expect_exit(&mut fixture.build_command(&["-n", "3", "sh", "-c", script]), 3, "").len(), 2);
+    let mut command = fixture.build_command(&["sh", "-c", "kill -KILL $$"]);
+    expect_exit(command.env("FARLINK_RANK", "1"), 137, "rank 4 of site ocean ended with signal: 9");
+    expect_exit(&mut fixture.build_command(&["-n", "3", "./missing"]), 127, "cannot run \"./missing\"");
+}
+
+#[test]
+fn forwards_signals_without_a_launcher() {
+    let fixture = Fixture::new();
+    let mut child = start_ranks(&mut fixture.build_command(&["-n", "3", "sh", "-c", "echo; exec sleep 60"]), 3);
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(128 + 15));
+}
+
+#[test]
+fn outlives_its_rank_when_a_launcher_signals_the_process_group() {
+    let fixture = Fixture::new();
+    let script = "trap 'sleep 0.2; exit 7' TERM; echo; while :; do sleep 0.05; done";
+    let mut child = start_ranks(fixture.build_command(&["sh", "-c", script]).env("PMIX_RANK", "0"), 1);
+    kill_process_group(Pid::from_child(&child), Signal::TERM).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(7));
+}
+
+#[test]
+fn ranks_end_when_the_supervisor_is_killed() {
+    let fixture = Fixture::new();
+    let script = "echo; sleep 30 > /dev/null; echo survived";
+    let mut child = start_ranks(&mut fixture.build_command(&["-n", "3", "sh", "-c", script]), 3);
+    child.kill().unwrap();
+    assert_eq!(BufReader::new(child.stdout.take().unwrap()).lines().count(), 0);
+    // Ends the `sleep` commands that have started.
+    kill_process_group(Pid::from_child(&child), Signal::KILL).unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
+fn replaces_a_damaged_library() {
+    let fixture = Fixture::new();
+    let mut command = fixture.build_command(&["-n", "3", "printenv", "LD_PRELOAD"]);
+    let library_path = expect_exit(&mut command, 0, "").remove(0);
+    fs::write(&library_path, "damaged").unwrap();
+    expect_exit(&mut command, 0, "");
+    assert!(fs::read(library_path).unwrap().starts_with(b"\x7fELF"));
+}
+
+#[test]
+fn refuses_a_library_path_that_is_shared_or_cannot_be_preloaded() {
+    let fixture = Fixture::new();
+    let mut command = fixture.build_command(&["-n", "3", "true"]);
+    std::os::unix::fs::symlink(&fixture.directory, fixture.get_library_directory()).unwrap();
+    expect_exit(&mut command, 1, "is not a directory of user");
+    fs::remove_file(fixture.get_library_directory()).unwrap();
+    fs::create_dir(fixture.get_library_directory()).unwrap();
+    fs::set_permissions(fixture.get_library_directory(), Permissions::from_mode(0o777)).unwrap();
+    expect_exit(&mut command, 1, "with mode 0700");
+    expect_exit(command.env("TMPDIR", fixture.get_library_directory()), 1, "other users can rename");
+    let spaced_directory = fixture.directory.path().join("two words");
+    fs::create_dir(&spaced_directory).unwrap();
+    expect_exit(command.env("TMPDIR", spaced_directory), 1, "LD_PRELOAD cannot hold");
+}
+
+#[test]
+fn refuses_a_readable_secret_before_it_starts_the_program() {
+    let fixture = Fixture::new();
+    fs::set_permissions(fixture.directory.path().join("job.secret"), Permissions::from_mode(0o640)).unwrap();
+    assert!(expect_exit(&mut fixture.build_command(&["-n", "3", "echo", "started"]), 2, "chmod 600").is_empty());
+}

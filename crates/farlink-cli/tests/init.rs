@@ -1,0 +1,53 @@
+//! `farlink init` and `farlink completions`.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use farlink_config::{Job, Secret};
+use tempfile::TempDir;
+
+fn run_farlink(directory: &Path, command_line: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_farlink")).current_dir(directory).args(command_line.split(' ')).output().unwrap()
+}
+
+#[test]
+fn writes_a_valid_job_and_never_overwrites_it() {
+    let directory = TempDir::new().unwrap();
+    let command_line = "init --site a:480:gw1.example.org,[2001:db8::1] --site b:16 --site c:1 --max-rate 1.25GB/s";
+    assert!(run_farlink(directory.path(), command_line).status.success());
+    let job = Job::load(directory.path().join("job.toml")).unwrap();
+    let secret = Secret::load(&job.secret_file).unwrap();
+    assert_eq!(job.get_world_size(), 497);
+    assert_eq!(job.relays[1].wan_address.to_string(), "[2001:db8::1]:7401");
+    assert_eq!(job.relays[5].lan_address.to_string(), "127.0.0.1:7406");
+    assert_eq!(job.get_max_rate(2, 0).unwrap().get_bits_per_second(), 10_000_000_000);
+
+    assert_eq!(run_farlink(directory.path(), "init").status.code(), Some(2));
+    assert_eq!(Job::load(directory.path().join("job.toml")).unwrap(), job);
+    assert_eq!(Secret::load(&job.secret_file).unwrap().as_bytes(), secret.as_bytes());
+}
+
+#[test]
+fn writes_nothing_for_invalid_arguments() {
+    let directory = TempDir::new().unwrap();
+    for (command_line, expected_cause) in [
+        ("init --site a:0", "ranks = 0 is out of range"),
+        ("init --site a:1 --site a:1", "duplicate site name"),
+        ("init --site a", "expected NAME:RANKS"),
+        ("init --max-rate 10", "no unit"),
+        ("init --config job.secret", "must name a file"),
+    ] {
+        let output = run_farlink(directory.path(), command_line);
+        assert_eq!(output.status.code(), Some(2), "{command_line}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected_cause), "{output:?}");
+    }
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+/// Generating the script also runs clap's consistency checks on every subcommand.
+#[test]
+fn completions_cover_subcommand_options() {
+    let output = run_farlink(Path::new("."), "completions bash");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("--max-rate"), "{output:?}");
+}
