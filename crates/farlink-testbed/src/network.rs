@@ -24,7 +24,7 @@ pub use topology::WAN_SUBNET;
 
 use crate::priority::request_relay_priority;
 
-/// Each pair of sites costs eight threads.
+/// Each pair of sites costs up to 16 threads.
 const MAX_SITE_COUNT: usize = 16;
 /// The kernel's neighbor table, which all namespaces share, holds 1024 entries by default.
 const MAX_HOST_COUNT: usize = 256;
@@ -193,20 +193,31 @@ impl Network {
     /// Replaces the settings of the link direction from `source_site` to `destination_site`. Packets that it has
     /// already accepted keep their delivery times.
     pub fn set_link(&self, source_site: usize, destination_site: usize, settings: LinkSettings) {
-        self.topology.get_direction(source_site, destination_site).bottleneck.lock().settings = settings;
+        self.topology.get_site_direction(source_site, destination_site).bottleneck.lock().settings = settings;
     }
 
-    /// Silently drops the packets of every existing TCP connection between two sites, as a restarted firewall does.
-    /// New connections work.
-    pub fn forget_connections(&self, site: usize, other_site: usize) {
-        for (source, destination) in [(site, other_site), (other_site, site)] {
-            self.topology.get_direction(source, destination).firewall_epoch.fetch_add(1, Ordering::Relaxed);
+    /// Inserts a link of its own, in both directions, between `host` and the links of its site; `None` removes it.
+    pub fn set_access_link(&self, host: Host, settings: Option<&LinkSettings>) {
+        let host_index = self.topology.get_host_index(host);
+        if let Some(settings) = settings {
+            for direction in self.topology.get_access_directions(host_index) {
+                direction.bottleneck.lock().settings = settings.clone();
+            }
         }
+        self.topology.hosts[host_index].has_access_link.store(settings.is_some(), Ordering::Relaxed);
     }
 
-    /// Cuts or restores the wide-area interface of `host`. Its LAN keeps working.
-    pub fn set_wan_cut(&self, host: Host, is_cut: bool) {
-        self.topology.hosts[self.topology.get_host_index(host)].is_wan_cut.store(is_cut, Ordering::Relaxed);
+    /// Silently drops all later packets of the existing TCP connections in one link direction, as a restarted firewall
+    /// does. New connections work.
+    pub fn forget_connections(&self, source_site: usize, destination_site: usize) {
+        self.topology.get_site_direction(source_site, destination_site).firewall_epoch.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Like [`Self::forget_connections`], for both directions of the wide-area connections of `host`.
+    pub fn forget_host_connections(&self, host: Host) {
+        for direction in self.topology.get_access_directions(self.topology.get_host_index(host)) {
+            direction.firewall_epoch.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Drops all packets to and from a gateway or node while it is paused. Its connections stay open.
@@ -244,9 +255,14 @@ impl Network {
         host_index
     }
 
-    /// Returns the counters of all links together.
+    /// Returns the bytes that the wide area has delivered to `host`.
+    pub fn get_received_bytes(&self, host: Host) -> u64 {
+        self.topology.hosts[self.topology.get_host_index(host)].received_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the counters of all links between sites together.
     pub fn get_statistics(&self) -> LinkStatistics {
-        let statistics = self.topology.get_directions().iter().map(Direction::get_statistics);
+        let statistics = self.topology.get_site_directions().iter().map(Direction::get_statistics);
         statistics.fold(LinkStatistics::default(), LinkStatistics::merge)
     }
 }

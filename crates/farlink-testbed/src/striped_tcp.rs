@@ -2,8 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,8 @@ use crate::{Host, Network};
 const BLOCK_SIZE: usize = 128 * 1024;
 static BLOCK: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 const CONTROL_INTERVAL: Duration = Duration::from_millis(1);
+/// Well below what one stream carries at 45 ms with the default limit on send buffers.
+const COMPETING_FLOW_RATE: u64 = 250_000_000;
 /// A stream that makes no progress for this long fails the run.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -162,49 +164,49 @@ fn set_pacing_rate(stream: &TcpStream, bits_per_second: u64) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Other users' TCP flows on a link, in both directions, until dropped.
+/// Other users' TCP flows in one direction of a link, until dropped.
 pub struct CompetingTraffic {
-    streams: Vec<Arc<TcpStream>>,
-    received_bytes: Arc<AtomicU64>,
+    _stop_sender: mpsc::Sender<()>,
 }
 
 impl CompetingTraffic {
-    /// Starts `flow_count` Reno flows each way between two sites, limited to `rate` bits per second in total.
-    pub fn start(network: &Network, sites: [usize; 2], flow_count: usize, rate: Option<u64>) -> io::Result<Self> {
-        let mut traffic = Self { streams: Vec::new(), received_bytes: Arc::default() };
-        for stream in
-            network.connect_hosts(Host::Site(sites[0]), Host::Site(sites[1]), flow_count)?.into_iter().flatten()
-        {
-            SockRef::from(&stream).set_tcp_congestion(b"reno")?;
-            // Closing then discards unsent data, so that the flows end at once.
-            SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-            if let Some(rate) = rate {
-                set_pacing_rate(&stream, rate / flow_count as u64)?;
+    /// Starts Reno flows that send `rate` bits per second in total. They connect in the background, as soon as the
+    /// link lets them.
+    pub fn start(network: Arc<Network>, source: Host, destination: Host, rate: u64) -> Self {
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        thread::spawn(move || {
+            if let Err(error) = run_flows(&network, source, destination, rate, &stop_receiver) {
+                tracing::warn!("the competing traffic from {source:?} to {destination:?} did not start: {error}");
             }
-            let (sender, received_bytes) = (Arc::new(stream), traffic.received_bytes.clone());
-            let receiver = sender.clone();
-            traffic.streams.push(sender.clone());
-            thread::spawn(move || while (&*sender).write_all(&BLOCK).is_ok() {});
-            thread::spawn(move || {
-                let mut block = vec![0; BLOCK_SIZE];
-                while let Ok(length @ 1..) = (&*receiver).read(&mut block) {
-                    received_bytes.fetch_add(length as u64, Ordering::Relaxed);
-                }
-            });
-        }
-        Ok(traffic)
-    }
-
-    /// Returns the payload bytes that the flows have delivered, in both directions together.
-    pub fn get_received_bytes(&self) -> u64 {
-        self.received_bytes.load(Ordering::Relaxed)
+        });
+        Self { _stop_sender: stop_sender }
     }
 }
 
-impl Drop for CompetingTraffic {
-    fn drop(&mut self) {
-        for stream in &self.streams {
+fn run_flows(
+    network: &Network,
+    source: Host,
+    destination: Host,
+    rate: u64,
+    stop: &mpsc::Receiver<()>,
+) -> io::Result<()> {
+    let flow_count = rate.div_ceil(COMPETING_FLOW_RATE).clamp(2, 64);
+    let connections = network.connect_hosts(source, destination, flow_count as usize)?;
+    for [sender, _] in &connections {
+        SockRef::from(sender).set_tcp_congestion(b"reno")?;
+        // Closing then discards unsent data, so that the flow ends at once.
+        SockRef::from(sender).set_linger(Some(Duration::ZERO))?;
+        set_pacing_rate(sender, rate / flow_count)?;
+    }
+    thread::scope(|scope| {
+        for [sender, receiver] in &connections {
+            scope.spawn(move || while { sender }.write_all(&BLOCK).is_ok() {});
+            scope.spawn(move || io::copy(&mut io::BufReader::with_capacity(BLOCK_SIZE, receiver), &mut io::sink()));
+        }
+        let _ = stop.recv();
+        for stream in connections.iter().flatten() {
             let _ = stream.shutdown(Shutdown::Both);
         }
-    }
+    });
+    Ok(())
 }

@@ -3,6 +3,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farlink_testbed::{
@@ -87,9 +88,23 @@ fn gateway_cut_spares_the_other_gateway() {
     for force_proxy in [false, true] {
         let network = start_network(force_proxy, create_link());
         let connection = connect(&network, Host::Gateway(0), Host::Gateway(2));
-        network.set_wan_cut(Host::Gateway(0), true);
+        network.set_access_link(Host::Gateway(0), Some(&LinkSettings { is_cut: true, ..create_link() }));
         assert_blocked(&connection, 1);
         assert_delivered(&connect(&network, Host::Gateway(1), Host::Gateway(2)), 1000);
+    }
+}
+
+#[test]
+fn access_link_limits_both_directions_of_its_gateway() {
+    for force_proxy in [false, true] {
+        let network = start_network(force_proxy, create_link());
+        network.set_access_link(Host::Gateway(0), Some(&LinkSettings { rate: 16_000_000, ..create_link() }));
+        for [source, destination] in [[0, 2], [2, 0]] {
+            let connection = connect(&network, Host::Gateway(source), Host::Gateway(destination));
+            let start = Instant::now();
+            assert_delivered(&connection, 500_000);
+            assert!(start.elapsed() >= Duration::from_millis(260), "{:?}", start.elapsed());
+        }
     }
 }
 
@@ -140,11 +155,11 @@ fn host_without_power_sends_no_reset_and_restarts_without_connections() {
 
 #[test]
 fn competing_traffic_uses_the_link() {
-    let network = start_network(false, create_link());
-    let traffic = CompetingTraffic::start(&network, [0, 1], 2, Some(50_000_000)).unwrap();
+    let network = Arc::new(start_network(false, create_link()));
+    let _traffic = CompetingTraffic::start(network.clone(), Host::Site(0), Host::Site(1), 50_000_000);
     let deadline = Instant::now() + DELIVERY_TIMEOUT;
-    while traffic.get_received_bytes() < 2_000_000 {
-        assert!(Instant::now() < deadline, "received {} bytes", traffic.get_received_bytes());
+    while network.get_received_bytes(Host::Site(1)) < 2_000_000 {
+        assert!(Instant::now() < deadline, "received {} bytes", network.get_received_bytes(Host::Site(1)));
         std::thread::sleep(Duration::from_millis(10));
     }
     assert!(network.get_statistics().wire_bytes >= 2_000_000);

@@ -20,7 +20,7 @@ const TUN_QUEUE_LENGTH: u32 = 32_767;
 
 pub struct Emulator {
     topology: Arc<Topology>,
-    forwarder: Forwarder,
+    forwarder: Arc<Forwarder>,
     /// `None` while the host is powered off.
     namespaces: Vec<RwLock<Option<Namespace>>>,
     congestion_control: Option<String>,
@@ -35,8 +35,7 @@ impl Emulator {
 
     pub fn start(topology: Arc<Topology>, congestion_control: Option<String>) -> io::Result<Self> {
         let namespaces = topology.hosts.iter().map(|_| RwLock::new(None)).collect();
-        let emulator =
-            Self { forwarder: Forwarder::start(topology.clone())?, topology, namespaces, congestion_control };
+        let emulator = Self { forwarder: Forwarder::new(topology.clone()), topology, namespaces, congestion_control };
         (0..emulator.namespaces.len()).try_for_each(|host_index| emulator.power_on(host_index))?;
         Ok(emulator)
     }

@@ -1,13 +1,13 @@
 //! Moves packets between TUN devices through the link model.
 //!
-//! One thread reads each device and schedules its packets. Several threads for each link direction deliver them,
-//! because a write to a TUN device runs the receiver's TCP stack. A flow always uses the same one, so it stays in
-//! order.
+//! One thread reads each device and schedules its packets. Several writer threads for each link direction deliver
+//! them, because a write to a TUN device runs the receiver's TCP stack. A flow always uses the same writer, so it stays
+//! in order.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Instant;
 use std::{io, mem, thread};
 
@@ -15,148 +15,154 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tun_rs::SyncDevice;
 
-use super::packet::{Flow, MAX_FRAME_SIZE, Packet};
+use super::packet::{MAX_FRAME_SIZE, Packet};
 use super::topology::Topology;
 use crate::priority::request_link_priority;
 
-const WRITERS_PER_DIRECTION: usize = 4;
+const WRITERS_PER_DIRECTION: usize = 8;
 /// Smaller frames are copied to an allocation of their size. Larger ones keep the buffer that they were read into.
 const COPY_THRESHOLD: usize = 16 * 1024;
+
+/// Where a frame is on its way between two hosts.
+#[derive(Clone, Copy)]
+struct Position {
+    source: usize,
+    destination: usize,
+    /// The index into [`Topology::get_path`] of the first link direction that the frame has not entered.
+    next_hop: usize,
+}
 
 struct ScheduledFrame {
     buffer: Vec<u8>,
     length: usize,
     segment_count: usize,
-    destination: usize,
+    position: Position,
     delivery: Instant,
 }
 
-struct Shared {
+/// Its threads end once it is dropped and every attached device is deleted.
+pub struct Forwarder {
     topology: Arc<Topology>,
     devices: Vec<RwLock<Option<Arc<SyncDevice>>>>,
+    /// The queues of each link direction's writers, which start on first use.
+    queues: Vec<[OnceLock<mpsc::Sender<ScheduledFrame>>; WRITERS_PER_DIRECTION]>,
     /// Buffers of `MAX_FRAME_SIZE` bytes. Reuse avoids a page fault for every 4 KiB forwarded.
     free_buffers: Mutex<Vec<Vec<u8>>>,
 }
 
-/// Its threads end once it is dropped and every attached device is deleted.
-#[derive(Clone)]
-pub struct Forwarder {
-    shared: Arc<Shared>,
-    /// The writers' queues for each direction index.
-    queues: Vec<Vec<mpsc::Sender<ScheduledFrame>>>,
-}
-
 impl Forwarder {
-    pub fn start(topology: Arc<Topology>) -> io::Result<Self> {
-        let devices = topology.hosts.iter().map(|_| RwLock::new(None)).collect();
-        let shared = Arc::new(Shared { topology, devices, free_buffers: Mutex::default() });
-        let mut queues = Vec::new();
-        for direction_index in 0..shared.topology.get_directions().len() {
-            let start_writer = |_| {
-                let (sender, receiver) = mpsc::channel();
-                let shared = shared.clone();
-                let deliver = move || deliver_frames(&shared, direction_index, &receiver);
-                thread::Builder::new().name("link-writer".into()).spawn(deliver).map(|_| sender)
-            };
-            queues.push((0..WRITERS_PER_DIRECTION).map(start_writer).collect::<io::Result<_>>()?);
-        }
-        Ok(Self { shared, queues })
+    pub fn new(topology: Arc<Topology>) -> Arc<Self> {
+        let devices = topology.hosts.iter().map(|_| RwLock::default()).collect();
+        let queues = topology.directions.iter().map(|_| Default::default()).collect();
+        Arc::new(Self { topology, devices, queues, free_buffers: Mutex::default() })
     }
 
     /// Forwards the packets of `device` until its interface is deleted.
-    pub fn attach_device(&self, host_index: usize, device: SyncDevice) -> io::Result<()> {
-        let device = Arc::new(device);
-        *self.shared.devices[host_index].write() = Some(device.clone());
-        let reader = Reader { forwarder: self.clone(), source: host_index, flow_epochs: FxHashMap::default() };
-        thread::Builder::new().name("link-reader".into()).spawn(move || reader.read_frames(&device)).map(drop)
+    pub fn attach_device(self: &Arc<Self>, host_index: usize, device: SyncDevice) -> io::Result<()> {
+        let (forwarder, device) = (self.clone(), Arc::new(device));
+        *self.devices[host_index].write() = Some(device.clone());
+        thread::Builder::new().name("link-reader".into()).spawn(move || forwarder.read_frames(host_index, &device))?;
+        Ok(())
     }
-}
 
-struct Reader {
-    forwarder: Forwarder,
-    source: usize,
-    /// The firewall epoch in which each flow started, for flows that started after the first epoch.
-    flow_epochs: FxHashMap<Flow, u64>,
-}
-
-impl Reader {
-    fn read_frames(mut self, device: &SyncDevice) {
+    fn read_frames(self: &Arc<Self>, source: usize, device: &SyncDevice) {
         request_link_priority();
         let mut buffer = vec![0; MAX_FRAME_SIZE];
+        // The firewall epoch in which each flow started, for flows that started after the first epoch.
+        let mut flow_epochs = FxHashMap::default();
         loop {
-            match device.recv(&mut buffer) {
-                Ok(length) => _ = self.schedule_frame(&mut buffer, length),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            let length = match device.recv(&mut buffer) {
+                Ok(length) => length,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 Err(_) => return,
+            };
+            let Some(packet) = Packet::parse(&buffer[..length]) else { continue };
+            let Some(destination) = self.topology.find_host_index(packet.get_destination()) else { continue };
+            let epoch = self.topology.get_firewall_epoch(source, destination);
+            if epoch > 0 && packet.is_flow_start() {
+                flow_epochs.insert(packet.get_flow(), epoch);
+            }
+            if self.topology.is_running(source) && (epoch == 0 || flow_epochs.get(&packet.get_flow()) == Some(&epoch)) {
+                self.advance_frame(&mut buffer, length, Position { source, destination, next_hop: 0 });
             }
         }
     }
 
-    /// Returns `None` if the frame is dropped before it reaches the link.
-    fn schedule_frame(&mut self, buffer: &mut Vec<u8>, length: usize) -> Option<()> {
-        let Forwarder { shared, queues } = &self.forwarder;
-        let topology = &shared.topology;
-        let packet = Packet::parse(&buffer[..length]).filter(|_| topology.is_connected(self.source))?;
-        let destination = topology.find_host_index(packet.get_destination())?;
-        let direction_index =
-            topology.get_direction_index(topology.hosts[self.source].site, topology.hosts[destination].site);
-        let direction = &topology.get_directions()[direction_index];
-
-        let flow = packet.get_flow();
-        let firewall_epoch = direction.firewall_epoch.load(Ordering::Relaxed);
-        if firewall_epoch > 0 && packet.is_flow_start() {
-            self.flow_epochs.insert(flow, firewall_epoch);
-        } else if firewall_epoch > 0 && self.flow_epochs.get(&flow) != Some(&firewall_epoch) {
-            return None;
+    /// Offers the frame to the next link direction of its path, or writes it to its destination.
+    fn advance_frame(self: &Arc<Self>, buffer: &mut Vec<u8>, length: usize, position: Position) {
+        let Position { source, destination, next_hop } = position;
+        let path = self.topology.get_path(source, destination);
+        if let Some(hop) = (next_hop..path.len()).find(|&hop| path[hop].1) {
+            self.schedule_frame(buffer, length, path[hop].0, Position { next_hop: hop + 1, ..position });
+        } else if self.topology.is_running(destination)
+            && let Some(device) = &*self.devices[destination].read()
+        {
+            self.topology.hosts[destination].received_bytes.fetch_add(length as u64, Ordering::Relaxed);
+            // The write fails only if the host has just lost power, and then the packet is lost.
+            let _ = device.send(&buffer[..length]);
         }
+    }
 
-        // Each run of consecutive surviving segments is delivered as one frame, as receive offload would merge it.
-        // The lock also covers the sends, so that every queue stays sorted by delivery time.
-        let queue = &queues[direction_index][(FxBuildHasher.hash_one(flow) >> 32) as usize % WRITERS_PER_DIRECTION];
-        let mut bottleneck = direction.bottleneck.lock();
-        let now = Instant::now();
-        let segment_count = packet.get_segment_count();
-        let mut run: Option<(Range<usize>, Instant)> = None;
+    /// Queues each run of consecutive surviving segments as one frame, as receive offload would merge it. May replace
+    /// `buffer` with another of `MAX_FRAME_SIZE` bytes.
+    fn schedule_frame(
+        self: &Arc<Self>,
+        buffer: &mut Vec<u8>,
+        length: usize,
+        direction_index: usize,
+        position: Position,
+    ) {
+        let packet = Packet::parse(&buffer[..length]).expect("the reader forwards only valid packets");
+        let writer_index = (FxBuildHasher.hash_one(packet.get_flow()) >> 32) as usize % WRITERS_PER_DIRECTION;
+        let queue = self.queues[direction_index][writer_index].get_or_init(|| self.start_writer(direction_index));
         let send_frame = |buffer, length, segment_count, delivery| {
-            let _ = queue.send(ScheduledFrame { buffer, length, segment_count, destination, delivery });
+            let _ = queue.send(ScheduledFrame { buffer, length, segment_count, position, delivery });
         };
         let send_run = |(segments, delivery): (Range<usize>, Instant)| {
             let frame = packet.extract_segments(segments.clone());
             let length = frame.len();
             send_frame(frame, length, segments.len(), delivery);
         };
+
+        // The lock also covers the sends, so that every queue stays sorted by delivery time.
+        let mut bottleneck = self.topology.directions[direction_index].bottleneck.lock();
+        let now = Instant::now();
+        let segment_count = packet.get_segment_count();
+        let mut run: Option<(Range<usize>, Instant)> = None;
         for index in 0..segment_count {
             match bottleneck.offer_packet(now, packet.get_segment_size(index)) {
                 Some(delivery) => run = Some((run.map_or(index, |(segments, _)| segments.start)..index + 1, delivery)),
                 None => run.take().into_iter().for_each(send_run),
             }
         }
-        let (segments, delivery) = run?;
+        let Some((segments, delivery)) = run else { return };
         if segments.len() < segment_count {
             send_run((segments, delivery));
         } else if length < COPY_THRESHOLD {
             send_frame(buffer[..length].to_vec(), length, segment_count, delivery);
         } else {
-            let replacement = shared.free_buffers.lock().pop().unwrap_or_else(|| vec![0; MAX_FRAME_SIZE]);
+            let replacement = self.free_buffers.lock().pop().unwrap_or_else(|| vec![0; MAX_FRAME_SIZE]);
             send_frame(mem::replace(buffer, replacement), length, segment_count, delivery);
         }
-        Some(())
+    }
+
+    fn start_writer(self: &Arc<Self>, direction_index: usize) -> mpsc::Sender<ScheduledFrame> {
+        let (sender, receiver) = mpsc::channel();
+        let forwarder = Arc::downgrade(self);
+        let deliver = move || deliver_frames(&forwarder, direction_index, receiver);
+        thread::Builder::new().name("link-writer".into()).spawn(deliver).expect("failed to start a link writer thread");
+        sender
     }
 }
 
-fn deliver_frames(shared: &Shared, direction_index: usize, queue: &mpsc::Receiver<ScheduledFrame>) {
+fn deliver_frames(forwarder: &Weak<Forwarder>, direction_index: usize, queue: mpsc::Receiver<ScheduledFrame>) {
     request_link_priority();
-    let direction = &shared.topology.get_directions()[direction_index];
-    for frame in queue {
-        direction.wait_for_delivery(frame.delivery, frame.segment_count);
-        if shared.topology.is_connected(frame.destination)
-            && let Some(device) = &*shared.devices[frame.destination].read()
-        {
-            // The write fails only if the host has just lost power, and then the packet is lost.
-            let _ = device.send(&frame.buffer[..frame.length]);
-        }
+    for mut frame in queue {
+        let Some(forwarder) = forwarder.upgrade() else { return };
+        forwarder.topology.directions[direction_index].wait_for_delivery(frame.delivery, frame.segment_count);
+        forwarder.advance_frame(&mut frame.buffer, frame.length, frame.position);
         if frame.buffer.len() == MAX_FRAME_SIZE {
-            shared.free_buffers.lock().push(frame.buffer);
+            forwarder.free_buffers.lock().push(frame.buffer);
         }
     }
 }

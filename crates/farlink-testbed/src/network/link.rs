@@ -12,7 +12,7 @@ const ETHERNET_OVERHEAD: usize = 38;
 /// A packet delivered later than this after its scheduled time counts as late.
 const LATENESS_THRESHOLD: Duration = Duration::from_millis(2);
 /// Shorter sleeps would cost a context switch for nearly every packet.
-const MINIMUM_SLEEP: Duration = Duration::from_micros(50);
+const MINIMUM_SLEEP: Duration = Duration::from_micros(200);
 
 /// The properties of one direction of a link. All can change while it carries traffic.
 #[derive(Clone, Debug, PartialEq)]

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use rand::Rng;
 use socket2::SockRef;
 
-use super::link::Direction;
 use super::topology::Topology;
 
 const READ_SIZE: usize = 64 * 1024;
@@ -91,38 +90,35 @@ impl Path {
         Self { initial_epoch: path.get_epoch(), ..path }
     }
 
-    fn get_direction(&self) -> &Direction {
-        let topology = &self.shared.topology;
-        topology.get_direction(topology.hosts[self.source].site, topology.hosts[self.destination].site)
-    }
-
-    /// The result changes when either host loses power or the firewall loses its table.
+    /// The result changes when either host loses power or a firewall loses its table.
     fn get_epoch(&self) -> u64 {
-        let power_epochs = &self.shared.power_epochs;
-        let epochs =
-            [&power_epochs[self.source], &power_epochs[self.destination], &self.get_direction().firewall_epoch];
-        epochs.iter().map(|epoch| epoch.load(Ordering::Relaxed)).sum()
+        let get_power_epoch = |host_index: usize| self.shared.power_epochs[host_index].load(Ordering::Relaxed);
+        let firewall_epoch = self.shared.topology.get_firewall_epoch(self.source, self.destination);
+        get_power_epoch(self.source) + get_power_epoch(self.destination) + firewall_epoch
     }
 
-    /// Waits until the link accepts `length` bytes, and returns their delivery time and packet count. Returns `None`
+    /// Waits until the path accepts `length` bytes, and returns their delivery time and packet count. Returns `None`
     /// if the connection can never carry anything again.
     fn transmit_bytes(&self, length: usize) -> Option<(Instant, usize)> {
         let topology = &self.shared.topology;
         let segment_size = topology.mtu - HEADER_SIZE;
+        let packet_count = length.div_ceil(segment_size).max(1);
+        let get_packet_size = |index: usize| segment_size.min(length - index * segment_size) + HEADER_SIZE;
         while self.get_epoch() == self.initial_epoch {
-            let mut bottleneck = self.get_direction().bottleneck.lock();
+            let path = topology.get_path(self.source, self.destination).into_iter().filter(|(_, is_used)| *is_used);
+            let mut bottlenecks: Vec<_> = path.map(|(index, _)| topology.directions[index].bottleneck.lock()).collect();
             let now = Instant::now();
-            if topology.is_connected(self.source)
-                && topology.is_connected(self.destination)
-                && !bottleneck.is_blocked(length.min(segment_size) + HEADER_SIZE)
-                && bottleneck.get_backlog(now) <= bottleneck.settings.queue
-            {
-                let packet_count = length.div_ceil(segment_size).max(1);
-                let sizes = (0..packet_count).map(|index| segment_size.min(length - index * segment_size));
-                let delivery = sizes.fold(now, |_, size| bottleneck.transmit_packet(now, size + HEADER_SIZE));
-                return Some((delivery, packet_count));
+            let is_open = bottlenecks.iter().all(|bottleneck| {
+                !bottleneck.is_blocked(get_packet_size(0)) && bottleneck.get_backlog(now) <= bottleneck.settings.queue
+            });
+            if is_open && topology.is_running(self.source) && topology.is_running(self.destination) {
+                let transit_times = bottlenecks.iter_mut().map(|bottleneck| {
+                    (0..packet_count).fold(now, |_, index| bottleneck.transmit_packet(now, get_packet_size(index)))
+                        - now
+                });
+                return Some((now + transit_times.sum(), packet_count));
             }
-            drop(bottleneck);
+            drop(bottlenecks);
             thread::sleep(RETRY_INTERVAL);
         }
         None
@@ -130,11 +126,15 @@ impl Path {
 
     /// Copies `input` to `output` until either closes. A connection that the link has forgotten discards its input.
     fn forward_stream(&self, mut input: &TcpStream, mut output: &TcpStream) {
+        let topology = &self.shared.topology;
+        let destination = &topology.hosts[self.destination];
+        let direction = topology.get_site_direction(topology.hosts[self.source].site, destination.site);
         let (sender, receiver) = mpsc::sync_channel::<(Vec<u8>, Instant, usize)>(MAX_READS_IN_FLIGHT);
         thread::scope(|scope| {
             scope.spawn(move || {
                 for (bytes, delivery, packet_count) in receiver {
-                    self.get_direction().wait_for_delivery(delivery, packet_count);
+                    direction.wait_for_delivery(delivery, packet_count);
+                    destination.received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                     if bytes.is_empty() || output.write_all(&bytes).is_err() {
                         let _ = output.shutdown(Shutdown::Write);
                         return;
