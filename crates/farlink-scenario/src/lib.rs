@@ -1,3 +1,28 @@
-//! Scenario files, workloads and the history checker, shared by the simulator and the testbed.
+//! What the two fault runners, `farlink run` and `farlink sim`, have in common.
+//!
+//! A runner loads a [`Scenario`], runs its [`workload`] while a [`FaultSchedule`] says when each [`Fault`] begins and
+//! ends, and records a [`History`]. [`check_history`] tests that history against Farlink's promises, and a [`Report`]
+//! holds the result. This crate does not depend on the protocol crate, so the checker shares no logic with it.
 
+mod checker;
+mod fault;
+mod fault_entry;
+mod history;
+mod parse;
+mod report;
+mod scenario;
+mod schedule;
 pub mod workload;
+
+pub use checker::check_history;
+pub use fault::{Fault, LinkEffect, LinkScope, SensorKind, Target};
+pub use fault_entry::{Action, FaultEntry};
+pub use history::{Event, EventKind, FailureCause, FaultRecord, History, Operation, Outcome, ProcessMemory};
+pub use report::{
+    CheckResult, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseVerdict, RelaySample,
+    RelayTimeline, Report, ResendSample, Violation,
+};
+pub use scenario::{
+    Endianness, ExpectedOutcome, FORMAT_VERSION, Link, OperationMix, PACKET_OVERHEAD_BYTES, Scenario, Site,
+};
+pub use schedule::{FaultSchedule, FaultStep, Phase};

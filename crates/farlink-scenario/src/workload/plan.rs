@@ -120,7 +120,7 @@ impl Plan {
     }
 }
 
-fn validate_workload(workload: &Workload, site_count: u64) -> Result<(), WorkloadError> {
+pub(crate) fn validate_workload(workload: &Workload, site_count: u64) -> Result<(), WorkloadError> {
     let is_small_size = |bytes: u64| (VALUE_BYTES..=1 << 30).contains(&bytes) && bytes.is_multiple_of(VALUE_BYTES);
     let small_size = "a multiple of 8 B from 8 B to 1 GiB";
     let one_day = Duration::from_secs(86_400);

@@ -1,0 +1,131 @@
+//! Every error has a fault that justifies it, and names that fault's rank or link.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Findings;
+use super::delivery::Deliveries;
+use super::intervals::NEVER;
+use super::operations::{Record, Records};
+use super::outages::Outages;
+use crate::history::{FailureCause, Operation};
+use crate::report::Promise;
+use crate::scenario::Scenario;
+
+pub fn check_errors(
+    scenario: &Scenario,
+    records: &Records,
+    outages: &Outages,
+    deliveries: &Deliveries,
+    findings: &mut Findings,
+) {
+    let revokes = records.iter_all().filter(|record| *record.operation == Operation::Revoke);
+    let mut checker = Checker {
+        scenario,
+        outages,
+        deliveries,
+        joins: records.list_last(&Operation::Join),
+        finalizes: records.list_last(&Operation::Finalize),
+        first_revoke: revokes.map(|record| record.begin).min().unwrap_or(NEVER),
+        group_cache: FxHashMap::default(),
+    };
+    for record in records.iter_all().filter(|record| record.completion.is_some()) {
+        let is_local =
+            record.get_named_peer().is_some_and(|peer| outages.get_site(peer) == outages.get_site(record.rank));
+        let promise = if is_local { Promise::LocalTraffic } else { Promise::NoSpuriousErrors };
+        let is_justified = record.get_cause().is_none_or(|cause| checker.is_justified(record, cause, is_local));
+        findings.check(promise, is_justified, record.get_end(), || format!("{record}; no fault justifies this error"));
+    }
+}
+
+struct Checker<'a> {
+    scenario: &'a Scenario,
+    outages: &'a Outages,
+    deliveries: &'a Deliveries<'a>,
+    joins: Vec<Option<&'a Record<'a>>>,
+    finalizes: Vec<Option<&'a Record<'a>>>,
+    first_revoke: Duration,
+    /// The earliest time at which each cause is justified for some pair of ranks.
+    group_cache: FxHashMap<FailureCause, Duration>,
+}
+
+impl Checker<'_> {
+    fn is_justified(&mut self, record: &Record, cause: FailureCause, is_local: bool) -> bool {
+        let time = record.get_end();
+        if *record.operation == Operation::Join {
+            return self.is_join_failure_justified(record, cause);
+        }
+        match (cause, record.get_named_peer()) {
+            (FailureCause::Other | FailureCause::JoinTimeout, _) => false,
+            (FailureCause::Revoked, _) => !is_local && self.first_revoke <= time,
+            (FailureCause::Finalized(peer), _) => self.is_rejection_justified(record, peer),
+            (FailureCause::Rank(_) | FailureCause::Link(..), Some(peer)) => {
+                names_pair(self.outages, cause, record.rank, peer)
+                    && self.outages.get_pair(record.rank, peer).first_justified_error <= time
+            }
+            (FailureCause::Rank(_) | FailureCause::Link(..), None) => self.find_group_failure(cause) <= time,
+        }
+    }
+
+    fn find_group_failure(&mut self, cause: FailureCause) -> Duration {
+        let outages = self.outages;
+        *self.group_cache.entry(cause).or_insert_with(|| {
+            let named_rank = if let FailureCause::Rank(rank) = cause { Some(rank) } else { None };
+            let ranks = outages.iter_representatives().chain(named_rank);
+            let pairs = ranks.flat_map(|rank| outages.iter_representatives().map(move |peer| (rank, peer)));
+            let named_pairs = pairs.filter(|(rank, peer)| names_pair(outages, cause, *rank, *peer));
+            named_pairs.map(|(rank, peer)| outages.get_pair(rank, peer).first_justified_error).min().unwrap_or(NEVER)
+        })
+    }
+
+    /// A join may time out only if something kept the ranks apart for nearly all of `join_timeout`, or broke the run
+    /// that the other ranks had joined. A restarted rank may be refused.
+    fn is_join_failure_justified(&self, record: &Record, cause: FailureCause) -> bool {
+        let (outages, time) = (self.outages, record.get_end());
+        let has_broken_run = outages
+            .iter_representatives()
+            .any(|rank| outages.get_rank_faults(rank).first_kill.is_some_and(|kill| kill <= time));
+        if cause != FailureCause::JoinTimeout {
+            return has_broken_run;
+        }
+        let last_start = self.joins.iter().map(|join| join.map_or(NEVER, |join| join.begin)).max().unwrap_or(NEVER);
+        let is_obstructed = |rank, peer| {
+            let pair = outages.get_pair(rank, peer);
+            pair.first_justified_error <= time
+                || pair.possible.find_gap_end(last_start, self.scenario.join_timeout / 2) > time
+        };
+        time >= record.begin + self.scenario.join_timeout
+            && outages
+                .iter_representatives()
+                .any(|rank| outages.iter_representatives().any(|peer| is_obstructed(rank, peer)))
+    }
+
+    /// An operation may fail because `peer` finalized only if the program has no counterpart for it.
+    fn is_rejection_justified(&self, record: &Record, peer: u32) -> bool {
+        let has_finalized = self.finalizes[peer as usize].is_some_and(|finalize| finalize.begin <= record.get_end());
+        has_finalized
+            && record.get_named_peer().is_none_or(|named| named == peer)
+            && match record.operation {
+                Operation::Receive { .. } | Operation::Probe { .. } => {
+                    // A message that a verdict stranded is lost with that error, which is checked separately.
+                    let mut unreceived = self.deliveries.iter_unreceived(peer, record.rank);
+                    self.outages.get_pair(record.rank, peer).first_justified_error.min(self.first_revoke)
+                        <= record.get_end()
+                        || !unreceived.any(|(context, tag, _)| record.matches_envelope(peer, context, tag))
+                }
+                Operation::Collective => true,
+                _ => self.deliveries.iter_unreceived(record.rank, peer).next().is_some(),
+            }
+    }
+}
+
+/// Returns whether `cause` is one of the two ranks or the link between them.
+pub fn names_pair(outages: &Outages, cause: FailureCause, rank: u32, peer: u32) -> bool {
+    let sites = (outages.get_site(rank), outages.get_site(peer));
+    match cause {
+        FailureCause::Rank(named) => named == rank || named == peer,
+        FailureCause::Link(first, second) => first != second && (sites == (first, second) || sites == (second, first)),
+        _ => false,
+    }
+}

@@ -1,0 +1,146 @@
+//! The history checker. It knows only the promises, what the applications saw and when each fault was active.
+
+mod deadlines;
+mod delivery;
+mod errors;
+mod intervals;
+mod operations;
+mod outages;
+
+use std::time::Duration;
+
+use self::operations::{Record, Records};
+use self::outages::Outages;
+use crate::fault::Fault;
+use crate::history::{FaultRecord, History, Operation, Outcome};
+use crate::report::{CheckResult, Promise, PromiseVerdict, Violation};
+use crate::scenario::{ExpectedOutcome, Scenario};
+
+/// How many violations of one promise are described. All are counted.
+const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10;
+/// A relay may exceed `relay_memory` by this many bytes for each rank of the job.
+const RELAY_BYTES_PER_RANK: u64 = 32 << 10;
+
+/// Tests `history` against every promise.
+pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
+    let mut findings = Findings::new();
+    let records = Records::collect(scenario, history, &mut findings);
+    let outages = Outages::new(scenario, history, &records);
+    let deliveries = delivery::check_deliveries(scenario, history, &records, &outages, &mut findings);
+    errors::check_errors(scenario, &records, &outages, &deliveries, &mut findings);
+    deadlines::check_deadlines(scenario, history, &records, &outages, &mut findings);
+    check_memory(scenario, history, &mut findings);
+
+    let failures = || records.iter_all().filter(|record| record.get_cause().is_some());
+    let first_failure = failures().min_by_key(|record| record.get_end());
+    let first_error = first_failure.map(Record::to_string);
+    let time = first_failure.map_or(history.end, Record::get_end);
+    match scenario.expect {
+        ExpectedOutcome::Survives => findings.check(Promise::ExpectedOutcome, first_error.is_none(), time, || {
+            format!("expected the job to survive, but {}", first_error.as_deref().unwrap_or_default())
+        }),
+        ExpectedOutcome::Fails => findings.check(Promise::ExpectedOutcome, first_error.is_some(), time, || {
+            "expected the job to fail, but no operation failed".to_owned()
+        }),
+        ExpectedOutcome::Either => {}
+    }
+    CheckResult {
+        verdicts: findings.verdicts,
+        verified_message_count: deliveries.verified_message_count,
+        verified_bytes: deliveries.verified_bytes,
+        failed_operation_count: failures().count() as u64,
+        first_error,
+    }
+}
+
+fn check_memory(scenario: &Scenario, history: &History, findings: &mut Findings) {
+    let mut check_peak = |peak: u64, limit: u64, describe_owner: &dyn Fn() -> String| {
+        findings.check(Promise::BoundedMemory, peak <= limit, history.end, || {
+            format!("{} reached {peak} bytes; the limit is {limit}", describe_owner())
+        });
+    };
+    let relay_limit = scenario.relay_memory.saturating_add(RELAY_BYTES_PER_RANK * u64::from(scenario.get_world_size()));
+    for (peak, name) in history.relay_memory.iter().zip(scenario.list_relay_names()) {
+        check_peak(*peak, relay_limit, &|| format!("relay {name}"));
+    }
+    for (rank, peak) in history.rank_memory.iter().enumerate() {
+        check_peak(peak.send_buffer, scenario.send_buffer, &|| format!("the send buffer of rank {rank}"));
+        check_peak(peak.receive_buffer, scenario.receive_buffer, &|| format!("the receive buffer of rank {rank}"));
+    }
+}
+
+/// Returns the faults of `history`, with `hit_traffic` derived where the runner did not measure it.
+pub(crate) fn derive_traffic_hits(scenario: &Scenario, history: &History) -> Vec<FaultRecord> {
+    let mut faults = history.faults.clone();
+    if faults.iter().all(|record| record.hit_traffic.is_some()) {
+        return faults;
+    }
+    let records = Records::collect(scenario, history, &mut Findings::new());
+    let (rank_sites, relay_sites) = (scenario.list_rank_sites(), scenario.list_relay_sites());
+    let mut channels = rustc_hash::FxHashMap::<_, (Vec<Duration>, Vec<Duration>)>::default();
+    for record in records.iter_all() {
+        if let Operation::Send { destination, context, tag, .. } = *record.operation {
+            channels.entry((record.rank, destination, context, tag)).or_default().0.push(record.begin);
+        } else if let (Operation::Receive { context, .. }, Some(Outcome::Received { source, tag, .. })) =
+            (record.operation, record.get_outcome())
+        {
+            channels.entry((*source, record.rank, *context, *tag)).or_default().1.push(record.get_end());
+        }
+    }
+    for record in faults.iter_mut().filter(|record| record.hit_traffic.is_none()) {
+        let end = if matches!(record.fault, Fault::Kill(_)) { record.begin } else { record.end.unwrap_or(history.end) };
+        let is_affected = |source: u32, destination: u32| {
+            let sites = [source, destination].map(|rank| rank_sites[rank as usize]);
+            let uses_relay = |relay: usize| sites[0] != sites[1] && sites.contains(&relay_sites[relay]);
+            match &record.fault {
+                Fault::Kill(target) | Fault::Pause(target) => {
+                    target.get_relay().is_some_and(uses_relay)
+                        || [source, destination].iter().any(|rank| target.get_ranks().contains(rank))
+                }
+                Fault::Link { scope, .. } => {
+                    let relays = || (0..relay_sites.len()).filter(|relay| uses_relay(*relay));
+                    relays().any(|first| relays().any(|second| scope.contains_path(&relay_sites, first, second)))
+                }
+                Fault::Corrupt { relay, .. }
+                | Fault::Sensor { relay, .. }
+                | Fault::Drain { relay }
+                | Fault::Terminate { relay } => uses_relay(*relay),
+            }
+        };
+        record.hit_traffic = Some(channels.iter().any(|((source, destination, ..), (sends, receives))| {
+            let sent_count = sends.partition_point(|time| *time <= end);
+            let is_in_flight = sent_count > 0 && receives.get(sent_count - 1).is_none_or(|time| *time > record.begin);
+            is_in_flight && is_affected(*source, *destination)
+        }));
+    }
+    faults
+}
+
+/// Counts the cases of each promise and collects the violations.
+struct Findings {
+    /// In the order of [`Promise::ALL`], which is the order of declaration.
+    verdicts: Vec<PromiseVerdict>,
+}
+
+impl Findings {
+    fn new() -> Self {
+        let create_verdict =
+            |promise| PromiseVerdict { promise, checked_count: 0, violation_count: 0, violations: Vec::new() };
+        Self { verdicts: Promise::ALL.map(create_verdict).into() }
+    }
+
+    fn check(&mut self, promise: Promise, holds: bool, time: Duration, describe: impl FnOnce() -> String) {
+        let verdict = &mut self.verdicts[promise as usize];
+        verdict.checked_count += 1;
+        if !holds {
+            verdict.violation_count += 1;
+            if verdict.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
+                verdict.violations.push(Violation { time, message: describe() });
+            }
+        }
+    }
+
+    fn add_violation(&mut self, promise: Promise, time: Duration, describe: impl FnOnce() -> String) {
+        self.check(promise, false, time, describe);
+    }
+}

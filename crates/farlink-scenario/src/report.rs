@@ -1,0 +1,227 @@
+//! The result of a run, as data. Every time is measured from the launch of the processes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checker::{check_history, derive_traffic_hits};
+use crate::history::{FaultRecord, History};
+use crate::scenario::Scenario;
+
+/// The verdicts and measurements of one run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The scenario, with the seed that was used.
+    pub scenario: Scenario,
+    /// What carried the wide-area traffic.
+    pub link_kind: LinkKind,
+    /// The length of the run.
+    pub duration: Duration,
+    /// The checker's result.
+    pub check: CheckResult,
+    /// The faults that began.
+    pub faults: Vec<FaultRecord>,
+    /// The labels of faults whose time never came.
+    pub pending_faults: Vec<String>,
+    /// Times and volumes.
+    pub measurements: Measurements,
+    /// A hash of everything that happened, in hexadecimal; only in virtual time.
+    pub trace_hash: Option<String>,
+}
+
+/// What carried the wide-area traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkKind {
+    /// The packet-level emulator.
+    Emulator,
+    /// The TCP proxy, which hides window limits, slow start and loss.
+    Proxy,
+    /// The simulator's model, in virtual time.
+    Simulated,
+}
+
+/// The checker's result.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckResult {
+    /// One verdict for each of [`Promise::ALL`].
+    pub verdicts: Vec<PromiseVerdict>,
+    /// The count of received messages that equal the message sent.
+    pub verified_message_count: u64,
+    /// The bytes of those messages.
+    pub verified_bytes: u64,
+    /// The count of operations that failed, rightly or not.
+    pub failed_operation_count: u64,
+    /// The rank and text of the earliest error.
+    pub first_error: Option<String>,
+}
+
+/// A property that the checker tests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// Each message reaches its matching receive exactly once and intact.
+    Delivery,
+    /// Messages of a channel match and complete in send order.
+    Order,
+    /// Values are bit-exact across byte orders.
+    BitExactValues,
+    /// A failure gives errors on both sides within `failure_timeout` + 3 s, and nothing hangs.
+    ErrorsNeverHangs,
+    /// Every error has a fault that justifies it.
+    NoSpuriousErrors,
+    /// Traffic inside a site is unaffected by wide-area failures.
+    LocalTraffic,
+    /// Relays and ranks stay within their budgets.
+    BoundedMemory,
+    /// The run has the scenario's expected outcome.
+    ExpectedOutcome,
+}
+
+/// The result for one promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PromiseVerdict {
+    /// The promise.
+    pub promise: Promise,
+    /// How many cases were tested. Zero means that the run did not exercise the promise.
+    pub checked_count: u64,
+    /// How many cases violated it.
+    pub violation_count: u64,
+    /// The first few violations.
+    pub violations: Vec<Violation>,
+}
+
+/// One case that violates a promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    /// When it happened.
+    pub time: Duration,
+    /// The ranks, operation and values involved.
+    pub message: String,
+}
+
+/// Times and volumes of a run. A runner leaves empty what it does not measure.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measurements {
+    /// The exchanges that started.
+    pub exchanges: Vec<ExchangeRecord>,
+    /// One sample for each control message.
+    pub control_latencies: Vec<LatencySample>,
+    /// One timeline for each relay.
+    pub relays: Vec<RelayTimeline>,
+    /// Resent bytes over time.
+    pub resends: Vec<ResendSample>,
+    /// The 99th percentile of how late the emulator delivered packets.
+    pub emulator_lateness_p99: Option<Duration>,
+    /// The most that the emulator delivered a packet late.
+    pub emulator_lateness_max: Option<Duration>,
+    /// Named totals, such as how often each recovery path ran.
+    pub counters: std::collections::BTreeMap<String, u64>,
+}
+
+/// One exchange.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExchangeRecord {
+    /// Its scheduled start.
+    pub start: Duration,
+    /// The time until its last bulk message was received, or `None` if it did not complete.
+    pub duration: Option<Duration>,
+    /// The link floor.
+    pub floor: Duration,
+}
+
+/// The one-way latency of a control message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatencySample {
+    /// The scheduled send time.
+    pub time: Duration,
+    /// The time from then until the receive completed.
+    pub latency: Duration,
+    /// Whether bulk messages travel between the same two ranks.
+    pub shares_bulk_pair: bool,
+}
+
+/// The samples of one relay, across its restarts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayTimeline {
+    /// The relay's name.
+    pub name: String,
+    /// Samples in time order.
+    pub samples: Vec<RelaySample>,
+}
+
+/// The state of a relay at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelaySample {
+    /// The time of the sample.
+    pub time: Duration,
+    /// Bytes sent to the wide area since the launch; it does not decrease at a restart.
+    pub forwarded_bytes: u64,
+    /// Memory in use, in bytes.
+    pub memory_bytes: u64,
+}
+
+/// The resends of all ranks up to one time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResendSample {
+    /// The time of the sample.
+    pub time: Duration,
+    /// Payload bytes resent since the launch.
+    pub resent_bytes: u64,
+}
+
+impl Report {
+    /// Checks `history` and creates its report.
+    pub fn new(scenario: &Scenario, link_kind: LinkKind, history: &History, measurements: Measurements) -> Self {
+        Self {
+            scenario: scenario.clone(),
+            link_kind,
+            duration: history.end,
+            check: check_history(scenario, history),
+            faults: derive_traffic_hits(scenario, history),
+            pending_faults: Vec::new(),
+            measurements,
+            trace_hash: None,
+        }
+    }
+}
+
+impl CheckResult {
+    /// Returns whether no promise was violated.
+    pub fn has_passed(&self) -> bool {
+        self.find_first_violation().is_none()
+    }
+
+    /// Returns the first violation of the first violated promise.
+    pub fn find_first_violation(&self) -> Option<(Promise, &Violation)> {
+        self.verdicts.iter().find_map(|verdict| Some((verdict.promise, verdict.violations.first()?)))
+    }
+}
+
+impl Promise {
+    /// Every promise, in report order.
+    pub const ALL: [Self; 8] = [
+        Self::Delivery,
+        Self::Order,
+        Self::BitExactValues,
+        Self::ErrorsNeverHangs,
+        Self::NoSpuriousErrors,
+        Self::LocalTraffic,
+        Self::BoundedMemory,
+        Self::ExpectedOutcome,
+    ];
+
+    /// Returns the promise's name in reports.
+    pub fn get_title(self) -> &'static str {
+        match self {
+            Self::Delivery => "Exactly once and intact",
+            Self::Order => "In send order",
+            Self::BitExactValues => "Bit-exact across byte orders",
+            Self::ErrorsNeverHangs => "Errors in time, never hangs",
+            Self::NoSpuriousErrors => "No spurious errors",
+            Self::LocalTraffic => "Local traffic keeps working",
+            Self::BoundedMemory => "Bounded memory",
+            Self::ExpectedOutcome => "Expected outcome",
+        }
+    }
+}

@@ -1,0 +1,335 @@
+//! The contents of a scenario file.
+
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use farlink_config::{Address, BitRate, Job};
+use serde::{Deserialize, Serialize};
+
+use crate::fault_entry::FaultEntry;
+use crate::workload::{Plan, Workload, WorkloadError};
+
+/// The version of the scenario format that this build reads and writes.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// The bytes of a packet, on the link, that are not TCP payload: Ethernet framing and the IP and TCP headers.
+pub const PACKET_OVERHEAD_BYTES: u32 = 38 + TCP_IP_HEADER_BYTES;
+/// The IPv4 and TCP headers, with timestamps.
+const TCP_IP_HEADER_BYTES: u32 = 52;
+
+/// A topology, a link, a workload, faults and the expected outcome.
+///
+/// World ranks, nodes and relays are numbered from 0 in site order. Call [`Scenario::validate`] on a value that was
+/// built in code; [`Scenario::parse`] calls it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// The format version, [`FORMAT_VERSION`].
+    pub version: u32,
+    /// The name in reports, and the job's name.
+    pub name: String,
+    /// What the scenario tests.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub description: String,
+    /// Seeds the workload, the random fault times and targets, and the link.
+    pub seed: u64,
+    /// The outcome that the run must have, in addition to keeping every promise.
+    pub expect: ExpectedOutcome,
+    /// The job's `failure_timeout`.
+    #[serde(with = "humantime_serde")]
+    pub failure_timeout: Duration,
+    /// The job's `join_timeout`.
+    #[serde(with = "humantime_serde")]
+    pub join_timeout: Duration,
+    /// The job's `relay_memory` in bytes.
+    #[serde(with = "farlink_config::size")]
+    pub relay_memory: u64,
+    /// The job's `send_buffer` in bytes.
+    #[serde(with = "farlink_config::size")]
+    pub send_buffer: u64,
+    /// The job's `receive_buffer` in bytes.
+    #[serde(with = "farlink_config::size")]
+    pub receive_buffer: u64,
+    /// The sites, in world rank order.
+    #[serde(rename = "site")]
+    pub sites: Vec<Site>,
+    /// The wide-area link between each pair of sites.
+    pub link: Link,
+    /// The coupled exchange.
+    pub workload: Workload,
+    /// Random operations that replace `workload`. Only the simulator runs them.
+    pub operations: Option<OperationMix>,
+    /// The faults as written; [`crate::FaultSchedule`] resolves them.
+    #[serde(rename = "fault", skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<FaultEntry>,
+}
+
+/// One cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    /// The site's name. Its relays are `NAME-1`, `NAME-2` and so on.
+    pub name: String,
+    /// The rank count.
+    pub ranks: u32,
+    /// The relay count; each relay has its own gateway.
+    #[serde(default = "get_default_relay_count")]
+    pub relays: usize,
+    /// How many consecutive ranks share a node, for faults that target a node.
+    #[serde(default = "get_default_ranks_per_node")]
+    pub ranks_per_node: u32,
+    /// The byte order of the ranks.
+    #[serde(default)]
+    pub byte_order: Endianness,
+    /// The byte order of the relays.
+    #[serde(default)]
+    pub relay_byte_order: Endianness,
+    /// Delays the start of the site's ranks.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Duration::is_zero")]
+    pub start_delay: Duration,
+}
+
+/// The byte order of a process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Endianness {
+    /// Least significant byte first.
+    #[default]
+    Little,
+    /// Most significant byte first.
+    Big,
+}
+
+/// The link's conditions while no fault is active. Each applies to each direction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Link {
+    /// The rate, packet headers included.
+    pub rate: BitRate,
+    /// The propagation delay of both directions together.
+    #[serde(with = "humantime_serde")]
+    pub round_trip: Duration,
+    /// The capacity of the bottleneck queue, as a time at `rate`.
+    #[serde(with = "humantime_serde")]
+    pub queue: Duration,
+    /// The largest packet in bytes.
+    pub mtu: u32,
+    /// The probability that a packet is lost.
+    pub loss: f64,
+    /// The largest random addition to a packet's delay.
+    #[serde(with = "humantime_serde")]
+    pub jitter: Duration,
+    /// The `max_rate` of the job file. Without it, the relays only have their own estimate.
+    pub max_rate: Option<BitRate>,
+}
+
+/// Parameters of a seeded random program. The probabilities apply to each message.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OperationMix {
+    /// The message count.
+    pub messages: u32,
+    /// Sends are spread over this time.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    /// The largest message in bytes. Lengths are log-uniform.
+    #[serde(with = "farlink_config::size")]
+    pub max_length: u64,
+    /// How many directed rank pairs carry the messages.
+    pub pairs: u32,
+    /// How many tags are used.
+    pub tags: u32,
+    /// How many communicators are used.
+    pub communicators: u32,
+    /// The probability that a message is sent at the same time, and between the same ranks, as the previous one.
+    pub burst: f64,
+    /// The probability that the receive has a wildcard source or tag.
+    pub wildcard: f64,
+    /// The probability that a probe precedes the receive.
+    pub probe: f64,
+    /// The probability that the send is synchronous.
+    pub synchronous: f64,
+    /// The probability that the send is unbuffered.
+    pub unbuffered: f64,
+    /// The probability that the receive is posted after the send, by up to `duration`.
+    pub late_receive: f64,
+    /// A random rank calls `revoke` at this time.
+    #[serde(with = "humantime_serde")]
+    pub revoke_at: Option<Duration>,
+}
+
+/// The outcome that a scenario requires.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExpectedOutcome {
+    /// No operation fails.
+    #[default]
+    Survives,
+    /// At least one operation fails.
+    Fails,
+    /// Whatever the promises allow for the faults.
+    Either,
+}
+
+impl Scenario {
+    /// Returns the rank count of all sites.
+    pub fn get_world_size(&self) -> u32 {
+        self.sites.iter().map(|site| site.ranks).sum()
+    }
+
+    /// Returns the shortest possible exchange: its bytes with packet headers at the link rate, plus the one-way delay.
+    pub fn get_link_floor(&self) -> Duration {
+        let packet_count = self.workload.bytes.as_u64().div_ceil(self.link.get_segment_size().into());
+        let bytes = self.workload.bytes.as_u64() as f64 + packet_count as f64 * f64::from(PACKET_OVERHEAD_BYTES);
+        let seconds = 8.0 * bytes / self.link.rate.get_bits_per_second() as f64;
+        Duration::from_secs_f64(seconds.min(u32::MAX.into())) + self.link.round_trip / 2
+    }
+
+    /// Creates the messages of `workload`.
+    pub fn create_plan(&self) -> Result<Plan, WorkloadError> {
+        Plan::new(&self.workload, &self.list_site_ranks(), self.seed, self.get_link_floor())
+    }
+
+    /// Returns the job file's contents. `find_addresses` gives the LAN and the WAN address of a relay index.
+    pub fn create_job(&self, secret_file: &Path, find_addresses: impl Fn(usize) -> (Address, Address)) -> Job {
+        let mut job = Job::new(&self.name, secret_file);
+        (job.failure_timeout, job.join_timeout) = (self.failure_timeout, self.join_timeout);
+        (job.relay_memory, job.send_buffer) = (self.relay_memory, self.send_buffer);
+        job.receive_buffer = self.receive_buffer;
+        let mut relay_names = self.list_relay_names().into_iter().enumerate();
+        for (index, site) in self.sites.iter().enumerate() {
+            job.add_site(&site.name, site.ranks);
+            for (relay, name) in relay_names.by_ref().take(site.relays) {
+                let (lan_address, wan_address) = find_addresses(relay);
+                job.add_relay(name, lan_address, wan_address);
+            }
+            let max_rate = self.link.max_rate;
+            job.links.extend((0..index).map(|other| farlink_config::Link { sites: [other, index], max_rate }));
+        }
+        job
+    }
+
+    /// Returns the world ranks of each site.
+    pub fn list_site_ranks(&self) -> Vec<Range<u32>> {
+        let mut end = 0;
+        let advance = |site: &Site| {
+            end += site.ranks;
+            end - site.ranks..end
+        };
+        self.sites.iter().map(advance).collect()
+    }
+
+    /// Returns the site index of each world rank.
+    pub fn list_rank_sites(&self) -> Vec<usize> {
+        self.sites.iter().enumerate().flat_map(|(index, site)| (0..site.ranks).map(move |_| index)).collect()
+    }
+
+    /// Returns the site index of each relay.
+    pub fn list_relay_sites(&self) -> Vec<usize> {
+        self.sites.iter().enumerate().flat_map(|(index, site)| (0..site.relays).map(move |_| index)).collect()
+    }
+
+    /// Returns the name of each relay.
+    pub fn list_relay_names(&self) -> Vec<String> {
+        let names =
+            self.sites.iter().flat_map(|site| (1..=site.relays).map(|number| format!("{}-{number}", site.name)));
+        names.collect()
+    }
+
+    /// Returns the world ranks of each node.
+    pub fn list_node_ranks(&self) -> Vec<Range<u32>> {
+        let split = |(site, ranks): (&Site, Range<u32>)| {
+            let size = site.ranks_per_node;
+            let end = ranks.end;
+            ranks.step_by(size as usize).map(move |first| first..end.min(first.saturating_add(size)))
+        };
+        self.sites.iter().zip(self.list_site_ranks()).flat_map(split).collect()
+    }
+}
+
+impl Link {
+    /// Returns the TCP payload of a full packet, in bytes.
+    pub fn get_segment_size(&self) -> u32 {
+        self.mtu - TCP_IP_HEADER_BYTES
+    }
+}
+
+impl Site {
+    /// Creates a little-endian site with one rank on each node.
+    pub fn new(name: &str, rank_count: u32, relay_count: usize) -> Self {
+        Self {
+            name: name.to_owned(),
+            ranks: rank_count,
+            relays: relay_count,
+            ranks_per_node: get_default_ranks_per_node(),
+            byte_order: Endianness::Little,
+            relay_byte_order: Endianness::Little,
+            start_delay: Duration::ZERO,
+        }
+    }
+}
+
+fn get_default_relay_count() -> usize {
+    2
+}
+
+fn get_default_ranks_per_node() -> u32 {
+    1
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            name: "scenario".to_owned(),
+            description: String::new(),
+            seed: 1,
+            expect: ExpectedOutcome::default(),
+            failure_timeout: Duration::from_secs(10),
+            join_timeout: Duration::from_secs(120),
+            relay_memory: 256 << 20,
+            send_buffer: 64 << 20,
+            receive_buffer: 128 << 20,
+            sites: vec![Site::new("ocean", 4, 2), Site::new("atmosphere", 4, 2)],
+            link: Link::default(),
+            workload: Workload::default(),
+            operations: None,
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            rate: BitRate::from_bits_per_second(10_000_000_000),
+            round_trip: Duration::from_millis(45),
+            queue: Duration::from_millis(45),
+            mtu: 9000,
+            loss: 0.0,
+            jitter: Duration::ZERO,
+            max_rate: None,
+        }
+    }
+}
+
+impl Default for OperationMix {
+    fn default() -> Self {
+        Self {
+            messages: 100,
+            duration: Duration::from_secs(2),
+            max_length: 256 << 10,
+            pairs: 8,
+            tags: 2,
+            communicators: 1,
+            burst: 0.0,
+            wildcard: 0.0,
+            probe: 0.0,
+            synchronous: 0.0,
+            unbuffered: 0.0,
+            late_receive: 0.0,
+            revoke_at: None,
+        }
+    }
+}
