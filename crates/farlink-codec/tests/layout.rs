@@ -7,7 +7,8 @@ use proptest::test_runner::RngSeed;
 
 /// Generates a layout with the width of each of its primitives.
 fn generate_layout() -> impl Strategy<Value = (Layout, Vec<usize>)> {
-    let primitive = prop::sample::select(&[1_usize, 2, 4, 8, 16]).prop_map(|width| (Layout::primitive(width), vec![width]));
+    let primitive =
+        prop::sample::select(&[1_usize, 2, 4, 8, 16]).prop_map(|width| (Layout::primitive(width), vec![width]));
     primitive.prop_recursive(4, 24, 4, |inner| {
         prop_oneof![
             (inner.clone(), 0..5_usize)

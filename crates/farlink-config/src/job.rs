@@ -27,6 +27,10 @@ pub struct Job {
     pub receive_buffer: u64,
     /// Whether ranks compress large wide-area messages.
     pub compression: bool,
+    /// The number of a signal that an MPI rank raises before a fatal wide-area error, to trigger a checkpoint.
+    pub abort_signal: Option<i32>,
+    /// The time between `abort_signal` and the abort.
+    pub abort_grace_period: Duration,
     /// The sites, in world rank order.
     pub sites: Vec<Site>,
     /// The relays of all sites, in site order.
@@ -101,6 +105,8 @@ impl Job {
             send_buffer: 64 << 20,
             receive_buffer: 128 << 20,
             compression: true,
+            abort_signal: None,
+            abort_grace_period: Duration::from_mins(1),
             sites: Vec::new(),
             relays: Vec::new(),
             links: Vec::new(),

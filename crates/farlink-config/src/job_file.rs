@@ -14,6 +14,14 @@ const MAX_NAME_LENGTH: usize = 63;
 const TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(30 * 24);
 const RELAY_MEMORY_RANGE: RangeInclusive<u64> = 16 << 20..=1 << 40;
 const RANK_BUFFER_RANGE: RangeInclusive<u64> = 1 << 20..=1 << 40;
+const ABORT_SIGNALS: [(&str, i32); 6] = [
+    ("SIGUSR1", libc::SIGUSR1),
+    ("SIGUSR2", libc::SIGUSR2),
+    ("SIGTERM", libc::SIGTERM),
+    ("SIGINT", libc::SIGINT),
+    ("SIGHUP", libc::SIGHUP),
+    ("SIGXCPU", libc::SIGXCPU),
+];
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +34,8 @@ struct JobTable {
     send_buffer: Option<Spanned<Size>>,
     receive_buffer: Option<Spanned<Size>>,
     compression: Option<bool>,
+    abort_signal: Option<Spanned<String>>,
+    abort_grace_period: Option<Spanned<Timeout>>,
     site: Vec<SiteTable>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     link: Vec<LinkTable>,
@@ -75,6 +85,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
     for (key, value, setting) in [
         ("failure_timeout", &table.failure_timeout, &mut job.failure_timeout),
         ("join_timeout", &table.join_timeout, &mut job.join_timeout),
+        ("abort_grace_period", &table.abort_grace_period, &mut job.abort_grace_period),
     ] {
         if let Some(value) = value {
             *setting = validator.check_range(key, value, value.get_ref().0, TIMEOUT_RANGE, format_duration)?;
@@ -90,6 +101,10 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         }
     }
     job.compression = table.compression.unwrap_or(job.compression);
+    job.abort_signal = table.abort_signal.as_ref().map(|name| validator.find_signal(name)).transpose()?;
+    if let (None, Some(period)) = (job.abort_signal, &table.abort_grace_period) {
+        return validator.reject(period, "abort_grace_period has no effect without abort_signal");
+    }
     if table.site.is_empty() {
         return Err(ConfigError::new("the job has no [[site]]"));
     }
@@ -134,6 +149,17 @@ impl Validator<'_> {
         let expected =
             format!("1 to {MAX_NAME_LENGTH} letters, digits, '-', '_' or '.', starting with a letter or digit");
         self.reject(location, format!("invalid name {name:?}: expected {expected}"))
+    }
+
+    fn find_signal(&self, location: &Spanned<String>) -> Result<i32, ConfigError> {
+        let name = location.get_ref().to_ascii_uppercase();
+        match ABORT_SIGNALS.iter().find(|(known, _)| *known == name || known["SIG".len()..] == name) {
+            Some((_, number)) => Ok(*number),
+            None => self.reject(
+                location,
+                format!("unknown signal {name:?}; expected {}", ABORT_SIGNALS.map(|(known, _)| known).join(", ")),
+            ),
+        }
     }
 
     fn add_site(&self, job: &mut Job, site: &SiteTable) -> Result<(), ConfigError> {
@@ -218,6 +244,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         sites: add_span(link.sites.iter().map(|site| job.sites[*site].name.clone()).collect()),
         max_rate: link.max_rate,
     });
+    let abort_signal = ABORT_SIGNALS.iter().find(|(_, number)| job.abort_signal == Some(*number));
     let table = JobTable {
         name: add_span(job.name.clone()),
         secret_file: add_span(job.secret_file.to_string_lossy().into_owned()),
@@ -227,6 +254,8 @@ pub(crate) fn format_job(job: &Job) -> String {
         send_buffer: Some(add_span(Size(job.send_buffer))),
         receive_buffer: Some(add_span(Size(job.receive_buffer))),
         compression: Some(job.compression),
+        abort_signal: abort_signal.map(|(name, _)| add_span((*name).to_owned())),
+        abort_grace_period: abort_signal.map(|_| add_span(Timeout(job.abort_grace_period))),
         site: sites.collect(),
         link: links.collect(),
     };

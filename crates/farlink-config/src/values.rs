@@ -33,7 +33,8 @@ impl FromStr for BitRate {
 
     fn from_str(text: &str) -> Result<Self, ValueError> {
         let reject = |cause: &str| ValueError(format!("invalid rate {text:?}: {cause}"));
-        let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+        let (number, unit) =
+            text.split_at(text.rfind(|character: char| character.is_ascii_digit()).map_or(0, |index| index + 1));
         let number: f64 =
             number.trim().parse().map_err(|_| reject("expected a number and a unit, as in \"2.5 Gbps\""))?;
         let bits_per_second = number * parse_rate_unit(unit.trim()).map_err(reject)?;

@@ -59,9 +59,20 @@ fn equivalent_spellings_give_the_same_job() {
 }
 
 #[test]
+fn the_abort_signal_is_named_with_or_without_its_prefix() {
+    for name in ["SIGUSR1", "usr1"] {
+        let job = parse_job(&format!("abort_signal = {name:?}\nabort_grace_period = '5m'\n{JOB_TEXT}"));
+        assert_eq!((job.abort_signal, job.abort_grace_period), (Some(libc::SIGUSR1), Duration::from_mins(5)));
+        assert_eq!(parse_job(&job.to_toml()), job);
+    }
+}
+
+#[test]
 fn errors_name_the_line_and_the_cause() {
     for (original, replacement, expected_line, expected_cause) in [
         ("failure_timeout", "failure_timout", 3, "unknown field `failure_timout`"),
+        ("failure_timeout", "abort_signal", 3, "unknown signal"),
+        ("failure_timeout", "abort_grace_period", 3, "no effect without abort_signal"),
         ("wan_listen", "listen", 19, "unknown field `listen`"),
         ("ranks = 96\n", "", 21, "missing field `ranks`"),
         ("\"90s\"", "90", 3, "time unit needed"),
