@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sha2::{Digest, Sha256};
 
-use crate::{Address, BitRate, ConfigError, job_file, read_text};
+use crate::{Address, BitRate, ConfigError, Sensor, job_file, read_text};
 
 /// The contents of a job file. Sites and relays are identified by their index, in file order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub struct Job {
     pub relays: Vec<Relay>,
     /// The settings of pairs of sites.
     pub links: Vec<Link>,
+    /// The sensors whose alarms drain relays.
+    pub sensors: Vec<Sensor>,
 }
 
 /// One cluster.
@@ -110,6 +112,7 @@ impl Job {
             sites: Vec::new(),
             relays: Vec::new(),
             links: Vec::new(),
+            sensors: Vec::new(),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The TOML form of a job, and its validation.
 
+mod sensor;
+
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -39,6 +41,8 @@ struct JobTable {
     site: Vec<SiteTable>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     link: Vec<LinkTable>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    sensor: Vec<sensor::SensorTable>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +114,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
     }
     table.site.iter().try_for_each(|site| validator.add_site(&mut job, site))?;
     table.link.iter().try_for_each(|link| validator.add_link(&mut job, link))?;
+    table.sensor.iter().try_for_each(|sensor| validator.add_sensor(&mut job, sensor, directory))?;
     Ok(job)
 }
 
@@ -258,6 +263,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         abort_grace_period: abort_signal.map(|_| add_span(Timeout(job.abort_grace_period))),
         site: sites.collect(),
         link: links.collect(),
+        sensor: job.sensors.iter().map(Into::into).collect(),
     };
     toml::to_string(&table).expect("every field has a TOML form")
 }
