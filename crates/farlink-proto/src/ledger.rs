@@ -33,7 +33,9 @@ pub enum Cause {
 impl fmt::Display for Cause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let timeout = match self {
-            Cause::Exited { rank, status } => return write!(formatter, "rank {rank} ended without finalizing ({status})"),
+            Cause::Exited { rank, status } => {
+                return write!(formatter, "rank {rank} ended without finalizing ({status})");
+            }
             Cause::Aborted { rank, code } => return write!(formatter, "rank {rank} aborted the job with code {code}"),
             Cause::Revoked { rank } => return write!(formatter, "rank {rank} revoked cross-site communication"),
             Cause::Silent { ranks, site, timeout } => {

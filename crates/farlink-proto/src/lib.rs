@@ -3,8 +3,8 @@
 //! [`RankEngine`] owns reliability: sequence numbers, checksums, acknowledgments, resends, matching and failure
 //! verdicts. [`RelayEngine`] forwards, paces and reports, and holds nothing that the ranks cannot restore. Both
 //! implement [`Engine`], through which the socket driver and the simulator run them.
-#![allow(unused)]
 
+mod connection;
 mod engine;
 mod ledger;
 mod matcher;

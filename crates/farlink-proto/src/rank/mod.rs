@@ -1,49 +1,223 @@
 //! The engine of a rank.
+//!
+//! The submodules `operations`, `transmit`, `receive`, `links` and `lifecycle` each implement one part of
+//! [`RankEngine`]. The others are data structures that do not know the engine.
+
 pub(crate) mod api;
-use crate::*;
+mod evidence;
+mod flight;
+mod inbound;
+mod inline_budget;
+mod join;
+mod lifecycle;
+mod links;
+mod matching;
+mod operations;
+mod outbound;
+mod pair;
+mod receive;
+mod relay_link;
+mod transmit;
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
+
 use farlink_config::Job;
-/// One rank's cross-site state. After any call, drain `poll_event` as well as `poll_action`.
-pub struct RankEngine;
+
+use self::api::{RankEvent, RankOptions, RankStatistics};
+use self::inline_budget::InlineBudget;
+use self::join::Join;
+use self::lifecycle::{Joining, Phase, Run};
+use self::matching::Matching;
+use self::outbound::Shared;
+use self::pair::Pair;
+use self::relay_link::{LinkRole, RelayLink};
+use crate::connection::ConnectionTable;
+use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Ledger, Network, RankSet, Time};
+
+/// A timer that runs this late shows that the rank itself was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
+
+/// One rank's cross-site state: its messages, its relay connections and its view of the run.
+///
+/// After any call with `&mut self`, drain [`poll_event`](Self::poll_event) as well as [`Engine::poll_action`].
+pub struct RankEngine {
+    job: Arc<Job>,
+    options: RankOptions,
+    site: usize,
+    shared: Shared,
+    table: ConnectionTable<LinkRole>,
+    links: Vec<RelayLink>,
+    /// The ranks that some relay reaches.
+    reachable: RankSet,
+    next_timeout: Time,
+
+    phase: Phase,
+    join: Join,
+    run: Option<Run>,
+    ledger: Ledger,
+    /// The ranks that a verdict separates from this one.
+    separated: RankSet,
+
+    pairs: BTreeMap<u32, Pair>,
+    /// Pairs that may have something to transmit or to time out.
+    active_pairs: BTreeSet<u32>,
+    /// Pairs with output for the control lane.
+    control_queue: BTreeSet<u32>,
+    /// Pairs with demand for the bulk lane.
+    bulk_queue: BTreeSet<u32>,
+    /// The peer that was last served on the bulk lane.
+    bulk_cursor: u32,
+    inline_budget: InlineBudget,
+
+    matching: Matching,
+    next_operation: u64,
+    /// Peers that have used all their credit, with the consumed count at the last check.
+    blocked_peers: BTreeMap<u32, u64>,
+    /// Whether a probe has found nothing since the last check of `blocked_peers`.
+    has_unsatisfied_probe: Cell<bool>,
+    next_credit_check_time: Time,
+    unreceived_message_count: u64,
+}
+
 impl RankEngine {
     /// Creates the engine, which starts to join at once.
-    pub fn new(now: Time, job: Arc<Job>, options: RankOptions) -> Self { unimplemented!() }
-    /// Posts a send. Every result, also an immediate one, arrives as an event.
-    pub fn post_send(&mut self, now: Time, request: SendRequest) -> OperationId { unimplemented!() }
-    /// Posts a receive. Every result, also an immediate one, arrives as an event.
-    pub fn post_receive(&mut self, now: Time, request: ReceiveRequest) -> OperationId { unimplemented!() }
-    /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
-    pub fn cancel_receive(&mut self, now: Time, operation: OperationId) { unimplemented!() }
-    /// Continues matching in a context after a gate answered [`Claim::Pending`].
-    pub fn resume_matching(&mut self, now: Time, context: u64) { unimplemented!() }
-    /// Returns the envelope that a receive with these parameters would match now.
-    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> { unimplemented!() }
-    /// Like `probe_message`, but removes the message from matching.
-    pub fn claim_message(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> { unimplemented!() }
-    /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.
-    pub fn post_claimed_receive(&mut self, now: Time, message: &ClaimedMessage, buffer: Box<dyn ReceiveBuffer>) -> OperationId { unimplemented!() }
-    /// Fails if a verdict applies between any members of `group`. A collective checks this while it waits.
-    pub fn check_group(&self, group: &RankSet) -> Result<(), Error> { unimplemented!() }
-    /// Fails every cross-site operation of the job.
-    pub fn revoke_job(&mut self, now: Time) { unimplemented!() }
-    /// Like `revoke_job`, with [`Cause::Aborted`]. Wait a bounded time for `is_ledger_published` before exiting.
-    pub fn abort_job(&mut self, now: Time, code: i32) { unimplemented!() }
-    /// Returns whether a relay has confirmed every verdict that this rank knows.
-    pub fn is_ledger_published(&self) -> bool { unimplemented!() }
-    /// Cancels unmatched receives and starts finalization, which ends with [`RankEvent::Finalized`].
-    pub fn begin_finalize(&mut self, now: Time) { unimplemented!() }
+    ///
+    /// # Panics
+    ///
+    /// If `options.rank` is not a rank of `job`.
+    pub fn new(now: Time, job: Arc<Job>, options: RankOptions) -> Self {
+        assert!(options.rank < job.get_world_size(), "rank {} is outside the job", options.rank);
+        let site = job.find_site_of_rank(options.rank);
+        let relays = job.sites[site].relays.clone().enumerate();
+        Self {
+            site,
+            shared: Shared {
+                byte_order: options.byte_order,
+                send_budget: job.send_buffer,
+                receive_budget: job.receive_buffer,
+                outstanding_send_count: 0,
+                late_error: None,
+                events: VecDeque::new(),
+                statistics: RankStatistics::default(),
+            },
+            table: ConnectionTable::default(),
+            links: relays.map(|(link, relay)| RelayLink::new(relay, link, options.incarnation)).collect(),
+            reachable: RankSet::default(),
+            next_timeout: now,
+            phase: Phase::Joining(Joining::new(now)),
+            join: Join::new(&job, &options),
+            run: None,
+            ledger: Ledger::default(),
+            separated: RankSet::default(),
+            pairs: BTreeMap::new(),
+            active_pairs: BTreeSet::new(),
+            control_queue: BTreeSet::new(),
+            bulk_queue: BTreeSet::new(),
+            bulk_cursor: 0,
+            inline_budget: InlineBudget::default(),
+            matching: Matching::default(),
+            next_operation: 0,
+            blocked_peers: BTreeMap::new(),
+            has_unsatisfied_probe: Cell::new(false),
+            next_credit_check_time: now,
+            unreceived_message_count: 0,
+            job,
+            options,
+        }
+    }
+
     /// Returns the next output for the front end.
-    pub fn poll_event(&mut self) -> Option<RankEvent> { unimplemented!() }
+    pub fn poll_event(&mut self) -> Option<RankEvent> {
+        self.shared.events.pop_front()
+    }
+
     /// Returns the counters and gauges.
-    pub fn get_statistics(&self) -> RankStatistics { unimplemented!() }
+    pub fn get_statistics(&self) -> RankStatistics {
+        self.shared.statistics.clone()
+    }
+
+    fn get_run_id(&self) -> Option<u64> {
+        self.run.as_ref().map(|run| run.id)
+    }
+
+    fn schedule_timeout(&mut self, time: impl Into<Option<Time>>) {
+        self.next_timeout = time.into().map_or(self.next_timeout, |time| time.min(self.next_timeout));
+    }
+
+    fn get_role(&self, connection: ConnectionId) -> Option<LinkRole> {
+        self.table.get_connection(connection).map(|connection| connection.role)
+    }
 }
+
 impl Engine for RankEngine {
-    fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) { unimplemented!() }
-    fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId { unimplemented!() }
-    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) { unimplemented!() }
-    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) { unimplemented!() }
-    fn handle_timeout(&mut self, now: Time) { unimplemented!() }
-    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> { unimplemented!() }
-    fn poll_action(&mut self) -> Option<Action> { unimplemented!() }
-    fn poll_timeout(&self) -> Option<Time> { unimplemented!() }
+    fn handle_connected(&mut self, now: Time, connection: ConnectionId, _segment_size: Option<u32>) {
+        if let Some(role) = self.get_role(connection) {
+            self.send_hello(now, role, connection);
+        }
+    }
+
+    fn handle_accepted(&mut self, _now: Time, _network: Network, _segment_size: Option<u32>) -> ConnectionId {
+        let connection = self.table.add_connection(LinkRole { link: 0, lane: Lane::Control });
+        self.table.close_connection(connection);
+        connection
+    }
+
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        if let Some(state) = self.table.get_connection_mut(connection) {
+            state.counts.read += byte_count as u64;
+        }
+        for frame in frames {
+            if let Some(role) = self.get_role(connection) {
+                self.handle_frame(now, role, connection, frame);
+            }
+        }
+        self.advance_finalize(now);
+    }
+
+    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
+        if let Some(role) = self.get_role(connection) {
+            self.close_connection(now, role, connection, ConnectError::Closed(reason));
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        if now < self.next_timeout || matches!(self.phase, Phase::Failed) {
+            return;
+        }
+        if now - self.next_timeout > PAUSE_THRESHOLD {
+            self.handle_own_pause(now);
+        }
+        self.next_timeout = Time(u64::MAX);
+        self.run_link_timers(now);
+        self.run_join_timers(now);
+        self.run_pair_timers(now);
+        self.run_credit_timer(now);
+        self.run_verdict_timer(now);
+        self.advance_finalize(now);
+    }
+
+    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {
+        let LinkRole { link, lane } = self.get_role(connection)?;
+        if self.links[link].get_connection(lane) == Some(connection) {
+            match lane {
+                Lane::Control => self.flush_control_queue(now),
+                Lane::Bulk if self.table.get_queued_bytes(connection) == 0 => {
+                    self.fill_bulk_connection(now, link, connection)
+                }
+                Lane::Bulk => {}
+            }
+        }
+        self.table.poll_frame(connection)
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.table.poll_action()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        (!matches!(self.phase, Phase::Failed)).then_some(self.next_timeout)
+    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, Ledger, RankSet};
+use crate::{CloseReason, Ledger, RankSet, WireError};
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,12 @@ pub enum ConnectError {
     /// The relay did not answer.
     #[error("no answer")]
     Timeout,
+}
+
+impl From<WireError> for ConnectError {
+    fn from(error: WireError) -> Self {
+        Self::Closed(CloseReason::Transport(error.to_string()))
+    }
 }
 
 impl ConnectError {

@@ -1,33 +1,302 @@
 //! The engine of a relay.
+//!
+//! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `membership` and `drain` each implement
+//! one part of [`RelayEngine`]. The others are data structures that do not know the engine.
+
 pub(crate) mod api;
-use crate::*;
+mod attachment;
+mod drain;
+mod forward;
+mod grants;
+mod listener;
+mod measure;
+mod membership;
+mod peer;
+mod peering;
+mod rate;
+mod site_link;
+mod unconfirmed;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
+
 use farlink_config::Job;
-/// One relay's state. After any call, drain `poll_event` as well as `poll_action`.
-pub struct RelayEngine;
+
+use self::api::{RelayEvent, RelayStatistics};
+use self::attachment::Attachment;
+use self::drain::Drain;
+use self::membership::Membership;
+use self::peer::Peer;
+use self::site_link::SiteLink;
+use crate::connection::{ConnectionTable, HANDSHAKE_TIMEOUT};
+use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
+
+/// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
+/// Events beyond this count are discarded, in case the owner does not read them.
+const MAX_EVENT_COUNT: usize = 1024;
+
+#[derive(Clone, Copy)]
+enum Role {
+    /// Accepted, and waiting for the hello.
+    Accepted(Network),
+    /// An operator or a refused client, which closes the connection after the answer.
+    Answered,
+    Rank {
+        rank: u32,
+        lane: Lane,
+    },
+    /// `slot` identifies the dialer of an outbound connection.
+    Peer {
+        relay: usize,
+        lane: Lane,
+        slot: Option<usize>,
+    },
+}
+
+/// The division of `Job::relay_memory`, in bytes. The remainder covers the process, partial frames and idle buffers.
+struct Budget {
+    /// For each other site: grants and queued frames. Frames of expired grants may double it.
+    grants: u64,
+    /// For each other site and direction: unconfirmed bytes on the streams, which occupy socket buffers.
+    wide_area_window: u64,
+    /// Frames that this site's ranks have not read.
+    delivery: u64,
+    control: u64,
+}
+
+/// One relay's state: its ranks, its peers at other sites, and the frames between them.
+///
+/// After any call with `&mut self`, drain [`poll_event`](Self::poll_event) as well as [`Engine::poll_action`].
+pub struct RelayEngine {
+    job: Arc<Job>,
+    relay: usize,
+    site: usize,
+    incarnation: u64,
+    start_time: Time,
+    budget: Budget,
+    table: ConnectionTable<Role>,
+    handshake_deadlines: VecDeque<(Time, ConnectionId)>,
+    /// When the periodic work is due.
+    tick_time: Time,
+    /// When a pacer permits its next frame.
+    pacer_time: Option<Time>,
+
+    attachments: BTreeMap<u32, Attachment>,
+    grant_deadlines: VecDeque<(Time, u32)>,
+    /// The unconfirmed bytes of all ranks' bulk connections.
+    delivery_bytes: u64,
+    /// Indexed like `Job::relays`. The entries of this site are unused.
+    peers: Vec<Peer>,
+    /// Indexed like `Job::sites`. The entry of this site is unused.
+    links: Vec<SiteLink>,
+    hop_sequence: u64,
+
+    membership: Membership,
+    /// Whether the next refresh sends a report to the peers, even if it is unchanged.
+    needs_report: bool,
+    /// Whether the next refresh sends a status to the ranks, even if their view is unchanged.
+    needs_status_push: bool,
+    drain: Drain,
+    annotations: Vec<String>,
+    statistics: RelayStatistics,
+    events: VecDeque<RelayEvent>,
+}
+
 impl RelayEngine {
     /// Creates the engine of `job.relays[relay]`. `incarnation` is a random number that differs for each process.
-    pub fn new(now: Time, job: Arc<Job>, relay: usize, incarnation: u64) -> Self { unimplemented!() }
-    /// Drains for these reasons (sensor alarms, a signal). With none, and no operator drain, returns to service.
-    pub fn set_drain_reasons(&mut self, now: Time, reasons: Vec<String>) { unimplemented!() }
-    /// Sets the lines, such as sensor readings, that `get_status` passes on.
-    pub fn set_annotations(&mut self, annotations: Vec<String>) { unimplemented!() }
-    /// Returns the progress of a drain. The owner applies its own deadline before it exits.
-    pub fn get_drain_state(&self) -> DrainState { unimplemented!() }
+    ///
+    /// # Panics
+    ///
+    /// If `relay` is not an index of `job.relays`.
+    pub fn new(now: Time, job: Arc<Job>, relay: usize, incarnation: u64) -> Self {
+        let site = job.relays[relay].site;
+        let unit = job.relay_memory / 32;
+        let link_count = (job.sites.len() as u64 - 1).max(1);
+        let create_link = |other| {
+            let mut link = SiteLink::default();
+            link.max_rate = job.get_max_rate(site, other).map(|rate| rate.get_bits_per_second() as f64 / 8.0);
+            link
+        };
+        Self {
+            relay,
+            site,
+            incarnation,
+            start_time: now,
+            budget: Budget {
+                grants: 3 * unit / 2 / link_count,
+                wide_area_window: 10 * unit / link_count,
+                delivery: 5 * unit,
+                control: unit,
+            },
+            table: ConnectionTable::default(),
+            handshake_deadlines: VecDeque::new(),
+            tick_time: now,
+            pacer_time: None,
+            attachments: BTreeMap::new(),
+            grant_deadlines: VecDeque::new(),
+            delivery_bytes: 0,
+            peers: job.relays.iter().enumerate().map(|(index, relay)| Peer::new(index, relay.site)).collect(),
+            links: (0..job.sites.len()).map(create_link).collect(),
+            hop_sequence: 0,
+            membership: Membership::default(),
+            needs_report: false,
+            needs_status_push: false,
+            drain: Drain::default(),
+            annotations: Vec::new(),
+            statistics: RelayStatistics::default(),
+            events: VecDeque::new(),
+            job,
+        }
+    }
+
+    /// Sets the lines, such as sensor readings, that [`get_status`](Self::get_status) passes on.
+    pub fn set_annotations(&mut self, annotations: Vec<String>) {
+        self.annotations = annotations;
+    }
+
     /// Returns the counters and gauges.
-    pub fn get_statistics(&self) -> RelayStatistics { unimplemented!() }
-    /// Returns everything that an operator sees.
-    pub fn get_status(&self, now: Time) -> RelayStatus { unimplemented!() }
+    pub fn get_statistics(&self) -> RelayStatistics {
+        RelayStatistics { held_bytes: self.sum_held_bytes(), ..self.statistics.clone() }
+    }
+
     /// Returns the next change that is worth a log line.
-    pub fn poll_event(&mut self) -> Option<RelayEvent> { unimplemented!() }
+    pub fn poll_event(&mut self) -> Option<RelayEvent> {
+        self.events.pop_front()
+    }
+
+    fn push_event(&mut self, event: RelayEvent) {
+        if self.events.len() < MAX_EVENT_COUNT {
+            self.events.push_back(event);
+        }
+    }
+
+    fn list_remote_sites(&self) -> impl Iterator<Item = usize> + use<> {
+        let own_site = self.site;
+        (0..self.job.sites.len()).filter(move |site| *site != own_site)
+    }
+
+    fn get_role(&self, connection: ConnectionId) -> Option<Role> {
+        self.table.get_connection(connection).map(|connection| connection.role)
+    }
+
+    fn schedule_tick(&mut self, time: impl Into<Option<Time>>) {
+        self.tick_time = time.into().map_or(self.tick_time, |time| time.min(self.tick_time));
+    }
+
+    fn schedule_pacer(&mut self, time: Time) {
+        self.pacer_time = Some(self.pacer_time.map_or(time, |known| known.min(time)));
+    }
+
+    fn close_connection(&mut self, now: Time, connection: ConnectionId, error: ConnectError) {
+        match self.get_role(connection) {
+            Some(Role::Rank { rank, lane }) => self.detach_rank(now, rank, lane),
+            Some(Role::Peer { .. }) => self.close_peer_connection(now, connection, error),
+            _ => self.table.close_connection(connection),
+        }
+    }
+
+    fn run_periodic_work(&mut self, now: Time) {
+        let lateness = now - std::mem::replace(&mut self.tick_time, Time(u64::MAX));
+        if lateness > PAUSE_THRESHOLD {
+            let controls =
+                self.peers.iter_mut().flat_map(|peer| &mut peer.controls).map(|control| &mut control.input_time);
+            for time in controls.chain(self.attachments.values_mut().map(|attachment| &mut attachment.input_time)) {
+                *time = now.min(*time + lateness);
+            }
+        }
+        while let Some((_, connection)) = self.handshake_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            if let Some(Role::Accepted(_) | Role::Answered) = self.get_role(connection) {
+                self.table.close_connection(connection);
+            }
+        }
+        self.expire_grants(now);
+        for site in self.list_remote_sites() {
+            for relay in self.job.sites[site].relays.clone() {
+                self.run_peer_timers(now, relay);
+                self.send_probe(now, relay);
+            }
+            let link = &mut self.links[site];
+            if link.next_heartbeat_time <= now {
+                link.next_heartbeat_time = now + link.get_heartbeat_interval(now);
+                self.send_peer_heartbeats(now, site, false);
+            }
+            self.schedule_tick(self.links[site].next_heartbeat_time);
+        }
+        self.update_drain(now);
+        self.refresh_membership(now);
+    }
 }
+
 impl Engine for RelayEngine {
-    fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) { unimplemented!() }
-    fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId { unimplemented!() }
-    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) { unimplemented!() }
-    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) { unimplemented!() }
-    fn handle_timeout(&mut self, now: Time) { unimplemented!() }
-    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> { unimplemented!() }
-    fn poll_action(&mut self) -> Option<Action> { unimplemented!() }
-    fn poll_timeout(&self) -> Option<Time> { unimplemented!() }
+    fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) {
+        if let Some(Role::Peer { relay, lane, slot: Some(slot) }) = self.get_role(connection) {
+            self.links[self.peers[relay].site].segment_size = segment_size;
+            self.send_peer_hello(now, connection, (relay, lane, slot));
+        }
+    }
+
+    fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId {
+        if network == Network::Wan {
+            self.links.iter_mut().for_each(|link| link.segment_size = link.segment_size.or(segment_size));
+        }
+        let connection = self.table.add_connection(Role::Accepted(network));
+        self.handshake_deadlines.push_back((now + HANDSHAKE_TIMEOUT, connection));
+        connection
+    }
+
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        let Some(state) = self.table.get_connection_mut(connection) else { return };
+        state.counts.read += byte_count as u64;
+        if let Role::Peer { relay, lane, .. } = state.role {
+            self.record_peer_input(now, connection, (relay, lane), byte_count as u64);
+        }
+        for frame in frames {
+            let is_routed = frame.is_routed;
+            let result = match self.get_role(connection) {
+                Some(Role::Accepted(network)) => self.handle_hello(now, connection, network, &frame),
+                Some(Role::Rank { rank, .. }) => self.handle_rank_frame(now, rank, frame),
+                Some(Role::Peer { relay, lane, slot }) => {
+                    self.handle_peer_frame(now, connection, (relay, lane, slot), frame)
+                }
+                Some(Role::Answered) | None => Ok(()),
+            };
+            if let Err(error) = result {
+                self.statistics.corrupt_frames += 1;
+                // A routed frame is resent by its originator. The state of a hop has no resend, so it starts anew.
+                if !is_routed {
+                    self.close_connection(now, connection, error.into());
+                }
+            }
+        }
+    }
+
+    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
+        self.close_connection(now, connection, ConnectError::Closed(reason));
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        if self.tick_time <= now {
+            self.run_periodic_work(now);
+        }
+        self.pacer_time = None;
+        self.list_remote_sites().for_each(|site| self.dispatch_frames(now, site));
+    }
+
+    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {
+        self.table.poll_frame(connection).or_else(|| {
+            let Role::Peer { relay, lane: Lane::Bulk, .. } = self.get_role(connection)? else { return None };
+            self.dispatch_frames(now, self.peers[relay].site);
+            self.table.poll_frame(connection)
+        })
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.table.poll_action()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        Some(self.pacer_time.map_or(self.tick_time, |time| time.min(self.tick_time)))
+    }
 }

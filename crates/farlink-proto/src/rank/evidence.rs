@@ -1,0 +1,105 @@
+//! The last times at which ranks, links and relays were known to work, and the verdicts that follow from them.
+
+use std::time::Duration;
+
+use farlink_config::Job;
+use rangemap::RangeMap;
+
+use crate::wire::hop::Status;
+use crate::{Cause, Ledger, RankSet, Time, Verdict};
+
+/// Added to `failure_timeout`. Evidence can precede an outage by 0.75 s and a round trip, and follow a death by
+/// 0.75 s, so a verdict comes between about 1.2 s and 2.75 s after `failure_timeout`.
+pub(super) const VERDICT_SLACK: Duration = Duration::from_secs(2);
+/// Silent ranks are attributed to a link or to the relays if that outage began at most this much later.
+const ATTRIBUTION_MARGIN: Duration = Duration::from_millis(800);
+/// The first evidence is dated this much after the commit, because other sites commit later.
+const COMMIT_ALLOWANCE: Duration = Duration::from_millis(500);
+
+/// Only positive reports advance these times, so a relay's restart changes nothing.
+pub(super) struct Evidence {
+    rank_times: RangeMap<u32, Time>,
+    /// Indexed by site.
+    link_times: Vec<Time>,
+    relay_time: Time,
+}
+
+impl Evidence {
+    pub fn new(now: Time, job: &Job) -> Self {
+        let start = now + COMMIT_ALLOWANCE;
+        let rank_times = RangeMap::from_iter([(0..job.get_world_size(), start)]);
+        Self { rank_times, link_times: vec![start; job.sites.len()], relay_time: start }
+    }
+
+    pub fn record_status(&mut self, send_time: Time, status: &Status) {
+        self.relay_time = self.relay_time.max(send_time);
+        for (time, link) in self.link_times.iter_mut().zip(&status.links) {
+            *time = link.progress_age.map_or(*time, |age| (send_time - age).max(*time));
+        }
+        for (age, ranks) in &status.heard {
+            let time = send_time - *age;
+            for range in ranks.iter_ranges() {
+                let older = self.rank_times.overlapping(&range).filter(|(_, known)| **known < time);
+                let older: Vec<_> =
+                    older.map(|(part, _)| part.start.max(range.start)..part.end.min(range.end)).collect();
+                self.rank_times.extend(older.into_iter().map(|part| (part, time)));
+            }
+        }
+    }
+
+    /// Returns the verdict that is due, or else the time at which one may be due.
+    pub fn find_verdict(
+        &self,
+        now: Time,
+        job: &Job,
+        rank: u32,
+        ledger: &Ledger,
+        describe_relay_errors: impl Fn() -> String,
+    ) -> Result<Verdict, Option<Time>> {
+        let timeout = job.failure_timeout;
+        let world = RankSet::from(0..job.get_world_size());
+        let mut monitored = world.clone();
+        monitored.remove_all(&ledger.find_separated_ranks(rank));
+        monitored.remove_all(&ledger.confirmed);
+        monitored.remove_all(&rank.into());
+        let own_index = job.find_site_of_rank(rank);
+        let own_site = &job.sites[own_index];
+
+        // The oldest evidence, as `(time, site)`.
+        let mut oldest = None;
+        for (index, site) in job.sites.iter().enumerate() {
+            for range in monitored.intersect_with(&site.ranks.clone().into()).iter_ranges() {
+                let rank_times = self.rank_times.overlapping(&range).map(|(_, time)| *time);
+                let times = rank_times.chain((index != own_index).then(|| self.link_times[index]));
+                oldest = times.map(|time| (time, index)).chain(oldest).min();
+            }
+        }
+        let (time, index) = oldest.ok_or(None)?;
+        if now < time + timeout + VERDICT_SLACK {
+            return Err(Some(time + timeout + VERDICT_SLACK));
+        }
+
+        let site = &job.sites[index];
+        let is_attributable = |outage_time: Time| outage_time <= time + ATTRIBUTION_MARGIN;
+        if is_attributable(self.relay_time - ATTRIBUTION_MARGIN / 2) {
+            let cause = Cause::Isolated { rank, site: own_site.name.clone(), timeout, detail: describe_relay_errors() };
+            return Ok(Verdict { first: rank.into(), second: world, cause });
+        }
+        if index != own_index && is_attributable(self.link_times[index]) {
+            let cause = Cause::LinkDown { sites: [own_site.name.clone(), site.name.clone()], timeout };
+            return Ok(Verdict { first: own_site.ranks.clone().into(), second: site.ranks.clone().into(), cause });
+        }
+        let mut silent = RankSet::default();
+        for (range, _) in self.rank_times.iter().filter(|(_, heard_time)| **heard_time <= time) {
+            silent.insert_range(range.clone());
+        }
+        let silent = silent.intersect_with(&monitored).intersect_with(&site.ranks.clone().into());
+        // Only their own site can tell silent ranks from a failure on the way.
+        let second = if index == own_index { world } else { own_site.ranks.clone().into() };
+        Ok(Verdict {
+            first: silent.clone(),
+            second,
+            cause: Cause::Silent { ranks: silent, site: site.name.clone(), timeout },
+        })
+    }
+}

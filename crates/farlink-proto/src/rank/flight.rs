@@ -1,0 +1,182 @@
+//! The unacknowledged transmissions to one peer, their resend timers, and the window that limits them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::outbound::Piece;
+use crate::wire::routed::Notice;
+use crate::{Lane, Time};
+
+/// The part of the resend timeout that covers scheduling delays in ranks and relays.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(120);
+/// Backoff adds at most this much, which fits the slack of a verdict.
+const MAX_BACKOFF: Duration = Duration::from_millis(800);
+const MIN_WINDOW: u64 = 64 << 10;
+const MAX_WINDOW: u64 = 1 << 30;
+const CONTROL_WINDOW: u64 = 256 << 10;
+/// The most expired transmissions whose late receipt is still understood.
+const MAX_EXPIRED_COUNT: usize = 1024;
+/// A lane is failing after this many consecutive timeouts. One or two can be a slow link or a relay's failure.
+const FAILING_TIMEOUT_COUNT: u32 = 3;
+
+pub(super) struct Transmission {
+    pub lane: Lane,
+    /// The index of the only relay of this site that carried it, unless it was redundant.
+    pub link: Option<usize>,
+    pub length: u64,
+    pub pieces: Vec<Piece>,
+    pub notices: Vec<Notice>,
+    pub send_time: Time,
+    pub deadline: Time,
+}
+
+#[derive(Default)]
+struct LaneState {
+    bytes: u64,
+    /// Consecutive timeouts without a receipt. Transmissions that were in flight together count once.
+    timeout_count: u32,
+    last_timeout_time: Time,
+    /// The send time of the first of these transmissions.
+    unacknowledged_since: Option<Time>,
+}
+
+pub(super) struct Flight {
+    next_transmission: u64,
+    pending: BTreeMap<u64, Transmission>,
+    /// Their content is queued again, but a late receipt still saves the resend.
+    expired: BTreeMap<u64, Transmission>,
+    lanes: [LaneState; 2],
+    /// Limits the bulk bytes in flight, after a relay has reported that the receiver is slow.
+    window: u64,
+    last_reduction_time: Time,
+    /// A decaying maximum of the time to a receipt.
+    peak_delay: Duration,
+}
+
+impl Default for Flight {
+    fn default() -> Self {
+        Self {
+            next_transmission: 0,
+            pending: BTreeMap::new(),
+            expired: BTreeMap::new(),
+            lanes: Default::default(),
+            window: MAX_WINDOW,
+            last_reduction_time: Time(0),
+            peak_delay: Duration::ZERO,
+        }
+    }
+}
+
+impl Flight {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Returns the bytes that may be transmitted on `lane` now. A silent receiver gets one frame at a time.
+    pub fn get_allowance(&self, lane: Lane) -> u64 {
+        let state = &self.lanes[lane as usize];
+        match lane {
+            _ if state.timeout_count >= 2 => u64::from(state.bytes == 0) * MIN_WINDOW,
+            Lane::Control => CONTROL_WINDOW.saturating_sub(state.bytes),
+            Lane::Bulk => self.window.saturating_sub(state.bytes),
+        }
+    }
+
+    pub fn get_timeout_count(&self, lane: Lane) -> u32 {
+        self.lanes[lane as usize].timeout_count
+    }
+
+    /// Returns since when a lane's transmissions have been timing out repeatedly.
+    pub fn get_failing_since(&self) -> Option<Time> {
+        let failing = self.lanes.iter().filter(|state| state.timeout_count >= FAILING_TIMEOUT_COUNT);
+        failing.filter_map(|state| state.unacknowledged_since).min()
+    }
+
+    pub fn compute_timeout(&self, lane: Lane, expected_delay: Duration) -> Duration {
+        let backoff = TIMEOUT_MARGIN * ((1 << self.get_timeout_count(lane).min(4)) - 1);
+        expected_delay.max(self.peak_delay) * 3 / 2 + TIMEOUT_MARGIN + backoff.min(MAX_BACKOFF)
+    }
+
+    /// Records a transmission and returns its number.
+    pub fn add_transmission(&mut self, transmission: Transmission) -> u64 {
+        self.lanes[transmission.lane as usize].bytes += transmission.length;
+        self.next_transmission += 1;
+        self.pending.insert(self.next_transmission, transmission);
+        self.next_transmission
+    }
+
+    pub fn acknowledge_transmission(&mut self, now: Time, number: u64) -> Option<Transmission> {
+        let transmission = match self.pending.remove(&number) {
+            Some(transmission) => {
+                self.lanes[transmission.lane as usize].bytes -= transmission.length;
+                // The limit excludes the duration of this rank's own pause.
+                let delay = now.min(transmission.deadline) - transmission.send_time;
+                self.peak_delay = delay.max(self.peak_delay * 7 / 8);
+                transmission
+            }
+            None => self.expired.remove(&number)?,
+        };
+        let state = &mut self.lanes[transmission.lane as usize];
+        (state.timeout_count, state.unacknowledged_since) = (0, None);
+        self.window = (self.window + transmission.length / 4).min(MAX_WINDOW);
+        Some(transmission)
+    }
+
+    /// Handles a relay's notice of a drop, and returns whether the timer was advanced.
+    pub fn handle_drop(&mut self, now: Time, number: u64, is_overflow: bool) -> bool {
+        let Some(transmission) = self.pending.get_mut(&number) else { return false };
+        if is_overflow && transmission.send_time >= self.last_reduction_time {
+            self.window = (self.window.min(self.lanes[Lane::Bulk as usize].bytes) / 2).max(MIN_WINDOW);
+            self.last_reduction_time = now;
+        }
+        // At the least window, only the timer and its backoff can slow the sender further.
+        if !is_overflow || self.window > MIN_WINDOW {
+            transmission.deadline = now;
+        }
+        transmission.deadline == now
+    }
+
+    /// Advances the timers of the transmissions that only `link` carried.
+    pub fn handle_link_loss(&mut self, link: usize, deadline: Time) {
+        for transmission in self.pending.values_mut().filter(|transmission| transmission.link == Some(link)) {
+            transmission.deadline = transmission.deadline.min(deadline);
+        }
+    }
+
+    /// Forgets the timeouts of an outage that has ended, and advances the timers that have backed off.
+    pub fn reset_backoff(&mut self, now: Time) {
+        for transmission in self.pending.values_mut() {
+            if self.lanes[transmission.lane as usize].timeout_count > 0 {
+                transmission.deadline = transmission.deadline.min(now);
+            }
+        }
+        for state in &mut self.lanes {
+            (state.timeout_count, state.unacknowledged_since, state.last_timeout_time) = (0, None, now);
+        }
+    }
+
+    /// Passes each transmission whose timer has expired to `requeue`, and returns the next deadline.
+    pub fn expire_transmissions(&mut self, now: Time, mut requeue: impl FnMut(&Transmission)) -> Option<Time> {
+        for (number, transmission) in self.pending.extract_if(.., |_, transmission| transmission.deadline <= now) {
+            let state = &mut self.lanes[transmission.lane as usize];
+            state.bytes -= transmission.length;
+            if transmission.send_time >= state.last_timeout_time {
+                state.timeout_count += 1;
+                state.last_timeout_time = now;
+                state.unacknowledged_since.get_or_insert(transmission.send_time);
+            }
+            requeue(&transmission);
+            self.expired.insert(number, transmission);
+        }
+        while self.expired.len() > MAX_EXPIRED_COUNT {
+            self.expired.pop_first();
+        }
+        self.pending.values().map(|transmission| transmission.deadline).min()
+    }
+
+    /// Releases the state of past losses, once the pair has nothing left to transmit.
+    pub fn clear_history(&mut self) {
+        self.expired.clear();
+        self.lanes = Default::default();
+    }
+}

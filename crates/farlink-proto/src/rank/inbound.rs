@@ -1,0 +1,227 @@
+//! The messages that a rank receives from one peer: deduplication, storage, deferral and completion order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rangemap::RangeSet;
+
+use super::api::{Error, OperationId, RankEvent, ReceiveBuffer};
+use super::outbound::{Shared, fits_budget};
+use crate::Envelope;
+use crate::wire::routed::{Notice, Segment};
+
+/// The receive budget allows one unmatched envelope for this many bytes.
+const BYTES_PER_ENVELOPE: u64 = 512;
+const MAX_CREDIT_WINDOW: u64 = 1 << 16;
+
+/// Returns the most unmatched envelopes of all peers together, beyond each peer's guaranteed credit.
+pub(super) fn get_envelope_limit(receive_budget: u64) -> u64 {
+    receive_budget / BYTES_PER_ENVELOPE
+}
+
+/// Returns the number of unmatched envelopes that any peer may always have.
+pub(super) fn get_guaranteed_credit(receive_budget: u64) -> u64 {
+    (get_envelope_limit(receive_budget) / 256).clamp(4, 1024)
+}
+
+enum Destination {
+    /// No decision has been needed yet.
+    Undecided,
+    /// Unmatched, and charged to the receive budget. The vector is allocated for the first chunk.
+    Stored(Vec<u8>),
+    /// Unmatched, and over the budget. The sender keeps the data.
+    Deferred,
+    Matched {
+        operation: OperationId,
+        buffer: Box<dyn ReceiveBuffer>,
+        is_ordered: bool,
+    },
+}
+
+struct Message {
+    envelope: Envelope,
+    is_synchronous: bool,
+    missing: RangeSet<u64>,
+    destination: Destination,
+}
+
+#[derive(Default)]
+pub(super) struct Inbound {
+    /// Messages that have not completed.
+    messages: BTreeMap<u64, Message>,
+    /// Every earlier message has been passed to matching.
+    next_sequence: u64,
+    /// Matched messages that wait for data or for a predecessor, as `(context, tag, sequence)`.
+    completion_order: BTreeSet<(u64, u32, u64)>,
+    /// The number of messages that were matched or rejected.
+    consumed_count: u64,
+    credit: u64,
+    /// Notices that wait for the control lane.
+    pub notices: Vec<Notice>,
+}
+
+impl Inbound {
+    pub fn get_consumed_count(&self) -> u64 {
+        self.consumed_count
+    }
+
+    /// Records the envelope of a segment, unless it is known.
+    pub fn add_envelope(&mut self, source: u32, segment: &Segment) {
+        if segment.sequence >= self.next_sequence {
+            let length = segment.message_length;
+            self.messages.entry(segment.sequence).or_insert_with(|| Message {
+                envelope: Envelope { source, context: segment.class.context, tag: segment.tag, length },
+                is_synchronous: segment.class.is_synchronous,
+                missing: (length > 0).then_some(0..length).into_iter().collect(),
+                destination: Destination::Undecided,
+            });
+        }
+    }
+
+    /// Returns the next envelope in send order, if it has arrived.
+    pub fn take_next_envelope(&mut self) -> Option<(u64, Envelope)> {
+        let envelope = self.messages.get(&self.next_sequence)?.envelope;
+        self.next_sequence += 1;
+        Some((self.next_sequence - 1, envelope))
+    }
+
+    /// Stores the verified `data` of a message from `offset`. Returns false if the message is deferred.
+    pub fn accept_data(&mut self, shared: &mut Shared, sequence: u64, offset: u64, data: &[u8]) -> bool {
+        let Some(message) = self.messages.get_mut(&sequence) else {
+            shared.statistics.duplicate_bytes += data.len() as u64;
+            return true;
+        };
+        let length = message.envelope.length;
+        if let Destination::Undecided = message.destination {
+            message.destination =
+                if fits_budget(shared.receive_budget, shared.statistics.buffered_receive_bytes, length) {
+                    shared.statistics.buffered_receive_bytes += length;
+                    Destination::Stored(Vec::new())
+                } else {
+                    shared.statistics.deferred_messages += 1;
+                    Destination::Deferred
+                };
+        }
+        if let Destination::Deferred = message.destination {
+            return false;
+        }
+        if data.is_empty() {
+            return true;
+        }
+        let range = offset..offset + data.len() as u64;
+        let mut duplicate_length = data.len();
+        for missing in message.missing.overlapping(&range) {
+            let start = missing.start.max(range.start);
+            let part = &data[(start - offset) as usize..(missing.end.min(range.end) - offset) as usize];
+            duplicate_length -= part.len();
+            match &mut message.destination {
+                Destination::Matched { buffer, .. } => buffer.write_range(start, part),
+                Destination::Stored(bytes) => {
+                    if bytes.is_empty() {
+                        *bytes = vec![0; length as usize];
+                    }
+                    bytes.write_range(start, part);
+                }
+                Destination::Undecided | Destination::Deferred => unreachable!("both are handled above"),
+            }
+        }
+        shared.statistics.duplicate_bytes += duplicate_length as u64;
+        message.missing.remove(range);
+        self.complete_messages(shared, sequence);
+        true
+    }
+
+    /// Gives a message its receive. A claimed message is not `is_ordered`: it completes independently.
+    pub fn match_message(
+        &mut self,
+        shared: &mut Shared,
+        sequence: u64,
+        operation: OperationId,
+        mut buffer: Box<dyn ReceiveBuffer>,
+        is_ordered: bool,
+    ) {
+        let message = self.messages.get_mut(&sequence).expect("an unmatched message is retained");
+        let envelope = message.envelope;
+        buffer.begin_message(&envelope);
+        if let Destination::Stored(bytes) = &message.destination {
+            shared.statistics.buffered_receive_bytes -= envelope.length;
+            for range in message.missing.gaps(&(0..envelope.length)).filter(|range| !range.is_empty()) {
+                buffer.write_range(range.start, &bytes[range.start as usize..range.end as usize]);
+            }
+        }
+        if message.is_synchronous || matches!(message.destination, Destination::Deferred) {
+            self.notices.push(Notice::Matched(sequence));
+        }
+        message.destination = Destination::Matched { operation, buffer, is_ordered };
+        self.consumed_count += 1;
+        if is_ordered {
+            self.completion_order.insert((envelope.context, envelope.tag, sequence));
+        }
+        self.complete_messages(shared, sequence);
+    }
+
+    /// Completes the message if it can, and then the successors on its channel that waited for it.
+    fn complete_messages(&mut self, shared: &mut Shared, mut sequence: u64) {
+        while let Some(message) = self.messages.get(&sequence)
+            && let Destination::Matched { is_ordered, .. } = message.destination
+            && message.missing.is_empty()
+        {
+            let Envelope { context, tag, .. } = message.envelope;
+            let mut channel = self.completion_order.range((context, tag, 0)..=(context, tag, u64::MAX));
+            let (first, second) = (channel.next().map(|key| key.2), channel.next().map(|key| key.2));
+            if is_ordered && first != Some(sequence) {
+                return;
+            }
+            shared.statistics.received_messages += 1;
+            self.remove_message(shared, sequence, None);
+            match second {
+                Some(successor) if is_ordered => sequence = successor,
+                _ => return,
+            }
+        }
+    }
+
+    fn remove_message(&mut self, shared: &mut Shared, sequence: u64, error: Option<&Error>) {
+        let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
+        match destination {
+            Destination::Matched { operation, buffer, .. } => {
+                self.completion_order.remove(&(envelope.context, envelope.tag, sequence));
+                let result = error.cloned().map_or(Ok(envelope), Err);
+                shared.events.push_back(RankEvent::ReceiveCompleted { operation, result, buffer });
+            }
+            Destination::Stored(_) => shared.statistics.buffered_receive_bytes -= envelope.length,
+            Destination::Undecided | Destination::Deferred => {}
+        }
+    }
+
+    /// Discards an unmatched message, and tells the sender.
+    pub fn reject_message(&mut self, shared: &mut Shared, sequence: u64) {
+        self.remove_message(shared, sequence, None);
+        self.consumed_count += 1;
+        self.notices.push(Notice::Rejected(sequence));
+    }
+
+    pub fn fail_messages(&mut self, shared: &mut Shared, error: &Error) {
+        while let Some(&sequence) = self.messages.keys().next() {
+            self.remove_message(shared, sequence, Some(error));
+        }
+        self.notices.clear();
+    }
+
+    /// Returns whether the sender has used all its credit.
+    pub fn is_credit_exhausted(&self) -> bool {
+        self.credit > 0 && self.next_sequence >= self.credit
+    }
+
+    /// Raises the sender's credit to `window` envelopes beyond those received, or at least to its guaranteed credit.
+    pub fn extend_credit(&mut self, receive_budget: u64, window: u64) {
+        let guaranteed = get_guaranteed_credit(receive_budget);
+        let window = window.min(MAX_CREDIT_WINDOW);
+        let credit = (self.next_sequence + window).max(self.consumed_count + guaranteed);
+        let step = if self.is_credit_exhausted() { 1 } else { window.max(guaranteed) / 4 };
+        if credit >= self.credit + step {
+            self.credit = credit;
+            self.notices.retain(|notice| !matches!(notice, Notice::Credit(_)));
+            self.notices.push(Notice::Credit(credit));
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Decides which small payloads travel on the control lane, which is neither paced nor granted.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A payload up to this length costs no more than its envelope and frame headers.
+const ALWAYS_INLINE_LENGTH: u64 = 128;
+const MAX_INLINE_LENGTH: u64 = 8 << 10;
+/// Inline payloads of a site may use one part in this many of the link's capacity, before redundant copies.
+const CAPACITY_DIVISOR: u64 = 200;
+/// The least rate of a rank in bytes per second, which also applies before the capacity is known.
+const MIN_RANK_RATE: u64 = 16 << 10;
+const RANK_BURST_DURATION: Duration = Duration::from_secs(1);
+const CHANNEL_BUCKET_COUNT: usize = 61;
+
+/// Token buckets for a rank and for its channels, each stored as the time at which it will be full.
+///
+/// A channel gets half of the rank's rate and burst, so a flood on one channel leaves room for the others.
+pub(super) struct InlineBudget {
+    rank_bucket: Time,
+    channel_buckets: [Time; CHANNEL_BUCKET_COUNT],
+}
+
+impl Default for InlineBudget {
+    fn default() -> Self {
+        Self { rank_bucket: Time(0), channel_buckets: [Time(0); CHANNEL_BUCKET_COUNT] }
+    }
+}
+
+impl InlineBudget {
+    /// Returns whether the payload is inline. `rank_capacity` is the link's capacity divided by the site's ranks.
+    pub fn try_consume(&mut self, now: Time, (context, tag): (u64, u32), length: u64, rank_capacity: u64) -> bool {
+        if length <= ALWAYS_INLINE_LENGTH || length > MAX_INLINE_LENGTH {
+            return length <= ALWAYS_INLINE_LENGTH;
+        }
+        let rate = (rank_capacity / CAPACITY_DIVISOR).max(MIN_RANK_RATE);
+        let cost = Duration::from_secs_f64(length as f64 / rate as f64);
+        let index = context.wrapping_mul(31).wrapping_add(tag.into()) % CHANNEL_BUCKET_COUNT as u64;
+        let channel_bucket = &mut self.channel_buckets[index as usize];
+        let charged = (self.rank_bucket.max(now) + cost, (*channel_bucket).max(now) + 2 * cost);
+        let is_inline = charged.0.max(charged.1) <= now + RANK_BURST_DURATION;
+        if is_inline {
+            (self.rank_bucket, *channel_bucket) = charged;
+        }
+        is_inline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_on_one_channel_leaves_another_channel_inline() {
+        let mut budget = InlineBudget::default();
+        let inline_count = (0..100).filter(|_| budget.try_consume(Time(0), (0, 1), 1024, 0)).count();
+        assert_eq!(inline_count, 8);
+        assert!(budget.try_consume(Time(0), (0, 2), 1024, 0));
+        assert!(budget.try_consume(Time(0) + RANK_BURST_DURATION, (0, 1), 1024, 0));
+    }
+}

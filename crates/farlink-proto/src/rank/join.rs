@@ -1,0 +1,198 @@
+//! Agreement on the set of processes that form a run.
+//!
+//! Each rank repeats a request to its site's first rank, the leader. Leaders exchange the digests of their tables
+//! and derive the run id from all of them. A leader commits once every other leader echoes the same run id.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farlink_config::Job;
+use sha2::{Digest, Sha256};
+
+use crate::wire::routed::JoinMessage;
+use crate::{RankOptions, RankSet, Time};
+
+/// A request or a proposal that has not been repeated for this long is void.
+const ENTRY_LIFETIME: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+struct Member {
+    incarnation: u64,
+    contact: Vec<u8>,
+    request_time: Time,
+}
+
+struct Proposal {
+    site_digest: u64,
+    run_id: Option<u64>,
+    arrival_time: Time,
+}
+
+pub(super) enum JoinOutcome {
+    Committed { run_id: u64, contacts: Vec<Vec<u8>> },
+    Excluded,
+}
+
+/// Messages to send, each with its destination.
+pub(super) type JoinOutput = Vec<(u32, JoinMessage)>;
+
+fn compute_digest(values: impl IntoIterator<Item = u64>) -> u64 {
+    let digest = values.into_iter().fold(Sha256::new(), |hasher, value| hasher.chain_update(value.to_le_bytes()));
+    u64::from_le_bytes(*digest.finalize().first_chunk().expect("SHA-256 has more than 8 bytes"))
+}
+
+pub(super) struct Join {
+    site: usize,
+    rank: u32,
+    leader: u32,
+    own: Member,
+    /// The following fields are used only by a leader.
+    members: BTreeMap<u32, Member>,
+    proposals: BTreeMap<usize, Proposal>,
+    last_proposal: Option<(u64, Option<u64>)>,
+    /// The run id that this leader last echoed, and its table. Another site may have committed to it.
+    echo: Option<(u64, BTreeMap<u32, Member>)>,
+    is_committed: bool,
+}
+
+impl Join {
+    pub fn new(job: &Job, options: &RankOptions) -> Self {
+        let site = job.find_site_of_rank(options.rank);
+        Self {
+            site,
+            rank: options.rank,
+            leader: job.sites[site].ranks.start,
+            own: Member { incarnation: options.incarnation, contact: options.contact.clone(), request_time: Time(0) },
+            members: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            last_proposal: None,
+            echo: None,
+            is_committed: false,
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.rank == self.leader
+    }
+
+    /// Returns the ranks to which this rank sends until it commits.
+    pub fn list_recipients(&self, job: &Job) -> RankSet {
+        let leaders = job.sites.iter().map(|site| site.ranks.start);
+        leaders.filter(|leader| *leader != self.rank && (self.is_leader() || *leader == self.leader)).collect()
+    }
+
+    /// Repeats the request or the proposal. `reachable` has the ranks that any relay can reach.
+    pub fn repeat_messages(
+        &mut self,
+        now: Time,
+        job: &Job,
+        reachable: &RankSet,
+        output: &mut JoinOutput,
+    ) -> Option<JoinOutcome> {
+        if !self.is_leader() {
+            let request = JoinMessage::Request { incarnation: self.own.incarnation, contact: self.own.contact.clone() };
+            output.push((self.leader, request));
+            return None;
+        }
+        self.last_proposal = None;
+        self.advance_agreement(now, job, reachable, output)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        job: &Job,
+        reachable: &RankSet,
+        (source, message): (u32, JoinMessage),
+        output: &mut JoinOutput,
+    ) -> Option<JoinOutcome> {
+        let source_site = job.find_site_of_rank(source);
+        let echoed_run_id = self.echo.as_ref().map(|(run_id, _)| *run_id);
+        match message {
+            JoinMessage::Request { incarnation, contact } if self.is_leader() && source_site == self.site => {
+                if self.is_committed {
+                    output.extend(self.answer_request(source, incarnation));
+                    return None;
+                }
+                self.members.insert(source, Member { incarnation, contact, request_time: now });
+                self.advance_agreement(now, job, reachable, output)
+            }
+            JoinMessage::Proposal { site_digest, run_id } if self.is_leader() => {
+                if self.is_committed {
+                    output.extend(echoed_run_id.map(|run_id| (source, JoinMessage::Committed { run_id })));
+                    return None;
+                }
+                self.proposals.insert(source_site, Proposal { site_digest, run_id, arrival_time: now });
+                self.advance_agreement(now, job, reachable, output)
+            }
+            _ if self.is_committed => None,
+            JoinMessage::Committed { run_id } if echoed_run_id == Some(run_id) => self.commit_run(job, output),
+            JoinMessage::Welcome { incarnation, run_id, contacts } if incarnation == self.own.incarnation => {
+                self.is_committed = true;
+                Some(JoinOutcome::Committed { run_id, contacts })
+            }
+            JoinMessage::Excluded { incarnation } if incarnation == self.own.incarnation => Some(JoinOutcome::Excluded),
+            _ => None,
+        }
+    }
+
+    fn advance_agreement(
+        &mut self,
+        now: Time,
+        job: &Job,
+        reachable: &RankSet,
+        output: &mut JoinOutput,
+    ) -> Option<JoinOutcome> {
+        self.members.insert(self.rank, Member { request_time: now, ..self.own.clone() });
+        let ranks = &job.sites[self.site].ranks;
+        if self.members.len() < ranks.len()
+            || !reachable.contains_all(&ranks.clone().into())
+            || self.members.values().any(|member| now - member.request_time > ENTRY_LIFETIME)
+        {
+            return None;
+        }
+        let site_digest = compute_digest(self.members.values().map(|member| member.incarnation));
+        self.proposals.retain(|_, proposal| now - proposal.arrival_time <= ENTRY_LIFETIME);
+        let digests = (0..job.sites.len()).map(|site| match site == self.site {
+            true => Some(site_digest),
+            false => self.proposals.get(&site).map(|proposal| proposal.site_digest),
+        });
+        let run_id = digests.collect::<Option<Vec<_>>>().map(compute_digest);
+        if self.last_proposal.replace((site_digest, run_id)) != Some((site_digest, run_id)) {
+            let leaders = self.list_recipients(job);
+            output.extend(leaders.iter_ranks().map(|leader| (leader, JoinMessage::Proposal { site_digest, run_id })));
+        }
+        if self.echo.as_ref().map(|(echoed, _)| *echoed) != Some(run_id?) {
+            self.echo = Some((run_id?, self.members.clone()));
+        }
+        if self.proposals.values().all(|proposal| proposal.run_id == run_id) {
+            self.commit_run(job, output)
+        } else {
+            None
+        }
+    }
+
+    fn commit_run(&mut self, job: &Job, output: &mut JoinOutput) -> Option<JoinOutcome> {
+        self.is_committed = true;
+        self.members.clear();
+        let (run_id, table) = self.echo.as_ref()?;
+        let leaders = self.list_recipients(job);
+        output.extend(leaders.iter_ranks().map(|leader| (leader, JoinMessage::Committed { run_id: *run_id })));
+        let followers = table.iter().filter(|(rank, _)| **rank != self.rank);
+        output.extend(followers.filter_map(|(rank, member)| self.answer_request(*rank, member.incarnation)));
+        Some(JoinOutcome::Committed { run_id: *run_id, contacts: list_contacts(table) })
+    }
+
+    fn answer_request(&self, rank: u32, incarnation: u64) -> Option<(u32, JoinMessage)> {
+        let (run_id, table) = self.echo.as_ref()?;
+        let answer = match table.get(&rank)?.incarnation == incarnation {
+            true => JoinMessage::Welcome { incarnation, run_id: *run_id, contacts: list_contacts(table) },
+            false => JoinMessage::Excluded { incarnation },
+        };
+        Some((rank, answer))
+    }
+}
+
+fn list_contacts(table: &BTreeMap<u32, Member>) -> Vec<Vec<u8>> {
+    table.values().map(|member| member.contact.clone()).collect()
+}

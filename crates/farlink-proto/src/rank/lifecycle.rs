@@ -1,0 +1,375 @@
+//! The phases of a rank: joining, running under verdicts, and finalizing.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::RankEngine;
+use super::api::{Error, FinalizeReport, JoinError, RankEvent};
+use super::evidence::{Evidence, VERDICT_SLACK};
+use super::join::{JoinOutcome, JoinOutput};
+use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
+use crate::{Cause, ConnectError, Lane, RankSet, Refusal, Time, Verdict};
+
+const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The time after which a waiting join is explained, and after which a conflict with a running process is final.
+const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// The time for which a rank that was itself paused collects evidence before it makes a verdict.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
+
+pub(super) struct Joining {
+    start_time: Time,
+    next_retry_time: Time,
+    /// Since when another run or another process has occupied this rank's site.
+    conflict_since: Option<Time>,
+    reported_obstacle: Option<(Time, String)>,
+}
+
+impl Joining {
+    pub fn new(now: Time) -> Self {
+        Self { start_time: now, next_retry_time: now, conflict_since: None, reported_obstacle: None }
+    }
+}
+
+pub(super) enum Phase {
+    Joining(Joining),
+    /// Committed. The application starts once a relay knows it, so that the relay can report its exit.
+    Joined {
+        contacts: Vec<Vec<u8>>,
+    },
+    Running,
+    /// Once this rank is confirmed, `outcome` has the end of its lingering and the error that it will report.
+    Finalizing {
+        outcome: Option<(Time, Option<Error>)>,
+    },
+    Finalized,
+    Failed,
+}
+
+pub(super) struct Run {
+    pub id: u64,
+    pub evidence: Evidence,
+    /// No verdict is made before this time.
+    recovery_end: Time,
+}
+
+impl RankEngine {
+    /// Fails every cross-site operation of the job.
+    pub fn revoke_job(&mut self, now: Time) {
+        self.declare_job_failure(now, Cause::Revoked { rank: self.options.rank });
+    }
+
+    /// Like `revoke_job`, with [`Cause::Aborted`]. Wait a bounded time for `is_ledger_published` before exiting.
+    pub fn abort_job(&mut self, now: Time, code: i32) {
+        self.declare_job_failure(now, Cause::Aborted { rank: self.options.rank, code });
+    }
+
+    /// Returns whether a relay has confirmed every verdict that this rank knows.
+    pub fn is_ledger_published(&self) -> bool {
+        let mut statuses = self.links.iter().filter_map(|link| link.status.as_ref());
+        statuses.any(|status| status.ledger.includes_ledger(&self.ledger))
+    }
+
+    /// Cancels unmatched receives and starts finalization, which ends with [`RankEvent::Finalized`].
+    ///
+    /// It has no effect unless the rank has joined and is not yet finalizing.
+    pub fn begin_finalize(&mut self, now: Time) {
+        if !matches!(self.phase, Phase::Running) {
+            return;
+        }
+        self.phase = Phase::Finalizing { outcome: None };
+        for operation in self.matching.iter_receives().map(|(operation, _)| operation).collect::<Vec<_>>() {
+            self.matching.fail_receive(operation, Error::Cancelled, &mut self.shared.events);
+        }
+        for (source, sequence) in self.matching.remove_messages(|_| true) {
+            self.reject_message(source, sequence);
+        }
+        self.shared.events.push_back(RankEvent::ProbeChanged);
+        self.advance_finalize(now);
+    }
+
+    pub(super) fn handle_join_message(&mut self, now: Time, source: u32, message: JoinMessage) {
+        let mut output = JoinOutput::new();
+        let outcome = self.join.handle_message(now, &self.job, &self.reachable, (source, message), &mut output);
+        self.apply_join_step(now, output, outcome);
+    }
+
+    /// Repeats the join messages at once if a rank that they wait for has become reachable.
+    pub(super) fn handle_restored_routes(&mut self, now: Time, restored: &RankSet) {
+        if let Phase::Joining(joining) = &mut self.phase
+            && (restored.overlaps(&self.join.list_recipients(&self.job))
+                || (self.join.is_leader() && !restored.is_empty()))
+        {
+            joining.next_retry_time = now;
+            self.schedule_timeout(now);
+        }
+    }
+
+    fn apply_join_step(&mut self, now: Time, output: JoinOutput, outcome: Option<JoinOutcome>) {
+        for (destination, message) in output {
+            let source = self.options.rank;
+            let route =
+                Route { run_id: 0, source, destination, transmission: None, lane: Lane::Control, is_redundant: true };
+            let frame = encode_routed_frame(route, &Body::Join(message), Bytes::new());
+            for connection in self.links.iter().filter_map(|link| link.get_connection(Lane::Control)) {
+                self.table.send_frame(connection, frame.clone());
+            }
+        }
+        match outcome.filter(|_| matches!(self.phase, Phase::Joining(_))) {
+            Some(JoinOutcome::Committed { run_id, contacts }) => {
+                self.run = Some(Run { id: run_id, evidence: Evidence::new(now, &self.job), recovery_end: now });
+                self.phase = Phase::Joined { contacts };
+                self.send_heartbeats(now);
+                self.update_routes(now);
+            }
+            Some(JoinOutcome::Excluded) => self.fail_join(self.create_conflict_error()),
+            None => {}
+        }
+    }
+
+    pub(super) fn announce_join(&mut self) {
+        if let (Phase::Joined { contacts }, Some(run)) = (&mut self.phase, &self.run) {
+            self.shared.events.push_back(RankEvent::Joined { run_id: run.id, contacts: std::mem::take(contacts) });
+            self.phase = Phase::Running;
+        }
+    }
+
+    fn create_conflict_error(&self) -> JoinError {
+        JoinError::RunInProgress { site: self.job.sites[self.site].name.clone() }
+    }
+
+    fn fail_join(&mut self, error: JoinError) {
+        self.phase = Phase::Failed;
+        for link in &mut self.links {
+            link.get_dialer(Lane::Control).reset_dialer(&mut self.table);
+            link.get_dialer(Lane::Bulk).reset_dialer(&mut self.table);
+        }
+        self.shared.events.push_back(RankEvent::JoinFailed(error));
+    }
+
+    /// Returns a misconfiguration that leaves this site without a relay, or without a link to another site.
+    ///
+    /// One misconfigured relay beside a working one is only a failed relay. The grace period covers a start in any
+    /// order; without it, all relays concerned must be misconfigured.
+    fn find_misconfiguration(&self, is_grace_period_over: bool) -> Option<JoinError> {
+        let find_refusal = |errors: Vec<(usize, &ConnectError)>, relay_count: usize| {
+            let misconfigured = || errors.iter().filter(|(_, error)| error.is_misconfiguration());
+            let count = if is_grace_period_over { errors.len() } else { misconfigured().count() };
+            let (relay, error) = misconfigured().next().filter(|_| count == relay_count)?;
+            Some(JoinError::Refused { relay: self.job.relays.get(*relay)?.name.clone(), reason: error.to_string() })
+        };
+        let own_errors = self.links.iter().filter_map(|link| Some((link.relay, link.get_error()?)));
+        find_refusal(own_errors.collect(), self.links.len()).or_else(|| {
+            let reports: Vec<_> =
+                self.links.iter().filter_map(|link| link.status.as_ref()?.join_report.as_ref()).collect();
+            self.job.sites.iter().find_map(|site| {
+                let errors = reports
+                    .iter()
+                    .flat_map(|report| &report.peer_errors)
+                    .filter(|(relay, _)| site.relays.contains(relay));
+                let link_count = if is_grace_period_over { reports.len() } else { self.links.len() };
+                find_refusal(errors.map(|(relay, error)| (*relay, error)).collect(), link_count * site.relays.len())
+            })
+        })
+    }
+
+    fn describe_join_obstacle(&self) -> String {
+        let Some(report) = self.links.iter().find_map(|link| link.status.as_ref()?.join_report.as_ref()) else {
+            return format!(
+                "no relay of site {:?} is reachable ({})",
+                self.job.sites[self.site].name,
+                self.describe_relay_errors()
+            );
+        };
+        let obstacles = self.job.sites.iter().filter_map(|site| {
+            let mut missing = RankSet::from(site.ranks.clone());
+            missing.remove_all(&self.reachable);
+            let errors =
+                report.peer_errors.iter().filter(|(relay, _)| site.relays.contains(relay)).map(|(relay, error)| {
+                    format!(
+                        "relay {:?} at {}: {error}",
+                        self.job.relays[*relay].name, self.job.relays[*relay].wan_address
+                    )
+                });
+            match errors.collect::<Vec<_>>() {
+                _ if missing.is_empty() => None,
+                errors if errors.len() == site.relays.len() => {
+                    Some(format!("no relay of site {:?} is reachable ({})", site.name, errors.join("; ")))
+                }
+                _ => Some(format!("no connection from {missing} of site {:?}", site.name)),
+            }
+        });
+        let text = obstacles.collect::<Vec<_>>().join("; ");
+        if text.is_empty() {
+            "every rank is connected, but another site is still in an earlier run".into()
+        } else {
+            text
+        }
+    }
+
+    pub(super) fn run_join_timers(&mut self, now: Time) {
+        let Phase::Joining(Joining { start_time, .. }) = self.phase else { return };
+        let is_grace_period_over = now - start_time >= JOIN_GRACE_PERIOD;
+        if let Some(error) = self.find_misconfiguration(is_grace_period_over) {
+            return self.fail_join(error);
+        }
+        if now - start_time >= self.job.join_timeout {
+            return self.fail_join(JoinError::Timeout {
+                timeout: self.job.join_timeout,
+                obstacle: self.describe_join_obstacle(),
+            });
+        }
+        let is_rank_in_use = self
+            .links
+            .iter()
+            .any(|link| matches!(link.get_error(), Some(ConnectError::Refused(Refusal::RankInUse { .. }))));
+        let is_run_active = self.links.iter().any(|link| {
+            link.status
+                .as_ref()
+                .and_then(|status| status.join_report.as_ref())
+                .is_some_and(|report| report.is_run_active)
+        });
+        // A member of the active run may only be waiting for the welcome of a paused leader.
+        let conflict_timeout = match is_rank_in_use || self.join.is_leader() {
+            true => JOIN_GRACE_PERIOD,
+            false => self.job.failure_timeout + VERDICT_SLACK,
+        };
+        let obstacle = is_grace_period_over.then(|| self.describe_join_obstacle());
+
+        let Phase::Joining(joining) = &mut self.phase else { return };
+        joining.conflict_since = (is_rank_in_use || is_run_active).then(|| joining.conflict_since.unwrap_or(now));
+        if joining.conflict_since.is_some_and(|since| now - since >= conflict_timeout) {
+            return self.fail_join(self.create_conflict_error());
+        }
+        if let Some(obstacle) = obstacle
+            && joining
+                .reported_obstacle
+                .as_ref()
+                .is_none_or(|(time, text)| now - *time >= JOIN_GRACE_PERIOD && *text != obstacle)
+        {
+            joining.reported_obstacle = Some((now, obstacle.clone()));
+            self.shared.events.push_back(RankEvent::JoinWaiting { obstacle });
+        }
+        let is_retry_due = joining.next_retry_time <= now;
+        if is_retry_due {
+            joining.next_retry_time = now + JOIN_RETRY_INTERVAL;
+        }
+        let next_time = joining.next_retry_time.min(start_time + self.job.join_timeout);
+        self.schedule_timeout(next_time);
+        if is_retry_due {
+            let mut output = JoinOutput::new();
+            let outcome = self.join.repeat_messages(now, &self.job, &self.reachable, &mut output);
+            self.apply_join_step(now, output, outcome);
+        }
+    }
+
+    pub(super) fn handle_own_pause(&mut self, now: Time) {
+        if let Some(run) = &mut self.run {
+            run.recovery_end = now + RECOVERY_PERIOD;
+        }
+        if let Phase::Joining(joining) = &mut self.phase {
+            joining.conflict_since = None;
+        }
+        self.links.iter_mut().for_each(|link| link.unanswered_since = None);
+    }
+
+    /// Returns whether this rank may make a verdict. A confirmed rank needs nothing more from any other.
+    pub(super) fn can_judge(&self, now: Time) -> bool {
+        self.run.as_ref().is_some_and(|run| now >= run.recovery_end)
+            && !self.ledger.confirmed.contains(self.options.rank)
+    }
+
+    pub(super) fn run_verdict_timer(&mut self, now: Time) {
+        while let Some(run) = self.run.as_ref().filter(|_| self.can_judge(now)) {
+            match run
+                .evidence
+                .find_verdict(now, &self.job, self.options.rank, &self.ledger, || self.describe_relay_errors())
+            {
+                Ok(verdict) => self.declare_verdict(now, verdict),
+                Err(deadline) => return self.schedule_timeout(deadline),
+            }
+        }
+        self.schedule_timeout(self.run.as_ref().map(|run| run.recovery_end).filter(|end| *end > now));
+    }
+
+    fn declare_job_failure(&mut self, now: Time, cause: Cause) {
+        let world = RankSet::from(0..self.job.get_world_size());
+        self.declare_verdict(now, Verdict { first: world.clone(), second: world, cause });
+        self.advance_finalize(now);
+    }
+
+    pub(super) fn declare_verdict(&mut self, now: Time, verdict: Verdict) {
+        let verdict_count = self.ledger.verdicts.len();
+        if self.run.is_some() && self.ledger.add_verdict(&verdict) {
+            self.apply_ledger(now, verdict_count);
+        }
+    }
+
+    /// Acts on new facts. The verdicts from index `known_verdict_count` on are new.
+    pub(super) fn apply_ledger(&mut self, now: Time, known_verdict_count: usize) {
+        if self.ledger.verdicts.len() > known_verdict_count {
+            self.announce_join();
+            let new_verdicts = self.ledger.verdicts[known_verdict_count..].iter().cloned();
+            self.shared.events.extend(new_verdicts.map(RankEvent::Verdict));
+            self.separated = self.ledger.find_separated_ranks(self.options.rank);
+            self.matching.remove_messages(|source| self.separated.contains(source));
+            let failed: Vec<_> = self.pairs.extract_if(.., |peer, _| self.separated.contains(*peer)).collect();
+            for (peer, mut pair) in failed {
+                let error = self.check_peer(peer).expect_err("a verdict separates the peer");
+                pair.outbound.fail_messages(&mut self.shared, &error);
+                pair.inbound.fail_messages(&mut self.shared, &error);
+                self.bulk_queue.remove(&peer);
+            }
+            self.send_heartbeats(now);
+        }
+        self.fail_unmatchable_receives();
+        for context in self.matching.list_suspended_contexts() {
+            self.resume_matching(now, context);
+        }
+        self.shared.events.push_back(RankEvent::ProbeChanged);
+    }
+
+    /// Enters this rank into the ledger's sets as it qualifies, and completes finalize.
+    pub(super) fn advance_finalize(&mut self, now: Time) {
+        let Phase::Finalizing { outcome } = &self.phase else { return };
+        let rank = self.options.rank;
+        let mut peers = RankSet::from(0..self.job.get_world_size());
+        peers.remove_all(&self.separated);
+        let outcome = match outcome {
+            Some(outcome) => outcome.clone(),
+            None => {
+                let known = (self.ledger.closed.contains(rank), self.ledger.settled.contains(rank));
+                let is_settled = self.shared.outstanding_send_count == 0;
+                let is_closed =
+                    known.0 || self.pairs.values().all(|pair| !pair.outbound.has_unacknowledged_envelopes());
+                for (set, _) in [(&mut self.ledger.closed, is_closed), (&mut self.ledger.settled, is_settled)]
+                    .into_iter()
+                    .filter(|entry| entry.1)
+                {
+                    set.insert(rank);
+                }
+                if !(is_settled && self.ledger.settled.contains_all(&peers)) {
+                    if known != (is_closed, is_settled) {
+                        self.send_heartbeats(now);
+                    }
+                    return;
+                }
+                self.ledger.confirmed.insert(rank);
+                self.send_heartbeats(now);
+                let verdict =
+                    self.check_verdicts(|verdict| verdict.first.contains(rank) || verdict.second.contains(rank));
+                let outcome = (now + self.job.failure_timeout, verdict.err().or(self.shared.late_error.take()));
+                self.phase = Phase::Finalizing { outcome: Some(outcome.clone()) };
+                outcome
+            }
+        };
+        // Lingering lets this rank repeat what it knows to relays that restart, until no other rank can need it.
+        let (linger_deadline, error) = outcome;
+        if now < linger_deadline && !self.ledger.confirmed.contains_all(&peers) {
+            return self.schedule_timeout(linger_deadline);
+        }
+        self.phase = Phase::Finalized;
+        let report = FinalizeReport { error, unreceived_message_count: self.unreceived_message_count };
+        self.shared.events.push_back(RankEvent::Finalized(report));
+    }
+}

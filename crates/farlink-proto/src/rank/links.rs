@@ -1,0 +1,192 @@
+//! A rank's conversation with its relays: handshakes, heartbeats, status reports and reconnection.
+
+use super::RankEngine;
+use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT};
+use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
+use crate::wire::hop::{RankMessage, RelayMessage, Status, encode_hop_message};
+use crate::{ConnectError, ConnectionId, Frame, Lane, RankSet, Time};
+
+impl RankEngine {
+    pub(super) fn send_hello(&mut self, now: Time, LinkRole { link, lane }: LinkRole, connection: ConnectionId) {
+        let options = &self.options;
+        let identity = RankIdentity {
+            rank: options.rank,
+            incarnation: options.incarnation,
+            supervisor: options.supervisor,
+            byte_order: options.byte_order,
+        };
+        let link = &mut self.links[link];
+        let hello = encode_hello(&self.job, link.relay, Client::Rank { identity, lane });
+        link.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, REPLACEMENT_TIMEOUT);
+        self.schedule_timeout(now + REPLACEMENT_TIMEOUT);
+    }
+
+    pub(super) fn handle_frame(&mut self, now: Time, role: LinkRole, connection: ConnectionId, frame: Frame) {
+        let link = &mut self.links[role.link];
+        if link.get_connection(role.lane) != Some(connection) {
+            match decode_answer::<u64>(&frame) {
+                Ok(_) => {
+                    link.get_dialer(role.lane).handle_answer(connection);
+                    link.next_heartbeat_time = now;
+                    self.table.wake_connection(connection);
+                    self.schedule_timeout(now);
+                }
+                Err(error) => self.close_connection(now, role, connection, error),
+            }
+            return;
+        }
+        let result = if frame.is_routed {
+            if role.lane == Lane::Bulk {
+                link.bulk.needs_report = true;
+                self.table.wake_connection(connection);
+            }
+            self.handle_routed_frame(now, &frame)
+        } else {
+            frame.decode_message().map(|message| match message {
+                RelayMessage::Status(status) => self.handle_status(now, role.link, status),
+                RelayMessage::Grant(grant) => {
+                    self.links[role.link].bulk.grants.push_back(grant);
+                    self.table.wake_connection(connection);
+                }
+            })
+        };
+        if let Err(error) = result {
+            self.shared.statistics.corrupt_frames += 1;
+            // A routed frame is resent by its originator. The grant protocol has no resend, so it starts anew.
+            if !frame.is_routed {
+                self.close_connection(now, role, connection, error.into());
+            }
+        }
+    }
+
+    fn handle_status(&mut self, now: Time, index: usize, status: Box<Status>) {
+        let run_id = self.get_run_id();
+        let link = &mut self.links[index];
+        link.clock.observe_timestamp(now, &status.timestamp);
+        link.unanswered_since = None;
+        let bulk = link.get_connection(Lane::Bulk);
+        let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts);
+        let previous = link.status.replace(status);
+        let status = link.status.as_ref().expect("the status was just stored");
+        let has_route_change =
+            previous.as_ref().is_none_or(|old| (old.run_id, &old.routes) != (status.run_id, &status.routes));
+
+        let mut needs_heartbeat = previous.is_none();
+        if let Some(run) = self.run.as_mut().filter(|_| status.run_id == run_id) {
+            if let Some(send_time) = status.timestamp.get_send_time(now) {
+                run.evidence.record_status(send_time, status);
+            }
+            // A relay that has restarted gets the ledger back at once.
+            needs_heartbeat |= has_route_change && !status.ledger.includes_ledger(&self.ledger);
+            let verdict_count = self.ledger.verdicts.len();
+            if self.ledger.merge_ledger(&status.ledger) {
+                self.apply_ledger(now, verdict_count);
+            }
+            self.announce_join();
+        }
+        if needs_heartbeat {
+            self.send_heartbeat(now, index);
+        }
+        if has_route_change {
+            self.update_routes(now);
+        }
+        if let Some(connection) = bulk.filter(|_| is_bulk_stalled) {
+            self.close_connection(now, LinkRole { link: index, lane: Lane::Bulk }, connection, ConnectError::Timeout);
+        }
+        if run_id.is_none() {
+            self.schedule_timeout(now);
+        }
+    }
+
+    pub(super) fn send_heartbeat(&mut self, now: Time, index: usize) {
+        let run_id = self.get_run_id();
+        let link = &mut self.links[index];
+        let Some(connection) = link.get_connection(Lane::Control) else { return };
+        let is_known = link.status.as_ref().is_some_and(|status| status.ledger.includes_ledger(&self.ledger));
+        let ledger = (!is_known).then(|| self.ledger.clone());
+        let heartbeat = RankMessage::Heartbeat { timestamp: link.clock.create_timestamp(now), run_id, ledger };
+        self.table.send_frame(connection, encode_hop_message(&heartbeat));
+        link.record_heartbeat(now);
+    }
+
+    pub(super) fn send_heartbeats(&mut self, now: Time) {
+        (0..self.links.len()).for_each(|index| self.send_heartbeat(now, index));
+    }
+
+    pub(super) fn close_connection(
+        &mut self,
+        now: Time,
+        role: LinkRole,
+        connection: ConnectionId,
+        error: ConnectError,
+    ) {
+        let link = &mut self.links[role.link];
+        let was_established = link.get_connection(role.lane) == Some(connection);
+        link.close_connection(now, &mut self.table, (role.lane, connection), error);
+        if was_established {
+            self.shared.statistics.lost_connections += 1;
+            for peer in self.active_pairs.clone() {
+                // What had already left the relay is acknowledged within a round trip.
+                let deadline = now + self.get_link_report(peer).round_trip_time * 3 / 2;
+                self.pairs.entry(peer).and_modify(|pair| pair.flight.handle_link_loss(role.link, deadline));
+            }
+            self.update_routes(now);
+        }
+        self.schedule_timeout(now);
+    }
+
+    /// Reconsiders every waiting pair after a relay's routes changed.
+    pub(super) fn update_routes(&mut self, now: Time) {
+        let statuses = self.links.iter().filter_map(|link| link.status.as_ref());
+        let mut reachable = RankSet::default();
+        for status in statuses.filter(|status| status.run_id == self.get_run_id()) {
+            reachable.insert_all(&status.routes.reachable);
+        }
+        let mut restored = reachable.clone();
+        restored.remove_all(&std::mem::replace(&mut self.reachable, reachable));
+        for peer in self.active_pairs.clone() {
+            if restored.contains(peer) {
+                self.pairs.entry(peer).and_modify(|pair| pair.flight.reset_backoff(now));
+            }
+            self.schedule_pair(peer);
+            self.schedule_timeout(now);
+        }
+        self.handle_restored_routes(now, &restored);
+    }
+
+    pub(super) fn run_link_timers(&mut self, now: Time) {
+        // All heartbeats leave together, so that an idle rank wakes once for each interval.
+        let is_due =
+            |link: &super::RelayLink| link.get_connection(Lane::Control).is_some() && link.next_heartbeat_time <= now;
+        if self.links.iter().any(is_due) {
+            self.send_heartbeats(now);
+        }
+        for index in 0..self.links.len() {
+            let link = &self.links[index];
+            if let Some(connection) = link.get_connection(Lane::Control) {
+                if link.unanswered_since.is_some_and(|since| now - since >= REPLACEMENT_TIMEOUT) {
+                    let role = LinkRole { link: index, lane: Lane::Control };
+                    self.close_connection(now, role, connection, ConnectError::Timeout);
+                } else {
+                    self.schedule_timeout(link.next_heartbeat_time);
+                }
+            }
+            let dial_time = self.links[index].run_dialers(now, &mut self.table);
+            self.schedule_timeout(dial_time);
+        }
+    }
+
+    /// Lists the relays without a control connection, each with its last error.
+    pub(super) fn describe_relay_errors(&self) -> String {
+        let describe = |link: &super::RelayLink| {
+            let relay = &self.job.relays[link.relay];
+            format!(
+                "relay {:?} at {}: {}",
+                relay.name,
+                relay.lan_address,
+                link.get_error().unwrap_or(&ConnectError::Timeout)
+            )
+        };
+        self.links.iter().map(describe).collect::<Vec<_>>().join("; ")
+    }
+}

@@ -1,0 +1,346 @@
+//! The messages that a rank sends to one peer: what to transmit next, and what is acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use farlink_codec::{ByteOrder, compute_canonical_crc};
+use rangemap::RangeSet;
+
+use super::api::{Error, OperationId, RankEvent, RankStatistics, SendBuffer, SendMode, SendRequest};
+use crate::wire::pool::PooledBuffer;
+use crate::wire::routed::{Chunk, MessageClass, Segment};
+
+/// A non-blocking send is copied at once up to this length. It also has priority over longer messages.
+const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
+/// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
+/// the send half a round trip before the acknowledgment could.
+const COPIED_TAIL_LENGTH: u64 = 16 << 20;
+/// The charge against the send budget for the state of one message.
+const MESSAGE_OVERHEAD: u64 = 512;
+/// The charge against a frame's capacity for the metadata of one segment.
+pub(super) const SEGMENT_OVERHEAD: u64 = 16;
+const MAX_SEGMENT_COUNT: usize = 512;
+/// A message is not cut into a shorter chunk than this to fill a frame.
+const MIN_CHUNK_LENGTH: u64 = 512;
+
+/// The state that all pairs of a rank share.
+pub(super) struct Shared {
+    pub byte_order: ByteOrder,
+    pub send_budget: u64,
+    pub receive_budget: u64,
+    pub outstanding_send_count: usize,
+    /// The first failure of a send that had already completed.
+    pub late_error: Option<Error>,
+    pub events: VecDeque<RankEvent>,
+    pub statistics: RankStatistics,
+}
+
+/// Returns whether `length` more bytes fit a budget. Its last eighth is reserved for small messages.
+pub(super) fn fits_budget(budget: u64, used: u64, length: u64) -> bool {
+    used.saturating_add(length) <= if length <= SMALL_MESSAGE_LENGTH { budget } else { budget - budget / 8 }
+}
+
+enum Source {
+    /// The caller's buffer. The send completes when it is returned.
+    Caller { operation: OperationId, buffer: Box<dyn SendBuffer> },
+    /// The message from `offset` on, charged to the send budget.
+    Copy { offset: u64, bytes: PooledBuffer },
+}
+
+struct Message {
+    class: MessageClass,
+    tag: u32,
+    length: u64,
+    mode: SendMode,
+    source: Source,
+    /// Whether the data travels with the envelope on the control lane.
+    is_inline: bool,
+    is_envelope_acknowledged: bool,
+    is_deferred: bool,
+    is_matched: bool,
+    /// Data that waits for the bulk lane.
+    unsent: RangeSet<u64>,
+    unacknowledged: RangeSet<u64>,
+    /// Data below this offset was transmitted and not deferred, so transmitting it again is a resend.
+    transmitted_end: u64,
+}
+
+impl Message {
+    fn get_backlog(&self) -> u64 {
+        let unsent = self.unsent.iter().filter(|_| !self.is_deferred);
+        unsent.map(|range| range.end - range.start + SEGMENT_OVERHEAD).sum()
+    }
+
+    fn queue_unacknowledged(&mut self, range: &Range<u64>) {
+        for part in self.unacknowledged.overlapping(range).filter(|_| !range.is_empty()) {
+            self.unsent.insert(part.start.max(range.start)..part.end.min(range.end));
+        }
+    }
+
+    /// Completes the send by copying the unacknowledged data, if it is at most `limit` and fits the budget.
+    fn try_buffer(&mut self, shared: &mut Shared, limit: u64) {
+        let offset = self.unacknowledged.first().map_or(self.length, |range| range.start);
+        let length = self.length - offset;
+        let used = shared.statistics.buffered_send_bytes + MESSAGE_OVERHEAD;
+        if let Source::Caller { buffer, .. } = &self.source
+            && self.mode != SendMode::Synchronous
+            && length <= limit
+            && fits_budget(shared.send_budget, used, length)
+        {
+            let mut bytes = PooledBuffer::allocate(length as usize);
+            if length > 0 {
+                buffer.read_range(offset, bytes.as_mut());
+            }
+            shared.statistics.buffered_send_bytes = used + length;
+            release_source(std::mem::replace(&mut self.source, Source::Copy { offset, bytes }), shared, Ok(()));
+        }
+    }
+
+    fn create_segment(&self, sequence: u64, chunk: Option<Chunk>) -> Segment {
+        Segment { sequence, class: self.class.clone(), tag: self.tag, message_length: self.length, chunk }
+    }
+}
+
+fn release_source(source: Source, shared: &mut Shared, result: Result<(), Error>) {
+    match source {
+        Source::Caller { operation, buffer } => {
+            shared.events.push_back(RankEvent::SendCompleted { operation, result, buffer });
+        }
+        Source::Copy { bytes, .. } => {
+            shared.statistics.buffered_send_bytes -= bytes.as_ref().len() as u64 + MESSAGE_OVERHEAD;
+            shared.late_error = shared.late_error.take().or(result.err());
+        }
+    }
+}
+
+/// A segment of a transmission: a sequence number and a range of data, which is empty for an envelope alone.
+pub(super) type Piece = (u64, Range<u64>);
+
+pub(super) struct Outbound {
+    messages: BTreeMap<u64, Message>,
+    next_sequence: u64,
+    /// Messages from this sequence number on wait for credit.
+    credit: u64,
+    /// Messages whose envelope waits for the control lane.
+    envelope_queue: BTreeSet<u64>,
+    /// Messages with a backlog, as `(is_large, sequence)`.
+    bulk_queue: BTreeSet<(bool, u64)>,
+    backlog: u64,
+    unacknowledged_envelope_count: usize,
+}
+
+impl Outbound {
+    pub fn new(credit: u64) -> Self {
+        Self {
+            messages: BTreeMap::new(),
+            next_sequence: 0,
+            credit,
+            envelope_queue: BTreeSet::new(),
+            bulk_queue: BTreeSet::new(),
+            backlog: 0,
+            unacknowledged_envelope_count: 0,
+        }
+    }
+
+    pub fn get_backlog(&self) -> u64 {
+        self.backlog
+    }
+
+    pub fn has_queued_envelopes(&self) -> bool {
+        !self.envelope_queue.is_empty()
+    }
+
+    pub fn has_unacknowledged_envelopes(&self) -> bool {
+        self.unacknowledged_envelope_count > 0
+    }
+
+    pub fn add_message(&mut self, shared: &mut Shared, operation: OperationId, request: SendRequest, is_inline: bool) {
+        let SendRequest { context, tag, layout, mode, buffer, .. } = request;
+        let length = buffer.get_length();
+        let is_synchronous = mode == SendMode::Synchronous;
+        let message = Message {
+            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous },
+            tag,
+            length,
+            mode,
+            source: Source::Caller { operation, buffer },
+            is_inline,
+            is_envelope_acknowledged: false,
+            is_deferred: false,
+            is_matched: false,
+            unsent: RangeSet::new(),
+            unacknowledged: (length > 0).then_some(0..length).into_iter().collect(),
+            transmitted_end: 0,
+        };
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        self.messages.insert(sequence, message);
+        self.unacknowledged_envelope_count += 1;
+        shared.outstanding_send_count += 1;
+        shared.statistics.sent_messages += 1;
+        if sequence < self.credit {
+            self.admit_message(shared, sequence);
+        } else {
+            shared.statistics.credit_waits += 1;
+        }
+    }
+
+    pub fn raise_credit(&mut self, shared: &mut Shared, credit: u64) {
+        for sequence in self.credit..credit.min(self.next_sequence) {
+            self.admit_message(shared, sequence);
+        }
+        self.credit = self.credit.max(credit);
+    }
+
+    fn admit_message(&mut self, shared: &mut Shared, sequence: u64) {
+        self.envelope_queue.insert(sequence);
+        self.update_message(shared, sequence, |message, shared| {
+            if !message.is_inline {
+                message.unsent = message.unacknowledged.clone();
+            }
+            message
+                .try_buffer(shared, if message.mode == SendMode::Blocking { u64::MAX } else { SMALL_MESSAGE_LENGTH });
+        });
+    }
+
+    /// Applies `update` to a message, if it still exists, and maintains the queues and totals.
+    fn update_message(&mut self, shared: &mut Shared, sequence: u64, update: impl FnOnce(&mut Message, &mut Shared)) {
+        let Some(message) = self.messages.get_mut(&sequence) else { return };
+        let (old_backlog, was_acknowledged) = (message.get_backlog(), message.is_envelope_acknowledged);
+        update(message, shared);
+        let backlog = message.get_backlog();
+        self.backlog = self.backlog - old_backlog + backlog;
+        let key = (message.length > SMALL_MESSAGE_LENGTH, sequence);
+        match (old_backlog, backlog) {
+            (0, 1..) => self.bulk_queue.insert(key),
+            (1.., 0) => self.bulk_queue.remove(&key),
+            _ => false,
+        };
+        if message.is_envelope_acknowledged && !was_acknowledged {
+            self.unacknowledged_envelope_count -= 1;
+            self.envelope_queue.remove(&sequence);
+        }
+        if message.is_envelope_acknowledged
+            && message.unacknowledged.is_empty()
+            && (message.is_matched || !message.class.is_synchronous)
+        {
+            self.remove_message(shared, sequence, Ok(()));
+        }
+    }
+
+    pub fn remove_message(&mut self, shared: &mut Shared, sequence: u64, result: Result<(), Error>) {
+        let Some(message) = self.messages.remove(&sequence) else { return };
+        self.backlog -= message.get_backlog();
+        self.bulk_queue.remove(&(message.length > SMALL_MESSAGE_LENGTH, sequence));
+        self.envelope_queue.remove(&sequence);
+        self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
+        shared.outstanding_send_count -= 1;
+        release_source(message.source, shared, result);
+    }
+
+    pub fn fail_messages(&mut self, shared: &mut Shared, error: &Error) {
+        while let Some(&sequence) = self.messages.keys().next() {
+            self.remove_message(shared, sequence, Err(error.clone()));
+        }
+    }
+
+    pub fn acknowledge_piece(&mut self, shared: &mut Shared, (sequence, range): Piece, is_deferred: bool) {
+        self.update_message(shared, sequence, |message, _| {
+            message.is_envelope_acknowledged = true;
+            if is_deferred {
+                // The notice of the match can overtake this receipt.
+                message.is_deferred = !message.is_matched;
+                message.is_inline = false;
+                message.transmitted_end = 0;
+                message.queue_unacknowledged(&range);
+            } else if !range.is_empty() {
+                message.unacknowledged.remove(range.clone());
+                message.unsent.remove(range);
+            }
+        });
+    }
+
+    pub fn handle_match(&mut self, shared: &mut Shared, sequence: u64) {
+        self.update_message(shared, sequence, |message, _| (message.is_matched, message.is_deferred) = (true, false));
+    }
+
+    /// Queues a piece of a lost transmission again, as far as it is not acknowledged.
+    pub fn requeue_piece(&mut self, shared: &mut Shared, (sequence, range): &Piece) {
+        let Some(message) = self.messages.get(sequence) else { return };
+        if !message.is_inline && !range.is_empty() {
+            self.update_message(shared, *sequence, |message, _| message.queue_unacknowledged(range));
+        } else if !message.is_envelope_acknowledged {
+            self.envelope_queue.insert(*sequence);
+        }
+    }
+
+    /// Removes envelopes, with their inline data, from the queue until they fill `capacity`.
+    pub fn take_envelopes(&mut self, capacity: u64) -> Vec<Piece> {
+        let (mut pieces, mut used) = (Vec::new(), 0);
+        while used < capacity
+            && pieces.len() < MAX_SEGMENT_COUNT
+            && let Some(sequence) = self.envelope_queue.pop_first()
+        {
+            let message = &self.messages[&sequence];
+            let length = if message.is_inline { message.length } else { 0 };
+            used += length + SEGMENT_OVERHEAD;
+            pieces.push((sequence, 0..length));
+        }
+        pieces
+    }
+
+    /// Removes at most `capacity` bytes of data from the backlog.
+    pub fn take_chunks(&mut self, shared: &mut Shared, mut capacity: u64) -> Vec<Piece> {
+        let mut pieces = Vec::new();
+        while capacity >= MIN_CHUNK_LENGTH
+            && pieces.len() < MAX_SEGMENT_COUNT
+            && let Some(&(_, sequence)) = self.bulk_queue.first()
+        {
+            self.update_message(shared, sequence, |message, _| {
+                let mut range = message.unsent.first().expect("a queued message has unsent data").clone();
+                if range.end - range.start > capacity {
+                    range.end = message.class.layout.align_down(range.start + capacity);
+                }
+                capacity = capacity.saturating_sub(range.end - range.start + SEGMENT_OVERHEAD);
+                message.unsent.remove(range.clone());
+                pieces.push((sequence, range));
+            });
+        }
+        pieces
+    }
+
+    /// Reads and checksums the data of `pieces`.
+    pub fn encode_pieces(&mut self, shared: &mut Shared, pieces: &[Piece]) -> (Vec<Segment>, PooledBuffer) {
+        let payload_length: u64 = pieces.iter().map(|(_, range)| range.end - range.start).sum();
+        let mut payload = PooledBuffer::allocate(payload_length as usize);
+        let mut remainder = payload.as_mut();
+        let mut segments = Vec::with_capacity(pieces.len());
+        for (sequence, range) in pieces {
+            let message = self.messages.get_mut(sequence).expect("a piece belongs to an outstanding message");
+            if range.is_empty() {
+                segments.push(message.create_segment(*sequence, None));
+                continue;
+            }
+            let length = range.end - range.start;
+            let data = remainder.split_off_mut(..length as usize).expect("the payload holds every piece");
+            match &message.source {
+                Source::Caller { buffer, .. } => buffer.read_range(range.start, data),
+                Source::Copy { offset, bytes } => {
+                    data.copy_from_slice(&bytes.as_ref()[(range.start - offset) as usize..][..data.len()]);
+                }
+            }
+            let crc = compute_canonical_crc(&message.class.layout, range.start, data, shared.byte_order);
+            let chunk = Chunk { offset: range.start, length: length as u32, crc };
+            segments.push(message.create_segment(*sequence, Some(chunk)));
+
+            let resent_length = message.transmitted_end.clamp(range.start, range.end) - range.start;
+            shared.statistics.resent_bytes += resent_length;
+            shared.statistics.sent_bytes += length - resent_length;
+            message.transmitted_end = message.transmitted_end.max(range.end);
+            if range.end == message.length {
+                message.try_buffer(shared, COPIED_TAIL_LENGTH);
+            }
+        }
+        (segments, payload)
+    }
+}

@@ -1,0 +1,167 @@
+//! Everything that a rank knows about one peer, and the frames that it builds from that.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::flight::{Flight, Transmission};
+use super::inbound::{Inbound, get_guaranteed_credit};
+use super::outbound::{Outbound, Piece, SEGMENT_OVERHEAD, Shared};
+use crate::wire::routed::{Body, Notice, Receipt, Route, Transfer, encode_routed_frame};
+use crate::{Error, Frame, Lane, Time};
+
+/// The target size of a control frame.
+const CONTROL_FRAME_LENGTH: u64 = 16 << 10;
+/// A control frame with more envelopes is part of a flood, and is not copied to further relays and connections.
+const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
+const MAX_NOTICE_COUNT: usize = 4096;
+const RECENT_TRANSMISSION_COUNT: usize = 8;
+
+/// The path and time of a transmission.
+pub(super) struct Departure {
+    pub now: Time,
+    pub route: Route,
+    /// The index of the relay of this site that carries it. A redundant frame also takes a second one.
+    pub link: usize,
+    pub expected_delay: Duration,
+}
+
+pub(super) struct Pair {
+    pub outbound: Outbound,
+    pub inbound: Inbound,
+    pub flight: Flight,
+    /// Receipts that wait for the control lane. They are not resent: the peer's resend gets a new one.
+    receipts: Vec<Receipt>,
+    recent_transmissions: VecDeque<u64>,
+    /// Since when the pair has had something to transmit and no route for it.
+    pub unroutable_since: Option<Time>,
+}
+
+impl Pair {
+    pub fn new(shared: &Shared) -> Self {
+        Self {
+            outbound: Outbound::new(get_guaranteed_credit(shared.receive_budget)),
+            inbound: Inbound::default(),
+            flight: Flight::default(),
+            receipts: Vec::new(),
+            recent_transmissions: VecDeque::new(),
+            unroutable_since: None,
+        }
+    }
+
+    /// Returns the bytes that the pair could transmit on the bulk lane now.
+    pub fn get_bulk_demand(&self) -> u64 {
+        self.outbound.get_backlog().min(self.flight.get_allowance(Lane::Bulk))
+    }
+
+    fn has_reliable_output(&self) -> bool {
+        self.outbound.has_queued_envelopes() || !self.inbound.notices.is_empty()
+    }
+
+    pub fn has_control_output(&self) -> bool {
+        !self.receipts.is_empty() || (self.has_reliable_output() && self.flight.get_allowance(Lane::Control) > 0)
+    }
+
+    /// Returns whether anything waits for transmission or for a receipt. A deferred message does not count.
+    pub fn is_active(&self) -> bool {
+        self.has_reliable_output() || self.outbound.get_backlog() > 0 || !self.flight.is_empty()
+    }
+
+    /// Returns whether the transmission is a redundant copy of one that has just been handled.
+    pub fn is_recent_transmission(&self, transmission: u64) -> bool {
+        self.recent_transmissions.contains(&transmission)
+    }
+
+    pub fn add_receipt(&mut self, receipt: Receipt) {
+        self.recent_transmissions.truncate(RECENT_TRANSMISSION_COUNT - 1);
+        self.recent_transmissions.push_front(receipt.transmission);
+        self.receipts.push(receipt);
+    }
+
+    pub fn handle_receipt(&mut self, now: Time, shared: &mut Shared, receipt: &Receipt) {
+        for piece in
+            self.flight.acknowledge_transmission(now, receipt.transmission).into_iter().flat_map(|sent| sent.pieces)
+        {
+            let is_deferred = receipt.deferred.contains(&piece.0);
+            self.outbound.acknowledge_piece(shared, piece, is_deferred);
+        }
+    }
+
+    pub fn handle_notice(&mut self, shared: &mut Shared, peer: u32, notice: Notice) {
+        match notice {
+            Notice::Matched(sequence) => self.outbound.handle_match(shared, sequence),
+            Notice::Rejected(sequence) => {
+                self.outbound.remove_message(shared, sequence, Err(Error::PeerFinalized { rank: peer }));
+            }
+            Notice::Credit(credit) => self.outbound.raise_credit(shared, credit),
+        }
+    }
+
+    /// Queues the content of expired transmissions again, and returns the next deadline.
+    pub fn expire_transmissions(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+        self.flight.expire_transmissions(now, |transmission| {
+            shared.statistics.timed_out_frames += 1;
+            transmission.pieces.iter().for_each(|piece| self.outbound.requeue_piece(shared, piece));
+            self.inbound.notices.extend(&transmission.notices);
+        })
+    }
+
+    /// Builds a frame of receipts, notices and envelopes. Returns it with its route and its resend deadline.
+    pub fn build_control_frame(
+        &mut self,
+        shared: &mut Shared,
+        mut departure: Departure,
+    ) -> (Frame, Route, Option<Time>) {
+        let mut transfer = Transfer { receipts: std::mem::take(&mut self.receipts), ..Transfer::default() };
+        let mut pieces = Vec::new();
+        if self.flight.get_allowance(Lane::Control) > 0 {
+            let notices = &mut self.inbound.notices;
+            transfer.notices = notices.split_off(notices.len().saturating_sub(MAX_NOTICE_COUNT));
+            pieces = self.outbound.take_envelopes(CONTROL_FRAME_LENGTH);
+        }
+        departure.route.is_redundant = pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
+        self.build_frame(shared, departure, transfer, pieces)
+    }
+
+    /// Builds a frame with at most `capacity` bytes of the backlog.
+    pub fn build_bulk_frame(
+        &mut self,
+        shared: &mut Shared,
+        departure: Departure,
+        capacity: u64,
+    ) -> (Frame, Option<Time>) {
+        let pieces = self.outbound.take_chunks(shared, capacity);
+        let (frame, _, deadline) = self.build_frame(shared, departure, Transfer::default(), pieces);
+        (frame, deadline)
+    }
+
+    fn build_frame(
+        &mut self,
+        shared: &mut Shared,
+        Departure { now, mut route, link, expected_delay }: Departure,
+        mut transfer: Transfer,
+        pieces: Vec<Piece>,
+    ) -> (Frame, Route, Option<Time>) {
+        let (segments, payload) = self.outbound.encode_pieces(shared, &pieces);
+        transfer.segments = segments;
+        let item_count = pieces.len() + transfer.notices.len();
+        let deadline = (item_count > 0).then(|| now + self.flight.compute_timeout(route.lane, expected_delay));
+        route.transmission = deadline.map(|deadline| {
+            self.flight.add_transmission(Transmission {
+                lane: route.lane,
+                link: (!route.is_redundant).then_some(link),
+                length: payload.as_ref().len() as u64 + item_count as u64 * SEGMENT_OVERHEAD,
+                pieces,
+                notices: transfer.notices.clone(),
+                send_time: now,
+                deadline,
+            })
+        });
+        let frame = encode_routed_frame(route, &Body::Transfer(transfer), payload.into_bytes());
+        (Frame { byte_order: shared.byte_order, ..frame }, route, deadline)
+    }
+
+    /// Discards the receipts that have no route.
+    pub fn discard_receipts(&mut self) {
+        self.receipts.clear();
+    }
+}

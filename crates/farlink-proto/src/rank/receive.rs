@@ -1,0 +1,157 @@
+//! Routed frames that arrive at a rank: verification, matching, receipts and envelope credit.
+
+use std::time::Duration;
+
+use farlink_codec::compute_canonical_crc;
+
+use super::RankEngine;
+use super::inbound::{Inbound, get_envelope_limit, get_guaranteed_credit};
+use super::lifecycle::Phase;
+use super::matching::Match;
+use super::outbound::Shared;
+use super::pair::Pair;
+use crate::wire::routed::{Body, Receipt, Route, Transfer, locate_chunks};
+use crate::{Frame, Time, WireError};
+
+const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl RankEngine {
+    pub(super) fn handle_routed_frame(&mut self, now: Time, frame: &Frame) -> Result<(), WireError> {
+        let (route, body): (Route, Body) = frame.decode_message()?;
+        if route.destination != self.options.rank || route.source >= self.job.get_world_size() {
+            return Err(WireError("the frame is misrouted"));
+        }
+        match body {
+            Body::Join(message) => self.handle_join_message(now, route.source, message),
+            _ if Some(route.run_id) != self.get_run_id() || self.check_peer(route.source).is_err() => {}
+            Body::Transfer(transfer) => self.handle_transfer(now, route, transfer, frame)?,
+            Body::Dropped { transmission, is_overflow } => {
+                self.shared.statistics.dropped_frames += 1;
+                let pair = self.pairs.get_mut(&route.source);
+                if pair.is_some_and(|pair| pair.flight.handle_drop(now, transmission, is_overflow)) {
+                    self.schedule_timeout(now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_transfer(&mut self, now: Time, route: Route, transfer: Transfer, frame: &Frame) -> Result<(), WireError> {
+        let peer = route.source;
+        let pair = self.pairs.entry(peer).or_insert_with(|| Pair::new(&self.shared));
+        if route.transmission.is_some_and(|transmission| pair.is_recent_transmission(transmission)) {
+            self.shared.statistics.duplicate_bytes += frame.payload.len() as u64;
+            return Ok(());
+        }
+        // The whole frame is verified before any part of it has an effect.
+        let ranges =
+            locate_chunks(&transfer.segments, frame.payload.len()).ok_or(WireError("a chunk is out of bounds"))?;
+        let segments = || transfer.segments.iter().zip(ranges.iter().map(|range| &frame.payload[range.clone()]));
+        for (segment, data) in segments() {
+            if let Some(chunk) = &segment.chunk
+                && chunk.crc != compute_canonical_crc(&segment.class.layout, chunk.offset, data, self.shared.byte_order)
+            {
+                return Err(WireError("a chunk fails its CRC"));
+            }
+        }
+
+        for receipt in &transfer.receipts {
+            pair.handle_receipt(now, &mut self.shared, receipt);
+        }
+        for notice in &transfer.notices {
+            pair.handle_notice(&mut self.shared, peer, *notice);
+        }
+        for segment in &transfer.segments {
+            pair.inbound.add_envelope(peer, segment);
+        }
+        self.offer_envelopes(peer);
+
+        let pair = self.pairs.get_mut(&peer).expect("the pair was created above");
+        let mut deferred = Vec::new();
+        for (segment, data) in segments() {
+            let offset = segment.chunk.as_ref().map_or(0, |chunk| chunk.offset);
+            if !pair.inbound.accept_data(&mut self.shared, segment.sequence, offset, data) {
+                deferred.push(segment.sequence);
+            }
+        }
+        if let Some(transmission) = route.transmission {
+            pair.add_receipt(Receipt { transmission, deferred });
+        }
+        if transfer.segments.is_empty() {
+            self.schedule_pair(peer);
+        } else {
+            self.update_inbound(peer, |_, _| {});
+        }
+        Ok(())
+    }
+
+    /// Passes the peer's envelopes to matching, in send order.
+    fn offer_envelopes(&mut self, peer: u32) {
+        while let Some((sequence, envelope)) =
+            self.pairs.get_mut(&peer).and_then(|pair| pair.inbound.take_next_envelope())
+        {
+            if !matches!(self.phase, Phase::Joined { .. } | Phase::Running) {
+                self.reject_message(peer, sequence);
+            } else if self.matching.add_message(envelope, sequence) {
+                self.run_matching(envelope.context);
+            }
+        }
+    }
+
+    pub(super) fn reject_message(&mut self, peer: u32, sequence: u64) {
+        self.unreceived_message_count += 1;
+        self.update_inbound(peer, |inbound, shared| inbound.reject_message(shared, sequence));
+    }
+
+    pub(super) fn run_matching(&mut self, context: u64) {
+        while let Some(Match { source, sequence, operation, buffer }) =
+            self.matching.poll_match(context, &mut self.shared.events)
+        {
+            self.update_inbound(source, |inbound, shared| {
+                inbound.match_message(shared, sequence, operation, buffer, true)
+            });
+        }
+    }
+
+    /// Applies `update` to the messages from `peer`, and then gives the peer the credit that it is due.
+    pub(super) fn update_inbound(&mut self, peer: u32, update: impl FnOnce(&mut Inbound, &mut Shared)) {
+        let budget = self.shared.receive_budget;
+        let free_count = get_envelope_limit(budget).saturating_sub(self.matching.get_message_count());
+        let window = free_count / self.pairs.len().max(1) as u64;
+        let Some(Pair { inbound, .. }) = self.pairs.get_mut(&peer) else { return };
+        update(inbound, &mut self.shared);
+        inbound.extend_credit(budget, window);
+        if inbound.is_credit_exhausted() {
+            self.blocked_peers.entry(peer).or_insert(u64::MAX);
+        } else {
+            self.blocked_peers.remove(&peer);
+        }
+        self.schedule_pair(peer);
+    }
+
+    /// Serves peers without credit. If the application waits for a message that may be behind such a peer's
+    /// unmatched ones, the peer gets a little credit beyond the budget: otherwise a correct program would deadlock.
+    pub(super) fn run_credit_timer(&mut self, now: Time) {
+        if now < self.next_credit_check_time {
+            return;
+        }
+        self.next_credit_check_time = now + CREDIT_CHECK_INTERVAL;
+        let is_probing = self.has_unsatisfied_probe.take();
+        let budget = self.shared.receive_budget;
+        for (peer, previous_count) in std::mem::take(&mut self.blocked_peers) {
+            let is_awaited = is_probing
+                || self
+                    .matching
+                    .iter_receives()
+                    .any(|(_, request)| request.pattern.source.is_none_or(|source| source == peer));
+            let mut consumed_count = 0;
+            self.update_inbound(peer, |inbound, _| {
+                consumed_count = inbound.get_consumed_count();
+                if is_awaited && consumed_count == previous_count {
+                    inbound.extend_credit(budget, get_guaranteed_credit(budget));
+                }
+            });
+            self.blocked_peers.entry(peer).and_modify(|count| *count = consumed_count);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A rank's two connections to one relay of its site, and what that relay last reported.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::connection::{ConnectionTable, Dialer};
+use crate::time::PeerClock;
+use crate::wire::hop::{ByteCounts, Grant, RANK_HEARTBEAT_INTERVAL, Status};
+use crate::{ConnectError, ConnectionId, Lane, Network, Time};
+
+/// The mean interval between connection attempts.
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// Traffic avoids a relay whose answer to a heartbeat is this late.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The connections are replaced when an answer is this late, or when the bulk connection is stalled for this long.
+pub(super) const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy)]
+pub(super) struct LinkRole {
+    /// Index among the relays of this site.
+    pub link: usize,
+    pub lane: Lane,
+}
+
+/// The state of the grant protocol, which starts anew on each bulk connection.
+#[derive(Default)]
+pub(super) struct BulkState {
+    pub grants: VecDeque<Grant>,
+    pub finished_grant_count: u64,
+    /// The last announced backlog, by site.
+    pub backlogs: Vec<u64>,
+    pub needs_report: bool,
+    /// Both ends' counts at the previous status, as `(rank, relay)`.
+    previous_counts: (ByteCounts, ByteCounts),
+    stalled_since: Option<Time>,
+}
+
+pub(super) struct RelayLink {
+    /// Index into `Job::relays`.
+    pub relay: usize,
+    link: usize,
+    /// Indexed by lane.
+    dialers: [Dialer; 2],
+    dial_interval: Duration,
+    pub clock: PeerClock,
+    pub status: Option<Box<Status>>,
+    pub next_heartbeat_time: Time,
+    /// The send time of the oldest heartbeat without an answer.
+    pub unanswered_since: Option<Time>,
+    pub bulk: BulkState,
+}
+
+impl RelayLink {
+    /// `seed` spreads the attempts of different ranks over time.
+    pub fn new(relay: usize, link: usize, seed: u64) -> Self {
+        Self {
+            relay,
+            link,
+            dialers: [Lane::Control, Lane::Bulk].map(|lane| Dialer::new(relay, Network::Lan, lane)),
+            dial_interval: DIAL_INTERVAL.mul_f64(0.8 + (seed % 400) as f64 / 1000.0),
+            clock: PeerClock::default(),
+            status: None,
+            next_heartbeat_time: Time(0),
+            unanswered_since: None,
+            bulk: BulkState::default(),
+        }
+    }
+
+    pub fn get_dialer(&mut self, lane: Lane) -> &mut Dialer {
+        &mut self.dialers[lane as usize]
+    }
+
+    pub fn get_connection(&self, lane: Lane) -> Option<ConnectionId> {
+        self.dialers[lane as usize].established
+    }
+
+    pub fn get_error(&self) -> Option<&ConnectError> {
+        self.dialers[Lane::Control as usize].last_error.as_ref()
+    }
+
+    /// Rates the path to `destination`: 0 is best, and `None` means that there is no path.
+    pub fn rate_route(&self, now: Time, run_id: Option<u64>, lane: Lane, destination: u32) -> Option<u8> {
+        self.get_connection(lane)?;
+        let routes = &self.status.as_ref().filter(|status| status.run_id == run_id)?.routes;
+        let is_suspected = self.unanswered_since.is_some_and(|since| now - since > SUSPICION_TIMEOUT);
+        let is_preferred = routes.preferred.contains(destination);
+        (is_preferred || routes.reachable.contains(destination))
+            .then_some(2 * u8::from(is_suspected) + u8::from(!is_preferred))
+    }
+
+    /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.
+    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<LinkRole>) -> Option<Time> {
+        let lane = if self.get_connection(Lane::Control).is_some() { Lane::Bulk } else { Lane::Control };
+        let (role, interval) = (LinkRole { link: self.link, lane }, self.dial_interval);
+        self.get_dialer(lane).run_timers(now, table, role, interval)
+    }
+
+    pub fn record_heartbeat(&mut self, now: Time) {
+        self.unanswered_since.get_or_insert(now);
+        self.next_heartbeat_time = now + RANK_HEARTBEAT_INTERVAL;
+    }
+
+    /// Closes a connection or an attempt. The loss of the control connection also closes the bulk connection.
+    pub fn close_connection(
+        &mut self,
+        now: Time,
+        table: &mut ConnectionTable<LinkRole>,
+        (lane, id): (Lane, ConnectionId),
+        error: ConnectError,
+    ) {
+        if self.get_connection(lane) == Some(id) {
+            self.bulk = BulkState::default();
+            if lane == Lane::Control {
+                self.get_dialer(Lane::Bulk).reset_dialer(table);
+                (self.status, self.unanswered_since, self.clock) = (None, None, PeerClock::default());
+            }
+        }
+        self.get_dialer(lane).handle_failure(now, table, id, error);
+    }
+
+    /// Compares both ends' counts of the bulk connection, and returns whether it has stopped carrying bytes.
+    pub fn detect_bulk_stall(&mut self, now: Time, own: ByteCounts, relay: ByteCounts) -> bool {
+        let (previous_own, previous_relay) = std::mem::replace(&mut self.bulk.previous_counts, (own, relay));
+        let is_stalled = (relay.read == previous_relay.read && relay.read < previous_own.written)
+            || (own.read == previous_own.read && own.read < previous_relay.written);
+        self.bulk.stalled_since = is_stalled.then(|| self.bulk.stalled_since.unwrap_or(now));
+        self.bulk.stalled_since.is_some_and(|since| now - since > REPLACEMENT_TIMEOUT)
+    }
+}

@@ -1,0 +1,199 @@
+//! Frames that leave a rank: the choice of relay, the use of grants, and the resend timers.
+
+use std::time::Duration;
+
+use super::RankEngine;
+use super::evidence::VERDICT_SLACK;
+use super::pair::Departure;
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::hop::{Grant, LinkReport, RankMessage, encode_hop_message};
+use crate::wire::routed::Route;
+use crate::{Cause, ConnectionId, Lane, Time, Verdict};
+
+/// Control frames for a relay that has this many unwritten are dropped. The resend timer recovers them.
+const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
+/// The remainder of a grant below this length is not used.
+const MIN_GRANT_LENGTH: u32 = 1024;
+/// An unreachable peer is reported after the verdicts that name a cause have had their turn.
+const UNREACHABLE_SLACK: Duration = VERDICT_SLACK.saturating_add(Duration::from_millis(500));
+
+impl RankEngine {
+    /// Enters a pair into the queues that its state calls for, and wakes their connections.
+    pub(super) fn schedule_pair(&mut self, peer: u32) {
+        let Some(pair) = self.pairs.get(&peer) else { return };
+        let (has_control_output, has_demand) = (pair.has_control_output(), pair.get_bulk_demand() > 0);
+        if pair.is_active() {
+            self.active_pairs.insert(peer);
+        }
+        if has_control_output && self.control_queue.insert(peer) {
+            self.wake_connections(Lane::Control);
+        }
+        if has_demand {
+            self.bulk_queue.insert(peer);
+            self.wake_connections(Lane::Bulk);
+        } else {
+            self.bulk_queue.remove(&peer);
+        }
+    }
+
+    pub(super) fn wake_connections(&mut self, lane: Lane) {
+        for connection in self.links.iter().filter_map(|link| link.get_connection(lane)) {
+            self.table.wake_connection(connection);
+        }
+    }
+
+    /// Returns the most optimistic report of any relay about the link to the peer's site.
+    pub(super) fn get_link_report(&self, peer: u32) -> LinkReport {
+        let site = self.job.find_site_of_rank(peer);
+        let reports = self.links.iter().filter_map(|link| link.status.as_ref()?.links.get(site).copied());
+        reports.max_by_key(|report| report.capacity).unwrap_or_default()
+    }
+
+    fn rate_route(&self, now: Time, link: usize, lane: Lane, peer: u32) -> Option<u8> {
+        self.links[link].rate_route(now, self.get_run_id(), lane, peer)
+    }
+
+    fn find_best_rating(&self, now: Time, lane: Lane, peer: u32) -> Option<u8> {
+        (0..self.links.len()).filter_map(|link| self.rate_route(now, link, lane, peer)).min()
+    }
+
+    fn is_bulk_route(&self, now: Time, link: usize, peer: u32) -> bool {
+        let rating = self.rate_route(now, link, Lane::Bulk, peer);
+        rating.is_some() && (rating == Some(0) || rating == self.find_best_rating(now, Lane::Bulk, peer))
+    }
+
+    fn create_departure(&self, now: Time, link: usize, lane: Lane, peer: u32, expected_delay: Duration) -> Departure {
+        let route = Route {
+            run_id: self.get_run_id().unwrap_or_default(),
+            source: self.options.rank,
+            destination: peer,
+            transmission: None,
+            lane,
+            is_redundant: false,
+        };
+        Departure { now, route, link, expected_delay }
+    }
+
+    /// Builds the control frames of all pairs. It runs when the driver polls, so consecutive posts share a frame.
+    pub(super) fn flush_control_queue(&mut self, now: Time) {
+        while let Some(peer) = self.control_queue.pop_first() {
+            let Some(pair) = self.pairs.get(&peer) else { continue };
+            // Pairs start at different relays, and move on after a timeout.
+            let rotation =
+                (self.options.rank ^ peer).wrapping_add(pair.flight.get_timeout_count(Lane::Control)) as usize;
+            let rate_link = |link| {
+                let rating = self.rate_route(now, link, Lane::Control, peer)?;
+                Some((
+                    rating,
+                    (link + rotation) % self.links.len(),
+                    link,
+                    self.links[link].get_connection(Lane::Control)?,
+                ))
+            };
+            let mut candidates: Vec<_> = (0..self.links.len()).filter_map(rate_link).collect();
+            candidates.sort_unstable();
+            let Some(&(_, _, link, _)) = candidates.first() else {
+                self.pairs.entry(peer).and_modify(|pair| pair.discard_receipts());
+                continue;
+            };
+            let expected_delay = self.get_link_report(peer).round_trip_time;
+            while self.pairs[&peer].has_control_output() {
+                let departure = self.create_departure(now, link, Lane::Control, peer, expected_delay);
+                let pair = self.pairs.get_mut(&peer).expect("the pair exists");
+                let (frame, route, deadline) = pair.build_control_frame(&mut self.shared, departure);
+                for (_, _, _, connection) in candidates.iter().take(if route.is_redundant { 2 } else { 1 }) {
+                    self.table.try_send_frame(*connection, frame.clone(), CONTROL_QUEUE_LIMIT);
+                }
+                self.schedule_timeout(deadline);
+            }
+        }
+    }
+
+    /// Queues the next frame of the oldest grant, and a report if the relay's view is out of date.
+    pub(super) fn fill_bulk_connection(&mut self, now: Time, link: usize, connection: ConnectionId) {
+        while let Some(mut grant) = self.links[link].bulk.grants.pop_front() {
+            let length = self.send_bulk_frame(now, link, connection, grant);
+            grant.length = length.map_or(0, |length| grant.length.saturating_sub(length));
+            let bulk = &mut self.links[link].bulk;
+            if grant.length >= MIN_GRANT_LENGTH {
+                bulk.grants.push_front(grant);
+                return;
+            }
+            bulk.finished_grant_count += 1;
+            bulk.needs_report = true;
+            if length.is_some() {
+                break;
+            }
+        }
+        self.send_bulk_report(now, link, connection);
+    }
+
+    /// Serves the site's pairs in rotation, and returns the length of the frame if any pair had demand.
+    fn send_bulk_frame(&mut self, now: Time, link: usize, connection: ConnectionId, grant: Grant) -> Option<u32> {
+        let ranks = &self.job.sites.get(grant.site)?.ranks;
+        let split = (self.bulk_cursor + 1).clamp(ranks.start, ranks.end);
+        let mut peers = self.bulk_queue.range(split..ranks.end).chain(self.bulk_queue.range(ranks.start..split));
+        let peer = *peers.find(|peer| self.is_bulk_route(now, link, **peer))?;
+        self.bulk_cursor = peer;
+
+        let departure = self.create_departure(now, link, Lane::Bulk, peer, grant.expected_delay);
+        let pair = self.pairs.get_mut(&peer)?;
+        let capacity = grant.length.clamp(MIN_GRANT_LENGTH, MAX_PAYLOAD_LENGTH as u32);
+        let (frame, deadline) = pair.build_bulk_frame(&mut self.shared, departure, capacity.into());
+        let length = frame.get_length() as u32;
+        self.table.send_frame(connection, frame);
+        self.schedule_timeout(deadline);
+        self.schedule_pair(peer);
+        Some(length)
+    }
+
+    fn send_bulk_report(&mut self, now: Time, link: usize, connection: ConnectionId) {
+        let mut demands = vec![0; self.job.sites.len()];
+        for peer in self.bulk_queue.iter().filter(|peer| self.is_bulk_route(now, link, **peer)) {
+            demands[self.job.find_site_of_rank(*peer)] += self.pairs[peer].get_bulk_demand();
+        }
+        let bulk = &mut self.links[link].bulk;
+        bulk.backlogs.resize(demands.len(), 0);
+        // A smaller backlog waits for the next report: at worst, the rank declines a grant.
+        if std::mem::take(&mut bulk.needs_report) || demands.iter().zip(&bulk.backlogs).any(|(new, old)| *new > 2 * old)
+        {
+            let changed = demands.iter().copied().enumerate().filter(|(site, demand)| bulk.backlogs[*site] != *demand);
+            let report = RankMessage::BulkReport {
+                read_bytes: self.table.get_counts(Some(connection)).read,
+                finished_grant_count: bulk.finished_grant_count,
+                backlogs: changed.collect(),
+            };
+            bulk.backlogs = demands;
+            self.table.send_frame(connection, encode_hop_message(&report));
+        }
+    }
+
+    /// Requeues what has timed out, and gives up on peers that stay unreachable.
+    pub(super) fn run_pair_timers(&mut self, now: Time) {
+        for peer in std::mem::take(&mut self.active_pairs) {
+            let has_route = [Lane::Control, Lane::Bulk].map(|lane| self.find_best_rating(now, lane, peer).is_some());
+            let Some(pair) = self.pairs.get_mut(&peer) else { continue };
+            let deadline = pair.expire_transmissions(now, &mut self.shared);
+            if !pair.is_active() {
+                pair.flight.clear_history();
+            }
+            let is_unroutable =
+                pair.is_active() && (!has_route[0] || (!has_route[1] && pair.outbound.get_backlog() > 0));
+            pair.unroutable_since = is_unroutable.then(|| pair.unroutable_since.unwrap_or(now));
+            let failing_since = pair.unroutable_since.into_iter().chain(pair.flight.get_failing_since()).min();
+            self.schedule_timeout(deadline);
+            self.schedule_pair(peer);
+
+            let timeout = self.job.failure_timeout;
+            if let Some(since) = failing_since.filter(|_| self.can_judge(now) && !self.ledger.confirmed.contains(peer))
+            {
+                if now < since + timeout + UNREACHABLE_SLACK {
+                    self.schedule_timeout(since + timeout + UNREACHABLE_SLACK);
+                } else {
+                    let cause = Cause::Unreachable { source: self.options.rank, destination: peer, timeout };
+                    self.declare_verdict(now, Verdict { first: self.options.rank.into(), second: peer.into(), cause });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! A relay's conversation with the ranks of its site: connections, heartbeats and grants.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::RelayEngine;
+use super::unconfirmed::Unconfirmed;
+use crate::time::PeerClock;
+use crate::wire::handshake::RankIdentity;
+use crate::wire::hop::{Grant, RankMessage, RelayMessage, encode_hop_message};
+use crate::{ConnectionId, Frame, Lane, Refusal, Time, WireError};
+
+/// A rank is reported as heard for this long after it sent a heartbeat.
+const HEARD_DURATION: Duration = Duration::from_millis(750);
+/// A rank's connections are closed after this silence, which releases the memory that they hold.
+const DETACHMENT_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A grant that is not finished in this time no longer counts against the budget.
+const GRANT_LIFETIME: Duration = Duration::from_millis(100);
+
+struct OpenGrant {
+    site: usize,
+    length: u64,
+    deadline: Time,
+}
+
+/// The state of a rank's bulk connection.
+pub(super) struct BulkAttachment {
+    pub connection: ConnectionId,
+    pub unconfirmed: Unconfirmed,
+    /// Indexed by site.
+    backlogs: Vec<u64>,
+    grants: VecDeque<OpenGrant>,
+    /// Expired grants precede `grants`. A rank that has any gets no further grant.
+    expired_grant_count: u64,
+    finished_grant_count: u64,
+}
+
+/// The latest process of one rank. It outlives its connections, so that its supervisor can report its exit.
+pub(super) struct Attachment {
+    pub identity: RankIdentity,
+    pub run_id: Option<u64>,
+    pub control: Option<ConnectionId>,
+    pub bulk: Option<BulkAttachment>,
+    pub clock: PeerClock,
+    /// A lower bound of the time at which the rank sent its last heartbeat.
+    heartbeat_time: Option<Time>,
+    pub input_time: Time,
+}
+
+impl Attachment {
+    pub fn is_heard(&self, now: Time) -> bool {
+        self.heartbeat_time.is_some_and(|time| now - time < HEARD_DURATION)
+    }
+
+    pub fn get_connection(&self, lane: Lane) -> Option<ConnectionId> {
+        match lane {
+            Lane::Control => self.control,
+            Lane::Bulk => self.bulk.as_ref().map(|bulk| bulk.connection),
+        }
+    }
+}
+
+impl RelayEngine {
+    pub(super) fn attach_rank(
+        &mut self,
+        now: Time,
+        identity: RankIdentity,
+        connection: ConnectionId,
+        lane: Lane,
+    ) -> Result<(), Refusal> {
+        let rank = identity.rank;
+        match self.attachments.get(&rank) {
+            Some(attachment) if attachment.identity == identity => self.detach_rank(now, rank, lane),
+            Some(attachment) if attachment.control.is_some() => return Err(Refusal::RankInUse { rank }),
+            _ => {
+                self.detach_rank(now, rank, Lane::Bulk);
+                let clock = PeerClock::default();
+                let attachment = Attachment {
+                    identity,
+                    run_id: None,
+                    control: None,
+                    bulk: None,
+                    clock,
+                    heartbeat_time: None,
+                    input_time: now,
+                };
+                self.attachments.insert(rank, attachment);
+            }
+        }
+        let attachment = self.attachments.get_mut(&rank).expect("the attachment exists or was just created");
+        attachment.input_time = now;
+        match lane {
+            Lane::Control => attachment.control = Some(connection),
+            Lane::Bulk => {
+                attachment.bulk = Some(BulkAttachment {
+                    connection,
+                    unconfirmed: Unconfirmed::default(),
+                    backlogs: vec![0; self.job.sites.len()],
+                    grants: VecDeque::new(),
+                    expired_grant_count: 0,
+                    finished_grant_count: 0,
+                });
+            }
+        }
+        self.invalidate_routes(now);
+        Ok(())
+    }
+
+    /// Closes the rank's connection on `lane`, if it has one.
+    pub(super) fn detach_rank(&mut self, now: Time, rank: u32, lane: Lane) {
+        let Some(attachment) = self.attachments.get_mut(&rank) else { return };
+        let Some(connection) = attachment.get_connection(lane) else { return };
+        self.table.close_connection(connection);
+        if lane == Lane::Control {
+            attachment.control = None;
+        } else if let Some(bulk) = attachment.bulk.take() {
+            self.delivery_bytes -= bulk.unconfirmed.get_bytes();
+            self.links.iter_mut().for_each(|link| link.scheduler.set_demand(rank, 0));
+            bulk.grants.iter().for_each(|grant| self.links[grant.site].scheduler.granted_bytes -= grant.length);
+            bulk.unconfirmed.iter_routes().for_each(|route| self.report_drop(now, route, false));
+        }
+        self.invalidate_routes(now);
+    }
+
+    pub(super) fn handle_rank_frame(&mut self, now: Time, rank: u32, frame: Frame) -> Result<(), WireError> {
+        if frame.is_routed {
+            return self.forward_frame(now, frame, Some(rank));
+        }
+        let attachment = self.attachments.get_mut(&rank).expect("a rank's connection has an attachment");
+        match frame.decode_message()? {
+            RankMessage::Heartbeat { timestamp, run_id, ledger } => {
+                let previous = (attachment.run_id, attachment.is_heard(now));
+                attachment.clock.observe_timestamp(now, &timestamp);
+                attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));
+                (attachment.run_id, attachment.input_time) = (run_id, now);
+                if previous != (run_id, attachment.is_heard(now)) {
+                    self.invalidate_routes(now);
+                }
+                if let Some(run_id) = run_id {
+                    self.merge_ledger(now, run_id, &ledger.unwrap_or_default());
+                }
+                self.send_status(now, rank);
+            }
+            RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
+                let bulk = attachment.bulk.as_mut().ok_or(WireError("a bulk report has no bulk connection"))?;
+                let finished = finished_grant_count.saturating_sub(bulk.finished_grant_count);
+                let expired = finished.min(bulk.expired_grant_count);
+                if finished - expired > bulk.grants.len() as u64 {
+                    return Err(WireError("a bulk report finishes a grant that was not issued"));
+                }
+                self.delivery_bytes -= bulk.unconfirmed.confirm_frames(read_bytes);
+                bulk.finished_grant_count += finished;
+                bulk.expired_grant_count -= expired;
+                for grant in bulk.grants.drain(..(finished - expired) as usize) {
+                    self.links[grant.site].scheduler.granted_bytes -= grant.length;
+                }
+                for (site, backlog) in backlogs.into_iter().filter(|(site, _)| *site != self.site) {
+                    *bulk.backlogs.get_mut(site).ok_or(WireError("a bulk report names an unknown site"))? = backlog;
+                }
+                self.update_demands(now, rank);
+            }
+        }
+        Ok(())
+    }
+
+    fn update_demands(&mut self, now: Time, rank: u32) {
+        for site in 0..self.links.len() {
+            let Some(bulk) = self.attachments.get(&rank).and_then(|attachment| attachment.bulk.as_ref()) else {
+                return;
+            };
+            let granted: u64 = bulk.grants.iter().filter(|grant| grant.site == site).map(|grant| grant.length).sum();
+            let demand = if bulk.expired_grant_count == 0 { bulk.backlogs[site].saturating_sub(granted) } else { 0 };
+            self.links[site].scheduler.set_demand(rank, demand);
+            self.issue_grants(now, site);
+        }
+    }
+
+    pub(super) fn issue_grants(&mut self, now: Time, site: usize) {
+        if !self.links[site].scheduler.has_demand() {
+            return;
+        }
+        let unconfirmed_bytes = self.sum_unconfirmed_bytes(site);
+        let link = &mut self.links[site];
+        let (length, target) = (link.get_chunk_length(), link.get_grant_target().min(self.budget.grants));
+        let rate = link.get_rate();
+        let convert_to_duration = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate);
+        let expected_delay = convert_to_duration(target)
+            + convert_to_duration(unconfirmed_bytes).max(link.round_trip_time + link.queue_delay);
+        while link.queued_bytes + link.scheduler.granted_bytes < target
+            && let Some(rank) = link.scheduler.select_rank(length)
+        {
+            let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
+            let bulk = bulk.expect("a rank with demand has a bulk connection");
+            bulk.grants.push_back(OpenGrant { site, length, deadline: now + GRANT_LIFETIME });
+            self.grant_deadlines.push_back((now + GRANT_LIFETIME, rank));
+            let grant = Grant { site, length: length as u32, expected_delay };
+            self.table.send_frame(bulk.connection, encode_hop_message(&RelayMessage::Grant(grant)));
+        }
+    }
+
+    pub(super) fn expire_grants(&mut self, now: Time) {
+        while let Some((_, rank)) = self.grant_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
+            if let Some(bulk) = bulk
+                && let Some(grant) = bulk.grants.pop_front_if(|grant| grant.deadline <= now)
+            {
+                bulk.expired_grant_count += 1;
+                self.links[grant.site].scheduler.granted_bytes -= grant.length;
+                self.statistics.expired_grants += 1;
+                self.update_demands(now, rank);
+            }
+        }
+    }
+
+    pub(super) fn detach_silent_ranks(&mut self, now: Time) {
+        let is_silent = |attachment: &Attachment| {
+            (attachment.control.is_some() || attachment.bulk.is_some())
+                && now - attachment.input_time > DETACHMENT_TIMEOUT
+        };
+        let silent: Vec<_> =
+            self.attachments.iter().filter(|(_, attachment)| is_silent(attachment)).map(|(rank, _)| *rank).collect();
+        for rank in silent {
+            self.detach_rank(now, rank, Lane::Control);
+            self.detach_rank(now, rank, Lane::Bulk);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Accepted connections: the hello, refusals, and the requests of operators.
+
+use std::time::Duration;
+
+use super::api::{LinkStatus, OperatorRequest, PeerStatus, Refusal, RelayEvent, RelayStatus, RunStatus};
+use super::membership::RunState;
+use super::peer::Peer;
+use super::{RelayEngine, Role};
+use crate::wire::handshake::{Client, Hello, PROTOCOL_VERSION, encode_answer};
+use crate::{Action, ConnectionId, Frame, Network, RankSet, Time, WireError};
+
+/// An operator sees the ranks of reports up to this age as heard.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+
+impl RelayEngine {
+    pub(super) fn handle_hello(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        network: Network,
+        frame: &Frame,
+    ) -> Result<(), WireError> {
+        let version = frame.decode_message()?;
+        let result = if version == PROTOCOL_VERSION {
+            self.admit_client(now, connection, network, frame.decode_message()?)
+        } else {
+            Err(Refusal::VersionMismatch { relay: PROTOCOL_VERSION, client: version })
+        };
+        let (role, answer) = result.unwrap_or_else(|refusal| {
+            let answer = encode_answer::<()>(Err(&refusal));
+            self.push_event(RelayEvent::Refused(refusal));
+            (Role::Answered, answer)
+        });
+        if let Some(state) = self.table.get_connection_mut(connection) {
+            state.role = role;
+        }
+        if let Role::Rank { lane, .. } | Role::Peer { lane, .. } = role {
+            self.table.push_action(Action::Classify { connection, lane });
+        }
+        self.table.send_frame(connection, answer);
+        Ok(())
+    }
+
+    fn admit_client(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        network: Network,
+        hello: Hello,
+    ) -> Result<(Role, Frame), Refusal> {
+        if hello.job_digest != self.job.compute_digest() {
+            return Err(Refusal::JobMismatch);
+        }
+        let is_expected = match &hello.client {
+            Client::Rank { identity, .. } => {
+                network == Network::Lan && self.job.sites[self.site].ranks.contains(&identity.rank)
+            }
+            Client::Relay { relay, .. } => {
+                network == Network::Wan && self.peers.get(*relay).is_some_and(|peer| peer.site != self.site)
+            }
+            Client::Operator(_) => true,
+        };
+        if hello.relay != self.relay || !is_expected {
+            return Err(Refusal::WrongListener { relay: self.job.relays[self.relay].name.clone() });
+        }
+        let role = match hello.client {
+            Client::Rank { identity, lane } => {
+                self.attach_rank(now, identity, connection, lane)?;
+                Role::Rank { rank: identity.rank, lane }
+            }
+            Client::Relay { relay, incarnation, lane, stream_id } => {
+                self.adopt_peer_connection(now, (relay, incarnation), (connection, lane), Some(stream_id));
+                Role::Peer { relay, lane, slot: None }
+            }
+            Client::Operator(request) => {
+                match request {
+                    OperatorRequest::GetStatus => {}
+                    OperatorRequest::SetDrain(is_requested) => self.set_operator_drain(now, is_requested),
+                    OperatorRequest::ReportExit { rank, supervisor, status } => {
+                        self.report_exit(now, rank, supervisor, status)
+                    }
+                }
+                return Ok((Role::Answered, encode_answer(Ok(self.get_status(now)))));
+            }
+        };
+        Ok((role, encode_answer(Ok(self.incarnation))))
+    }
+
+    /// Returns everything that an operator sees.
+    pub fn get_status(&self, now: Time) -> RelayStatus {
+        let describe_run = |(run_id, run): (&u64, &RunState)| {
+            let mut heard = RankSet::default();
+            let reports = self.list_heard_ranks(Some(*run_id)).filter(|(time, _)| now - *time < REPORT_LIFETIME);
+            reports.for_each(|(_, ranks)| heard.insert_all(ranks));
+            RunStatus { run_id: *run_id, heard, ledger: run.ledger.clone() }
+        };
+        let mut runs: Vec<_> = self.membership.runs.iter().collect();
+        runs.sort_by_key(|(_, run)| std::cmp::Reverse(run.active_time));
+        let describe_peer = |peer: &Peer| {
+            let directions = || {
+                peer.controls
+                    .iter()
+                    .map(|control| control.is_inbound)
+                    .chain(peer.streams.values().map(|stream| stream.is_inbound))
+            };
+            PeerStatus {
+                relay: peer.relay,
+                is_live: peer.is_live(),
+                is_draining: peer.is_draining(),
+                round_trip_time: peer.round_trip_time,
+                outbound_connections: directions().filter(|is_inbound| !is_inbound).count(),
+                inbound_connections: directions().filter(|is_inbound| *is_inbound).count(),
+                error: peer.get_error().cloned(),
+            }
+        };
+        let describe_link = |site: usize| {
+            let link = &self.links[site];
+            let is_live = self.get_site_peers(site).iter().any(Peer::is_live);
+            LinkStatus {
+                site,
+                pacing_rate: link.get_rate() as u64,
+                delivery_rate: if is_live { link.delivery_rate as u64 } else { 0 },
+                queue_delay: link.queue_delay,
+                backlog_bytes: link.scheduler.sum_demands(),
+                progress_age: link.progress_time.map(|time| now - time),
+            }
+        };
+        RelayStatus {
+            relay: self.relay,
+            uptime: now - self.start_time,
+            drain_state: self.drain.state,
+            drain_reasons: self.drain.list_reasons(),
+            reachable: self.compute_routes(None).reachable,
+            runs: runs.into_iter().map(describe_run).collect(),
+            peers: self.peers.iter().filter(|peer| peer.site != self.site).map(describe_peer).collect(),
+            links: self.list_remote_sites().map(describe_link).collect(),
+            statistics: self.get_statistics(),
+            annotations: self.annotations.clone(),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A relay's connections to one relay of another site, and what it has measured on them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Role;
+use super::measure::{DelayFilter, DeliveryFilter};
+use super::unconfirmed::Unconfirmed;
+use crate::connection::{ConnectionTable, Dialer};
+use crate::time::PeerClock;
+use crate::wire::hop::{PeerHeartbeat, RunReport};
+use crate::{ConnectError, ConnectionId, Lane, Network, RankSet, Time};
+
+pub(super) const MIN_STREAM_COUNT: usize = 16;
+pub(super) const MAX_STREAM_COUNT: usize = 64;
+const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval between attempts that are not urgent, such as those that a firewall blocks while the peer can dial.
+const SLOW_DIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A peer that has not dialed for this long after it was heard cannot dial.
+const INBOUND_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// A bulk connection. It carries frames in both directions, whichever side dialed it.
+pub(super) struct Stream {
+    /// The same at both ends.
+    pub id: u64,
+    pub is_inbound: bool,
+    pub unconfirmed: Unconfirmed,
+    /// The peer's last count of the bytes that it read.
+    pub confirmed_bytes: u64,
+    /// When that count last rose, or when the stream last went from empty to busy.
+    pub progress_time: Time,
+    /// The count of read bytes that the last heartbeat gave the peer.
+    pub reported_bytes: u64,
+}
+
+pub(super) struct ControlConnection {
+    pub id: ConnectionId,
+    pub is_inbound: bool,
+    pub input_time: Time,
+}
+
+/// What is valid only for one process of the peer.
+#[derive(Default)]
+pub(super) struct Session {
+    pub incarnation: u64,
+    pub clock: PeerClock,
+    pub delay: DelayFilter,
+    pub delivery: DeliveryFilter,
+    pub highest_hop_sequence: u64,
+    pub heartbeat: Option<PeerHeartbeat>,
+    pub reports: Vec<RunReport>,
+    /// A lower bound of the time at which `reports` were made.
+    pub report_time: Option<Time>,
+    /// The union of the reports' attached ranks.
+    pub attached: RankSet,
+}
+
+pub(super) struct Peer {
+    /// Index into `Job::relays`.
+    pub relay: usize,
+    pub site: usize,
+    /// Indexed by lane.
+    dialers: [Vec<Dialer>; 2],
+    is_sole_dialer: bool,
+    pub controls: Vec<ControlConnection>,
+    pub streams: BTreeMap<ConnectionId, Stream>,
+    pub session: Session,
+    /// Since when the peer has been heard without a silence.
+    pub live_since: Option<Time>,
+    pub round_trip_time: Option<Duration>,
+    /// Bulk bytes read from any process of the peer.
+    pub read_bytes: u64,
+    pub unconfirmed_bytes: u64,
+    /// The number of streams that this relay needs. The peer may need more.
+    pub stream_count: usize,
+    pub probe_time: Time,
+    pub bytes_since_probe: u64,
+    pub probe_cursor: usize,
+    /// How often the stall timeout has doubled, and when it last did.
+    pub stall_backoff: (u32, Time),
+    pub logged_error: Option<ConnectError>,
+}
+
+impl Peer {
+    pub fn new(relay: usize, site: usize) -> Self {
+        Self {
+            relay,
+            site,
+            dialers: Default::default(),
+            is_sole_dialer: false,
+            controls: Vec::new(),
+            streams: BTreeMap::new(),
+            session: Session::default(),
+            live_since: None,
+            round_trip_time: None,
+            read_bytes: 0,
+            unconfirmed_bytes: 0,
+            stream_count: MIN_STREAM_COUNT,
+            probe_time: Time(0),
+            bytes_since_probe: 0,
+            probe_cursor: 0,
+            stall_backoff: (0, Time(0)),
+            logged_error: None,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.live_since.is_some()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_draining)
+    }
+
+    /// Rates the peer as a next hop: 0 is best, and `None` means that it is not connected.
+    pub fn rate_peer(&self) -> Option<u8> {
+        (!self.controls.is_empty()).then_some(2 * u8::from(!self.is_live()) + u8::from(self.is_draining()))
+    }
+
+    pub fn rate_route(&self, destination: u32) -> Option<u8> {
+        self.rate_peer().filter(|_| self.session.attached.contains(destination))
+    }
+
+    /// Returns the measured round-trip time, or a cautious one.
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.round_trip_time.unwrap_or(Duration::from_millis(200))
+    }
+
+    pub fn get_dialer(&mut self, lane: Lane, slot: usize) -> &mut Dialer {
+        &mut self.dialers[lane as usize][slot]
+    }
+
+    pub fn get_error(&self) -> Option<&ConnectError> {
+        self.dialers[Lane::Control as usize].first()?.last_error.as_ref()
+    }
+
+    /// Dials this relay's half of the connections, or all of them if the peer cannot dial.
+    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<Role>) -> Option<Time> {
+        if self.controls.iter().any(|control| control.is_inbound) {
+            self.is_sole_dialer = false;
+        } else if self.live_since.is_some_and(|since| now - since > INBOUND_TIMEOUT + 3 * self.get_round_trip_time()) {
+            self.is_sole_dialer = true;
+        }
+        let divisor = if self.is_sole_dialer { 1 } else { 2 };
+        let can_dial = self.dialers[Lane::Control as usize].iter().any(Dialer::is_authenticated);
+        let requested = self.session.heartbeat.as_ref().map_or(0, |heartbeat| heartbeat.stream_count);
+        let stream_count = if can_dial { self.stream_count.max(requested).min(MAX_STREAM_COUNT) } else { 0 };
+        let is_urgent = can_dial || self.live_since.is_none_or(|since| now - since < SLOW_DIAL_INTERVAL);
+        let control_interval = if is_urgent { CONTROL_DIAL_INTERVAL } else { SLOW_DIAL_INTERVAL };
+
+        let mut next_time = None;
+        for (lane, count, interval) in
+            [(Lane::Control, 2 / divisor, control_interval), (Lane::Bulk, stream_count / divisor, SLOW_DIAL_INTERVAL)]
+        {
+            let dialers = &mut self.dialers[lane as usize];
+            dialers.resize_with(count.max(dialers.len()), || Dialer::new(self.relay, Network::Wan, lane));
+            for (slot, dialer) in dialers.iter_mut().enumerate().filter(|(_, dialer)| dialer.established.is_none()) {
+                if slot < count {
+                    let role = Role::Peer { relay: self.relay, lane, slot: Some(slot) };
+                    next_time = next_time.into_iter().chain(dialer.run_timers(now, table, role, interval)).min();
+                } else {
+                    dialer.reset_dialer(table);
+                }
+            }
+        }
+        next_time
+    }
+}

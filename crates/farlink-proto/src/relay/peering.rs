@@ -1,0 +1,328 @@
+//! A relay's conversation with other sites' relays: connections, heartbeats, suspicion and stall detection.
+
+use std::time::Duration;
+
+use super::api::RelayEvent;
+use super::peer::{ControlConnection, Session, Stream};
+use super::unconfirmed::Unconfirmed;
+use super::{RelayEngine, Role};
+use crate::connection::HANDSHAKE_TIMEOUT;
+use crate::wire::handshake::{Client, decode_answer, encode_hello};
+use crate::wire::hop::{PeerHeartbeat, PeerMessage, SourceReport, encode_hop_message};
+use crate::{ConnectError, ConnectionId, Frame, Lane, Time, WireError};
+
+/// Traffic avoids a peer after this silence plus a round trip.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
+/// A control connection is replaced after this silence plus three round trips.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// A stream is replaced after this long plus four round trips without progress, while heartbeats continue.
+const STALL_TIMEOUT: Duration = Duration::from_millis(800);
+/// The stall timeout doubles with each replacement, at most this many times, in case the link is merely slow.
+const MAX_STALL_BACKOFF: u32 = 3;
+const STALL_BACKOFF_LIFETIME: Duration = Duration::from_secs(30);
+/// A stream shows progress only after it has carried this much, which is more than one jumbo frame.
+pub(super) const PROBE_LENGTH: u64 = 9216;
+/// Control frames for a connection that has this many bytes unwritten are dropped.
+const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
+
+impl RelayEngine {
+    /// Returns a stream id that the peer cannot also choose.
+    fn create_stream_id(&self, relay: usize, connection: ConnectionId) -> u64 {
+        connection.0 * 2 + u64::from(self.relay > relay)
+    }
+
+    pub(super) fn send_peer_hello(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        (relay, lane, slot): (usize, Lane, usize),
+    ) {
+        let stream_id = self.create_stream_id(relay, connection);
+        let client = Client::Relay { relay: self.relay, incarnation: self.incarnation, lane, stream_id };
+        let hello = encode_hello(&self.job, relay, client);
+        let peer = &mut self.peers[relay];
+        let timeout = (STALL_TIMEOUT + 4 * peer.get_round_trip_time()).min(HANDSHAKE_TIMEOUT);
+        peer.get_dialer(lane, slot).handle_connected(now, &mut self.table, connection, hello, timeout);
+        self.schedule_tick(now);
+    }
+
+    /// Adds a connection whose handshake is complete. `stream_id` is the dialer's choice.
+    pub(super) fn adopt_peer_connection(
+        &mut self,
+        now: Time,
+        (relay, incarnation): (usize, u64),
+        (connection, lane): (ConnectionId, Lane),
+        inbound_stream_id: Option<u64>,
+    ) {
+        if self.peers[relay].session.incarnation != incarnation {
+            self.disconnect_peer(now, relay);
+            self.peers[relay].session = Session { incarnation, ..Session::default() };
+        }
+        let is_inbound = inbound_stream_id.is_some();
+        let id = inbound_stream_id.unwrap_or(self.create_stream_id(relay, connection));
+        let peer = &mut self.peers[relay];
+        match lane {
+            Lane::Control => {
+                peer.controls.push(ControlConnection { id: connection, is_inbound, input_time: now });
+                self.links[peer.site].next_heartbeat_time = now;
+                self.needs_report = true;
+            }
+            Lane::Bulk => {
+                let unconfirmed = Unconfirmed::default();
+                let stream =
+                    Stream { id, is_inbound, unconfirmed, confirmed_bytes: 0, progress_time: now, reported_bytes: 0 };
+                peer.streams.insert(connection, stream);
+            }
+        }
+        self.invalidate_routes(now);
+        self.schedule_tick(now);
+    }
+
+    pub(super) fn record_peer_input(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        (relay, lane): (usize, Lane),
+        byte_count: u64,
+    ) {
+        let peer = &mut self.peers[relay];
+        match lane {
+            Lane::Control => peer
+                .controls
+                .iter_mut()
+                .filter(|control| control.id == connection)
+                .for_each(|control| control.input_time = now),
+            Lane::Bulk => {
+                peer.read_bytes += byte_count;
+                let site = peer.site;
+                self.record_bulk_activity(now, site, byte_count);
+            }
+        }
+    }
+
+    pub(super) fn handle_peer_frame(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        (relay, lane, slot): (usize, Lane, Option<usize>),
+        mut frame: Frame,
+    ) -> Result<(), WireError> {
+        let peer = &mut self.peers[relay];
+        if let Some(slot) = slot.filter(|slot| peer.get_dialer(lane, *slot).established != Some(connection)) {
+            match decode_answer(&frame) {
+                Ok(incarnation) => {
+                    self.adopt_peer_connection(now, (relay, incarnation), (connection, lane), None);
+                    self.peers[relay].get_dialer(lane, slot).handle_answer(connection);
+                    let site = self.peers[relay].site;
+                    self.dispatch_frames(now, site);
+                }
+                Err(error) => self.close_peer_connection(now, connection, error),
+            }
+            return Ok(());
+        }
+        // Each control connection carries the copies in ascending order, so the first copy of each is the only one above.
+        let hop_sequence = std::mem::take(&mut frame.hop_sequence);
+        if hop_sequence > 0 {
+            if hop_sequence <= peer.session.highest_hop_sequence {
+                return Ok(());
+            }
+            peer.session.highest_hop_sequence = hop_sequence;
+        }
+        if frame.is_routed {
+            return self.forward_frame(now, frame, None);
+        }
+        match frame.decode_message()? {
+            PeerMessage::Heartbeat(heartbeat) => self.handle_peer_heartbeat(now, relay, heartbeat)?,
+            PeerMessage::Report { timestamp, runs } => {
+                self.handle_peer_report(now, relay, timestamp.get_send_time(now), runs)
+            }
+            PeerMessage::Padding => {}
+        }
+        Ok(())
+    }
+
+    fn handle_peer_heartbeat(&mut self, now: Time, relay: usize, heartbeat: PeerHeartbeat) -> Result<(), WireError> {
+        let own_index = self.relay - self.job.sites[self.site].relays.start;
+        let own_count = heartbeat.sources.get(own_index).ok_or(WireError("a heartbeat lacks a source"))?.read_bytes;
+        let site_count = heartbeat.sources.iter().fold(0u64, |sum, source| sum.wrapping_add(source.read_bytes));
+        let peer = &mut self.peers[relay];
+        let (site, old_rating) = (peer.site, peer.rate_peer());
+        let timestamp = heartbeat.timestamp;
+        let send_time = timestamp.get_send_time(now);
+        peer.session.clock.observe_timestamp(now, &timestamp);
+        peer.session.delay.add_sample(now, timestamp.sender_time);
+        let window = self.links[site].get_measurement_window();
+        peer.session.delivery.add_sample(timestamp.sender_time, [own_count, site_count], window);
+        if let Some(sample) = send_time.map(|send_time| now - send_time) {
+            // The limit keeps the heartbeats that an outage delayed from inflating the estimate.
+            let smooth = |old: Duration| (7 * old + sample.min(2 * old + SUSPICION_TIMEOUT / 10)) / 8;
+            peer.round_trip_time = Some(peer.round_trip_time.map_or(sample.min(SUSPICION_TIMEOUT * 3), smooth));
+        }
+        if peer.live_since.is_none() {
+            peer.live_since = Some(now);
+            peer.streams.values_mut().for_each(|stream| stream.progress_time = now);
+            self.needs_report = true;
+            self.push_event(RelayEvent::PeerUp { relay });
+        }
+
+        let peer = &mut self.peers[relay];
+        let mut has_progress = false;
+        for stream in peer.streams.values_mut() {
+            let count = heartbeat.stream_counts.iter().find(|(id, _)| *id == stream.id).map_or(0, |(_, count)| *count);
+            if count > stream.confirmed_bytes {
+                (stream.confirmed_bytes, stream.progress_time) = (count, now);
+                peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
+                has_progress |= count >= PROBE_LENGTH;
+            }
+        }
+        peer.session.heartbeat = Some(heartbeat);
+        if peer.rate_peer() != old_rating {
+            self.invalidate_routes(now);
+        }
+        if let Some(send_time) = send_time {
+            if has_progress {
+                self.record_progress(now, site, send_time);
+            }
+            self.replace_stalled_streams(now, relay, send_time);
+        }
+        self.update_rate(now, site);
+        self.dispatch_frames(now, site);
+        Ok(())
+    }
+
+    fn replace_stalled_streams(&mut self, now: Time, relay: usize, heartbeat_time: Time) {
+        let peer = &mut self.peers[relay];
+        let (backoff, backoff_time) = peer.stall_backoff;
+        let backoff = if now - backoff_time < STALL_BACKOFF_LIFETIME { backoff } else { 0 };
+        let timeout = (STALL_TIMEOUT + 4 * peer.get_round_trip_time()) * (1 << backoff);
+        let is_stalled =
+            |stream: &Stream| stream.unconfirmed.get_bytes() > 0 && heartbeat_time - stream.progress_time > timeout;
+        let stalled: Vec<_> = peer.streams.iter().filter(|(_, stream)| is_stalled(stream)).map(|(id, _)| *id).collect();
+        if !stalled.is_empty() && now - backoff_time > timeout {
+            peer.stall_backoff = ((backoff + 1).min(MAX_STALL_BACKOFF), now);
+        }
+        for connection in stalled {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
+        }
+    }
+
+    /// Queues a frame on each control connection of the peer, or with `is_redundant` false on the least busy one.
+    pub(super) fn send_peer_control(&mut self, relay: usize, mut frame: Frame, is_redundant: bool) {
+        let connections = self.peers[relay].controls.iter().map(|control| control.id);
+        if is_redundant {
+            self.hop_sequence += 1;
+            frame.hop_sequence = self.hop_sequence;
+            for connection in connections {
+                self.table.try_send_frame(connection, frame.clone(), CONTROL_QUEUE_LIMIT);
+            }
+        } else if let Some(connection) = connections.min_by_key(|id| self.table.get_queued_bytes(*id)) {
+            self.table.try_send_frame(connection, frame, CONTROL_QUEUE_LIMIT);
+        }
+    }
+
+    /// With `is_complete`, the heartbeat has the counts of all streams, in case an earlier one was lost.
+    pub(super) fn send_peer_heartbeats(&mut self, now: Time, site: usize, is_complete: bool) {
+        let relays = self.job.sites[site].relays.clone();
+        let describe_source = |relay: usize| {
+            let peer = &self.peers[relay];
+            let capacity =
+                peer.session.heartbeat.as_ref().filter(|_| peer.is_live()).map_or(0, |heartbeat| heartbeat.capacity);
+            SourceReport { is_serving: peer.rate_peer() == Some(0), read_bytes: peer.read_bytes, capacity }
+        };
+        let sources: Vec<_> = relays.clone().map(describe_source).collect();
+        let window =
+            self.budget.wide_area_window / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
+        for relay in relays {
+            let peer = &mut self.peers[relay];
+            let mut stream_counts = Vec::new();
+            for (connection, stream) in &mut peer.streams {
+                let count = self.table.get_counts(Some(*connection)).read;
+                if std::mem::replace(&mut stream.reported_bytes, count) != count || is_complete {
+                    stream_counts.push((stream.id, count));
+                }
+            }
+            let has_payload = || peer.streams.values().any(|stream| stream.unconfirmed.iter_routes().next().is_some());
+            let heartbeat = PeerHeartbeat {
+                timestamp: peer.session.clock.create_timestamp(now),
+                is_draining: self.drain.is_requested(),
+                has_acknowledged_drain: peer.is_draining() && !has_payload(),
+                queue_delay: peer.session.delay.get_queue_delay(),
+                stream_counts,
+                window,
+                stream_count: peer.stream_count,
+                capacity: self.links[site].controller.get_capacity() as u64,
+                sources: sources.clone(),
+            };
+            if !peer.controls.is_empty() {
+                self.send_peer_control(relay, encode_hop_message(&PeerMessage::Heartbeat(heartbeat)), true);
+            }
+        }
+    }
+
+    /// Closes a connection or an attempt. The loss of the last control connection also closes the streams.
+    pub(super) fn close_peer_connection(&mut self, now: Time, connection: ConnectionId, error: ConnectError) {
+        let Some(Role::Peer { relay, lane, slot }) = self.get_role(connection) else { return };
+        let peer = &mut self.peers[relay];
+        match slot {
+            Some(slot) => peer.get_dialer(lane, slot).handle_failure(now, &mut self.table, connection, error),
+            None => self.table.close_connection(connection),
+        }
+        if let Some(stream) = peer.streams.remove(&connection) {
+            peer.unconfirmed_bytes -= stream.unconfirmed.get_bytes();
+            stream.unconfirmed.iter_routes().for_each(|route| self.report_drop(now, route, false));
+        } else if peer.controls.extract_if(.., |control| control.id == connection).count() > 0
+            && peer.controls.is_empty()
+        {
+            self.disconnect_peer(now, relay);
+        }
+        self.schedule_tick(now);
+    }
+
+    fn disconnect_peer(&mut self, now: Time, relay: usize) {
+        let peer = &mut self.peers[relay];
+        let controls = std::mem::take(&mut peer.controls).into_iter().map(|control| control.id);
+        let connections: Vec<_> = controls.chain(peer.streams.keys().copied()).collect();
+        connections
+            .into_iter()
+            .for_each(|connection| self.close_peer_connection(now, connection, ConnectError::Timeout));
+        self.suspect_peer(now, relay);
+        self.invalidate_routes(now);
+    }
+
+    fn suspect_peer(&mut self, now: Time, relay: usize) {
+        if self.peers[relay].live_since.take().is_some() {
+            self.statistics.peer_suspicions += 1;
+            self.push_event(RelayEvent::PeerDown { relay });
+            self.links[self.peers[relay].site].next_heartbeat_time = now;
+            self.invalidate_routes(now);
+        }
+    }
+
+    pub(super) fn run_peer_timers(&mut self, now: Time, relay: usize) {
+        let peer = &self.peers[relay];
+        let round_trip_time = peer.get_round_trip_time();
+        if peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + round_trip_time) {
+            self.suspect_peer(now, relay);
+        }
+        let is_silent =
+            |control: &&ControlConnection| now - control.input_time > DISCONNECTION_TIMEOUT + 3 * round_trip_time;
+        for connection in
+            self.peers[relay].controls.iter().filter(is_silent).map(|control| control.id).collect::<Vec<_>>()
+        {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
+        }
+
+        let peer = &mut self.peers[relay];
+        let dial_time = peer.run_dialers(now, &mut self.table);
+        if peer.get_error() != peer.logged_error.as_ref() {
+            peer.logged_error = peer.get_error().cloned();
+            if let Some(error) = peer.logged_error.clone() {
+                self.push_event(RelayEvent::PeerUnreachable { relay, error });
+            }
+            self.invalidate_routes(now);
+        }
+        self.schedule_tick(dial_time);
+    }
+}

@@ -1,0 +1,291 @@
+//! Bulk traffic toward one other site: the queue, the pacer, and the choice of peer and stream.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::RelayEngine;
+use super::grants::GrantScheduler;
+use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT, Peer};
+use super::peering::PROBE_LENGTH;
+use super::rate::{Feedback, RateController};
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::hop::{PeerMessage, encode_hop_message};
+use crate::wire::routed::Route;
+use crate::{ConnectionId, Frame, Time};
+
+const MIN_CHUNK_LENGTH: u64 = 8 << 10;
+/// A chunk takes this long at the pacing rate, within the limits of its length.
+const CHUNK_DURATION: Duration = Duration::from_micros(500);
+/// The pacer makes up for a late timer by at most this much.
+const BURST_DURATION: Duration = Duration::from_millis(2);
+/// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
+const GRANT_HORIZON: Duration = Duration::from_millis(20);
+/// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
+const WINDOW_GAIN: f64 = 3.0;
+const MIN_WINDOW: u64 = 128 << 10;
+/// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
+const STREAM_WINDOW: f64 = 2e6;
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Heartbeats are this far apart in bytes of the link's capacity, within the following limits.
+const HEARTBEAT_SPACING: f64 = 4e5;
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// After its first connection to a site, a relay sends padding for this many rounds, unless real traffic begins.
+/// That measures the link and opens the streams' congestion windows before the first exchange.
+const WARM_UP_ROUND_COUNT: u32 = 16;
+/// Packet headers and Ethernet framing for each TCP segment, with timestamps, over IPv4.
+const PACKET_OVERHEAD: f64 = 90.0;
+/// The share of TLS records and frame headers that is payload, less a margin for the control lane.
+const FRAMING_EFFICIENCY: f64 = 0.995;
+
+static PADDING: [u8; MAX_PAYLOAD_LENGTH] = [0; MAX_PAYLOAD_LENGTH];
+
+#[derive(Default)]
+pub(super) struct SiteLink {
+    pub queue: VecDeque<(Route, Frame)>,
+    pub queued_bytes: u64,
+    pub scheduler: GrantScheduler,
+    pub controller: RateController,
+    /// The configured cap in bytes per second, packet headers included.
+    pub max_rate: Option<f64>,
+    pub segment_size: Option<u32>,
+    /// The pacer permits the next frame at this time.
+    send_time: Time,
+    pub next_heartbeat_time: Time,
+    activity_time: Time,
+    pub round_trip_time: Duration,
+    pub queue_delay: Duration,
+    pub delivery_rate: f64,
+    /// A lower bound of the last time at which this site's bulk bytes were confirmed.
+    pub progress_time: Option<Time>,
+    warm_up_start: Option<Time>,
+    is_warmed_up: bool,
+}
+
+impl SiteLink {
+    pub fn get_rate(&self) -> f64 {
+        let segment_size = f64::from(self.segment_size.unwrap_or(1448));
+        let efficiency = FRAMING_EFFICIENCY * segment_size / (segment_size + PACKET_OVERHEAD);
+        self.controller.get_rate(self.max_rate.map_or(f64::INFINITY, |rate| rate * efficiency))
+    }
+
+    fn convert_to_bytes(&self, duration: Duration) -> u64 {
+        (self.get_rate() * duration.as_secs_f64()) as u64
+    }
+
+    pub fn get_chunk_length(&self) -> u64 {
+        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, MAX_PAYLOAD_LENGTH as u64)
+    }
+
+    /// Returns the bytes that grants and queued frames should cover.
+    pub fn get_grant_target(&self) -> u64 {
+        self.convert_to_bytes(GRANT_HORIZON).max(2 * self.get_chunk_length())
+    }
+
+    fn get_active_heartbeat_interval(&self) -> Duration {
+        let interval =
+            Duration::from_secs_f64(HEARTBEAT_SPACING / self.controller.estimate_capacity().max(self.delivery_rate));
+        interval.clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+    }
+
+    pub fn get_heartbeat_interval(&self, now: Time) -> Duration {
+        let is_active = now - self.activity_time < PROBE_INTERVAL;
+        self.get_active_heartbeat_interval().max(if is_active { Duration::ZERO } else { IDLE_HEARTBEAT_INTERVAL })
+    }
+
+    fn get_round_duration(&self) -> Duration {
+        self.round_trip_time + 2 * self.get_active_heartbeat_interval() + MIN_HEARTBEAT_INTERVAL
+    }
+
+    /// Returns the period over which the delivery rate is averaged.
+    pub fn get_measurement_window(&self) -> Duration {
+        (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time).max(Duration::from_millis(30))
+    }
+
+    fn is_warming_up(&self, now: Time) -> bool {
+        !self.is_warmed_up
+            && self.warm_up_start.is_some_and(|start| now - start < WARM_UP_ROUND_COUNT * self.get_round_duration())
+    }
+}
+
+/// The reason why a frame cannot leave now.
+enum Blockage {
+    NoRoute,
+    NoStream,
+}
+
+impl RelayEngine {
+    pub(super) fn get_site_peers(&self, site: usize) -> &[Peer] {
+        &self.peers[self.job.sites[site].relays.clone()]
+    }
+
+    pub(super) fn sum_unconfirmed_bytes(&self, site: usize) -> u64 {
+        self.get_site_peers(site).iter().map(|peer| peer.unconfirmed_bytes).sum()
+    }
+
+    /// Switches to frequent heartbeats when more than a probe is sent or received.
+    pub(super) fn record_bulk_activity(&mut self, now: Time, site: usize, length: u64) {
+        if length > PROBE_LENGTH * 3 / 2 {
+            let link = &mut self.links[site];
+            link.activity_time = now;
+            link.next_heartbeat_time = link.next_heartbeat_time.min(now + link.get_heartbeat_interval(now));
+            let heartbeat_time = link.next_heartbeat_time;
+            self.schedule_tick(heartbeat_time);
+        }
+    }
+
+    pub(super) fn record_progress(&mut self, now: Time, site: usize, time: Time) {
+        let link = &mut self.links[site];
+        let is_recovery = link.progress_time.is_none_or(|previous| time - previous > 4 * PROBE_INTERVAL);
+        link.progress_time = link.progress_time.max(Some(time));
+        link.warm_up_start.get_or_insert(now);
+        if is_recovery {
+            self.needs_status_push = true;
+            self.invalidate_routes(now);
+        }
+    }
+
+    /// Combines the latest heartbeats of the site's relays into feedback for the rate controller.
+    pub(super) fn update_rate(&mut self, now: Time, site: usize) {
+        let own_index = self.relay - self.job.sites[self.site].relays.start;
+        let live_peers = || self.get_site_peers(site).iter().filter(|peer| peer.is_live());
+        let heartbeats = || live_peers().filter_map(|peer| peer.session.heartbeat.as_ref());
+        let siblings = || {
+            heartbeats().map(|heartbeat| heartbeat.sources.iter().enumerate().filter(|(index, _)| *index != own_index))
+        };
+        let sibling_count = siblings().map(|sources| sources.filter(|(_, source)| source.is_serving).count()).max();
+        let [own_rate, site_rate] =
+            [0, 1].map(|index| live_peers().map(|peer| peer.session.delivery.get_rates()[index]).sum());
+        let feedback = Feedback {
+            queue_delay: heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default(),
+            round_duration: self.links[site].get_round_duration(),
+            own_rate,
+            site_rate,
+            serving_count: 1 + sibling_count.unwrap_or(0),
+            sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
+        };
+        let round_trip_time = live_peers().map(Peer::get_round_trip_time).min().unwrap_or_default();
+
+        let link = &mut self.links[site];
+        (link.round_trip_time, link.queue_delay, link.delivery_rate) =
+            (round_trip_time, feedback.queue_delay, site_rate);
+        link.controller.handle_feedback(now, &feedback);
+        // Any one pair of relays can carry the whole link, in case the others fail.
+        let needed = link.controller.estimate_capacity() * round_trip_time.as_secs_f64() / STREAM_WINDOW;
+        let stream_count = (needed as usize).next_multiple_of(8).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT);
+        for peer in &mut self.peers[self.job.sites[site].relays.clone()] {
+            peer.stream_count = peer.stream_count.max(stream_count);
+        }
+    }
+
+    /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
+    fn select_stream(&self, site: usize, destination: Option<u32>) -> Result<(usize, ConnectionId), Blockage> {
+        let rate_peer = |peer: &Peer| destination.map_or(peer.rate_peer(), |destination| peer.rate_route(destination));
+        let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
+        let link = &self.links[site];
+        let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
+        if self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window) {
+            return Err(Blockage::NoStream);
+        }
+        let has_window = |peer: &&Peer| {
+            peer.session.heartbeat.as_ref().is_some_and(|heartbeat| peer.unconfirmed_bytes < heartbeat.window)
+        };
+        let peers =
+            self.get_site_peers(site).iter().filter(|peer| peer.is_live() && rate_peer(peer) == Some(best_rating));
+        let streams = peers.filter(has_window).flat_map(|peer| {
+            let idle = peer
+                .streams
+                .iter()
+                .filter(|(id, _)| self.table.get_connection(**id).is_some_and(|connection| connection.is_idle));
+            idle.map(|(id, stream)| (peer.unconfirmed_bytes, stream.unconfirmed.get_bytes(), peer.relay, *id))
+        });
+        streams.min().map(|(_, _, relay, connection)| (relay, connection)).ok_or(Blockage::NoStream)
+    }
+
+    fn send_stream_frame(
+        &mut self,
+        now: Time,
+        (relay, connection): (usize, ConnectionId),
+        frame: Frame,
+        route: Option<Route>,
+    ) {
+        let length = frame.get_length() as u64;
+        let end_offset = self.table.send_frame(connection, frame);
+        let peer = &mut self.peers[relay];
+        let stream = peer.streams.get_mut(&connection).expect("a selected stream exists");
+        if stream.unconfirmed.get_bytes() == 0 {
+            stream.progress_time = now;
+        }
+        stream.unconfirmed.add_frame(end_offset, length, route);
+        peer.unconfirmed_bytes += length;
+        peer.bytes_since_probe += length;
+    }
+
+    /// Moves queued frames to streams as the pacer permits, and then grants what that has freed.
+    pub(super) fn dispatch_frames(&mut self, now: Time, site: usize) {
+        loop {
+            let link = &self.links[site];
+            let route = link.queue.front().map(|(route, _)| *route);
+            if route.is_none() && !link.is_warming_up(now) {
+                break;
+            }
+            if link.send_time > now {
+                self.schedule_pacer(link.send_time);
+                self.links[site].controller.record_backlog(now, true);
+                break;
+            }
+            let selection = self.select_stream(site, route.map(|route| route.destination));
+            let link = &mut self.links[site];
+            if let (Err(Blockage::NoStream), _) | (Err(_), None) = (&selection, route) {
+                link.controller.record_backlog(now, false);
+                break;
+            }
+            let frame = match link.queue.pop_front() {
+                Some((_, frame)) => frame,
+                None => create_padding(link.get_chunk_length()),
+            };
+            let length = frame.get_length() as u64;
+            if route.is_some() {
+                link.queued_bytes -= length;
+                link.is_warmed_up |= !link.controller.is_in_startup();
+            }
+            let Ok(stream) = selection else {
+                route.into_iter().for_each(|route| self.drop_frame(now, route, false));
+                continue;
+            };
+            link.send_time =
+                link.send_time.max(now - BURST_DURATION) + Duration::from_secs_f64(length as f64 / link.get_rate());
+            link.controller.record_transmission(length);
+            self.statistics.outbound_bytes += route.map_or(0, |_| length);
+            self.send_stream_frame(now, stream, frame, route);
+            self.record_bulk_activity(now, site, 2 * length);
+        }
+        self.issue_grants(now, site);
+    }
+
+    /// Sends a full-size probe on the next stream, unless other frames have served that purpose.
+    pub(super) fn send_probe(&mut self, now: Time, relay: usize) {
+        let peer = &mut self.peers[relay];
+        if now < peer.probe_time || peer.streams.is_empty() || !peer.is_live() {
+            return;
+        }
+        peer.probe_time = now + PROBE_INTERVAL;
+        if peer.bytes_since_probe < PROBE_LENGTH * MIN_STREAM_COUNT as u64 {
+            peer.probe_cursor += 1;
+            let streams =
+                peer.streams.iter().cycle().skip(peer.probe_cursor % peer.streams.len()).take(peer.streams.len());
+            let empty = streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| *id).next();
+            if let Some(connection) = empty {
+                self.send_stream_frame(now, (relay, connection), create_padding(PROBE_LENGTH), None);
+            }
+        }
+        self.peers[relay].bytes_since_probe = 0;
+    }
+}
+
+fn create_padding(length: u64) -> Frame {
+    Frame { payload: Bytes::from_static(&PADDING[..length as usize]), ..encode_hop_message(&PeerMessage::Padding) }
+}

@@ -1,0 +1,58 @@
+//! The first frame in each direction of a connection: the dialer's [`Hello`], and the relay's answer or refusal.
+
+use farlink_codec::ByteOrder;
+use farlink_config::Job;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{ConnectError, Frame, Lane, OperatorRequest, Refusal, RelayStatus};
+
+/// Every version keeps the frame header, the first field of `Hello` and the first variant of `Refusal`.
+pub(crate) const PROTOCOL_VERSION: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub version: u32,
+    pub job_digest: u64,
+    /// The relay that the dialer expects at this address.
+    pub relay: usize,
+    pub client: Client,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Client {
+    Rank { identity: RankIdentity, lane: Lane },
+    Relay { relay: usize, incarnation: u64, lane: Lane, stream_id: u64 },
+    Operator(OperatorRequest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RankIdentity {
+    pub rank: u32,
+    pub incarnation: u64,
+    pub supervisor: Option<u64>,
+    pub byte_order: ByteOrder,
+}
+
+pub(crate) fn encode_hello(job: &Job, relay: usize, client: Client) -> Frame {
+    Frame::encode_message(false, &Hello { version: PROTOCOL_VERSION, job_digest: job.compute_digest(), relay, client })
+}
+
+/// The answer to a rank or a relay is the incarnation, and the answer to an operator is the status.
+pub(crate) fn encode_answer<T: Serialize>(answer: Result<T, &Refusal>) -> Frame {
+    Frame::encode_message(false, &answer)
+}
+
+pub(crate) fn decode_answer<T: DeserializeOwned>(frame: &Frame) -> Result<T, ConnectError> {
+    frame.decode_message::<Result<T, Refusal>>()?.map_err(ConnectError::Refused)
+}
+
+/// Returns the only frame that an operator sends on a new connection to either address of `relay`.
+pub fn encode_operator_request(job: &Job, relay: usize, request: OperatorRequest) -> Frame {
+    encode_hello(job, relay, Client::Operator(request))
+}
+
+/// Decodes the relay's answer to an operator request.
+pub fn decode_operator_response(frame: &Frame) -> Result<RelayStatus, ConnectError> {
+    decode_answer(frame)
+}

@@ -1,0 +1,149 @@
+//! Messages that end at the next hop. Each is a complete statement, so a later one replaces a lost one.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::Timestamp;
+use crate::{ConnectError, Frame, Ledger, RankSet};
+
+/// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
+pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) fn encode_hop_message(message: &impl Serialize) -> Frame {
+    Frame::encode_message(false, message)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RankMessage {
+    /// On the control connection. `ledger` is present if the relay's last status lacked one of its facts.
+    Heartbeat { timestamp: Timestamp, run_id: Option<u64>, ledger: Option<Ledger> },
+    /// On the bulk connection, after the frames that used the finished grants.
+    BulkReport {
+        /// Bytes read from this connection.
+        read_bytes: u64,
+        /// Grants on this connection that are used or declined. A rank finishes them in order.
+        finished_grant_count: u64,
+        /// For each site whose value changed: the bytes that the rank could send through this relay now.
+        backlogs: Vec<(usize, u64)>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RelayMessage {
+    /// On the control connection.
+    Status(Box<Status>),
+    /// On the bulk connection.
+    Grant(Grant),
+}
+
+/// Permission to send `length` bytes toward `site`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub site: usize,
+    pub length: u32,
+    /// The expected time from transmission to acknowledgment, with the relay's current queues.
+    pub expected_delay: Duration,
+}
+
+/// The byte counts of one end of a connection.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ByteCounts {
+    pub read: u64,
+    pub written: u64,
+}
+
+/// What a relay tells a rank. Ages are relative to `timestamp`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub timestamp: Timestamp,
+    /// The run of the rank's last heartbeat, to which `routes`, `heard` and `ledger` refer.
+    pub run_id: Option<u64>,
+    pub routes: Routes,
+    /// Sets of ranks, each with the age of the report that heard them.
+    pub heard: Vec<(Duration, RankSet)>,
+    pub ledger: Ledger,
+    /// Indexed by site.
+    pub links: Vec<LinkReport>,
+    /// The relay's end of the rank's bulk connection.
+    pub bulk_counts: ByteCounts,
+    /// Only before the rank has joined.
+    pub join_report: Option<JoinReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Routes {
+    /// The ranks, of any site, to which this relay can forward.
+    pub reachable: RankSet,
+    /// The subset with a path on which no relay is draining.
+    pub preferred: RankSet,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LinkReport {
+    pub round_trip_time: Duration,
+    /// The estimated capacity in bytes per second.
+    pub capacity: u64,
+    pub progress_age: Option<Duration>,
+}
+
+/// What may keep a rank from joining.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JoinReport {
+    /// Whether ranks of this site are heard in a run that they have not finished.
+    pub is_run_active: bool,
+    /// Silent peer relays, each with the last failure to dial it.
+    pub peer_errors: Vec<(usize, ConnectError)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// On the control connections.
+    Heartbeat(PeerHeartbeat),
+    /// On the control connections.
+    Report { timestamp: Timestamp, runs: Vec<RunReport> },
+    /// On a bulk stream. Its payload proves that full-size packets pass, and measures the link.
+    Padding,
+}
+
+/// Feedback about the receiver's traffic, several times a round trip.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PeerHeartbeat {
+    pub timestamp: Timestamp,
+    pub is_draining: bool,
+    /// Whether the sender knows that the receiver drains, and has no unconfirmed payload for it.
+    pub has_acknowledged_drain: bool,
+    /// The least queueing delay of the receiver's recent heartbeats.
+    pub queue_delay: Duration,
+    /// Bytes read from the bulk streams that changed, by stream id.
+    pub stream_counts: Vec<(u64, u64)>,
+    /// The most unconfirmed bytes that the receiver may have toward the sender.
+    pub window: u64,
+    /// The number of bulk streams that the sender needs.
+    pub stream_count: usize,
+    /// The sender's capacity estimate toward the receiver's site in bytes per second, or 0.
+    pub capacity: u64,
+    /// The sender's view of each relay of the receiver's site, through which these relays share the link.
+    pub sources: Vec<SourceReport>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SourceReport {
+    /// Heard and not draining.
+    pub is_serving: bool,
+    /// Bulk bytes read from that relay since the sender started.
+    pub read_bytes: u64,
+    /// That relay's last `PeerHeartbeat::capacity`.
+    pub capacity: u64,
+}
+
+/// A relay's own ranks in one run, or with `run_id` absent, those that have not joined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunReport {
+    pub run_id: Option<u64>,
+    /// Ranks to which the relay can deliver.
+    pub attached: RankSet,
+    /// Ranks whose last heartbeat is recent.
+    pub heard: RankSet,
+    pub ledger: Ledger,
+}

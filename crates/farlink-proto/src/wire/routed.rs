@@ -1,0 +1,183 @@
+//! Messages that travel from rank to rank. Relays read the [`Route`], and the segments only to convert byte order.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use farlink_codec::Layout;
+use serde::{Deserialize, Serialize};
+
+use crate::{Frame, Lane};
+
+/// The prefix of a routed frame's metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Route {
+    #[serde(with = "postcard::fixint::le")]
+    pub run_id: u64,
+    pub source: u32,
+    pub destination: u32,
+    /// Numbers the frames of one rank pair and direction that need a receipt. A resend has a new number.
+    pub transmission: Option<u64>,
+    pub lane: Lane,
+    /// Whether relays copy the frame to each of their control connections.
+    pub is_redundant: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Transfer(Transfer),
+    /// From a relay, on behalf of the destination: the frame is lost, or may be. It only advances the resend timer.
+    Dropped {
+        transmission: u64,
+        is_overflow: bool,
+    },
+    Join(JoinMessage),
+}
+
+pub(crate) fn encode_routed_frame(route: Route, body: &Body, payload: Bytes) -> Frame {
+    Frame { payload, ..Frame::encode_message(true, &(route, body)) }
+}
+
+/// Every part is idempotent, so frames may be lost, duplicated and reordered.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    pub receipts: Vec<Receipt>,
+    pub notices: Vec<Notice>,
+    /// The payload is the data of these segments, in order.
+    #[serde(with = "delta_encoding")]
+    pub segments: Vec<Segment>,
+}
+
+/// Acknowledges everything in one transmission, except the data of the `deferred` messages.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub transmission: u64,
+    pub deferred: Vec<u64>,
+}
+
+/// A statement of the receiver of messages, resent until it is acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// The deferred or synchronous message with this sequence number has matched a receive.
+    Matched(u64),
+    /// The message with this sequence number will never match, because the receiver is finalizing.
+    Rejected(u64),
+    /// Envelopes below this sequence number may be sent.
+    Credit(u64),
+}
+
+/// The envelope fields that consecutive messages usually have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MessageClass {
+    pub context: u64,
+    pub layout: Layout,
+    pub is_synchronous: bool,
+}
+
+/// An envelope, with or without a range of the message's data. Any segment can be the first to arrive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Segment {
+    pub sequence: u64,
+    pub class: MessageClass,
+    pub tag: u32,
+    pub message_length: u64,
+    pub chunk: Option<Chunk>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub offset: u64,
+    pub length: u32,
+    /// Covers the little-endian form of the values.
+    #[serde(with = "postcard::fixint::le")]
+    pub crc: u32,
+}
+
+impl Chunk {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length.into())
+    }
+}
+
+/// Returns the range of the payload that each segment has, or `None` if the segments and the payload disagree.
+pub(crate) fn locate_chunks(segments: &[Segment], payload_length: usize) -> Option<Vec<Range<usize>>> {
+    let mut end = 0;
+    let mut ranges = Vec::with_capacity(segments.len());
+    for segment in segments {
+        let start = end;
+        if let Some(chunk) = &segment.chunk {
+            if chunk.length == 0 || chunk.get_range().end > segment.message_length {
+                return None;
+            }
+            end += chunk.length as usize;
+        }
+        ranges.push(start..end);
+    }
+    (end == payload_length).then_some(ranges)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum JoinMessage {
+    /// From a rank to its site's first rank, the leader.
+    Request { incarnation: u64, contact: Vec<u8> },
+    /// From a leader to the other leaders. `run_id` is present once the sender has the digests of all sites.
+    Proposal { site_digest: u64, run_id: Option<u64> },
+    /// From a leader that has committed, in answer to a proposal.
+    Committed { run_id: u64 },
+    /// From a leader to a rank of its table.
+    Welcome { incarnation: u64, run_id: u64, contacts: Vec<Vec<u8>> },
+    /// From a leader that has committed, to a process that is not in its table.
+    Excluded { incarnation: u64 },
+}
+
+/// Encodes each segment relative to its predecessor, so that a run of envelopes costs about seven bytes for each.
+mod delta_encoding {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{Chunk, MessageClass, Segment};
+
+    pub fn serialize<S: Serializer>(segments: &[Segment], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(segments.iter().enumerate().map(|(index, segment)| {
+            let previous = index.checked_sub(1).map(|index| &segments[index]);
+            let sequence_delta = segment.sequence.wrapping_sub(previous.map_or(0, |previous| previous.sequence)) as i64;
+            let class = Some(&segment.class).filter(|class| previous.is_none_or(|previous| previous.class != **class));
+            (sequence_delta, class, segment.tag, segment.message_length, &segment.chunk)
+        }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Segment>, D::Error> {
+        let entries = Vec::<(i64, Option<MessageClass>, u32, u64, Option<Chunk>)>::deserialize(deserializer)?;
+        let mut segments: Vec<Segment> = Vec::with_capacity(entries.len());
+        for (sequence_delta, class, tag, message_length, chunk) in entries {
+            let previous = segments.last();
+            let sequence = previous.map_or(0, |previous| previous.sequence).wrapping_add(sequence_delta as u64);
+            let class = class.or_else(|| Some(previous?.class.clone())).ok_or(D::Error::missing_field("class"))?;
+            segments.push(Segment { sequence, class, tag, message_length, chunk });
+        }
+        Ok(segments)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_of_envelopes_is_compact_and_decodes_to_the_original() {
+        let create_segment = |index: u64| Segment {
+            sequence: (1 << 32) + (index ^ 1),
+            class: MessageClass {
+                context: u64::MAX - index / 500,
+                layout: Layout::primitive(8),
+                is_synchronous: false,
+            },
+            tag: 300,
+            message_length: 8000,
+            chunk: None,
+        };
+        let transfer = Transfer { segments: (0..1000).map(create_segment).collect(), ..Transfer::default() };
+        let frame = Frame::encode_message(true, &transfer);
+        assert!(frame.metadata.len() < 7100, "{}", frame.metadata.len());
+        assert_eq!(frame.decode_message::<Transfer>().unwrap().segments, transfer.segments);
+    }
+}
