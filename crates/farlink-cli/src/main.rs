@@ -9,6 +9,7 @@ use clap::{Parser, ValueEnum};
 use farlink_config::ConfigError;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::prelude::*;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -54,8 +55,9 @@ fn start_logging(format: LogFormat) {
         .with_default_directive(LevelFilter::INFO.into())
         .from_env_lossy();
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_target(false);
+    let rate_limiter = farlink_relay::LogRateLimiter::default();
     match format {
-        LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+        LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).finish().with(rate_limiter).init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).finish().with(rate_limiter).init(),
     }
 }

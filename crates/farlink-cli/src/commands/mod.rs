@@ -5,12 +5,14 @@
 mod completions;
 mod exec;
 mod init;
+mod relay;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Init(init::Arguments),
+    Relay(relay::Arguments),
     Exec(exec::Arguments),
     Completions(completions::Arguments),
 }
@@ -19,6 +21,7 @@ impl Command {
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Init(arguments) => init::run_command(arguments),
+            Self::Relay(arguments) => relay::run_command(arguments),
             Self::Exec(arguments) => exec::run_command(arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }

@@ -1,0 +1,87 @@
+//! `farlink relay`.
+
+use std::net::{AddrParseError, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farlink_config::{Job, Secret, parse_duration};
+use farlink_net::DriverOptions;
+use farlink_relay::{Relay, RelayOptions};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::iterator::Signals;
+
+const EXAMPLES: &str = "\
+Examples:
+  farlink relay --config job.toml --name ocean-1
+  farlink relay --config job.toml --name ocean-1 --metrics 9740 --log-format json
+
+SIGTERM or SIGINT drains the relay, which then exits with status 0.";
+
+/// Run one relay in the foreground
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// The job file
+    #[arg(long, value_name = "FILE", env = "FARLINK_CONFIG")]
+    config: PathBuf,
+    /// The relay's name in the job file
+    #[arg(long, value_name = "RELAY")]
+    name: String,
+    /// The longest drain after SIGTERM or SIGINT; senders resend whatever the relay still holds then
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_interval)]
+    drain_timeout: Duration,
+    /// Threads for bulk connections [default: the number of cores, at most 4]
+    #[arg(long, value_name = "COUNT", value_parser = 1..=DriverOptions::MAX_BULK_WORKER_COUNT as i64)]
+    threads: Option<i64>,
+    /// Serve Prometheus metrics without authentication; a bare port binds 127.0.0.1
+    #[arg(long, value_name = "[IP:]PORT", value_parser = parse_metrics_address)]
+    metrics: Option<SocketAddr>,
+    /// Append counters and measured memory to this file, as lines of JSON
+    #[arg(long, value_name = "FILE")]
+    statistics_file: Option<PathBuf>,
+    /// The time between two lines of --statistics-file
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_interval)]
+    #[arg(requires = "statistics_file")]
+    statistics_interval: Duration,
+    /// For fault tests: each SIGUSR1 flips one bit of a forwarded chunk
+    #[arg(long, hide = true)]
+    corrupt_on_sigusr1: bool,
+}
+
+/// Parses a duration that can be added to the current time, and that does not make a loop spin.
+pub fn parse_interval(text: &str) -> anyhow::Result<Duration> {
+    let duration = parse_duration(text)?;
+    anyhow::ensure!(
+        (Duration::from_millis(1)..=Duration::from_hours(720)).contains(&duration),
+        "out of range 1ms to 30days"
+    );
+    Ok(duration)
+}
+
+fn parse_metrics_address(text: &str) -> Result<SocketAddr, AddrParseError> {
+    text.parse::<u16>().map(|port| (Ipv4Addr::LOCALHOST, port).into()).or_else(|_| text.parse())
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let mut signals =
+        Signals::new([SIGTERM, SIGINT].into_iter().chain(arguments.corrupt_on_sigusr1.then_some(SIGUSR1)))?;
+    let job = Job::load(&arguments.config)?;
+    let index = job.require_relay(&arguments.name)?;
+    let secret = Secret::load(&job.secret_file)?;
+    let options = RelayOptions {
+        bulk_worker_count: arguments.threads.map(|count| count as usize),
+        metrics_address: arguments.metrics,
+        statistics: arguments.statistics_file.map(|path| (path, arguments.statistics_interval)),
+    };
+    let relay = Relay::start(Arc::new(job), index, &secret, options)?;
+    signals.forever().take_while(|signal| *signal == SIGUSR1).for_each(|_| relay.corrupt_next_chunk());
+    tracing::info!(timeout = ?arguments.drain_timeout, "draining before exit");
+    if relay.drain_and_stop("the relay is stopping", arguments.drain_timeout) {
+        tracing::info!("relay stopped after a complete drain");
+    } else {
+        tracing::warn!("relay stopped at --drain-timeout; senders resend what it still held");
+    }
+    Ok(ExitCode::SUCCESS)
+}

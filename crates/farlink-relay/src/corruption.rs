@@ -1,0 +1,54 @@
+//! Fault injection inside a relay, where TLS cannot detect it.
+
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, Network, RelayEngine, Time};
+
+/// Control frames have shorter payloads. They travel in several copies, so one corrupt copy would go unnoticed.
+const MIN_CHUNK_SIZE: usize = 16 << 10;
+
+/// A relay engine whose output can be corrupted on request. Without a request it changes nothing.
+pub(crate) struct CorruptibleEngine {
+    pub engine: RelayEngine,
+    /// The number of chunks still to corrupt.
+    pub corruption_count: u64,
+}
+
+impl Engine for CorruptibleEngine {
+    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {
+        let mut frame = self.engine.poll_frame(now, connection)?;
+        if self.corruption_count > 0 && frame.is_routed() && frame.payload.len() >= MIN_CHUNK_SIZE {
+            self.corruption_count -= 1;
+            let mut payload = frame.payload.to_vec();
+            payload[frame.payload.len() / 2] ^= 1;
+            frame.payload = payload.into();
+        }
+        Some(frame)
+    }
+
+    fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) {
+        self.engine.handle_connected(now, connection, segment_size);
+    }
+
+    fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId {
+        self.engine.handle_accepted(now, network, segment_size)
+    }
+
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        self.engine.handle_input(now, connection, byte_count, frames);
+    }
+
+    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
+        self.engine.handle_closed(now, connection, reason);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.engine.handle_timeout(now);
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.engine.poll_action()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.engine.poll_timeout()
+    }
+}

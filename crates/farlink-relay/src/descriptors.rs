@@ -1,0 +1,44 @@
+//! The limit on open files.
+
+use farlink_config::Job;
+use rustix::process::{Resource, Rlimit};
+
+/// A control and a bulk connection.
+const DESCRIPTORS_PER_RANK: u64 = 2;
+/// Bulk streams, control connections, and the attempts that replace them after a cut.
+const DESCRIPTORS_PER_PEER: u64 = 96;
+/// Listeners, event loops, sensors, operators and standard streams.
+const FIXED_DESCRIPTOR_COUNT: u64 = 64;
+
+/// Returns the number of descriptors that `job.relays[relay]` needs, also while both listeners are flooded.
+pub fn count_required_descriptors(job: &Job, relay: usize) -> u64 {
+    let site = &job.sites[job.relays[relay].site];
+    let peer_count = (job.relays.len() - site.relays.len()) as u64;
+    DESCRIPTORS_PER_RANK * site.ranks.len() as u64
+        + DESCRIPTORS_PER_PEER * peer_count
+        + 2 * farlink_net::MAX_HANDSHAKE_COUNT as u64
+        + FIXED_DESCRIPTOR_COUNT
+}
+
+/// The hard `RLIMIT_NOFILE` is too low for a relay.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the limit on open files is {limit}, and relay {relay:?} requires {required}; raise the hard limit \
+     (`ulimit -Hn`, or LimitNOFILE under systemd) on its gateway"
+)]
+pub struct DescriptorLimit {
+    relay: String,
+    limit: u64,
+    required: u64,
+}
+
+impl DescriptorLimit {
+    /// Raises this process's soft limit to its hard limit, and returns that limit if it suffices for the relay.
+    pub fn raise_limit(job: &Job, relay: usize) -> Result<u64, Self> {
+        let Rlimit { current, maximum } = rustix::process::getrlimit(Resource::Nofile);
+        let result = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let limit = if result.is_ok() { maximum } else { current }.unwrap_or(u64::MAX);
+        let required = count_required_descriptors(job, relay);
+        if limit >= required { Ok(limit) } else { Err(Self { relay: job.relays[relay].name.clone(), limit, required }) }
+    }
+}

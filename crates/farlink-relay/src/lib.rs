@@ -1,0 +1,21 @@
+//! The gateway process: a [`RelayEngine`](farlink_proto::RelayEngine) on a driver, with sensors, logs and metrics.
+//!
+//! A relay holds nothing that ranks cannot restore, so it may be killed and restarted at any moment.
+
+mod corruption;
+mod descriptors;
+mod health;
+mod listeners;
+mod logging;
+mod memory;
+mod metrics;
+mod relay;
+mod sample;
+mod sensor;
+
+pub use descriptors::{DescriptorLimit, count_required_descriptors};
+pub use health::find_silent_ranks;
+pub use logging::LogRateLimiter;
+pub use relay::{Relay, RelayOptions, StartError};
+pub use sample::Sample;
+pub use sensor::read_sensor;

@@ -1,0 +1,72 @@
+//! The choice of the addresses that a relay binds.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::time::{Duration, Instant};
+
+use farlink_config::{Address, Relay};
+use farlink_net::Listener;
+use farlink_proto::Network;
+
+use crate::StartError;
+
+/// A killed predecessor holds its ports until the kernel has torn the process down.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Binds the relay's address on `network`: every address of a host name that belongs to this machine.
+pub(crate) fn bind_listeners(relay: &Relay, network: Network) -> Result<Vec<Listener>, StartError> {
+    let (side, name, is_explicit) = match network {
+        Network::Lan => ("lan", relay.get_lan_listen_address(), relay.lan_listen.is_some()),
+        Network::Wan => ("wan", relay.get_wan_listen_address(), relay.wan_listen.is_some()),
+    };
+    let create_error = |source| {
+        let key = format!("{side}_{}", if is_explicit { "listen" } else { "address" });
+        StartError::Listen { relay: relay.name.clone(), key, address: name.clone(), source }
+    };
+    let mut addresses: Vec<_> = name.to_socket_addrs().map_err(create_error)?.collect();
+    addresses.sort_unstable();
+    addresses.dedup();
+    // Debian and others map a machine's own name to 127.0.1.1, which no other machine could dial.
+    let is_own_name = matches!(name, Address::Name { host, .. } if host != "localhost")
+        && addresses.iter().all(|address| address.ip().is_loopback());
+    let result = match bind_local_addresses(if is_own_name && !is_explicit { &[] } else { &addresses }, network) {
+        // Behind NAT, the address that peers dial is on none of the gateway's interfaces.
+        Err(error) if is_foreign_address(&error) && !is_explicit && (is_own_name || network == Network::Wan) => {
+            tracing::info!(address = %name, "{side}_address is on no network interface; listening on all of them");
+            let wildcard: IpAddr = if addresses.iter().any(SocketAddr::is_ipv4) {
+                Ipv4Addr::UNSPECIFIED.into()
+            } else {
+                Ipv6Addr::UNSPECIFIED.into()
+            };
+            bind_local_addresses(&[(wildcard, name.get_port()).into()], network)
+        }
+        result => result,
+    };
+    result.map_err(create_error)
+}
+
+fn is_foreign_address(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::AddrNotAvailable || error.raw_os_error() == Some(libc::EAFNOSUPPORT)
+}
+
+fn bind_local_addresses(addresses: &[SocketAddr], network: Network) -> io::Result<Vec<Listener>> {
+    let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+    let mut listeners = Vec::new();
+    for address in addresses {
+        loop {
+            match Listener::bind_address(*address, network) {
+                Ok(listener) => break listeners.push(listener),
+                Err(error) if is_foreign_address(&error) => break,
+                Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => {
+                    std::thread::sleep(PORT_RETRY_INTERVAL);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    if listeners.is_empty() {
+        return Err(io::Error::new(ErrorKind::AddrNotAvailable, "it is not an address of this machine"));
+    }
+    Ok(listeners)
+}

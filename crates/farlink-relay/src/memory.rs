@@ -1,0 +1,54 @@
+//! Measurements of this process's memory, as the kernel accounts it.
+#![allow(unsafe_code)]
+
+use std::os::fd::RawFd;
+use std::{fs, io};
+
+/// Returns the resident set size in bytes.
+pub(crate) fn measure_resident_bytes() -> io::Result<u64> {
+    let text = fs::read_to_string("/proc/self/statm")?;
+    let page_count = text.split_whitespace().nth(1).and_then(|field| field.parse::<u64>().ok());
+    Ok(page_count.ok_or(io::ErrorKind::InvalidData)? * rustix::param::page_size() as u64)
+}
+
+/// Returns the bytes in the send and receive queues of all of this process's sockets, with their overhead.
+pub(crate) fn measure_socket_bytes() -> io::Result<u64> {
+    let descriptors = fs::read_dir("/proc/self/fd")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    Ok(descriptors.filter_map(read_socket_bytes).sum())
+}
+
+/// Returns `None` if `descriptor` is not a socket, or has just been closed.
+fn read_socket_bytes(descriptor: RawFd) -> Option<u64> {
+    let mut values = [0u32; libc::SK_MEMINFO_BACKLOG as usize + 1];
+    let mut size = size_of_val(&values) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes to `values`, and reading an option changes no descriptor.
+    let result = unsafe {
+        libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, values.as_mut_ptr().cast(), &mut size)
+    };
+    let indexes = [libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_WMEM_QUEUED, libc::SK_MEMINFO_BACKLOG];
+    (result == 0).then(|| indexes.iter().map(|index| u64::from(values[*index as usize])).sum())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn unread_bytes_count_as_socket_memory() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _receiver = listener.accept().unwrap();
+        sender.set_nonblocking(true).unwrap();
+        let written_size = sender.write(&vec![0; 1 << 20]).unwrap();
+        assert!(measure_socket_bytes().unwrap() >= written_size as u64);
+    }
+
+    #[test]
+    fn touched_pages_count_as_resident() {
+        let buffer = std::hint::black_box(vec![1u8; 64 << 20]);
+        assert!((buffer.len()..8 * buffer.len()).contains(&(measure_resident_bytes().unwrap() as usize)));
+    }
+}

@@ -1,0 +1,157 @@
+//! Prometheus metrics, in the OpenMetrics text format.
+
+use std::fmt;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use farlink_config::{AlarmLevel, Job};
+use farlink_net::AcceptStatistics;
+use farlink_proto::{DrainState, RankSet, RelayStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::encoding::{EncodeMetric, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::logging::SUPPRESSED_LINE_COUNT;
+use crate::memory;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REQUEST_SIZE: u64 = 8 << 10;
+
+/// Everything that one scrape reports.
+#[derive(Debug)]
+pub(crate) struct Snapshot {
+    pub job: Arc<Job>,
+    pub status: RelayStatus,
+    pub accept_statistics: AcceptStatistics,
+    /// The name, level and current reading of each sensor.
+    pub sensors: Vec<(String, AlarmLevel, Option<f64>)>,
+}
+
+/// Answers one HTTP request, whatever its path.
+pub(crate) fn serve_request(mut stream: TcpStream, take_snapshot: impl FnOnce() -> Snapshot) -> io::Result<()> {
+    stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+    stream.set_write_timeout(Some(REQUEST_TIMEOUT))?;
+    let mut lines = BufReader::new((&stream).take(MAX_REQUEST_SIZE)).lines();
+    while !lines.next().ok_or(io::ErrorKind::InvalidData)??.is_empty() {}
+    let mut registry = Registry::with_prefix("farlink");
+    registry.register_collector(Box::new(take_snapshot()));
+    let mut body = String::new();
+    text::encode(&mut body, &registry).map_err(io::Error::other)?;
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let headers = format!("Content-Type: {content_type}\r\nContent-Length: {}\r\nConnection: close", body.len());
+    stream.write_all(format!("HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}").as_bytes())
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.encode_counters(&mut encoder)?;
+        self.encode_gauges(&mut encoder)?;
+        self.encode_families(&mut encoder)
+    }
+}
+
+impl Snapshot {
+    fn encode_counters(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (engine, accept) = (&self.status.statistics, &self.accept_statistics);
+        for (name, help, value) in [
+            ("outbound_bytes", "Bulk bytes forwarded to other sites.", engine.outbound_bytes),
+            ("inbound_bytes", "Bulk bytes forwarded to this site's ranks.", engine.inbound_bytes),
+            ("converted_bytes", "Bytes whose byte order was converted.", engine.converted_bytes),
+            ("control_frames", "Control frames forwarded.", engine.control_frames),
+            ("dropped_frames", "Frames dropped for lack of a route or of memory.", engine.dropped_frames),
+            ("corrupt_frames", "Frames that failed a checksum.", engine.corrupt_frames),
+            ("expired_grants", "Grants that a rank did not use in time.", engine.expired_grants),
+            ("replaced_connections", "Stalled wide-area connections replaced.", engine.replaced_connections),
+            ("peer_suspicions", "Times that a peer relay fell silent.", engine.peer_suspicions),
+            ("authentication_failures", "Handshakes with another secret.", accept.authentication_failures),
+            ("failed_handshakes", "Other failed inbound handshakes.", accept.failed_handshakes),
+            ("accept_errors", "Failed accept calls.", accept.accept_errors),
+            ("suppressed_log_lines", "Log lines over the rate limit.", SUPPRESSED_LINE_COUNT.load(Ordering::Relaxed)),
+        ] {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Counter)?)?;
+        }
+        Ok(())
+    }
+
+    fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let Self { job, status, .. } = self;
+        let run = status.runs.first();
+        let silent_rank_count = run.map_or(0, |run| crate::find_silent_ranks(job, run).count_ranks());
+        let count_ranks = |ranks: &RankSet| Some(ranks.count_ranks() as u64);
+        for (name, help, value) in [
+            ("uptime_seconds", "Time since the relay started.", Some(status.uptime.as_secs())),
+            ("draining", "1 while draining or drained.", Some((status.drain_state != DrainState::Serving).into())),
+            ("held_bytes", "Payload that the relay holds.", Some(status.statistics.held_bytes)),
+            ("resident_bytes", "Resident set size.", memory::measure_resident_bytes().ok()),
+            ("socket_bytes", "Kernel memory in socket queues.", memory::measure_socket_bytes().ok()),
+            ("reachable_ranks", "Ranks of all sites that the relay reaches.", count_ranks(&status.reachable)),
+            ("silent_ranks", "Unfinished ranks of the latest run that are not heard.", Some(silent_rank_count as u64)),
+            ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.ledger.verdicts.len() as u64))),
+            ("failure_timeout_seconds", "The job's failure_timeout.", Some(job.failure_timeout.as_secs())),
+        ] {
+            if let Some(value) = value {
+                ConstGauge::new(value as f64).encode(encoder.encode_descriptor(
+                    name,
+                    help,
+                    None,
+                    MetricType::Gauge,
+                )?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_families(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let Self { job, status, sensors, .. } = self;
+        let peers: Vec<_> = status.peers.iter().map(|peer| (&*job.relays[peer.relay].name, peer)).collect();
+        let mut family = Family { encoder, label: "peer", members: &peers };
+        family.encode_gauge("peer_up", "1 while the peer relay is heard.", |peer| Some(f64::from(peer.is_live)))?;
+        family.encode_gauge("peer_round_trip_seconds", "Smoothed round-trip time.", |peer| {
+            peer.round_trip_time.map(|time| time.as_secs_f64())
+        })?;
+
+        let links: Vec<_> = status.links.iter().map(|link| (&*job.sites[link.site].name, link)).collect();
+        let mut family = Family { encoder, label: "site", members: &links };
+        family
+            .encode_gauge("link_backlog_bytes", "Bytes that wait in ranks.", |link| Some(link.backlog_bytes as f64))?;
+        family
+            .encode_gauge("link_queue_delay_seconds", "Queueing delay.", |link| Some(link.queue_delay.as_secs_f64()))?;
+        family.encode_gauge("link_stall_seconds", "Time without two-way progress.", |link| {
+            Some(link.progress_age.unwrap_or(status.uptime).as_secs_f64())
+        })?;
+
+        let sensors: Vec<_> = sensors.iter().map(|(name, level, reading)| (&**name, (*level, *reading))).collect();
+        let mut family = Family { encoder, label: "sensor", members: &sensors };
+        family.encode_gauge("sensor_reading", "The current reading.", |(_, reading)| *reading)?;
+        family.encode_gauge("sensor_up", "1 while readable.", |(_, reading)| Some(f64::from(reading.is_some())))?;
+        family.encode_gauge("sensor_alarm", "0 normal, 1 warning, 2 critical.", |(level, _)| {
+            Some(f64::from(*level as u8))
+        })
+    }
+}
+
+/// Gauges with one label. The job file restricts names to characters that need no escaping.
+struct Family<'a, 'b, T> {
+    encoder: &'a mut DescriptorEncoder<'b>,
+    label: &'a str,
+    members: &'a [(&'a str, T)],
+}
+
+impl<T> Family<'_, '_, T> {
+    fn encode_gauge(&mut self, name: &str, help: &str, get_value: impl Fn(&T) -> Option<f64>) -> fmt::Result {
+        let mut encoder = self.encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for (member_name, member) in self.members {
+            if let Some(value) = get_value(member) {
+                ConstGauge::new(value).encode(encoder.encode_family(&[(self.label, *member_name)])?)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! A running relay and its auxiliary threads, none of which forwards traffic.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak, mpsc};
+use std::time::{Duration, Instant};
+
+use farlink_config::{Address, Job, Secret};
+use farlink_net::{Driver, DriverOptions};
+use farlink_proto::{DrainState, Network, RelayEngine};
+use parking_lot::Mutex;
+
+use crate::corruption::CorruptibleEngine;
+use crate::listeners::bind_listeners;
+use crate::logging::{SUPPRESSED_LINE_COUNT, log_event};
+use crate::sensor::SensorState;
+use crate::{DescriptorLimit, Sample, memory, metrics};
+
+const MAX_DEFAULT_BULK_WORKER_COUNT: usize = 4;
+/// Events wait here for the log, so that a blocked standard error never blocks forwarding.
+const EVENT_QUEUE_LENGTH: usize = 256;
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The settings of one relay process that are not in the job file.
+#[derive(Clone, Debug, Default)]
+pub struct RelayOptions {
+    /// The number of threads for bulk connections. The default is one for each available core, at most 4.
+    pub bulk_worker_count: Option<usize>,
+    /// The address on which to serve Prometheus metrics, without authentication.
+    pub metrics_address: Option<SocketAddr>,
+    /// A file to which to append a [`Sample`] as one line of JSON, and the interval between samples.
+    pub statistics: Option<(PathBuf, Duration)>,
+}
+
+/// The reason why a relay cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StartError {
+    #[error(transparent)]
+    DescriptorLimit(#[from] DescriptorLimit),
+    #[error("relay {relay:?} cannot listen on {key} {address}")]
+    Listen { relay: String, key: String, address: Address, source: io::Error },
+    #[error("cannot serve metrics on {0}")]
+    Metrics(SocketAddr, #[source] io::Error),
+    #[error("cannot open the statistics file {0}")]
+    StatisticsFile(PathBuf, #[source] io::Error),
+    #[error("cannot start the relay's threads")]
+    Threads(#[from] io::Error),
+}
+
+/// The inputs of the decision to drain, other than an operator's request.
+struct Health {
+    sensors: Vec<SensorState>,
+    stop_reason: Option<String>,
+}
+
+/// A running relay. Dropping it closes its connections without a drain.
+pub struct Relay {
+    job: Arc<Job>,
+    driver: Driver<CorruptibleEngine>,
+    health: Mutex<Health>,
+    statistics_file: Mutex<Option<File>>,
+}
+
+impl Relay {
+    /// Binds the addresses of `job.relays[index]` and starts to forward.
+    pub fn start(job: Arc<Job>, index: usize, secret: &Secret, options: RelayOptions) -> Result<Arc<Self>, StartError> {
+        DescriptorLimit::raise_limit(&job, index)?;
+        let settings = &job.relays[index];
+        let mut listeners = bind_listeners(settings, Network::Lan)?;
+        listeners.extend(bind_listeners(settings, Network::Wan)?);
+        let metrics_listener = (options.metrics_address)
+            .map(|address| TcpListener::bind(address).map_err(|error| StartError::Metrics(address, error)))
+            .transpose()?;
+        let statistics_file = options.statistics.as_ref().map(|(path, _)| {
+            let result = OpenOptions::new().create(true).append(true).open(path);
+            result.map_err(|error| StartError::StatisticsFile(path.clone(), error))
+        });
+        let statistics_file = Mutex::new(statistics_file.transpose()?);
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let bulk_worker_count = options.bulk_worker_count.unwrap_or(core_count.min(MAX_DEFAULT_BULK_WORKER_COUNT));
+
+        let driver = start_driver(
+            index,
+            DriverOptions { bulk_worker_count, listeners, ..DriverOptions::new(job.clone(), secret) },
+        )?;
+        let sensors = job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&settings.name));
+        let states = sensors.clone().map(|sensor| SensorState::new(sensor.clone(), Instant::now())).collect();
+        let health = Mutex::new(Health { sensors: states, stop_reason: None });
+        let relay = Arc::new(Self { job: job.clone(), driver, health, statistics_file });
+
+        for (sensor_index, sensor) in sensors.cloned().enumerate() {
+            relay.spawn_periodic_task("farlink-sensor", sensor.interval, move |relay| {
+                let result = crate::read_sensor(&sensor);
+                relay
+                    .upgrade()?
+                    .update_health(|health| health.sensors[sensor_index].record_result(result, Instant::now()));
+                Some(())
+            })?;
+        }
+        relay.spawn_refresh_task()?;
+        if let Some((_, interval)) = options.statistics {
+            relay.spawn_periodic_task("farlink-sample", interval, |relay| {
+                relay.upgrade().map(|relay| relay.write_sample())
+            })?;
+        }
+        if let Some(listener) = metrics_listener {
+            relay.spawn_metrics_task(listener)?;
+        }
+        tracing::info!(
+            relay = settings.name,
+            lan = %settings.get_lan_listen_address(),
+            wan = %settings.get_wan_listen_address(),
+            version = env!("CARGO_PKG_VERSION"),
+            "relay is listening"
+        );
+        Ok(relay)
+    }
+
+    /// Drains for at most `timeout`, then closes every connection. Returns whether the drain completed.
+    pub fn drain_and_stop(&self, reason: &str, timeout: Duration) -> bool {
+        let deadline = Instant::now() + timeout;
+        self.update_health(|health| health.stop_reason = Some(reason.to_owned()));
+        let is_drained = loop {
+            let is_drained = self.driver.with_engine(|inner, _| inner.engine.get_drain_state()) == DrainState::Drained;
+            if is_drained || Instant::now() >= deadline {
+                break is_drained;
+            }
+            std::thread::sleep(DRAIN_POLL_INTERVAL);
+        };
+        self.write_sample();
+        self.driver.shut_down(FLUSH_TIMEOUT);
+        is_drained
+    }
+
+    /// Flips one payload bit of the next chunk that this relay forwards, for fault tests.
+    pub fn corrupt_next_chunk(&self) {
+        self.driver.with_engine(|inner, _| inner.corruption_count += 1);
+    }
+
+    /// Applies `update`, and passes the resulting drain reasons and sensor lines to the engine.
+    fn update_health(&self, update: impl FnOnce(&mut Health)) {
+        let mut health = self.health.lock();
+        update(&mut health);
+        let alarms = health.sensors.iter().filter_map(SensorState::get_drain_reason);
+        let reasons = alarms.chain(health.stop_reason.clone()).collect();
+        let annotations = health.sensors.iter().map(|sensor| sensor.format_annotation(Instant::now())).collect();
+        self.driver.with_engine(|inner, now| {
+            inner.engine.set_drain_reasons(now, reasons);
+            inner.engine.set_annotations(annotations);
+        });
+    }
+
+    fn write_sample(&self) {
+        let mut file = self.statistics_file.lock();
+        let Some(file) = file.as_mut() else { return };
+        let result =
+            self.take_sample().and_then(|sample| file.write_all((serde_json::to_string(&sample)? + "\n").as_bytes()));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot append to the statistics file");
+        }
+    }
+
+    fn take_sample(&self) -> io::Result<Sample> {
+        let (resident_bytes, socket_bytes) = (memory::measure_resident_bytes()?, memory::measure_socket_bytes()?);
+        let process_id = std::process::id();
+        Ok(self.driver.with_engine(|inner, now| Sample {
+            monotonic_nanoseconds: now.0,
+            process_id,
+            resident_bytes,
+            socket_bytes,
+            drain_state: inner.engine.get_drain_state(),
+            statistics: inner.engine.get_statistics(),
+        }))
+    }
+
+    fn take_snapshot(&self) -> metrics::Snapshot {
+        let summarize_sensor = |state: &SensorState| {
+            (state.sensor.name.clone(), state.level, state.get_result(Instant::now()).and_then(Result::ok))
+        };
+        let sensors = self.health.lock().sensors.iter().map(summarize_sensor).collect();
+        let status = self.driver.with_engine(|inner, now| inner.engine.get_status(now));
+        metrics::Snapshot {
+            job: self.job.clone(),
+            status,
+            accept_statistics: self.driver.get_accept_statistics(),
+            sensors,
+        }
+    }
+
+    /// Publishes sensors whose thread is blocked, and reports suppressed log lines.
+    fn spawn_refresh_task(self: &Arc<Self>) -> io::Result<()> {
+        const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+        let (mut reported_count, mut report_time) = (0, Instant::now());
+        self.spawn_periodic_task("farlink-refresh", REFRESH_INTERVAL, move |relay| {
+            let suppressed_count = SUPPRESSED_LINE_COUNT.load(Ordering::Relaxed);
+            if suppressed_count > reported_count && report_time.elapsed() >= REPORT_INTERVAL {
+                tracing::warn!(line_count = suppressed_count - reported_count, "suppressed repeated log lines");
+                (reported_count, report_time) = (suppressed_count, Instant::now());
+            }
+            relay.upgrade().map(|relay| relay.update_health(|_| ()))
+        })
+    }
+
+    /// Serves one request at a time, with a pause that bounds the load that scrapes put on the engine's lock.
+    fn spawn_metrics_task(self: &Arc<Self>, listener: TcpListener) -> io::Result<()> {
+        tracing::info!(address = %listener.local_addr()?, "serving metrics");
+        self.spawn_periodic_task("farlink-metrics", Duration::from_millis(20), move |relay| {
+            let (connection, relay) = (listener.accept(), relay.upgrade()?);
+            if let Err(error) =
+                connection.and_then(|(stream, _)| metrics::serve_request(stream, || relay.take_snapshot()))
+            {
+                tracing::debug!(%error, "a metrics request failed");
+            }
+            Some(())
+        })
+    }
+
+    /// Repeats `task` on a new thread until it returns `None`. A blocked task does not keep the relay alive.
+    fn spawn_periodic_task(
+        self: &Arc<Self>,
+        name: &str,
+        interval: Duration,
+        mut task: impl FnMut(&Weak<Self>) -> Option<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let relay = Arc::downgrade(self);
+        let repeat_task = move || {
+            while task(&relay).is_some() {
+                std::thread::sleep(interval);
+            }
+        };
+        std::thread::Builder::new().name(name.into()).spawn(repeat_task).map(drop)
+    }
+}
+
+fn start_driver(index: usize, options: DriverOptions) -> io::Result<Driver<CorruptibleEngine>> {
+    let job = options.job.clone();
+    let engine = RelayEngine::new(farlink_net::read_clock(), job.clone(), index, rand::random());
+    let (sender, receiver) = mpsc::sync_channel(EVENT_QUEUE_LENGTH);
+    let log_events = move || receiver.iter().for_each(|event| log_event(&job, &event));
+    std::thread::Builder::new().name("farlink-log".into()).spawn(log_events)?;
+    Driver::start(CorruptibleEngine { engine, corruption_count: 0 }, options, move |inner, _| {
+        while let Some(event) = inner.engine.poll_event() {
+            if sender.try_send(event).is_err() {
+                SUPPRESSED_LINE_COUNT.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    })
+}

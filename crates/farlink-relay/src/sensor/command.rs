@@ -1,0 +1,81 @@
+//! Runs a site's sensor command with bounded time and output.
+
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+
+use super::source::MAX_OUTPUT_SIZE;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Returns the standard output of a successful command. No process of its group is left running.
+pub(super) fn capture_output(arguments: &[String], timeout: Duration) -> Result<Vec<u8>, String> {
+    let (program, arguments) = arguments.split_first().ok_or("the command has no program")?;
+    let run_command = || {
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
+        let mut child = command.spawn()?;
+        let output = read_until_exit(&mut child, timeout);
+        // The child is not reaped yet, so its id still names this group.
+        let _ = rustix::process::kill_process_group(Pid::from_child(&child), Signal::KILL);
+        let status = child.wait()?;
+        output.and_then(|output| if status.success() { Ok(output) } else { Err(io::Error::other(status.to_string())) })
+    };
+    run_command().map_err(|error| format!("{program}: {error}"))
+}
+
+/// Waits for the exit, not for the end of the pipe, which a background process may hold open.
+fn read_until_exit(child: &mut Child, timeout: Duration) -> io::Result<Vec<u8>> {
+    let deadline = Instant::now() + timeout;
+    let pipe = child.stdout.take().expect("standard output is piped");
+    rustix::io::ioctl_fionbio(&pipe, true)?;
+    let (mut pipe, mut output) = (pipe.take(MAX_OUTPUT_SIZE as u64 + 1), Vec::new());
+    loop {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let has_exited = rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), options)?.is_some();
+        match pipe.read_to_end(&mut output) {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            _ if output.len() > MAX_OUTPUT_SIZE => {
+                return Err(io::Error::other(format!("the output exceeds {MAX_OUTPUT_SIZE} bytes")));
+            }
+            _ if has_exited => return Ok(output),
+            _ if Instant::now() >= deadline => return Err(io::Error::other(format!("no exit within {timeout:?}"))),
+            _ => std::thread::sleep(POLL_INTERVAL),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+    fn run_script(script: &str, timeout: Duration) -> Result<Vec<u8>, String> {
+        capture_output(&["sh", "-c", script].map(String::from), timeout)
+    }
+
+    #[test]
+    fn each_misbehavior_is_named() {
+        assert_eq!(run_script("echo 42; exit 3", LONG_TIMEOUT).unwrap_err(), "sh: exit status: 3");
+        assert_eq!(run_script("yes", LONG_TIMEOUT).unwrap_err(), "sh: the output exceeds 4096 bytes");
+        assert_eq!(run_script("sleep 600", Duration::from_millis(50)).unwrap_err(), "sh: no exit within 50ms");
+        assert!(
+            capture_output(&["/nonexistent".into()], LONG_TIMEOUT).unwrap_err().starts_with("/nonexistent: No such")
+        );
+    }
+
+    #[test]
+    fn background_process_neither_blocks_the_reading_nor_survives_it() {
+        let output = run_script("sleep 600 & echo $!", LONG_TIMEOUT).unwrap();
+        let path = format!("/proc/{}/stat", String::from_utf8(output).unwrap().trim());
+        let deadline = Instant::now() + LONG_TIMEOUT;
+        while std::fs::read_to_string(&path).is_ok_and(|text| !text.contains(") Z")) {
+            assert!(Instant::now() < deadline, "the background process is still running");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The polling of sensors. A source that fails or hangs is reported, and never changes the alarm level.
+
+mod command;
+mod source;
+
+use std::time::{Duration, Instant};
+
+use farlink_config::{Alarm, AlarmLevel, Sensor};
+
+pub use source::read_sensor;
+
+/// The time that one reading may take.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a relay knows about one sensor.
+pub(crate) struct SensorState {
+    pub sensor: Sensor,
+    pub level: AlarmLevel,
+    alarm: Alarm,
+    /// The last valid reading at the time when the alarm level last changed.
+    alarm_reading: f64,
+    last_result: Option<Result<f64, String>>,
+    update_time: Instant,
+}
+
+impl SensorState {
+    pub fn new(sensor: Sensor, now: Instant) -> Self {
+        let alarm = Alarm::new(sensor.thresholds);
+        Self { sensor, level: AlarmLevel::Normal, alarm, alarm_reading: 0.0, last_result: None, update_time: now }
+    }
+
+    /// Records the result of one poll, and logs a change of the level or of the source's health.
+    pub fn record_result(&mut self, result: Result<f64, String>, now: Instant) {
+        let (sensor, was_failing) = (&self.sensor.name, matches!(self.last_result, Some(Err(_))));
+        match &result {
+            Err(error) if !was_failing => tracing::warn!(sensor, error, "cannot read sensor"),
+            Err(_) => {}
+            &Ok(reading) => {
+                if was_failing {
+                    tracing::info!(sensor, reading, "sensor is readable again");
+                }
+                let level = self.alarm.handle_reading(reading);
+                if std::mem::replace(&mut self.level, level) != level {
+                    self.alarm_reading = reading;
+                    tracing::warn!(sensor, reading, alarm = ?level, "sensor alarm level changed");
+                }
+            }
+        }
+        (self.last_result, self.update_time) = (Some(result), now);
+    }
+
+    /// Returns the current reading, or the reason why there is none. `None` precedes the first result.
+    pub fn get_result(&self, now: Instant) -> Option<Result<f64, String>> {
+        let age = now.saturating_duration_since(self.update_time);
+        // A read from a file or a driver cannot be interrupted, so its thread may never report.
+        if age > self.sensor.interval + 2 * READ_TIMEOUT {
+            return Some(Err(format!("the read has been blocked for {} s", age.as_secs())));
+        }
+        self.last_result.clone()
+    }
+
+    pub fn get_drain_reason(&self) -> Option<String> {
+        let Self { sensor, level, alarm_reading, .. } = self;
+        (*level != AlarmLevel::Normal).then(|| format!("sensor {} reached {alarm_reading} ({level:?})", sensor.name))
+    }
+
+    pub fn format_annotation(&self, now: Instant) -> String {
+        match self.get_result(now) {
+            None => format!("sensor {}: no reading yet", self.sensor.name),
+            Some(Ok(reading)) => format!("sensor {}: {reading} ({:?})", self.sensor.name, self.level),
+            Some(Err(error)) => format!("sensor {}: unreadable: {error} ({:?})", self.sensor.name, self.level),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farlink_config::{SensorSource, Thresholds};
+
+    use super::*;
+
+    pub fn create_sensor(source: SensorSource) -> Sensor {
+        let thresholds = Thresholds { clear: 75.0, warning: 85.0, critical: 95.0 };
+        Sensor { name: "cpu".into(), relays: Vec::new(), source, thresholds, interval: Duration::from_secs(1) }
+    }
+
+    #[test]
+    fn failures_neither_raise_nor_clear_an_alarm() {
+        let now = Instant::now();
+        let mut state = SensorState::new(create_sensor(SensorSource::File("unused".into())), now);
+        for (reading, expected) in [(20.0, None), (99.0, Some("sensor cpu reached 99 (Critical)"))] {
+            state.record_result(Ok(reading), now);
+            (0..10).for_each(|_| state.record_result(Err("broken".into()), now));
+            assert_eq!(state.get_drain_reason().as_deref(), expected);
+            assert!(state.format_annotation(now).contains("unreadable: broken"));
+        }
+    }
+
+    #[test]
+    fn blocked_read_does_not_show_the_old_reading() {
+        let now = Instant::now();
+        let mut state = SensorState::new(create_sensor(SensorSource::File("unused".into())), now);
+        state.record_result(Ok(20.0), now);
+        assert_eq!(state.format_annotation(now + Duration::from_secs(21)), "sensor cpu: 20 (Normal)");
+        assert!(state.format_annotation(now + Duration::from_secs(22)).contains("blocked for 22 s"));
+    }
+}
