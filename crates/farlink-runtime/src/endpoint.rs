@@ -1,0 +1,280 @@
+//! Routes operations to the local or the wide-area path.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Instant;
+
+use farlink_config::{ConfigError, Job};
+use farlink_proto::{
+    Envelope, Error, FinalizeReport, Pattern, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest,
+};
+use parking_lot::Mutex;
+
+use crate::local::{Listeners, LocalEndpoint};
+use crate::notifier::Notifier;
+use crate::wildcard::{Target, split_receive};
+use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
+
+/// A message that [`Endpoint::claim_message`] removed from matching.
+#[derive(Debug)]
+pub struct ClaimedMessage(Claim);
+
+#[derive(Debug)]
+enum Claim {
+    Local { envelope: Envelope, sequence: u64 },
+    WideArea(farlink_proto::ClaimedMessage),
+}
+
+impl ClaimedMessage {
+    /// Returns the message's envelope.
+    pub fn get_envelope(&self) -> Envelope {
+        match &self.0 {
+            Claim::Local { envelope, .. } => *envelope,
+            Claim::WideArea(message) => message.get_envelope(),
+        }
+    }
+}
+
+/// One rank's connection to every rank of its job. Any number of threads may use it at once.
+///
+/// Ranks are world ranks. Posting never blocks, and every result, also an immediate error, is that of the returned
+/// [`Request`]. Dropping the endpoint without [`finalize`](Self::finalize) is, for the other ranks, this rank's death;
+/// its incomplete requests then fail.
+pub struct Endpoint {
+    job: Arc<Job>,
+    rank: u32,
+    run_id: u64,
+    site_ranks: Range<u32>,
+    site_set: RankSet,
+    local: LocalEndpoint,
+    wide_area: WideAreaEndpoint,
+    notifier: Arc<Notifier>,
+    /// Wildcard receives that one path has claimed, and that the other may still hold.
+    decided_wildcards: (Sender<Request>, Mutex<Receiver<Request>>),
+}
+
+impl Endpoint {
+    /// Blocks until every rank of the job has joined, for at most the job's `join_timeout`.
+    pub fn join(options: JoinOptions) -> Result<Self, StartError> {
+        let (job, rank) = (options.job.clone(), options.rank);
+        if rank >= job.get_world_size() {
+            let message = format!("rank {rank} is out of range: the job has {} ranks", job.get_world_size());
+            return Err(ConfigError::new(message).into());
+        }
+        let notifier = Arc::new(Notifier::default());
+        let listeners = Listeners::bind_sockets(&options)?;
+        let (wide_area, run) = WideAreaEndpoint::join_run(&options, listeners.encode_contact(), notifier.clone())?;
+        let local = LocalEndpoint::start_endpoint(&options, listeners, &run.contacts, notifier.clone())?;
+        let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
+        let (sender, receiver) = channel();
+        let (site_set, decided_wildcards) = (site_ranks.clone().into(), (sender, Mutex::new(receiver)));
+        Ok(Self { job, rank, run_id: run.id, site_ranks, site_set, local, wide_area, notifier, decided_wildcards })
+    }
+
+    /// Returns the job.
+    pub fn get_job(&self) -> &Arc<Job> {
+        &self.job
+    }
+
+    /// Returns this rank's world rank.
+    pub fn get_rank(&self) -> u32 {
+        self.rank
+    }
+
+    /// Returns the id that all ranks of this run share.
+    pub fn get_run_id(&self) -> u64 {
+        self.run_id
+    }
+
+    /// Returns whether `rank` belongs to this rank's site.
+    pub fn is_local(&self, rank: u32) -> bool {
+        self.site_ranks.contains(&rank)
+    }
+
+    /// Returns the wide-area path, for a front end that carries site-local messages by itself.
+    pub fn get_wide_area(&self) -> &WideAreaEndpoint {
+        &self.wide_area
+    }
+
+    /// Posts a send to any rank, including this one.
+    pub fn post_send(&self, send: SendRequest) -> Request {
+        if self.is_local(send.destination) { self.local.post_send(send) } else { self.wide_area.post_send(send) }
+    }
+
+    /// Posts a receive. One with a wildcard source is posted on each path that serves a member of its group, and one
+    /// with a gate only on the wide-area path.
+    pub fn post_receive(&self, receive: ReceiveRequest) -> Request {
+        let (uses_local, uses_wide_area) = self.select_paths(&receive.pattern, receive.group.as_deref());
+        if !uses_local || receive.gate.is_some() {
+            return self.wide_area.post_receive(receive);
+        }
+        let request = Request::new();
+        if !uses_wide_area {
+            self.local.post_receive(receive, Target::Request(request.clone()));
+            return request;
+        }
+        self.remove_decided_wildcards();
+        let [local, wide_area] = split_receive(receive, &request, self.decided_wildcards.0.clone());
+        self.local.post_receive(local.0, local.1);
+        if !request.is_complete() {
+            self.wide_area.post_targeted_receive(wide_area.0, wide_area.1);
+        }
+        request
+    }
+
+    /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
+    pub fn cancel_receive(&self, request: &Request) {
+        self.local.cancel_receive(request);
+        self.wide_area.cancel_receive(request);
+    }
+
+    /// Returns the envelope of a message that a receive with these parameters could match now.
+    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
+        self.search_paths(
+            self.select_paths(pattern, group),
+            || Ok(self.local.probe_message(pattern, group, false)?.map(|(envelope, _)| envelope)),
+            || self.wide_area.probe_message(pattern, group),
+        )
+    }
+
+    /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
+    pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> {
+        let create_claim = |(envelope, sequence)| Claim::Local { envelope, sequence };
+        let claim = self.search_paths(
+            self.select_paths(pattern, group),
+            || Ok(self.local.probe_message(pattern, group, true)?.map(create_claim)),
+            || Ok(self.wide_area.claim_message(pattern, group)?.map(Claim::WideArea)),
+        );
+        Ok(claim?.map(ClaimedMessage))
+    }
+
+    /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.
+    pub fn post_claimed_receive(&self, message: &ClaimedMessage, buffer: Box<dyn ReceiveBuffer>) -> Request {
+        match &message.0 {
+            Claim::Local { envelope, sequence } => {
+                self.local.post_claimed_receive((envelope.source, *sequence), buffer)
+            }
+            Claim::WideArea(message) => self.wide_area.post_claimed_receive(message, buffer),
+        }
+    }
+
+    /// Fails if a member of `group` at this site has failed, or a verdict applies between members at two sites.
+    pub fn check_group(&self, group: &RankSet) -> Result<(), Error> {
+        self.local.check_group(group)?;
+        if self.site_set.contains_all(group) { Ok(()) } else { self.wide_area.check_group(group) }
+    }
+
+    /// Waits until `condition` holds or `deadline` passes, and returns the last value of `condition`.
+    ///
+    /// The thread spins for a bounded time, during which it moves site-local data itself, and then sleeps.
+    /// `condition` is evaluated again after each completion, new unmatched message, verdict and call of
+    /// [`notify_waiters`](Self::notify_waiters). No lock is held meanwhile, so it may call the endpoint.
+    #[inline]
+    pub fn wait_until(&self, deadline: Option<Instant>, condition: impl FnMut() -> bool) -> bool {
+        self.local.wait_until(deadline, condition)
+    }
+
+    /// Waits for `request`, and returns its outcome.
+    ///
+    /// # Panics
+    ///
+    /// If the outcome has already been taken.
+    #[inline]
+    pub fn wait_request(&self, request: &Request) -> Completion {
+        self.wait_until(None, || request.is_complete());
+        request.take_completion().expect("the request's completion was already taken")
+    }
+
+    /// Makes every thread in [`wait_until`](Self::wait_until) evaluate its condition again.
+    pub fn notify_waiters(&self) {
+        self.notifier.notify_all();
+    }
+
+    /// Moves a bounded amount of site-local data. It lowers the latency of a loop that only tests requests.
+    pub fn poll_progress(&self) {
+        self.local.poll_progress();
+    }
+
+    /// Fails every cross-site operation of the job. Site-local traffic continues.
+    pub fn revoke_job(&self) {
+        self.wide_area.revoke_job();
+    }
+
+    /// Like [`revoke_job`](Self::revoke_job), for a process that is about to exit with `code`. It waits up to one
+    /// second for a relay to confirm the verdict.
+    pub fn abort_job(&self, code: i32) {
+        self.wide_area.abort_job(code);
+    }
+
+    /// Cancels the unmatched receives, rejects the unmatched messages, and refuses new operations.
+    pub fn begin_finalize(&self) {
+        self.local.begin_finalize();
+        self.wide_area.begin_finalize();
+    }
+
+    /// Returns the report once [`finalize`](Self::finalize) would no longer wait for other ranks.
+    pub fn get_finalize_report(&self) -> Option<FinalizeReport> {
+        let wide_area = self.wide_area.get_finalize_report()?;
+        let local = self.local.get_finalize_report()?;
+        Some(FinalizeReport {
+            error: local.error.or(wide_area.error),
+            unreceived_message_count: local.unreceived_message_count + wide_area.unreceived_message_count,
+        })
+    }
+
+    /// Waits until this rank's messages have arrived and every live rank has finalized, then stops the threads.
+    pub fn finalize(&self) -> FinalizeReport {
+        self.begin_finalize();
+        let mut report = None;
+        self.wait_until(None, || {
+            report = self.get_finalize_report();
+            report.is_some()
+        });
+        self.local.stop_endpoint();
+        self.wide_area.stop_endpoint();
+        report.expect("the wait has no deadline")
+    }
+
+    /// Returns the counters and gauges of the wide-area path.
+    pub fn get_statistics(&self) -> RankStatistics {
+        self.wide_area.get_statistics()
+    }
+
+    /// Returns whether the local path, and whether the wide-area path, can have a message for `pattern`.
+    #[inline]
+    fn select_paths(&self, pattern: &Pattern, group: Option<&RankSet>) -> (bool, bool) {
+        match (pattern.source, group) {
+            (Some(source), _) => (self.is_local(source), !self.is_local(source)),
+            (None, Some(group)) => (group.overlaps(&self.site_set), !self.site_set.contains_all(group)),
+            (None, None) => (true, self.job.sites.len() > 1),
+        }
+    }
+
+    /// Returns a message of either path. Finalized senders are an error only if they are all that both paths have.
+    fn search_paths<T>(
+        &self,
+        (uses_local, uses_wide_area): (bool, bool),
+        search_local: impl FnOnce() -> Result<Option<T>, Error>,
+        search_wide_area: impl FnOnce() -> Result<Option<T>, Error>,
+    ) -> Result<Option<T>, Error> {
+        if !uses_local {
+            return search_wide_area();
+        }
+        match search_local() {
+            Ok(None) if uses_wide_area => match search_wide_area() {
+                Err(Error::PeerFinalized { .. }) => Ok(None),
+                result => result,
+            },
+            Err(Error::PeerFinalized { .. }) if uses_wide_area => search_wide_area(),
+            result => result,
+        }
+    }
+
+    /// A path drops a lost wildcard receive when a message matches it, which may never happen.
+    fn remove_decided_wildcards(&self) {
+        if let Some(requests) = self.decided_wildcards.1.try_lock() {
+            requests.try_iter().for_each(|request| self.cancel_receive(&request));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! A rank's endpoint, on which the Rust API and the MPI interposer are built.
+//!
+//! An [`Endpoint`] combines two independent paths, each with its own progress thread:
+//!
+//! - the [`WideAreaEndpoint`] runs a [`farlink_proto::RankEngine`] on sockets to the site's relays;
+//! - the local path reaches the ranks of the same site directly, by shared memory on one host and TCP between hosts.
+//!
+//! ```no_run
+//! use farlink_proto::{Pattern, ReceiveRequest};
+//! use farlink_runtime::{Endpoint, JoinOptions};
+//!
+//! let endpoint = Endpoint::join(JoinOptions::from_environment()?)?;
+//! let pattern = Pattern { source: None, context: 0, tag: Some(7) };
+//! let buffer = Box::new(Vec::<u8>::new());
+//! let request = endpoint.post_receive(ReceiveRequest { pattern, group: None, gate: None, buffer });
+//! let envelope = endpoint.wait_request(&request).result?;
+//! println!("{} bytes from rank {}", envelope.length, envelope.source);
+//! assert_eq!(endpoint.finalize().error, None);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod endpoint;
+mod local;
+mod notifier;
+mod options;
+mod request;
+#[allow(unsafe_code)]
+mod signals;
+mod wide_area;
+mod wildcard;
+
+/// The primitives that `tests/loom.rs` replaces.
+mod sync {
+    pub(crate) use std::sync::atomic::{AtomicU32, Ordering, fence};
+    pub(crate) use std::sync::{Condvar, Mutex};
+}
+
+pub use endpoint::{ClaimedMessage, Endpoint};
+pub use options::{JoinOptions, StartError};
+pub use request::{Completion, Request};
+pub use wide_area::WideAreaEndpoint;

@@ -1,0 +1,178 @@
+//! An authenticated, ordered, two-way record channel to one rank: shared memory, or TCP.
+
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use socket2::{Socket, TcpKeepalive};
+
+use super::handshake::Handshake;
+use super::record::{HEADER_LENGTH, RecordWriter};
+use super::ring::{Consumer, Producer, get_max_record_length};
+use super::segment::{SharedMemory, map_segment};
+use super::stream::{MAX_RECORD_LENGTH, RecordStream};
+
+/// The payload of one shared-memory record. The receiver copies one out while the sender copies the next one in.
+const SHARED_FRAGMENT_LENGTH: usize = 16 * 1024;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+enum Transport {
+    /// The Unix socket carries only wake-ups, and closes when the peer exits.
+    Shared {
+        producer: Producer<SharedMemory>,
+        consumer: Consumer<SharedMemory>,
+        fragment_length: usize,
+    },
+    Tcp(RecordStream),
+}
+
+pub(super) struct Connection {
+    pub peer: u32,
+    socket: Socket,
+    transport: Transport,
+    /// The first error. The owner then reads the remaining records and removes the connection.
+    pub error: Option<io::Error>,
+}
+
+impl Connection {
+    /// Takes over the socket of a completed handshake, whose events then have `token`.
+    pub(super) fn new(
+        handshake: Handshake,
+        ring_capacity: usize,
+        failure_timeout: Duration,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let Handshake { socket, peer, segment, is_dialer, .. } = handshake;
+        let (transport, interest) = if let Some(segment) = segment {
+            let (producer, consumer) = map_segment(&segment, ring_capacity, is_dialer)?;
+            let fragment_length = SHARED_FRAGMENT_LENGTH.min(get_max_record_length(ring_capacity) - HEADER_LENGTH);
+            (Transport::Shared { producer, consumer, fragment_length }, Interest::READABLE)
+        } else {
+            // Probes cover only the connections between successive ranks; the kernel detects a cut of any other.
+            let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+            let timeout = (failure_timeout + 2 * KEEPALIVE_INTERVAL).min(Duration::from_millis(i32::MAX as u64));
+            socket.set_tcp_keepalive(&keepalive)?;
+            socket.set_tcp_user_timeout(Some(timeout))?;
+            socket.set_tcp_nodelay(true)?;
+            (Transport::Tcp(RecordStream::new()), Interest::READABLE | Interest::WRITABLE)
+        };
+        registry.reregister(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
+        Ok(Self { peer, socket, transport, error: None })
+    }
+
+    /// Handles a readiness event of the socket.
+    pub(super) fn handle_event(&mut self) {
+        match &mut self.transport {
+            Transport::Tcp(stream) => {
+                stream.set_ready();
+                self.flush_output();
+            }
+            Transport::Shared { .. } => loop {
+                match (&self.socket).read(&mut [0; 64]) {
+                    Ok(0) => return self.set_error(ErrorKind::UnexpectedEof.into()),
+                    Ok(_) => {}
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                    Err(error) => return self.set_error(error),
+                }
+            },
+        }
+    }
+
+    /// Returns false if `read_record` would find nothing.
+    #[inline]
+    pub(super) fn has_input(&self) -> bool {
+        match &self.transport {
+            Transport::Shared { consumer, .. } => consumer.has_record(),
+            Transport::Tcp(stream) => stream.has_input(),
+        }
+    }
+
+    /// Returns whether written records would be lost if the process exited now.
+    pub(super) fn has_buffered_output(&self) -> bool {
+        matches!(&self.transport, Transport::Tcp(stream) if stream.has_output())
+    }
+
+    /// Passes the next record to `handle`. Returns false if there is none, or after an error.
+    #[inline]
+    pub(super) fn read_record(&mut self, handle: impl FnOnce(&[u8]) -> io::Result<()>) -> bool {
+        let result = match &mut self.transport {
+            Transport::Shared { consumer, .. } => {
+                let result = consumer.read_record(handle);
+                if consumer.take_producer_wakeup() {
+                    wake_peer(&self.socket);
+                }
+                result
+            }
+            Transport::Tcp(stream) => stream.read_record(&self.socket, handle),
+        };
+        match result.and_then(Option::transpose) {
+            Ok(record) => record.is_some(),
+            Err(error) => {
+                self.set_error(error);
+                false
+            }
+        }
+    }
+
+    /// Makes sure that the peer notices the written records.
+    #[inline]
+    pub(super) fn flush_output(&mut self) {
+        match &mut self.transport {
+            Transport::Shared { producer, .. } => {
+                if producer.take_consumer_wakeup() {
+                    wake_peer(&self.socket);
+                }
+            }
+            Transport::Tcp(stream) => {
+                if let Err(error) = stream.flush_output(&self.socket) {
+                    self.set_error(error);
+                }
+            }
+        }
+    }
+
+    /// Requests a socket event for the next record. The caller must try to read again before it sleeps.
+    pub(super) fn request_input_wakeup(&mut self) {
+        if let Transport::Shared { consumer, .. } = &mut self.transport {
+            consumer.request_wakeup();
+        }
+    }
+
+    /// Requests a socket event for free space. The caller must try to write again before it sleeps.
+    pub(super) fn request_output_wakeup(&mut self) {
+        if let Transport::Shared { producer, .. } = &mut self.transport {
+            producer.request_wakeup();
+        }
+    }
+
+    fn set_error(&mut self, error: io::Error) {
+        self.error.get_or_insert(error);
+    }
+}
+
+impl RecordWriter for Connection {
+    #[inline]
+    fn get_fragment_length(&self) -> usize {
+        match &self.transport {
+            Transport::Shared { fragment_length, .. } => *fragment_length,
+            Transport::Tcp(_) => MAX_RECORD_LENGTH - HEADER_LENGTH,
+        }
+    }
+
+    #[inline]
+    fn write_record(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> bool {
+        match &mut self.transport {
+            Transport::Shared { producer, .. } => producer.write_record(length, fill),
+            Transport::Tcp(stream) => stream.write_record(length, fill),
+        }
+    }
+}
+
+/// An error needs no handling: a full socket already holds a wake-up, and a closed one produces a readiness event.
+#[cold]
+fn wake_peer(socket: &Socket) {
+    socket.send_with_flags(&[0], libc::MSG_NOSIGNAL).ok();
+}

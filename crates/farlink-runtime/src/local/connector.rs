@@ -1,0 +1,198 @@
+//! Dials and accepts the connections of the local path, until they are authenticated.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use socket2::{SockAddr, Socket, Type};
+
+use super::contact::Listeners;
+use super::handshake::{Directory, Handshake, Progress};
+
+/// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
+pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
+/// The delay before a failed `accept` or connection attempt is repeated.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of handshakes, beyond one for each rank of the site, above which the oldest accepted one is closed.
+pub(super) const SPARE_HANDSHAKE_COUNT: usize = 64;
+
+/// A result of the connector.
+pub(super) enum Outcome {
+    Established(Handshake),
+    /// Each address of the rank refused the connection or belongs to another process.
+    Refused(u32),
+}
+
+/// The state of one address of a rank that is being dialed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    /// To be started at the next retry.
+    Idle,
+    Active(Token),
+    Refused,
+}
+
+/// Tries all addresses of a rank at once, and keeps the first at which the expected process answers.
+pub(super) struct Connector {
+    directory: Directory,
+    registry: Registry,
+    /// Each listener, and whether it is a Unix socket.
+    listeners: Vec<(Socket, bool)>,
+    /// Tokens ascend, so the first entry is the oldest.
+    handshakes: BTreeMap<Token, Handshake>,
+    last_token: Token,
+    dials: BTreeMap<u32, Vec<(SockAddr, Attempt)>>,
+    retry_time: Option<Instant>,
+    /// Results for the caller to drain.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Connector {
+    pub(super) fn new(directory: Directory, listeners: Listeners, registry: Registry) -> io::Result<Self> {
+        let has_other_hosts = directory.contacts.iter().any(|contact| contact.host_id != listeners.contact.host_id);
+        let mut sockets = vec![(listeners.unix, true)];
+        sockets.extend(has_other_hosts.then_some((listeners.tcp, false)));
+        for (socket, _) in &sockets {
+            registry.register(&mut SourceFd(&socket.as_raw_fd()), LISTENER_TOKEN, Interest::READABLE)?;
+        }
+        Ok(Self {
+            directory,
+            registry,
+            listeners: sockets,
+            handshakes: BTreeMap::new(),
+            last_token: LISTENER_TOKEN,
+            dials: BTreeMap::new(),
+            retry_time: None,
+            outcomes: Vec::new(),
+        })
+    }
+
+    /// Starts to dial `peer`, unless that is in progress. It continues until it has an outcome or `stop_dial` is called.
+    pub(super) fn dial_rank(&mut self, peer: u32) {
+        if !self.dials.contains_key(&peer) {
+            let own_contact = self.directory.get_contact(self.directory.rank);
+            let addresses = self.directory.get_contact(peer).list_addresses(own_contact);
+            self.dials.insert(peer, addresses.into_iter().map(|address| (address, Attempt::Idle)).collect());
+            self.start_attempts(peer);
+        }
+    }
+
+    /// Starts no further attempt. Those in progress continue, because the peer may already regard one as established.
+    pub(super) fn stop_dial(&mut self, peer: u32) {
+        self.dials.remove(&peer);
+    }
+
+    pub(super) fn handle_event(&mut self, token: Token) {
+        if token == LISTENER_TOKEN { self.accept_connections() } else { self.advance_handshake(token) }
+    }
+
+    /// Repeats failed attempts if that is due, and returns the time at which it is due next.
+    pub(super) fn handle_timeout(&mut self, now: Instant, is_needed: impl Fn(u32) -> bool) -> Option<Instant> {
+        if self.retry_time.take_if(|time| now >= *time).is_some() {
+            self.accept_connections();
+            self.dials.retain(|peer, _| is_needed(*peer));
+            for peer in self.dials.keys().copied().collect::<Vec<_>>() {
+                self.start_attempts(peer);
+            }
+        }
+        self.retry_time
+    }
+
+    fn schedule_retry(&mut self) {
+        self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
+    }
+
+    fn start_attempts(&mut self, peer: u32) {
+        let mut attempts = self.dials.remove(&peer).expect("the rank is being dialed");
+        for (address, attempt) in attempts.iter_mut().filter(|entry| entry.1 == Attempt::Idle) {
+            *attempt = match self.connect_socket(address, peer) {
+                Ok(token) => Attempt::Active(token),
+                Err(error) => self.classify_error(&error),
+            };
+        }
+        self.update_dial(peer, attempts);
+    }
+
+    fn connect_socket(&mut self, address: &SockAddr, peer: u32) -> io::Result<Token> {
+        let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
+        match socket.connect(address) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+            _ => self.add_handshake(Handshake::new(socket, address.is_unix(), Some(peer))),
+        }
+    }
+
+    fn classify_error(&mut self, error: &io::Error) -> Attempt {
+        if error.kind() == ErrorKind::ConnectionRefused {
+            return Attempt::Refused;
+        }
+        self.schedule_retry();
+        Attempt::Idle
+    }
+
+    fn update_dial(&mut self, peer: u32, attempts: Vec<(SockAddr, Attempt)>) {
+        if attempts.iter().all(|entry| entry.1 == Attempt::Refused) {
+            self.outcomes.push(Outcome::Refused(peer));
+        } else {
+            self.dials.insert(peer, attempts);
+        }
+    }
+
+    fn accept_connections(&mut self) {
+        for index in 0..self.listeners.len() {
+            loop {
+                let (listener, is_unix) = &self.listeners[index];
+                let accepted = listener.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
+                let handshake = accepted.map(|(socket, _)| Handshake::new(socket, *is_unix, None));
+                if let Err(error) = handshake.and_then(|handshake| self.add_handshake(handshake)) {
+                    if error.kind() != ErrorKind::WouldBlock {
+                        self.schedule_retry();
+                    }
+                    break;
+                }
+                if self.handshakes.len() > self.directory.contacts.len() + SPARE_HANDSHAKE_COUNT {
+                    self.handshakes.extract_if(.., |_, handshake| !handshake.is_dialer).next();
+                }
+            }
+        }
+    }
+
+    /// Registers the socket. Its first readiness event starts the handshake.
+    fn add_handshake(&mut self, handshake: Handshake) -> io::Result<Token> {
+        self.last_token.0 += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut SourceFd(&handshake.socket.as_raw_fd()), self.last_token, interest)?;
+        self.handshakes.insert(self.last_token, handshake);
+        Ok(self.last_token)
+    }
+
+    fn advance_handshake(&mut self, token: Token) {
+        let Some(mut handshake) = self.handshakes.remove(&token) else { return };
+        let next_state = loop {
+            match handshake.advance_handshake(&self.directory) {
+                Ok(Progress::Pending) => return drop(self.handshakes.insert(token, handshake)),
+                Ok(Progress::Established) => return self.outcomes.push(Outcome::Established(handshake)),
+                Ok(Progress::Verified) => {
+                    // Without a dial, another connection to the rank was established meanwhile.
+                    let Some(attempts) = self.dials.get_mut(&handshake.peer) else { return };
+                    for (_, attempt) in attempts.iter_mut().filter(|entry| entry.1 != Attempt::Active(token)) {
+                        if let Attempt::Active(other) = std::mem::replace(attempt, Attempt::Refused) {
+                            self.handshakes.remove(&other);
+                        }
+                    }
+                }
+                Ok(Progress::WrongIdentity) => break Attempt::Refused,
+                Err(_) if !handshake.is_dialer => return,
+                Err(error) => break self.classify_error(&error),
+            }
+        };
+        if let Some(mut attempts) = self.dials.remove(&handshake.peer) {
+            if let Some(entry) = attempts.iter_mut().find(|entry| entry.1 == Attempt::Active(token)) {
+                entry.1 = next_state;
+            }
+            self.update_dial(handshake.peer, attempts);
+        }
+    }
+}

@@ -1,0 +1,349 @@
+//! Matches the messages from a site's ranks with receives, and stores unmatched ones within a budget.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use farlink_proto::{Claim, Envelope, Error, MatchGate, Matcher, Pattern, RankSet, ReceiveBuffer, ReceiveRequest};
+use rustc_hash::FxHashMap;
+
+use super::outbox::{PUSH_LIMIT, compute_charge};
+use super::record::Transfer;
+use crate::request::Path;
+use crate::wildcard::Target;
+
+/// The source rank and the sequence number of a message.
+pub(crate) type MessageKey = (u32, u64);
+
+/// A posted receive.
+pub(super) struct Receive {
+    pub group: Option<Arc<RankSet>>,
+    pub target: Target,
+    buffer: Box<dyn ReceiveBuffer>,
+}
+
+impl Receive {
+    pub(super) fn new(buffer: Box<dyn ReceiveBuffer>, group: Option<Arc<RankSet>>, target: Target) -> Self {
+        Self { group, target, buffer }
+    }
+
+    pub(super) fn from_request(request: ReceiveRequest, target: Target) -> Self {
+        Self::new(request.buffer, request.group, target)
+    }
+
+    pub(super) fn complete_receive(self, result: Result<Envelope, Error>) {
+        self.target.complete_receive(result, self.buffer);
+    }
+
+    /// Binds the receive to a message. If it cannot take the message, it completes, and the message stays available.
+    #[inline]
+    fn accept_message(mut self, envelope: &Envelope) -> Option<Self> {
+        let capacity = self.buffer.get_capacity();
+        if matches!(&self.target, Target::Wildcard(branch) if branch.claim_receive(envelope) != Claim::Granted) {
+            self.complete_receive(Err(Error::Cancelled));
+            None
+        } else if envelope.length > capacity {
+            self.complete_receive(Err(Error::Truncated { envelope: *envelope, capacity }));
+            None
+        } else {
+            self.buffer.begin_message(envelope);
+            Some(self)
+        }
+    }
+
+    fn write_payload(&mut self, offset: u64, payload: &[u8]) {
+        if !payload.is_empty() {
+            self.buffer.write_range(offset, payload);
+        }
+    }
+}
+
+/// Where a message's payload goes.
+enum Destination {
+    /// The payload is still with the sender.
+    Sender,
+    /// Stored, and charged to the sender's credit, because the budget was exhausted when it arrived.
+    Credit(Vec<u8>),
+    /// Stored, and charged to the budget.
+    Budget(Vec<u8>),
+    Receive(Receive),
+}
+
+struct IncomingMessage {
+    envelope: Envelope,
+    received_length: u64,
+    destination: Destination,
+}
+
+/// An answer that the inbox owes a sender.
+#[derive(Clone, Copy)]
+pub(super) enum Reply {
+    Request { sequence: u64 },
+    Reject { sequence: u64 },
+    Credit { byte_count: u64 },
+}
+
+/// The receiving side of the local path.
+#[derive(Default)]
+pub(super) struct Inbox {
+    matcher: Matcher<Receive, u64>,
+    next_id: u64,
+    /// Every message that has arrived in part or whole, until its receive completes.
+    messages: FxHashMap<MessageKey, IncomingMessage>,
+    /// The source, context, tag and sequence number of matched messages, which complete in this order on each channel.
+    completion_order: BTreeSet<(u32, u64, u32, u64)>,
+    /// Announced messages that may be stored before they match, shortest first.
+    deferred: BTreeSet<(u64, MessageKey)>,
+    free_budget: u64,
+    /// Replies by destination rank, which the caller moves to the outboxes.
+    pub replies: Vec<(u32, Reply)>,
+    /// The number of messages that were rejected because this rank is finalizing.
+    pub rejected_message_count: u64,
+    is_closed: bool,
+}
+
+impl Inbox {
+    pub(super) fn new(budget: u64) -> Self {
+        Self { free_budget: budget, ..Self::default() }
+    }
+
+    /// Matches `receive` with a stored message. Returns it if there is none.
+    #[inline]
+    pub(super) fn match_receive(&mut self, pattern: &Pattern, receive: Receive) -> Option<Receive> {
+        let Some((id, envelope, &sequence)) = self.matcher.find_message(pattern) else { return Some(receive) };
+        let receive = receive.accept_message(&envelope)?;
+        self.matcher.remove_message(id);
+        self.attach_receive((envelope.source, sequence), receive, true);
+        None
+    }
+
+    /// Keeps a receive that `match_receive` returned.
+    #[inline]
+    pub(super) fn insert_receive(&mut self, pattern: Pattern, receive: Receive) {
+        let id = self.allocate_id();
+        receive.target.get_request().set_receive_id(Path::Local, id);
+        self.matcher.insert_receive(id, pattern, receive);
+    }
+
+    pub(super) fn cancel_receive(&mut self, id: u64) {
+        if let Some(receive) = self.matcher.remove_receive(id) {
+            receive.complete_receive(Err(Error::Cancelled));
+        }
+    }
+
+    /// Fails each unmatched receive for which `find_error` returns an error.
+    pub(super) fn fail_receives(&mut self, find_error: impl Fn(&Pattern, &Receive) -> Option<Error>) {
+        let receives = self.matcher.iter_receives();
+        let failures: Vec<_> =
+            receives.filter_map(|(id, pattern, receive)| Some((id, find_error(pattern, receive)?))).collect();
+        for (id, error) in failures {
+            self.matcher.remove_receive(id).expect("the receive is posted").complete_receive(Err(error));
+        }
+    }
+
+    /// Returns the message that `pattern` would match, and removes it from matching if `is_claim` is true.
+    pub(super) fn probe_message(&mut self, pattern: &Pattern, is_claim: bool) -> Option<(Envelope, u64)> {
+        let (id, envelope, &sequence) = self.matcher.find_message(pattern)?;
+        if is_claim {
+            self.matcher.remove_message(id);
+        }
+        Some((envelope, sequence))
+    }
+
+    /// Receives a claimed message. Returns `receive` if that message was discarded or already received.
+    pub(super) fn receive_claimed_message(&mut self, key: MessageKey, receive: Receive) -> Option<Receive> {
+        let is_available = |message: &&IncomingMessage| !matches!(message.destination, Destination::Receive(_));
+        let Some(message) = self.messages.get(&key).filter(is_available) else { return Some(receive) };
+        let receive = receive.accept_message(&message.envelope)?;
+        self.attach_receive(key, receive, false);
+        None
+    }
+
+    #[inline]
+    pub(super) fn handle_envelope(
+        &mut self,
+        sequence: u64,
+        envelope: Envelope,
+        transfer: Transfer,
+        payload: &[u8],
+    ) -> io::Result<()> {
+        let (source, length, is_pushed) = (envelope.source, envelope.length, transfer == Transfer::Pushed);
+        if payload.len() as u64 > length || if is_pushed { length > PUSH_LIMIT } else { !payload.is_empty() } {
+            return Err(io::Error::other(format!("envelope of {length} bytes has an invalid payload")));
+        }
+        if self.is_closed {
+            self.reject_message((source, sequence));
+            return Ok(());
+        }
+        let (key, charge) = ((source, sequence), compute_charge(length));
+        let credit = (source, Reply::Credit { byte_count: charge });
+        let mut message = IncomingMessage { envelope, received_length: 0, destination: Destination::Sender };
+        if let Some(mut receive) = self.take_receive(&envelope) {
+            self.replies.push(if is_pushed { credit } else { (source, Reply::Request { sequence }) });
+            if payload.len() as u64 == length && self.completion_order.is_empty() {
+                receive.write_payload(0, payload);
+                receive.complete_receive(Ok(envelope));
+                return Ok(());
+            }
+            message.destination = Destination::Receive(receive);
+            self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
+        } else {
+            let id = self.allocate_id();
+            self.matcher.insert_message(id, envelope, sequence);
+            if transfer != Transfer::Synchronous && length <= PUSH_LIMIT && charge <= self.free_budget {
+                self.free_budget -= charge;
+                self.replies.push(if is_pushed { credit } else { (source, Reply::Request { sequence }) });
+                message.destination = Destination::Budget(Vec::with_capacity(length as usize));
+            } else if is_pushed {
+                message.destination = Destination::Credit(Vec::with_capacity(length as usize));
+            } else if transfer == Transfer::Announced {
+                self.deferred.insert((length, key));
+            }
+        }
+        self.messages.insert(key, message);
+        self.handle_fragment(key, payload)
+    }
+
+    pub(super) fn handle_fragment(&mut self, key: MessageKey, payload: &[u8]) -> io::Result<()> {
+        // The message is absent if it was rejected, or if it is empty and completed with its envelope.
+        let Some(message) = self.messages.get_mut(&key) else { return Ok(()) };
+        let (offset, envelope) = (message.received_length, message.envelope);
+        message.received_length += payload.len() as u64;
+        if message.received_length > envelope.length {
+            return Err(io::Error::other(format!("fragment exceeds the message length {}", envelope.length)));
+        }
+        match &mut message.destination {
+            Destination::Sender if payload.is_empty() => {}
+            Destination::Sender => return Err(io::Error::other("fragment was not requested")),
+            Destination::Credit(stored) | Destination::Budget(stored) => stored.extend_from_slice(payload),
+            Destination::Receive(receive) => {
+                receive.write_payload(offset, payload);
+                if message.received_length == envelope.length {
+                    self.complete_messages(key, &envelope);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `store_deferred_messages` would request a payload.
+    pub(super) fn can_store_deferred_message(&self) -> bool {
+        self.deferred.first().is_some_and(|(length, _)| compute_charge(*length) <= self.free_budget)
+    }
+
+    /// Requests the payload of announced messages that fit the budget, so that their sends complete without a receive.
+    pub(super) fn store_deferred_messages(&mut self) {
+        while self.can_store_deferred_message() {
+            let (length, key) = self.deferred.pop_first().expect("a message is deferred");
+            self.free_budget -= compute_charge(length);
+            let message = self.messages.get_mut(&key).expect("a deferred message is stored");
+            message.destination = Destination::Budget(Vec::with_capacity(length as usize));
+            self.replies.push((key.0, Reply::Request { sequence: key.1 }));
+        }
+    }
+
+    /// Discards the messages from each rank for which `find_error` returns an error, and fails their receives.
+    pub(super) fn discard_messages(&mut self, find_error: impl Fn(u32) -> Option<Error>) {
+        let messages = self.matcher.iter_messages();
+        let ids: Vec<u64> =
+            messages.filter(|entry| find_error(entry.1.source).is_some()).map(|entry| entry.0).collect();
+        for id in ids {
+            self.matcher.remove_message(id);
+        }
+        self.completion_order.retain(|entry| find_error(entry.0).is_none());
+        self.deferred.retain(|(_, key)| find_error(key.0).is_none());
+        for (key, message) in self.messages.extract_if(|key, _| find_error(key.0).is_some()) {
+            match message.destination {
+                Destination::Budget(_) => self.free_budget += compute_charge(message.envelope.length),
+                Destination::Receive(receive) => receive.complete_receive(Err(find_error(key.0).expect("it failed"))),
+                Destination::Sender | Destination::Credit(_) => {}
+            }
+        }
+    }
+
+    /// Cancels the unmatched receives, and rejects every present and future message that has no receive.
+    pub(super) fn close_inbox(&mut self) {
+        self.is_closed = true;
+        self.fail_receives(|_, _| Some(Error::Cancelled));
+        self.matcher = Matcher::default();
+        self.deferred.clear();
+        let unmatched = self.messages.extract_if(|_, message| !matches!(message.destination, Destination::Receive(_)));
+        for key in unmatched.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.reject_message(key);
+        }
+    }
+
+    fn reject_message(&mut self, (source, sequence): MessageKey) {
+        self.rejected_message_count += 1;
+        self.replies.push((source, Reply::Reject { sequence }));
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    /// Removes the earliest receive that takes the message.
+    #[inline]
+    fn take_receive(&mut self, envelope: &Envelope) -> Option<Receive> {
+        loop {
+            let (id, _) = self.matcher.find_receive(envelope)?;
+            if let Some(receive) = self.matcher.remove_receive(id)?.accept_message(envelope) {
+                return Some(receive);
+            }
+        }
+    }
+
+    /// Redirects a message that had no receive. A claimed message is not ordered with its channel.
+    fn attach_receive(&mut self, key: MessageKey, mut receive: Receive, is_ordered: bool) {
+        let message = self.messages.get_mut(&key).expect("an unmatched message is stored");
+        let (envelope, (source, sequence)) = (message.envelope, key);
+        let charge = compute_charge(envelope.length);
+        match &message.destination {
+            Destination::Credit(stored) => {
+                receive.write_payload(0, stored);
+                self.replies.push((source, Reply::Credit { byte_count: charge }));
+            }
+            Destination::Budget(stored) => {
+                receive.write_payload(0, stored);
+                self.free_budget += charge;
+            }
+            Destination::Sender => {
+                self.deferred.remove(&(envelope.length, key));
+                self.replies.push((source, Reply::Request { sequence }));
+            }
+            Destination::Receive(_) => unreachable!("a message matches once"),
+        }
+        message.destination = Destination::Receive(receive);
+        if is_ordered {
+            self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
+        }
+        if message.received_length == envelope.length {
+            self.complete_messages(key, &envelope);
+        }
+    }
+
+    /// Completes the receive of a whole message, unless it waits for its channel, and those that waited for it.
+    fn complete_messages(&mut self, (source, sequence): MessageKey, envelope: &Envelope) {
+        let create_entry = |sequence| (source, envelope.context, envelope.tag, sequence);
+        if !self.completion_order.contains(&create_entry(sequence)) {
+            return self.complete_message((source, sequence));
+        }
+        while let Some(&entry) = self.completion_order.range(create_entry(0)..=create_entry(u64::MAX)).next() {
+            let message = &self.messages[&(source, entry.3)];
+            if message.received_length < message.envelope.length {
+                break;
+            }
+            self.completion_order.remove(&entry);
+            self.complete_message((source, entry.3));
+        }
+    }
+
+    fn complete_message(&mut self, key: MessageKey) {
+        if let Some(IncomingMessage { envelope, destination: Destination::Receive(receive), .. }) =
+            self.messages.remove(&key)
+        {
+            receive.complete_receive(Ok(envelope));
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! The path between the ranks of one site: shared memory on one host, TCP between hosts, never a relay.
+//!
+//! A thread that posts or waits moves data itself, and a progress thread takes over when none does. The path shares no
+//! lock, pool or queue with the wide area, and detects failures by itself.
+
+mod connection;
+mod connector;
+mod contact;
+mod handshake;
+mod inbox;
+mod membership;
+mod monitor;
+mod outbox;
+mod progress;
+mod protocol;
+mod record;
+mod ring;
+#[allow(unsafe_code)]
+mod segment;
+mod state;
+mod stream;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+use std::{hint, io, process, thread};
+
+use farlink_proto::{Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendRequest};
+use mio::{Poll, Waker};
+use parking_lot::{Mutex, MutexGuard};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use self::connector::{Connector, SPARE_HANDSHAKE_COUNT};
+use self::contact::Contact;
+pub(crate) use self::contact::Listeners;
+use self::handshake::Directory;
+use self::inbox::{MessageKey, Receive};
+use self::progress::{ProgressThread, WAKER_TOKEN};
+use self::protocol::Protocol;
+use self::state::State;
+use crate::JoinOptions;
+use crate::notifier::Notifier;
+use crate::request::{Path, Request};
+use crate::signals::spawn_with_blocked_signals;
+use crate::wildcard::Target;
+
+/// How long a waiting thread spins without progress. It exceeds the time that a sleeping peer needs to wake up and
+/// answer; otherwise two ranks that have slept once keep sleeping in turn.
+const SPIN_DURATION: Duration = Duration::from_micros(300);
+/// The same on a host with more ranks than processors, where spinning delays the rank that is awaited.
+const OVERSUBSCRIBED_SPIN_DURATION: Duration = Duration::from_micros(2);
+/// The clock is read once per this many idle passes.
+const PASSES_PER_CLOCK_READ: u32 = 16;
+
+struct Shared {
+    state: Mutex<State>,
+    /// The number of threads that wait for `state`. A spinning thread leaves the lock to them.
+    contender_count: AtomicUsize,
+    waker: Waker,
+    notifier: Arc<Notifier>,
+}
+
+impl Shared {
+    #[inline]
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.try_lock().unwrap_or_else(|| {
+            self.contender_count.fetch_add(1, Ordering::Relaxed);
+            let state = self.state.lock();
+            self.contender_count.fetch_sub(1, Ordering::Relaxed);
+            state
+        })
+    }
+
+    /// Releases an application thread's lock, and hands unfinished work to the progress thread.
+    #[inline]
+    fn release_state(&self, mut state: MutexGuard<'_, State>, has_changed: bool) {
+        let has_work = state.has_connection_work || !state.protocol.backlog.is_empty();
+        let wakes_thread = has_work && std::mem::take(&mut state.is_thread_idle);
+        drop(state);
+        if wakes_thread {
+            self.wake_thread();
+        }
+        if has_changed {
+            self.notifier.notify_all();
+        }
+    }
+
+    #[cold]
+    fn wake_thread(&self) {
+        self.waker.wake().expect("an eventfd accepts a write");
+    }
+}
+
+/// A rank's end of the local path.
+pub(crate) struct LocalEndpoint {
+    shared: Arc<Shared>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+    spin_duration: Duration,
+}
+
+impl LocalEndpoint {
+    /// Starts the progress thread. `contacts` has the encoded contact of each rank of the site.
+    pub(crate) fn start_endpoint(
+        options: &JoinOptions,
+        listeners: Listeners,
+        contacts: &[Vec<u8>],
+        notifier: Arc<Notifier>,
+    ) -> io::Result<Self> {
+        let (job, rank) = (&options.job, options.rank);
+        let contacts = contacts.iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
+        let contacts = contacts.collect::<io::Result<Vec<Contact>>>()?;
+        let own_contact = &listeners.contact;
+        let host_rank_count = contacts.iter().filter(|contact| contact.host_id == own_contact.host_id).count();
+        // The rings that one rank can read take about 16 MiB.
+        let ring_capacity = ((16 << 20) / host_rank_count.next_power_of_two()).clamp(16 << 10, 512 << 10);
+        raise_descriptor_limit(2 * contacts.len() + SPARE_HANDSHAKE_COUNT)?;
+
+        let swapped_ranks = contacts.iter().map(|contact| contact.is_big_endian != own_contact.is_big_endian).collect();
+        let poll = Poll::new()?;
+        let shared = Arc::new(Shared {
+            state: Mutex::new(State::new(Protocol::new(job, rank, swapped_ranks, Instant::now()))),
+            contender_count: AtomicUsize::new(0),
+            waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
+            notifier,
+        });
+        let first_rank = job.sites[job.find_site_of_rank(rank)].ranks.start;
+        let directory = Directory { secret: options.secret.clone(), rank, first_rank, contacts, ring_capacity };
+        let connector = Connector::new(directory, listeners, poll.registry().try_clone()?)?;
+        let failure_timeout = job.failure_timeout;
+        let progress = ProgressThread { shared: shared.clone(), poll, connector, ring_capacity, failure_timeout };
+        // Without the thread, the other ranks would wait for `failure_timeout`, and this one forever.
+        let run = || catch_unwind(AssertUnwindSafe(|| progress.run_event_loop())).unwrap_or_else(|_| process::abort());
+        let thread = spawn_with_blocked_signals(|| thread::Builder::new().name("farlink-local".into()).spawn(run))?;
+        let is_oversubscribed = host_rank_count > count_host_processors();
+        let spin_duration = if is_oversubscribed { OVERSUBSCRIBED_SPIN_DURATION } else { SPIN_DURATION };
+        Ok(Self { shared, thread: Mutex::new(Some(thread)), spin_duration })
+    }
+
+    #[inline]
+    pub(crate) fn post_send(&self, send: SendRequest) -> Request {
+        let request = Request::new();
+        self.update_protocol(|protocol| protocol.post_send(send, request.clone()));
+        request
+    }
+
+    #[inline]
+    pub(crate) fn post_receive(&self, receive: ReceiveRequest, target: Target) {
+        self.update_protocol(|protocol| protocol.post_receive(receive.pattern, Receive::from_request(receive, target)));
+    }
+
+    pub(crate) fn post_claimed_receive(&self, key: MessageKey, buffer: Box<dyn ReceiveBuffer>) -> Request {
+        let request = Request::new();
+        let receive = Receive::new(buffer, None, Target::Request(request.clone()));
+        self.update_protocol(|protocol| protocol.post_claimed_receive(key, receive));
+        request
+    }
+
+    pub(crate) fn cancel_receive(&self, request: &Request) {
+        if let Some(id) = request.get_receive_id(Path::Local) {
+            self.update_protocol(|protocol| protocol.cancel_receive(id));
+        }
+    }
+
+    /// Returns the envelope and the sequence number of the message that a receive would match now.
+    pub(crate) fn probe_message(
+        &self,
+        pattern: &Pattern,
+        group: Option<&RankSet>,
+        is_claim: bool,
+    ) -> Result<Option<(Envelope, u64)>, Error> {
+        self.poll_progress();
+        self.shared.lock_state().protocol.probe_message(pattern, group, is_claim)
+    }
+
+    pub(crate) fn check_group(&self, group: &RankSet) -> Result<(), Error> {
+        self.shared.lock_state().protocol.get_membership().find_group_failure(Some(group)).map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn begin_finalize(&self) {
+        self.update_protocol(Protocol::begin_finalize);
+        self.shared.wake_thread();
+    }
+
+    pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {
+        let state = self.shared.lock_state();
+        state.protocol.get_finalize_report().filter(|_| !state.has_unwritten_output())
+    }
+
+    /// Runs one pass over the connections, unless another thread needs them. Returns whether anything changed.
+    #[inline]
+    pub(crate) fn poll_progress(&self) -> bool {
+        let is_uncontended = self.shared.contender_count.load(Ordering::Relaxed) == 0;
+        let Some(mut state) = is_uncontended.then(|| self.shared.state.try_lock()).flatten() else { return false };
+        state.has_polled = true;
+        let has_progress = state.run_pass();
+        self.shared.release_state(state, has_progress);
+        has_progress
+    }
+
+    /// Waits until `condition` holds or `deadline` passes, and returns the last value of `condition`.
+    #[inline]
+    pub(crate) fn wait_until(&self, deadline: Option<Instant>, mut condition: impl FnMut() -> bool) -> bool {
+        if condition() || self.spin_until(deadline, &mut condition) {
+            return true;
+        }
+        let mut state = self.shared.lock_state();
+        (state.sleeper_count, state.has_polled) = (state.sleeper_count + 1, false);
+        let wakes_thread = !state.is_thread_idle;
+        drop(state);
+        let _guard = SleeperGuard(&self.shared);
+        if wakes_thread {
+            self.shared.wake_thread();
+        }
+        self.shared.notifier.sleep_until(deadline, condition)
+    }
+
+    /// Stops the progress thread, closes every socket and fails every pending operation.
+    pub(crate) fn stop_endpoint(&self) {
+        self.update_protocol(Protocol::stop_protocol);
+        self.shared.wake_thread();
+        if let Some(thread) = self.thread.lock().take() {
+            thread.join().expect("a panic aborts the process");
+        }
+    }
+
+    /// Returns false once nothing has moved for `spin_duration`, or `deadline` has passed.
+    #[inline]
+    fn spin_until(&self, deadline: Option<Instant>, mut condition: impl FnMut() -> bool) -> bool {
+        let mut spin_end = None;
+        loop {
+            for _ in 0..PASSES_PER_CLOCK_READ {
+                if self.poll_progress() {
+                    spin_end = None;
+                }
+                if condition() {
+                    return true;
+                }
+                hint::spin_loop();
+            }
+            let now = Instant::now();
+            if now >= *spin_end.get_or_insert(now + self.spin_duration) || deadline.is_some_and(|time| now >= time) {
+                return false;
+            }
+        }
+    }
+
+    #[inline]
+    fn update_protocol(&self, update: impl FnOnce(&mut Protocol)) {
+        let mut state = self.shared.lock_state();
+        update(&mut state.protocol);
+        state.write_output();
+        self.shared.release_state(state, true);
+    }
+}
+
+impl Drop for LocalEndpoint {
+    fn drop(&mut self) {
+        self.stop_endpoint();
+    }
+}
+
+/// Decrements `sleeper_count` when dropped, also if the condition panics.
+struct SleeperGuard<'a>(&'a Shared);
+
+impl Drop for SleeperGuard<'_> {
+    fn drop(&mut self) {
+        self.0.lock_state().sleeper_count -= 1;
+    }
+}
+
+/// Raises the soft limit, within the hard one, until the application keeps the usual 1024 descriptors for itself.
+fn raise_descriptor_limit(socket_count: usize) -> io::Result<()> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let required = (1024 + socket_count as u64).min(maximum.unwrap_or(u64::MAX));
+    if current.is_some_and(|current| current < required) {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(required), maximum })?;
+    }
+    Ok(())
+}
+
+/// Returns the number of online processors. A launcher binds each rank to a few, so the affinity mask says nothing.
+#[allow(unsafe_code)]
+fn count_host_processors() -> usize {
+    // SAFETY: `sysconf` has no preconditions.
+    usize::try_from(unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }).unwrap_or(1)
+}

@@ -1,0 +1,162 @@
+//! Decides which ranks of the site to probe, and when a silent one has failed. It performs no I/O.
+//!
+//! Each rank probes its successor in rank order, so a site of any size needs one connection for each rank. While no
+//! probe is answered, the number of probed successors doubles, so the ranks of a lost host time out together.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+/// The time between an answered probe and the next one.
+const PROBE_INTERVAL: Duration = Duration::from_millis(750);
+/// The time without an answer after which further successors are probed.
+const EXPANSION_INTERVAL: Duration = Duration::from_millis(150);
+/// Added to `failure_timeout` for the time that a resumed rank needs to answer.
+const VERDICT_SLACK: Duration = Duration::from_millis(500);
+
+/// The failure detector of one rank.
+pub(super) struct Monitor {
+    rank: u32,
+    site_ranks: Range<u32>,
+    failure_timeout: Duration,
+    /// The time of each unanswered probe.
+    probe_times: BTreeMap<u32, Instant>,
+    /// The start of each incomplete connection attempt.
+    attempt_times: BTreeMap<u32, Instant>,
+    next_probe_time: Instant,
+    next_probe_count: usize,
+}
+
+impl Monitor {
+    pub(super) fn new(rank: u32, site_ranks: Range<u32>, failure_timeout: Duration, now: Instant) -> Self {
+        let (probe_times, attempt_times) = Default::default();
+        Self {
+            rank,
+            site_ranks,
+            failure_timeout,
+            probe_times,
+            attempt_times,
+            next_probe_time: now,
+            next_probe_count: 1,
+        }
+    }
+
+    /// Returns the time at which `poll_probes` and `take_expired_ranks` are due.
+    pub(super) fn get_deadline(&self) -> Instant {
+        self.next_probe_time
+    }
+
+    pub(super) fn record_connection_attempt(&mut self, rank: u32, now: Instant) {
+        self.attempt_times.entry(rank).or_insert(now);
+    }
+
+    pub(super) fn is_connecting(&self, rank: u32) -> bool {
+        self.attempt_times.contains_key(&rank)
+    }
+
+    pub(super) fn record_connection(&mut self, rank: u32) {
+        self.attempt_times.remove(&rank);
+    }
+
+    pub(super) fn record_answer(&mut self, rank: u32, now: Instant) {
+        self.probe_times.remove(&rank);
+        self.next_probe_count = 1;
+        self.schedule_probes(now);
+    }
+
+    /// Forgets a failed rank. It may have been the successor, so the next one is probed at once.
+    pub(super) fn record_failure(&mut self, rank: u32, now: Instant) {
+        self.probe_times.remove(&rank);
+        self.attempt_times.remove(&rank);
+        self.next_probe_time = self.next_probe_time.min(now);
+    }
+
+    /// Returns the ranks to probe now, among those for which `is_live` holds.
+    pub(super) fn poll_probes(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> Vec<u32> {
+        let Some(lateness) = now.checked_duration_since(self.next_probe_time) else { return Vec::new() };
+        if lateness > PROBE_INTERVAL {
+            // This rank was paused, so that interval is no evidence against the others.
+            for time in self.probe_times.values_mut().chain(self.attempt_times.values_mut()) {
+                *time = (*time + lateness).min(now);
+            }
+            self.next_probe_count = 1;
+        }
+        let ranks: Vec<u32> = (self.rank + 1..self.site_ranks.end)
+            .chain(self.site_ranks.start..self.rank)
+            .filter(|rank| is_live(*rank) && !self.probe_times.contains_key(rank))
+            .take(self.next_probe_count)
+            .collect();
+        self.probe_times.extend(ranks.iter().map(|rank| (*rank, now)));
+        self.next_probe_count = self.next_probe_count.saturating_mul(2);
+        self.schedule_probes(now);
+        ranks
+    }
+
+    /// Returns the ranks whose timeout has expired. Call it after `poll_probes`, with the same `now`.
+    pub(super) fn take_expired_ranks(&mut self, now: Instant) -> Vec<u32> {
+        let has_expired = |_: &u32, time: &mut Instant| now - *time > self.failure_timeout + VERDICT_SLACK;
+        let expired =
+            self.probe_times.extract_if(.., has_expired).chain(self.attempt_times.extract_if(.., has_expired));
+        expired.map(|(rank, _)| rank).collect()
+    }
+
+    fn schedule_probes(&mut self, now: Instant) {
+        self.next_probe_time = now + if self.probe_times.is_empty() { PROBE_INTERVAL } else { EXPANSION_INTERVAL };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Runs the monitor of rank 0 in steps of 10 ms, and returns the time of each verdict after the start of `pause`.
+    fn collect_verdicts(paused_ranks: Range<u32>, pause: Range<Duration>) -> BTreeMap<u32, Duration> {
+        let start = Instant::now();
+        let mut monitor = Monitor::new(0, 0..480, FAILURE_TIMEOUT, start);
+        let (mut verdicts, mut unanswered) = (BTreeMap::new(), Vec::new());
+        for elapsed in (0..4000).map(|step| Duration::from_millis(10 * step)) {
+            let (now, is_paused) = (start + elapsed, |rank| paused_ranks.contains(&rank) && pause.contains(&elapsed));
+            if is_paused(0) {
+                continue;
+            }
+            unanswered.extend(monitor.poll_probes(now, |rank| !verdicts.contains_key(&rank)));
+            for rank in monitor.take_expired_ranks(now) {
+                verdicts.insert(rank, elapsed - pause.start);
+                monitor.record_failure(rank, now);
+            }
+            for rank in unanswered.extract_if(.., |rank| !is_paused(*rank)) {
+                monitor.record_answer(rank, now);
+            }
+        }
+        verdicts
+    }
+
+    #[test]
+    fn consecutive_paused_ranks_fail_within_three_seconds_of_the_timeout() {
+        for (end, start_milliseconds) in [(2, 1000), (129, 760), (480, 10), (480, 1500)] {
+            let verdicts = collect_verdicts(1..end, Duration::from_millis(start_milliseconds)..Duration::MAX);
+            assert!(verdicts.keys().copied().eq(1..end));
+            let expected = FAILURE_TIMEOUT..FAILURE_TIMEOUT + Duration::from_secs(3);
+            assert!(verdicts.values().all(|time| expected.contains(time)), "{verdicts:?}");
+        }
+    }
+
+    #[test]
+    fn pause_of_exactly_the_timeout_is_no_failure() {
+        for start in (0..100).map(|step| Duration::from_millis(10 * step)) {
+            assert_eq!(collect_verdicts(1..5, start..start + FAILURE_TIMEOUT), BTreeMap::new());
+        }
+    }
+
+    #[test]
+    fn own_pause_is_no_evidence_against_other_ranks() {
+        let start = Instant::now();
+        let mut monitor = Monitor::new(0, 0..2, FAILURE_TIMEOUT, start);
+        assert_eq!(monitor.poll_probes(start, |_| true), [1]);
+        let resume_time = start + 2 * FAILURE_TIMEOUT;
+        monitor.poll_probes(resume_time, |_| true);
+        assert!(monitor.take_expired_ranks(resume_time).is_empty());
+    }
+}

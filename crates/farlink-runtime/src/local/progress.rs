@@ -1,0 +1,115 @@
+//! The local path's thread: it establishes connections, runs timers, and moves data while the application computes.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token};
+
+use super::Shared;
+use super::connector::{Connector, LISTENER_TOKEN, Outcome};
+use super::state::State;
+
+/// The token of [`Shared::waker`], which no connection has.
+pub(super) const WAKER_TOKEN: Token = Token(LISTENER_TOKEN.0 - 1);
+/// While the application polls, peers send no wake-ups, which cost them a system call. The thread then checks at this
+/// interval whether the application has stopped polling.
+const CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// The most passes between two checks of the sockets and timers.
+const PASS_LIMIT: usize = 64;
+
+pub(super) struct ProgressThread {
+    pub shared: Arc<Shared>,
+    pub poll: Poll,
+    pub connector: Connector,
+    pub ring_capacity: usize,
+    pub failure_timeout: Duration,
+}
+
+impl ProgressThread {
+    /// Runs until the endpoint stops or the site excludes this rank, and then closes every socket.
+    pub(super) fn run_event_loop(mut self) {
+        let (shared, mut events) = (self.shared.clone(), Events::with_capacity(256));
+        loop {
+            // Handshakes make system calls, so they run outside the lock.
+            for event in events.iter().filter(|event| event.token() >= LISTENER_TOKEN) {
+                self.connector.handle_event(event.token());
+            }
+            let mut state = shared.lock_state();
+            state.is_thread_idle = false;
+            events
+                .iter()
+                .filter(|event| event.token() < WAKER_TOKEN)
+                .for_each(|event| state.handle_event(event.token()));
+            let now = Instant::now();
+            let deadline = self.run_timers(&mut state, now);
+            let mut has_changed = state.protocol.update_operations();
+            if state.protocol.get_membership().get_own_failure().is_some() {
+                state.close_connections();
+                return shared.notifier.notify_all();
+            }
+            drop(state);
+            let sleep_limit = self.move_records(&mut has_changed);
+            if has_changed || !events.is_empty() {
+                shared.notifier.notify_all();
+            }
+            match self.poll.poll(&mut events, Some(sleep_limit.min(deadline.saturating_duration_since(now)))) {
+                // A stop signal interrupts the call even though all signals are blocked.
+                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+                result => result.expect("epoll_wait has valid arguments"),
+            }
+        }
+    }
+
+    /// Updates the connections, runs the timers that are due, and returns the time at which the next one is.
+    fn run_timers(&mut self, state: &mut State, now: Instant) -> Instant {
+        if std::mem::take(&mut state.has_connection_work) {
+            state.remove_failed_connections();
+            for peer in state.list_ranks_to_dial() {
+                state.protocol.handle_connecting(peer, now);
+                self.connector.dial_rank(peer);
+            }
+        }
+        let retry_time = self.connector.handle_timeout(now, |peer| state.protocol.get_monitor().is_connecting(peer));
+        while let Some(outcome) = self.connector.outcomes.pop() {
+            let (peer, result) = match outcome {
+                Outcome::Established(handshake) => (
+                    handshake.peer,
+                    state.add_connection(handshake, self.ring_capacity, self.failure_timeout, self.poll.registry()),
+                ),
+                Outcome::Refused(peer) => (peer, Err(io::Error::from(ErrorKind::ConnectionRefused))),
+            };
+            self.connector.stop_dial(peer);
+            if let Err(error) = result {
+                state.disconnect_peer(peer, &error);
+            }
+        }
+        let deadline = state.protocol.handle_timeout(now);
+        retry_time.map_or(deadline, |time| time.min(deadline))
+    }
+
+    /// Runs passes until nothing moves, and returns how long the thread may then sleep.
+    fn move_records(&mut self, has_changed: &mut bool) -> Duration {
+        for _ in 0..PASS_LIMIT {
+            let mut state = self.shared.lock_state();
+            let is_polled = std::mem::take(&mut state.has_polled) && state.sleeper_count == 0;
+            let mut has_progress = state.run_pass();
+            if !has_progress && !is_polled {
+                state.request_wakeups();
+                has_progress = state.run_pass();
+            }
+            *has_changed |= has_progress;
+            if state.has_connection_work || state.protocol.has_new_timer() {
+                break;
+            }
+            if is_polled {
+                return CHECK_INTERVAL;
+            }
+            if !has_progress {
+                state.is_thread_idle = true;
+                return Duration::MAX;
+            }
+        }
+        Duration::ZERO
+    }
+}

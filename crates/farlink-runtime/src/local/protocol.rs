@@ -1,0 +1,454 @@
+//! The local path's protocol between the ranks of a site. It performs no I/O.
+
+use std::io;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use farlink_config::Job;
+use farlink_proto::{Envelope, Error, FinalizeReport, OUTSTANDING_SEND_LIMIT, Pattern, RankSet, SendRequest};
+
+use super::inbox::{Inbox, MessageKey, Receive, Reply};
+use super::membership::Membership;
+use super::monitor::Monitor;
+use super::outbox::Outbox;
+use super::record::{Control, Notice, Record, RecordWriter, decode_record};
+use crate::request::Request;
+use crate::wildcard::Target;
+
+/// The time that a long message may wait for its receive before it is stored, which costs another copy.
+const STORE_DELAY: Duration = Duration::from_millis(2);
+
+/// The state for one other rank, created on first use.
+struct Peer {
+    outbox: Outbox,
+    next_incoming_sequence: u64,
+    /// Credit that has been released but not yet returned.
+    released_credit: u64,
+    /// The next notice to send, if the peer is subscribed.
+    notice_index: Option<usize>,
+    is_in_backlog: bool,
+}
+
+enum Phase {
+    Running,
+    Finalizing,
+    /// All of this rank's messages have arrived. Later failures do not concern it: other ranks may exit at any time.
+    Settled {
+        failure: Option<Error>,
+    },
+}
+
+/// One rank's protocol state. Ranks are world ranks.
+pub(super) struct Protocol {
+    rank: u32,
+    site_ranks: Range<u32>,
+    /// For each rank of the site, whether it has the other byte order.
+    swapped_ranks: Vec<bool>,
+    credit_window: u64,
+    peers: Vec<Option<Box<Peer>>>,
+    inbox: Inbox,
+    membership: Membership,
+    monitor: Monitor,
+    subscribers: Vec<u32>,
+    phase: Phase,
+    first_rejection: Option<Error>,
+    store_deadline: Option<Instant>,
+    /// The monitor's deadline at the last call of `handle_timeout`.
+    reported_deadline: Instant,
+    /// Whether notices have arrived that the pending operations do not reflect yet.
+    has_new_failures: bool,
+    has_new_closed_ranks: bool,
+    /// The ranks with unwritten output.
+    pub backlog: Vec<u32>,
+}
+
+impl Protocol {
+    pub(super) fn new(job: &Job, rank: u32, swapped_ranks: Vec<bool>, now: Instant) -> Self {
+        let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
+        let rank_count = site_ranks.len();
+        Self {
+            rank,
+            swapped_ranks,
+            // Half of `receive_buffer` is divided among the senders as credit, and half is the inbox's budget.
+            credit_window: (job.receive_buffer / 2 / rank_count as u64).clamp(16 << 10, 4 << 20),
+            peers: (0..rank_count).map(|_| None).collect(),
+            inbox: Inbox::new(job.receive_buffer / 2),
+            membership: Membership::new(rank, site_ranks.clone(), job.failure_timeout),
+            monitor: Monitor::new(rank, site_ranks.clone(), job.failure_timeout, now),
+            subscribers: Vec::new(),
+            phase: Phase::Running,
+            first_rejection: None,
+            store_deadline: None,
+            reported_deadline: now,
+            has_new_failures: false,
+            has_new_closed_ranks: false,
+            backlog: Vec::new(),
+            site_ranks,
+        }
+    }
+
+    #[inline]
+    pub(super) fn post_send(&mut self, send: SendRequest, request: Request) {
+        let (destination, length) = (send.destination, send.buffer.get_length());
+        let envelope = Envelope { source: self.rank, context: send.context, tag: send.tag, length };
+        let error = self.find_phase_error().or_else(|| self.membership.find_peer_error(destination)).or_else(|| {
+            let is_full = self.get_peer(destination).outbox.count_sends() >= OUTSTANDING_SEND_LIMIT;
+            is_full.then_some(Error::TooManySends { limit: OUTSTANDING_SEND_LIMIT })
+        });
+        match error {
+            Some(error) => request.set_completion(Err(error), send.buffer),
+            None => self.schedule_peer(destination).outbox.push_send(send, envelope, request),
+        }
+    }
+
+    #[inline]
+    pub(super) fn post_receive(&mut self, pattern: Pattern, receive: Receive) {
+        if let Some(error) = self.find_phase_error() {
+            return receive.complete_receive(Err(error));
+        }
+        if let Some(receive) = self.inbox.match_receive(&pattern, receive) {
+            match find_receive_error(&self.membership, &pattern, &receive) {
+                Some(error) => receive.complete_receive(Err(error)),
+                None => self.inbox.insert_receive(pattern, receive),
+            }
+        }
+        self.queue_replies();
+    }
+
+    pub(super) fn post_claimed_receive(&mut self, key: MessageKey, receive: Receive) {
+        if let Some(receive) = self.inbox.receive_claimed_message(key, receive) {
+            receive.complete_receive(Err(self.membership.find_failure(key.0).unwrap_or(Error::NotRunning)));
+        }
+        self.queue_replies();
+    }
+
+    pub(super) fn cancel_receive(&mut self, id: u64) {
+        self.inbox.cancel_receive(id);
+    }
+
+    /// Returns the envelope and the sequence number of the message that a receive would match now.
+    pub(super) fn probe_message(
+        &mut self,
+        pattern: &Pattern,
+        group: Option<&RankSet>,
+        is_claim: bool,
+    ) -> Result<Option<(Envelope, u64)>, Error> {
+        if let Some(message) = self.inbox.probe_message(pattern, is_claim) {
+            return Ok(Some(message));
+        }
+        self.find_phase_error().or_else(|| find_source_error(&self.membership, pattern, group)).map_or(Ok(None), Err)
+    }
+
+    pub(super) fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub(super) fn get_monitor(&self) -> &Monitor {
+        &self.monitor
+    }
+
+    pub(super) fn begin_finalize(&mut self) {
+        if matches!(self.phase, Phase::Running) {
+            self.phase = Phase::Finalizing;
+            self.inbox.close_inbox();
+            self.queue_replies();
+        }
+    }
+
+    /// Returns the report once every rank of the site has settled or failed, and the neighbors have been told so.
+    pub(super) fn get_finalize_report(&self) -> Option<FinalizeReport> {
+        let failure = match &self.phase {
+            Phase::Running => return None,
+            Phase::Finalizing => Some(self.membership.get_own_failure()?),
+            Phase::Settled { failure } => failure.as_ref(),
+        };
+        self.membership.is_site_finished().then(|| FinalizeReport {
+            error: failure.or(self.first_rejection.as_ref()).cloned(),
+            unreceived_message_count: self.inbox.rejected_message_count,
+        })
+    }
+
+    /// Fails every present and future operation with [`Error::NotRunning`].
+    pub(super) fn stop_protocol(&mut self) {
+        self.membership.set_own_failure(Error::NotRunning);
+        self.has_new_failures = true;
+        self.update_operations();
+    }
+
+    #[inline]
+    pub(super) fn handle_record(&mut self, source: u32, bytes: &[u8]) -> io::Result<()> {
+        if self.membership.find_failure(source).is_some() {
+            return Ok(());
+        }
+        match decode_record(source, bytes)? {
+            Record::Envelope { envelope, transfer, payload } => {
+                let peer = self.get_peer(source);
+                let sequence = peer.next_incoming_sequence;
+                peer.next_incoming_sequence += 1;
+                self.inbox.handle_envelope(sequence, envelope, transfer, payload)?;
+                self.queue_replies();
+            }
+            Record::Fragment { sequence, payload } => self.inbox.handle_fragment((source, sequence), payload)?,
+            Record::Control(control) => self.handle_control(source, control),
+        }
+        Ok(())
+    }
+
+    /// Reports a new connection to `peer`.
+    pub(super) fn handle_connected(&mut self, peer: u32) {
+        self.monitor.record_connection(peer);
+        if self.membership.find_failure(peer).is_some() {
+            // The peer learns from the notices that it has been excluded.
+            self.subscribe_peer(peer);
+        }
+    }
+
+    /// Starts the timeout of a connection attempt.
+    pub(super) fn handle_connecting(&mut self, peer: u32, now: Instant) {
+        self.monitor.record_connection_attempt(peer, now);
+    }
+
+    /// Reports that a connection to `peer` closed or timed out, or that nothing listens at its addresses.
+    pub(super) fn handle_disconnected(&mut self, peer: u32, error: &io::Error) {
+        self.add_notice(match error.kind() {
+            io::ErrorKind::TimedOut | io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
+                Notice::Unreachable { rank: peer, observer: self.rank }
+            }
+            _ => Notice::Exited { rank: peer },
+        });
+    }
+
+    /// Runs the timers that are due, and returns the time at which the next one is.
+    pub(super) fn handle_timeout(&mut self, now: Instant) -> Instant {
+        if now >= self.monitor.get_deadline() {
+            for peer in self.monitor.poll_probes(now, |peer| self.membership.find_failure(peer).is_none()) {
+                self.subscribe_peer(peer).outbox.push_control(Control::Probe);
+            }
+            for rank in self.monitor.take_expired_ranks(now) {
+                self.add_notice(Notice::Unreachable { rank, observer: self.rank });
+            }
+        }
+        if !self.inbox.can_store_deferred_message() {
+            self.store_deadline = None;
+        } else if now >= *self.store_deadline.get_or_insert(now + STORE_DELAY) {
+            self.store_deadline = None;
+            self.inbox.store_deferred_messages();
+            self.queue_replies();
+        }
+        self.reported_deadline = self.monitor.get_deadline();
+        self.store_deadline.map_or(self.reported_deadline, |deadline| deadline.min(self.reported_deadline))
+    }
+
+    /// Returns whether input has made `handle_timeout` due earlier than its last call returned.
+    pub(super) fn has_new_timer(&self) -> bool {
+        self.monitor.get_deadline() < self.reported_deadline
+            || (self.store_deadline.is_none() && self.inbox.can_store_deferred_message())
+            || self.membership.get_own_failure().is_some()
+    }
+
+    /// Applies new notices to the pending operations, and advances finalization. Call it after a batch of input.
+    /// Returns whether a waiting thread may observe a change.
+    #[inline]
+    pub(super) fn update_operations(&mut self) -> bool {
+        let has_new_notices = self.has_new_failures || self.has_new_closed_ranks;
+        if has_new_notices {
+            self.apply_notices();
+        }
+        (matches!(self.phase, Phase::Finalizing) && self.advance_finalize()) || has_new_notices
+    }
+
+    /// Writes output for a rank in `backlog`. Returns whether it wrote anything.
+    #[inline]
+    pub(super) fn write_output(&mut self, rank: u32, writer: &mut impl RecordWriter) -> bool {
+        let peer = self.peers[(rank - self.site_ranks.start) as usize].as_mut().expect("a backlog rank has a state");
+        let mut has_written = peer.outbox.write_output(writer);
+        if let Some(index) = &mut peer.notice_index {
+            let notices = self.membership.get_notices()[*index..].iter();
+            let count = notices.take_while(|notice| writer.write_control(&Control::Notice(**notice))).count();
+            *index += count;
+            has_written |= count > 0;
+        }
+        has_written
+    }
+
+    /// Removes `backlog[index]` if its output is written, or cannot ever be. Returns whether it did.
+    #[inline]
+    pub(super) fn retire_backlog_entry(&mut self, index: usize, is_connected: bool) -> bool {
+        let (rank, notice_count) = (self.backlog[index], self.membership.get_notices().len());
+        let is_unreachable = !is_connected && self.membership.find_failure(rank).is_some();
+        let peer = self.get_peer(rank);
+        let has_output = peer.outbox.has_output() || peer.notice_index.is_some_and(|index| index < notice_count);
+        let is_retired = is_unreachable || !has_output;
+        if is_retired {
+            peer.is_in_backlog = false;
+            self.backlog.swap_remove(index);
+        }
+        is_retired
+    }
+
+    fn handle_control(&mut self, source: u32, control: Control) {
+        match control {
+            Control::Request { sequence } => self.schedule_peer(source).outbox.handle_request(sequence),
+            Control::Reject { sequence } => {
+                let error = Error::PeerFinalized { rank: source };
+                if !self.get_peer(source).outbox.handle_rejection(sequence, &error) {
+                    self.first_rejection.get_or_insert(error);
+                }
+            }
+            Control::Credit { byte_count } => self.get_peer(source).outbox.add_credit(byte_count),
+            Control::Flush { record_count } => {
+                self.schedule_peer(source).outbox.push_control(Control::FlushAcknowledgment { record_count });
+            }
+            Control::FlushAcknowledgment { record_count } => {
+                self.get_peer(source).outbox.handle_flush_acknowledgment(record_count);
+            }
+            Control::Probe => self.subscribe_peer(source).outbox.push_control(Control::ProbeAnswer),
+            Control::ProbeAnswer => self.monitor.record_answer(source, Instant::now()),
+            Control::Notice(notice) => {
+                // The sender has this notice, so it needs no copy.
+                let notice_count = self.membership.get_notices().len();
+                if self.add_notice(notice) && self.get_peer(source).notice_index == Some(notice_count) {
+                    self.get_peer(source).notice_index = Some(notice_count + 1);
+                }
+            }
+        }
+    }
+
+    fn add_notice(&mut self, notice: Notice) -> bool {
+        if !self.membership.add_notice(notice) {
+            return false;
+        }
+        match notice {
+            Notice::Closed { .. } => self.has_new_closed_ranks = true,
+            Notice::Settled { .. } => {}
+            Notice::Exited { rank } | Notice::Unreachable { rank, .. } => {
+                self.has_new_failures = true;
+                self.monitor.record_failure(rank, Instant::now());
+            }
+        }
+        for index in 0..self.subscribers.len() {
+            self.schedule_peer(self.subscribers[index]);
+        }
+        true
+    }
+
+    fn apply_notices(&mut self) {
+        let membership = &self.membership;
+        if self.has_new_failures {
+            self.inbox.discard_messages(|rank| membership.find_failure(rank));
+            for (rank, peer) in self.site_ranks.clone().zip(&mut self.peers) {
+                if let (Some(peer), Some(error)) = (peer, membership.find_failure(rank)) {
+                    peer.outbox.fail_sends(&error);
+                }
+            }
+        }
+        self.inbox.fail_receives(|pattern, receive| find_receive_error(membership, pattern, receive));
+        (self.has_new_failures, self.has_new_closed_ranks) = (false, false);
+    }
+
+    /// Announces that this rank is closed, and then that it is settled. Returns whether it has settled.
+    fn advance_finalize(&mut self) -> bool {
+        let (mut is_flushed, mut send_count) = (true, 0);
+        for rank in self.site_ranks.clone() {
+            let Some(peer) = &mut self.peers[(rank - self.site_ranks.start) as usize] else { continue };
+            if self.membership.find_failure(rank).is_none() {
+                is_flushed &= peer.outbox.poll_flush();
+                send_count += peer.outbox.count_sends();
+                if peer.outbox.has_output() {
+                    self.schedule_peer(rank);
+                }
+            }
+        }
+        if is_flushed {
+            self.add_notice(Notice::Closed { rank: self.rank });
+        }
+        let is_settled = is_flushed && send_count == 0;
+        if is_settled {
+            self.phase = Phase::Settled { failure: self.membership.get_first_failure().cloned() };
+            self.add_notice(Notice::Settled { rank: self.rank });
+        }
+        is_settled
+    }
+
+    #[inline]
+    fn queue_replies(&mut self) {
+        for index in 0..self.inbox.replies.len() {
+            let (rank, reply) = self.inbox.replies[index];
+            let control = match reply {
+                Reply::Request { sequence } => Control::Request { sequence },
+                Reply::Reject { sequence } => Control::Reject { sequence },
+                Reply::Credit { byte_count } => {
+                    let threshold = self.credit_window / 4;
+                    let peer = self.get_peer(rank);
+                    peer.released_credit += byte_count;
+                    if peer.released_credit < threshold {
+                        continue;
+                    }
+                    Control::Credit { byte_count: std::mem::take(&mut peer.released_credit) }
+                }
+            };
+            self.schedule_peer(rank).outbox.push_control(control);
+        }
+        self.inbox.replies.clear();
+    }
+
+    fn find_phase_error(&self) -> Option<Error> {
+        (!matches!(self.phase, Phase::Running)).then_some(Error::NotRunning)
+    }
+
+    #[inline]
+    fn get_peer(&mut self, rank: u32) -> &mut Peer {
+        let index = (rank - self.site_ranks.start) as usize;
+        self.peers[index].get_or_insert_with(|| {
+            Box::new(Peer {
+                outbox: Outbox::new(self.credit_window, self.swapped_ranks[index]),
+                next_incoming_sequence: 0,
+                released_credit: 0,
+                notice_index: None,
+                is_in_backlog: false,
+            })
+        })
+    }
+
+    /// Adds `rank` to the backlog, for output that the caller is about to queue.
+    #[inline]
+    fn schedule_peer(&mut self, rank: u32) -> &mut Peer {
+        if !std::mem::replace(&mut self.get_peer(rank).is_in_backlog, true) {
+            self.backlog.push(rank);
+        }
+        self.get_peer(rank)
+    }
+
+    fn subscribe_peer(&mut self, rank: u32) -> &mut Peer {
+        if self.get_peer(rank).notice_index.is_none() {
+            self.get_peer(rank).notice_index = Some(0);
+            self.subscribers.push(rank);
+        }
+        self.schedule_peer(rank)
+    }
+}
+
+/// Returns the error of a probe or a receive that no stored message matches, apart from an exhausted wildcard.
+#[inline]
+fn find_source_error(membership: &Membership, pattern: &Pattern, group: Option<&RankSet>) -> Option<Error> {
+    match pattern.source {
+        Some(source) => membership.find_peer_error(source).or_else(|| membership.find_group_failure(Some(group?))),
+        None => membership.find_group_failure(group),
+    }
+}
+
+/// Returns the error of a receive that no stored message matches.
+#[inline]
+fn find_receive_error(membership: &Membership, pattern: &Pattern, receive: &Receive) -> Option<Error> {
+    let group = receive.group.as_deref();
+    let error = find_source_error(membership, pattern, group);
+    if error.is_some() || pattern.source.is_some() {
+        return error;
+    }
+    let closed_rank = membership.find_closed_members(group)?.iter_ranks().next();
+    match &receive.target {
+        // The receive stays posted while the other path can match it, because this rank may still send to itself.
+        Target::Wildcard(branch) if !branch.mark_exhausted() => None,
+        _ => closed_rank.map(|rank| Error::PeerFinalized { rank }),
+    }
+}

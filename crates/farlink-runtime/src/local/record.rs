@@ -1,0 +1,161 @@
+//! The records that two ranks of a site exchange. Their order on a connection is the order of processing.
+
+use std::io;
+
+use farlink_proto::Envelope;
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// The bytes before a record's payload.
+pub(super) const HEADER_LENGTH: usize = size_of::<Header>();
+
+const KIND_PUSHED: u32 = 1;
+const KIND_ANNOUNCED: u32 = 2;
+const KIND_SYNCHRONOUS: u32 = 3;
+const KIND_FRAGMENT: u32 = 4;
+const KIND_CONTROL: u32 = 5;
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct Header {
+    kind: U32,
+    tag: U32,
+    /// The context of an envelope, or the sequence number of a fragment.
+    identifier: U64,
+    length: U64,
+}
+
+/// Determines when a message's payload follows its envelope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Transfer {
+    /// At once, charged to the sender's credit.
+    Pushed,
+    /// After a [`Control::Request`], which the receiver sends once it has a matching receive or room to store it.
+    Announced,
+    /// After a [`Control::Request`], which the receiver sends once it has a matching receive.
+    Synchronous,
+}
+
+/// A decoded record. Sequence numbers are implicit: they count the envelopes from one sender.
+pub(super) enum Record<'a> {
+    /// A new message, and the first bytes of its payload.
+    Envelope {
+        envelope: Envelope,
+        transfer: Transfer,
+        payload: &'a [u8],
+    },
+    /// The next bytes of a message's payload.
+    Fragment {
+        sequence: u64,
+        payload: &'a [u8],
+    },
+    Control(Control),
+}
+
+/// A record without payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Control {
+    /// Asks for the payload of a message that was not pushed.
+    Request {
+        sequence: u64,
+    },
+    /// The receiver is finalizing, and discards the message.
+    Reject {
+        sequence: u64,
+    },
+    /// Returns credit for pushed messages.
+    Credit {
+        byte_count: u64,
+    },
+    /// Asks for a `FlushAcknowledgment`, which proves that all earlier records were processed.
+    Flush {
+        record_count: u64,
+    },
+    FlushAcknowledgment {
+        record_count: u64,
+    },
+    /// Asks for a `ProbeAnswer`, and subscribes both ranks to each other's notices.
+    Probe,
+    ProbeAnswer,
+    Notice(Notice),
+}
+
+/// A permanent fact about one rank, which is forwarded to the whole site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Notice {
+    /// The rank is finalizing, and all of its envelopes have arrived.
+    Closed { rank: u32 },
+    /// The rank is closed, and all of its messages have arrived or were rejected.
+    Settled { rank: u32 },
+    /// The rank's sockets are closed.
+    Exited { rank: u32 },
+    /// The rank did not answer `observer` within `failure_timeout`.
+    Unreachable { rank: u32, observer: u32 },
+}
+
+/// The sending side of a connection.
+pub(super) trait RecordWriter {
+    /// Returns the largest payload of one record.
+    fn get_fragment_length(&self) -> usize;
+
+    /// Appends a record of `length` bytes that `fill` writes. Returns false, without calling `fill`, if there is no room.
+    fn write_record(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> bool;
+
+    /// Appends an envelope with `length` bytes of payload, like `write_record`.
+    fn write_envelope(
+        &mut self,
+        envelope: &Envelope,
+        transfer: Transfer,
+        length: usize,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        let kind = match transfer {
+            Transfer::Pushed => KIND_PUSHED,
+            Transfer::Announced => KIND_ANNOUNCED,
+            Transfer::Synchronous => KIND_SYNCHRONOUS,
+        };
+        self.write_record(HEADER_LENGTH + length, |record| {
+            fill(encode_header(record, kind, envelope.tag, envelope.context, envelope.length));
+        })
+    }
+
+    /// Appends a fragment with `length` bytes of payload, like `write_record`.
+    fn write_fragment(&mut self, sequence: u64, length: usize, fill: impl FnOnce(&mut [u8])) -> bool {
+        self.write_record(HEADER_LENGTH + length, |record| fill(encode_header(record, KIND_FRAGMENT, 0, sequence, 0)))
+    }
+
+    /// Appends a control record, like `write_record`.
+    fn write_control(&mut self, control: &Control) -> bool {
+        let mut bytes = [0; 16];
+        let bytes = postcard::to_slice(control, &mut bytes).expect("a control record has at most 12 bytes");
+        self.write_record(HEADER_LENGTH + bytes.len(), |record| {
+            encode_header(record, KIND_CONTROL, 0, 0, 0).copy_from_slice(bytes);
+        })
+    }
+}
+
+/// Writes the header, and returns the rest of `record`.
+#[inline]
+fn encode_header(record: &mut [u8], kind: u32, tag: u32, identifier: u64, length: u64) -> &mut [u8] {
+    let header = Header { kind: kind.into(), tag: tag.into(), identifier: identifier.into(), length: length.into() };
+    let (header_bytes, payload) = record.split_at_mut(HEADER_LENGTH);
+    header_bytes.copy_from_slice(header.as_bytes());
+    payload
+}
+
+/// Decodes a record that world rank `source` sent.
+#[inline]
+pub(super) fn decode_record(source: u32, bytes: &[u8]) -> io::Result<Record<'_>> {
+    let (header, payload) = Header::read_from_prefix(bytes).map_err(|_| io::Error::other("record has no header"))?;
+    let transfer = match header.kind.get() {
+        KIND_PUSHED => Transfer::Pushed,
+        KIND_ANNOUNCED => Transfer::Announced,
+        KIND_SYNCHRONOUS => Transfer::Synchronous,
+        KIND_FRAGMENT => return Ok(Record::Fragment { sequence: header.identifier.get(), payload }),
+        KIND_CONTROL => return postcard::from_bytes(payload).map(Record::Control).map_err(io::Error::other),
+        kind => return Err(io::Error::other(format!("record has the unknown kind {kind}"))),
+    };
+    let (context, tag, length) = (header.identifier.get(), header.tag.get(), header.length.get());
+    Ok(Record::Envelope { envelope: Envelope { source, context, tag, length }, transfer, payload })
+}

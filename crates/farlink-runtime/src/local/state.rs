@@ -1,0 +1,149 @@
+//! Moves records between the protocol and the connections. Any thread that holds the lock may do so.
+
+use std::io;
+use std::time::Duration;
+
+use mio::{Registry, Token};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::connection::Connection;
+use super::handshake::Handshake;
+use super::protocol::Protocol;
+
+/// Everything behind the local path's lock.
+pub(super) struct State {
+    pub protocol: Protocol,
+    /// The keys are the sockets' tokens. Two ranks that dial each other at the same time have two connections.
+    connections: Slab<Connection>,
+    /// The key of each peer's first connection, which carries all output to it and so keeps its order.
+    routes: FxHashMap<u32, usize>,
+    /// Whether a connection has an error, or a rank in the backlog has no connection.
+    pub has_connection_work: bool,
+    /// Whether the progress thread sleeps until a socket event or a slow timer.
+    pub is_thread_idle: bool,
+    /// Whether an application thread has polled since the progress thread last checked.
+    pub has_polled: bool,
+    /// The number of application threads that sleep, and so depend on the progress thread.
+    pub sleeper_count: usize,
+}
+
+impl State {
+    pub(super) fn new(protocol: Protocol) -> Self {
+        Self {
+            protocol,
+            connections: Slab::new(),
+            routes: FxHashMap::default(),
+            has_connection_work: false,
+            is_thread_idle: false,
+            has_polled: false,
+            sleeper_count: 0,
+        }
+    }
+
+    /// Reads at most one record from each connection, and writes output. Returns whether anything changed.
+    ///
+    /// Reading on would wait for the cache line of the next record before the caller sees its completion.
+    #[inline]
+    pub(super) fn run_pass(&mut self) -> bool {
+        let mut has_progress = false;
+        for (_, connection) in self.connections.iter_mut().filter(|entry| entry.1.has_input()) {
+            let peer = connection.peer;
+            has_progress |=
+                connection.error.is_none() && connection.read_record(|bytes| self.protocol.handle_record(peer, bytes));
+            self.has_connection_work |= connection.error.is_some();
+        }
+        has_progress |= self.protocol.update_operations();
+        has_progress | self.write_output()
+    }
+
+    /// Writes a bounded amount of each peer's output. Returns whether it wrote anything.
+    #[inline]
+    pub(super) fn write_output(&mut self) -> bool {
+        let (mut index, mut has_progress) = (0, false);
+        while let Some(&peer) = self.protocol.backlog.get(index) {
+            let connection = self.routes.get(&peer).map(|key| &mut self.connections[*key]);
+            let is_connected = connection.is_some();
+            if let Some(connection) = connection {
+                has_progress |= self.protocol.write_output(peer, connection);
+                connection.flush_output();
+                self.has_connection_work |= connection.error.is_some();
+            } else {
+                self.has_connection_work |= !self.protocol.get_monitor().is_connecting(peer);
+            }
+            index += usize::from(!self.protocol.retire_backlog_entry(index, is_connected));
+        }
+        has_progress
+    }
+
+    /// Makes every future record, and free space for blocked output, produce a socket event. Run a pass afterward.
+    pub(super) fn request_wakeups(&mut self) {
+        self.connections.iter_mut().for_each(|(_, connection)| connection.request_input_wakeup());
+        for key in self.protocol.backlog.iter().filter_map(|peer| self.routes.get(peer)) {
+            self.connections[*key].request_output_wakeup();
+        }
+    }
+
+    /// Returns whether output would be lost if the process exited now, other than toward failed or unconnected ranks.
+    pub(super) fn has_unwritten_output(&self) -> bool {
+        let is_live = |peer: &u32| self.protocol.get_membership().find_failure(*peer).is_none();
+        self.protocol.backlog.iter().any(|peer| self.routes.contains_key(peer) && is_live(peer))
+            || self.connections.iter().any(|entry| entry.1.has_buffered_output() && is_live(&entry.1.peer))
+    }
+
+    pub(super) fn handle_event(&mut self, token: Token) {
+        if let Some(connection) = self.connections.get_mut(token.0) {
+            connection.handle_event();
+            self.has_connection_work |= connection.error.is_some();
+        }
+    }
+
+    pub(super) fn add_connection(
+        &mut self,
+        handshake: Handshake,
+        ring_capacity: usize,
+        failure_timeout: Duration,
+        registry: &Registry,
+    ) -> io::Result<()> {
+        let (peer, token) = (handshake.peer, Token(self.connections.vacant_key()));
+        self.connections.insert(Connection::new(handshake, ring_capacity, failure_timeout, registry, token)?);
+        self.routes.entry(peer).or_insert(token.0);
+        self.protocol.handle_connected(peer);
+        Ok(())
+    }
+
+    /// Returns the ranks that have output, but neither a connection nor a connection attempt.
+    pub(super) fn list_ranks_to_dial(&self) -> Vec<u32> {
+        let is_unconnected = |peer: &u32| {
+            !self.routes.contains_key(peer)
+                && !self.protocol.get_monitor().is_connecting(*peer)
+                && self.protocol.get_membership().find_failure(*peer).is_none()
+        };
+        self.protocol.backlog.iter().copied().filter(is_unconnected).collect()
+    }
+
+    pub(super) fn remove_failed_connections(&mut self) {
+        let failures = self.connections.iter_mut().filter_map(|(_, entry)| Some((entry.peer, entry.error.take()?)));
+        for (peer, error) in failures.collect::<Vec<_>>() {
+            self.disconnect_peer(peer, &error);
+        }
+    }
+
+    /// Closes the connections to `peer`, after reading the records that it wrote before it failed or exited.
+    pub(super) fn disconnect_peer(&mut self, peer: u32, error: &io::Error) {
+        self.connections.retain(|_, connection| {
+            if connection.peer == peer {
+                connection.handle_event();
+                while connection.read_record(|bytes| self.protocol.handle_record(peer, bytes)) {}
+            }
+            connection.peer != peer
+        });
+        self.routes.remove(&peer);
+        self.protocol.handle_disconnected(peer, error);
+    }
+
+    pub(super) fn close_connections(&mut self) {
+        self.connections.clear();
+        self.routes.clear();
+    }
+}

@@ -1,0 +1,66 @@
+//! The parameters of a join, and its errors.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::{env, io};
+
+use farlink_config::{ConfigError, Job, RankEnvironment, Secret};
+use farlink_proto::JoinError;
+
+/// The parameters of [`Endpoint::join`](crate::Endpoint::join).
+#[derive(Clone, Debug)]
+pub struct JoinOptions {
+    /// The job.
+    pub job: Arc<Job>,
+    /// The job's secret.
+    pub secret: Secret,
+    /// World rank.
+    pub rank: u32,
+    /// The random id of the `farlink exec` that reports this process's exit, if there is one.
+    pub supervisor: Option<u64>,
+    /// The network interface on which other hosts of the site reach this rank. The default is every interface.
+    pub local_interface: Option<String>,
+    /// The addresses at which other hosts of the site reach this rank, instead of those of `local_interface`.
+    pub local_addresses: Option<Vec<IpAddr>>,
+    /// Ranks with the same host name use shared memory. The default identifies the kernel and the network namespace.
+    pub host_name: Option<String>,
+}
+
+impl JoinOptions {
+    /// Returns the default options for world rank `rank`.
+    pub fn new(job: Arc<Job>, secret: Secret, rank: u32) -> Self {
+        Self { job, secret, rank, supervisor: None, local_interface: None, local_addresses: None, host_name: None }
+    }
+
+    /// Reads the [`RankEnvironment`], the files that it names, and the optional `FARLINK_LOCAL_INTERFACE`.
+    pub fn from_environment() -> Result<Self, StartError> {
+        let environment = RankEnvironment::read_variables()?;
+        let job = Job::load(&environment.config)?;
+        let (secret, rank) = (Secret::load(&job.secret_file)?, environment.find_world_rank(&job)?);
+        Ok(Self {
+            supervisor: environment.supervisor,
+            local_interface: env::var_os("FARLINK_LOCAL_INTERFACE").map(|name| name.to_string_lossy().into_owned()),
+            ..Self::new(Arc::new(job), secret, rank)
+        })
+    }
+}
+
+/// The reason why an endpoint did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The environment, the job file, the secret file or the options are invalid.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The join was refused or timed out.
+    #[error(transparent)]
+    Join(#[from] JoinError),
+    /// The operating system refused a socket or a thread.
+    #[error("cannot start the rank's endpoint: {0}")]
+    Io(io::Error),
+}
+
+impl From<io::Error> for StartError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}

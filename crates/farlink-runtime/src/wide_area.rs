@@ -1,0 +1,273 @@
+//! Runs a rank engine on a progress thread, and turns its events into completed requests.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use farlink_codec::ByteOrder;
+use farlink_net::{Driver, DriverOptions, read_clock};
+use farlink_proto::{
+    ClaimedMessage, Envelope, Error, FinalizeReport, JoinError, OperationId, Pattern, RankEngine, RankEvent,
+    RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, Time, Verdict,
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::notifier::Notifier;
+use crate::request::{Path, Request};
+use crate::signals::spawn_with_blocked_signals;
+use crate::wildcard::Target;
+use crate::{JoinOptions, StartError};
+
+/// The longest wait for a relay to confirm an abort, and for the last frames to be written.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What join agrees on.
+pub(crate) struct Run {
+    pub id: u64,
+    /// The contact bytes of each rank of the site.
+    pub contacts: Vec<Vec<u8>>,
+}
+
+type VerdictHandler = Box<dyn FnMut(&Verdict) + Send>;
+
+/// The results of the engine's events.
+#[derive(Default)]
+struct Outcomes {
+    sends: FxHashMap<OperationId, (Request, Envelope)>,
+    receives: FxHashMap<OperationId, Target>,
+    join_obstacle: Option<String>,
+    join_result: Option<Result<Run, JoinError>>,
+    verdicts: Vec<Verdict>,
+    verdict_handler: Option<VerdictHandler>,
+    finalize_report: Option<FinalizeReport>,
+}
+
+struct Shared {
+    /// Locked after the engine's lock, never before it.
+    outcomes: Mutex<Outcomes>,
+    verdict_count: AtomicUsize,
+    /// Whether a thread waits for a relay to confirm its abort.
+    is_aborting: AtomicBool,
+    notifier: Arc<Notifier>,
+}
+
+impl Shared {
+    fn drain_events(&self, engine: &mut RankEngine) {
+        if self.is_aborting.load(Ordering::Relaxed) && engine.is_ledger_published() {
+            self.is_aborting.store(false, Ordering::Relaxed);
+            self.notifier.notify_all();
+        }
+        let mut events = std::iter::from_fn(|| engine.poll_event()).peekable();
+        if events.peek().is_none() {
+            return;
+        }
+        let mut outcomes = self.outcomes.lock();
+        for event in events {
+            match event {
+                RankEvent::JoinWaiting { obstacle } => outcomes.join_obstacle = Some(obstacle),
+                RankEvent::Joined { run_id, contacts } => outcomes.join_result = Some(Ok(Run { id: run_id, contacts })),
+                RankEvent::JoinFailed(error) => outcomes.join_result = Some(Err(error)),
+                RankEvent::SendCompleted { operation, result, buffer } => {
+                    let (request, envelope) = outcomes.sends.remove(&operation).expect("a send completes once");
+                    request.set_completion(result.map(|()| envelope), buffer);
+                }
+                RankEvent::ReceiveCompleted { operation, result, buffer } => {
+                    let target = outcomes.receives.remove(&operation).expect("a receive completes once");
+                    target.complete_receive(result, buffer);
+                }
+                RankEvent::ProbeChanged => {}
+                RankEvent::Verdict(verdict) => {
+                    if let Some(handler) = &mut outcomes.verdict_handler {
+                        handler(&verdict);
+                    }
+                    outcomes.verdicts.push(verdict);
+                    self.verdict_count.store(outcomes.verdicts.len(), Ordering::Release);
+                }
+                RankEvent::Finalized(report) => outcomes.finalize_report = Some(report),
+            }
+        }
+        drop(outcomes);
+        self.notifier.notify_all();
+    }
+}
+
+/// A rank's path to the ranks of other sites. The methods correspond to those of [`RankEngine`].
+///
+/// Its progress thread sends, acknowledges and heartbeats while the application computes. That thread blocks all
+/// signals, and calls nothing of the application's but its buffers, gates and wakers.
+pub struct WideAreaEndpoint {
+    rank: u32,
+    driver: Driver<RankEngine>,
+    shared: Arc<Shared>,
+}
+
+impl WideAreaEndpoint {
+    /// Blocks until every rank of the job has joined. Meanwhile, a site's first rank prints what join waits for.
+    pub(crate) fn join_run(
+        options: &JoinOptions,
+        contact: Vec<u8>,
+        notifier: Arc<Notifier>,
+    ) -> Result<(Self, Run), StartError> {
+        let JoinOptions { job, secret, rank, supervisor, .. } = options.clone();
+        let rank_options =
+            RankOptions { rank, incarnation: rand::random(), supervisor, byte_order: ByteOrder::NATIVE, contact };
+        let engine = RankEngine::new(read_clock(), job.clone(), rank_options);
+        let (outcomes, verdict_count, is_aborting) = Default::default();
+        let shared = Arc::new(Shared { outcomes, verdict_count, is_aborting, notifier });
+        let hook_shared = shared.clone();
+        let hook = move |engine: &mut RankEngine, _: Time| hook_shared.drain_events(engine);
+        let driver_options = DriverOptions::new(job.clone(), &secret);
+        let driver = spawn_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?;
+
+        let site = &job.sites[job.find_site_of_rank(rank)];
+        let mut result = None;
+        shared.notifier.sleep_until(None, || {
+            let mut outcomes = shared.outcomes.lock();
+            let obstacle = outcomes.join_obstacle.take();
+            result = outcomes.join_result.take();
+            drop(outcomes);
+            if let Some(obstacle) = obstacle.filter(|_| rank == site.ranks.start) {
+                // One write keeps the line whole among other ranks' output. A closed stderr must not fail the join.
+                let line = format!("farlink: site {:?} is waiting to join: {obstacle}\n", site.name);
+                std::io::stderr().write_all(line.as_bytes()).ok();
+            }
+            result.is_some()
+        });
+        let run = result.expect("the wait has no deadline")?;
+        Ok((Self { rank, driver, shared }, run))
+    }
+
+    /// Posts a send to a rank of another site.
+    pub fn post_send(&self, send: SendRequest) -> Request {
+        let request = Request::new();
+        let length = send.buffer.get_length();
+        let envelope = Envelope { source: self.rank, context: send.context, tag: send.tag, length };
+        self.driver.with_engine(|engine, now| {
+            let operation = engine.post_send(now, send);
+            self.shared.outcomes.lock().sends.insert(operation, (request.clone(), envelope));
+        });
+        request
+    }
+
+    /// Posts a receive for messages from other sites.
+    pub fn post_receive(&self, receive: ReceiveRequest) -> Request {
+        let request = Request::new();
+        self.post_targeted_receive(receive, Target::Request(request.clone()));
+        request
+    }
+
+    /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
+    pub fn cancel_receive(&self, request: &Request) {
+        if let Some(id) = request.get_receive_id(Path::WideArea) {
+            self.driver.with_engine(|engine, now| engine.cancel_receive(now, OperationId(id)));
+        }
+    }
+
+    /// Continues matching in `context` after a gate answered [`Claim::Pending`](farlink_proto::Claim::Pending).
+    pub fn resume_matching(&self, context: u64) {
+        self.driver.with_engine(|engine, now| engine.resume_matching(now, context));
+    }
+
+    /// Returns the envelope that a receive with these parameters would match now.
+    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
+        self.driver.with_engine(|engine, _| engine.probe_message(pattern, group))
+    }
+
+    /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
+    pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> {
+        self.driver.with_engine(|engine, _| engine.claim_message(pattern, group))
+    }
+
+    /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.
+    pub fn post_claimed_receive(&self, message: &ClaimedMessage, buffer: Box<dyn ReceiveBuffer>) -> Request {
+        let request = Request::new();
+        self.register_receive(Target::Request(request.clone()), |engine, now| {
+            engine.post_claimed_receive(now, message, buffer)
+        });
+        request
+    }
+
+    /// Fails if a verdict applies between any members of `group`.
+    pub fn check_group(&self, group: &RankSet) -> Result<(), Error> {
+        if self.get_verdict_count() == 0 {
+            return Ok(());
+        }
+        self.driver.with_engine(|engine, _| engine.check_group(group))
+    }
+
+    /// Returns the length of [`get_verdicts`](Self::get_verdicts). It is one atomic load.
+    pub fn get_verdict_count(&self) -> usize {
+        self.shared.verdict_count.load(Ordering::Acquire)
+    }
+
+    /// Returns every verdict of the run, in the order in which this rank learned them. Some may not concern it.
+    pub fn get_verdicts(&self) -> Vec<Verdict> {
+        self.shared.outcomes.lock().verdicts.clone()
+    }
+
+    /// Calls `handler` for each verdict so far, and later for each new one before the operations that it fails
+    /// complete. It runs under the engine's lock, so it must not block or call the endpoint.
+    pub fn set_verdict_handler(&self, mut handler: impl FnMut(&Verdict) + Send + 'static) {
+        let mut outcomes = self.shared.outcomes.lock();
+        outcomes.verdicts.iter().for_each(&mut handler);
+        outcomes.verdict_handler = Some(Box::new(handler));
+    }
+
+    pub(crate) fn post_targeted_receive(&self, receive: ReceiveRequest, target: Target) {
+        self.register_receive(target, |engine, now| engine.post_receive(now, receive));
+    }
+
+    pub(crate) fn revoke_job(&self) {
+        self.driver.with_engine(|engine, now| engine.revoke_job(now));
+    }
+
+    pub(crate) fn abort_job(&self, code: i32) {
+        self.driver.with_engine(|engine, now| {
+            engine.abort_job(now, code);
+            self.shared.is_aborting.store(true, Ordering::Relaxed);
+        });
+        self.shared
+            .notifier
+            .sleep_until(Some(Instant::now() + EXIT_TIMEOUT), || !self.shared.is_aborting.load(Ordering::Relaxed));
+    }
+
+    pub(crate) fn begin_finalize(&self) {
+        self.driver.with_engine(|engine, now| engine.begin_finalize(now));
+    }
+
+    pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {
+        self.shared.outcomes.lock().finalize_report.clone()
+    }
+
+    pub(crate) fn get_statistics(&self) -> RankStatistics {
+        self.driver.with_engine(|engine, _| engine.get_statistics())
+    }
+
+    /// Writes the queued frames, and stops the progress thread.
+    pub(crate) fn stop_endpoint(&self) {
+        self.driver.shut_down(EXIT_TIMEOUT);
+    }
+
+    fn register_receive(&self, target: Target, post: impl FnOnce(&mut RankEngine, Time) -> OperationId) {
+        self.driver.with_engine(|engine, now| {
+            let operation = post(engine, now);
+            target.get_request().set_receive_id(Path::WideArea, operation.0);
+            self.shared.outcomes.lock().receives.insert(operation, target);
+        });
+    }
+}
+
+impl Drop for WideAreaEndpoint {
+    fn drop(&mut self) {
+        self.driver.shut_down(Duration::ZERO);
+        let outcomes = self.shared.outcomes.lock();
+        let has_pending_requests = !(outcomes.sends.is_empty() && outcomes.receives.is_empty());
+        drop(outcomes);
+        if has_pending_requests {
+            // The sockets are closed, so this only makes the engine fail the requests and return their buffers.
+            self.revoke_job();
+        }
+    }
+}

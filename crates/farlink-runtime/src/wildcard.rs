@@ -1,0 +1,131 @@
+//! A wildcard receive that is posted on both paths. The first path to claim it completes it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::mpsc::Sender;
+
+use farlink_proto::{Claim, Envelope, Error, MatchGate, ReceiveBuffer, ReceiveRequest};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+
+use crate::request::{Path, Request};
+
+const NO_OWNER: u8 = u8::MAX;
+const BOTH_PATHS: u8 = 0b11;
+
+struct Wildcard {
+    request: Request,
+    /// The [`Path`] that completes the request, or `NO_OWNER`.
+    owner: AtomicU8,
+    /// A bit for each [`Path`] whose possible senders have all finalized.
+    exhausted_paths: AtomicU8,
+    capacity: u64,
+    /// Only the owner locks it, so the paths never wait for each other.
+    buffer: Mutex<Option<Box<dyn ReceiveBuffer>>>,
+    /// Receives the request once it has an owner, so that the endpoint removes it from the other path.
+    decided_requests: Sender<Request>,
+}
+
+/// One path's view of a wildcard receive: its gate, its buffer and its completion target.
+#[derive(Clone)]
+pub(crate) struct Branch {
+    wildcard: Arc<Wildcard>,
+    path: Path,
+}
+
+/// Returns the receives to post on the local and the wide-area path for `request`.
+pub(crate) fn split_receive(
+    receive: ReceiveRequest,
+    request: &Request,
+    decided_requests: Sender<Request>,
+) -> [(ReceiveRequest, Target); 2] {
+    let wildcard = Arc::new(Wildcard {
+        request: request.clone(),
+        owner: AtomicU8::new(NO_OWNER),
+        exhausted_paths: AtomicU8::new(0),
+        capacity: receive.buffer.get_capacity(),
+        buffer: Mutex::new(Some(receive.buffer)),
+        decided_requests,
+    });
+    [Path::Local, Path::WideArea].map(|path| {
+        let branch = Branch { wildcard: wildcard.clone(), path };
+        let branch_receive = ReceiveRequest {
+            pattern: receive.pattern,
+            group: receive.group.clone(),
+            gate: Some(Arc::new(branch.clone())),
+            buffer: Box::new(branch.clone()),
+        };
+        (branch_receive, Target::Wildcard(branch))
+    })
+}
+
+impl Branch {
+    /// Records that no other rank on this path can match the receive, and returns whether that holds for both paths.
+    pub(crate) fn mark_exhausted(&self) -> bool {
+        let bit = 1 << self.path as u8;
+        self.wildcard.exhausted_paths.fetch_or(bit, Ordering::AcqRel) | bit == BOTH_PATHS
+    }
+
+    fn acquire_ownership(&self) -> bool {
+        match self.wildcard.owner.compare_exchange(NO_OWNER, self.path as u8, Ordering::AcqRel, Ordering::Acquire) {
+            Ok(_) => {
+                // An error means that the endpoint is being dropped, which removes every receive.
+                self.wildcard.decided_requests.send(self.wildcard.request.clone()).ok();
+                true
+            }
+            Err(owner) => owner == self.path as u8,
+        }
+    }
+
+    fn lock_buffer(&self) -> MappedMutexGuard<'_, Box<dyn ReceiveBuffer>> {
+        MutexGuard::map(self.wildcard.buffer.lock(), |buffer| buffer.as_mut().expect("the receive is incomplete"))
+    }
+}
+
+impl MatchGate for Branch {
+    fn claim_receive(&self, _envelope: &Envelope) -> Claim {
+        if self.acquire_ownership() { Claim::Granted } else { Claim::Lost }
+    }
+}
+
+impl ReceiveBuffer for Branch {
+    fn get_capacity(&self) -> u64 {
+        self.wildcard.capacity
+    }
+
+    fn begin_message(&mut self, envelope: &Envelope) {
+        self.lock_buffer().begin_message(envelope);
+    }
+
+    fn write_range(&mut self, offset: u64, source: &[u8]) {
+        self.lock_buffer().write_range(offset, source);
+    }
+}
+
+/// Where a path reports the outcome of a receive.
+pub(crate) enum Target {
+    Request(Request),
+    Wildcard(Branch),
+}
+
+impl Target {
+    pub(crate) fn get_request(&self) -> &Request {
+        match self {
+            Target::Request(request) => request,
+            Target::Wildcard(branch) => &branch.wildcard.request,
+        }
+    }
+
+    /// Completes the request, unless the other path owns it or can still match it.
+    pub(crate) fn complete_receive(self, result: Result<Envelope, Error>, buffer: Box<dyn ReceiveBuffer>) {
+        match self {
+            Target::Request(request) => request.set_completion(result, buffer),
+            Target::Wildcard(branch) => {
+                let can_still_match = matches!(result, Err(Error::PeerFinalized { .. })) && !branch.mark_exhausted();
+                if !can_still_match && branch.acquire_ownership() {
+                    let buffer = branch.wildcard.buffer.lock().take().expect("a path completes a receive once");
+                    branch.wildcard.request.set_completion(result, buffer);
+                }
+            }
+        }
+    }
+}
