@@ -1,6 +1,8 @@
 //! The `farlink` executable. Each subcommand is a module of [`commands`].
 
 mod commands;
+#[allow(dead_code, reason = "the commands that print reports follow")]
+mod report;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

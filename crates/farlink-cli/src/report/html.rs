@@ -1,0 +1,109 @@
+//! The self-contained HTML page. `maud` escapes all text.
+
+use farlink_scenario::Report;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::chart::{Chart, draw_chart, list_charts};
+use super::summary::Summary;
+use super::text::{self, Status};
+
+pub fn render_page(report: &Report, summary: &Summary) -> anyhow::Result<String> {
+    let scenario = &report.scenario;
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Farlink: " (scenario.name) }
+                style { (PreEscaped(include_str!("page.css"))) }
+            }
+            body {
+                header {
+                    h1 { (scenario.name) " " small { "seed " (scenario.seed) } }
+                    span.result.violated[!summary.has_passed] { (text::describe_result(summary)) }
+                }
+                @if !scenario.description.is_empty() { p { (scenario.description) } }
+                p.detail { (text::describe_setup(scenario, report.link_kind).join(" · ")) }
+                section.figures {
+                    @for figure in text::list_figures(report, summary) {
+                        div { div.detail { (figure.label) } strong { (figure.value) } div.detail { (figure.detail) } }
+                    }
+                }
+                @for chart in list_charts(report) { (render_chart(report, &chart)?) }
+                p.detail { "Time is measured from the launch. Gray bands are exchanges; red lines are the numbered faults." }
+                section.tables {
+                    div { (render_verdicts(report)) }
+                    div { (render_faults(report)) }
+                    div { (render_exchanges(report)) }
+                }
+                details { summary { "Scenario file" } pre { (scenario.to_toml()?) } }
+                @if let Some(hash) = &report.trace_hash { p.detail { "trace_hash " (hash) } }
+            }
+        }
+    };
+    Ok(page.into_string())
+}
+
+fn render_chart(report: &Report, chart: &Chart) -> anyhow::Result<Markup> {
+    Ok(html! {
+        figure {
+            figcaption {
+                h2 { (chart.title) }
+                @for series in &chart.series {
+                    @let color = series.color;
+                    span { i style={ "background: rgb(" (color.0) "," (color.1) "," (color.2) ")" } {} (series.name) }
+                }
+            }
+            (PreEscaped(draw_chart(report, chart)?))
+        }
+    })
+}
+
+fn render_verdicts(report: &Report) -> Markup {
+    html! {
+        h2 { "Promises" }
+        table {
+            @for verdict in &report.check.verdicts {
+                @let (status, detail) = text::describe_verdict(verdict);
+                tr {
+                    td.kept[status == Status::Kept].violated[status == Status::Violated] { (status.get_symbol()) }
+                    td { (verdict.promise.get_title()) }
+                    td.detail { (detail) }
+                }
+                @for violation in &verdict.violations {
+                    tr { td {} td.violated colspan="2" { "at " (text::format_seconds(violation.time)) ": " (violation.message) } }
+                }
+            }
+        }
+    }
+}
+
+fn render_faults(report: &Report) -> Markup {
+    html! {
+        h2 { "Faults" }
+        table {
+            @for (index, record) in report.faults.iter().enumerate() {
+                tr { td.violated { (index + 1) } td { (record.label) div.detail { (text::describe_fault(record)) } } }
+            }
+            @for label in &report.pending_faults { tr { td {} td { (label) div.detail { "never occurred" } } } }
+            @if report.faults.is_empty() && report.pending_faults.is_empty() { tr { td.detail { "None" } } }
+        }
+    }
+}
+
+fn render_exchanges(report: &Report) -> Markup {
+    let (rows, note) = text::list_exchange_rows(report);
+    html! {
+        @if !rows.is_empty() {
+            h2 { "Exchanges" }
+            table {
+                tr { th {} th { "Time" } th { "× floor" } th {} }
+                @for row in rows {
+                    tr { td { (row.number) } td.number { (row.time) } td.number { (row.floor_ratio) } td.detail { (row.faults) } }
+                }
+            }
+        }
+        @if let Some(note) = note { p.detail { (note) } }
+    }
+}

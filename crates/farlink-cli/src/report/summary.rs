@@ -1,0 +1,122 @@
+//! The headline figures of a run.
+
+use std::time::Duration;
+
+use farlink_scenario::{ExchangeRecord, Fault, FaultRecord, LinkEffect, LinkScope, Report};
+use serde::Serialize;
+
+/// Above this fraction of late packets, the emulator rather than the link limited the run.
+pub const LATE_FRACTION_LIMIT: f64 = 0.01;
+
+/// The `summary` object of a JSON report. A figure that the run did not measure is `null`.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Summary {
+    pub has_passed: bool,
+    pub link_floor_seconds: f64,
+    /// `null` for an exchange that did not complete.
+    pub exchange_seconds: Vec<Option<f64>>,
+    /// The mean of the completed exchanges.
+    pub mean_exchange_seconds: Option<f64>,
+    /// `mean_exchange_seconds` divided by the link floor.
+    pub mean_floor_ratio: Option<f64>,
+    /// The same without the time during which a link was cut; `null` if no cut overlapped a completed exchange.
+    pub mean_floor_ratio_without_cuts: Option<f64>,
+    pub control: Option<Latencies>,
+    /// Only the control messages whose rank pair also carries bulk data.
+    pub control_on_bulk_pairs: Option<Latencies>,
+    pub resent_bytes: Option<u64>,
+    /// The payload bytes that compression removed.
+    pub saved_bytes: Option<u64>,
+    pub peak_relay_memory_bytes: Option<u64>,
+    pub verified_message_count: Option<u64>,
+    pub emulator_late_fraction: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Latencies {
+    pub count: usize,
+    pub p50_milliseconds: f64,
+    pub p99_milliseconds: f64,
+    pub max_milliseconds: f64,
+}
+
+impl Latencies {
+    /// Computes nearest-rank percentiles, or returns `None` if there is no sample.
+    pub fn from_samples(samples: impl IntoIterator<Item = Duration>) -> Option<Self> {
+        let mut samples: Vec<Duration> = samples.into_iter().collect();
+        samples.sort_unstable();
+        let get_percentile = |percent: usize| {
+            let index = (samples.len() * percent).div_ceil(100).checked_sub(1)?;
+            Some(samples[index].as_secs_f64() * 1e3)
+        };
+        Some(Self {
+            count: samples.len(),
+            p50_milliseconds: get_percentile(50)?,
+            p99_milliseconds: get_percentile(99)?,
+            max_milliseconds: get_percentile(100)?,
+        })
+    }
+}
+
+pub fn compute_mean(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let (count, sum) = values.into_iter().fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
+    (count > 0).then(|| sum / f64::from(count))
+}
+
+/// Returns how long a link was cut while the exchange ran. `faults` is in order of beginning.
+fn compute_cut_time(faults: &[FaultRecord], exchange: &ExchangeRecord) -> Duration {
+    let exchange_end = exchange.start + exchange.duration.unwrap_or_default();
+    let (mut counted_until, mut cut_time) = (exchange.start, Duration::ZERO);
+    for record in faults {
+        if matches!(record.fault, Fault::Link { scope, effect: LinkEffect::Cut } if !matches!(scope, LinkScope::Gateway(_)))
+        {
+            let end = record.end.unwrap_or(exchange_end).min(exchange_end);
+            cut_time += end.saturating_sub(record.begin.max(counted_until));
+            counted_until = counted_until.max(end);
+        }
+    }
+    cut_time
+}
+
+impl Summary {
+    /// Creates a summary that has only the exchange times.
+    pub fn from_exchanges(link_floor: Duration, durations: impl IntoIterator<Item = Option<Duration>>) -> Self {
+        let exchange_seconds: Vec<_> = durations.into_iter().map(|duration| Some(duration?.as_secs_f64())).collect();
+        let mean_exchange_seconds = compute_mean(exchange_seconds.iter().flatten().copied());
+        Self {
+            link_floor_seconds: link_floor.as_secs_f64(),
+            exchange_seconds,
+            mean_exchange_seconds,
+            mean_floor_ratio: mean_exchange_seconds.map(|mean| mean / link_floor.as_secs_f64()),
+            ..Self::default()
+        }
+    }
+
+    pub fn from_report(report: &Report) -> Self {
+        let measurements = &report.measurements;
+        let link_floor = report.scenario.get_link_floor();
+        let times = Self::from_exchanges(link_floor, measurements.exchanges.iter().map(|exchange| exchange.duration));
+        let completed_exchanges = measurements.exchanges.iter().filter(|exchange| exchange.duration.is_some());
+        let mean_cut_seconds =
+            compute_mean(completed_exchanges.map(|exchange| compute_cut_time(&report.faults, exchange).as_secs_f64()));
+        let samples = measurements.control_latencies.iter();
+        let relay_samples = measurements.relays.iter().flat_map(|relay| &relay.samples);
+        let sampled_resent_bytes = measurements.resends.last().map(|sample| sample.resent_bytes);
+        Self {
+            has_passed: report.check.has_passed(),
+            mean_floor_ratio_without_cuts: (times.mean_exchange_seconds)
+                .zip(mean_cut_seconds.filter(|&seconds| seconds > 0.0))
+                .map(|(mean_seconds, cut_seconds)| (mean_seconds - cut_seconds) / link_floor.as_secs_f64()),
+            control: Latencies::from_samples(samples.clone().map(|sample| sample.latency)),
+            control_on_bulk_pairs: Latencies::from_samples(
+                samples.filter(|sample| sample.shares_bulk_pair).map(|sample| sample.latency),
+            ),
+            resent_bytes: sampled_resent_bytes.max(measurements.counters.get("resent_bytes").copied()),
+            saved_bytes: measurements.counters.get("saved_bytes").copied(),
+            peak_relay_memory_bytes: relay_samples.map(|sample| sample.memory_bytes).max(),
+            verified_message_count: Some(report.check.verified_message_count),
+            emulator_late_fraction: measurements.emulator_late_fraction,
+            ..times
+        }
+    }
+}

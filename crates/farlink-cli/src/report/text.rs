@@ -1,0 +1,183 @@
+//! The wording that the terminal report and the HTML page share.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use farlink_scenario::{FaultRecord, LinkKind, PromiseVerdict, Report, Scenario};
+
+use super::summary::{LATE_FRACTION_LIMIT, Summary};
+
+/// A longer run lists only its slowest exchanges; the JSON report has all.
+const MAX_EXCHANGE_ROW_COUNT: usize = 100;
+
+/// Replaces control characters, so that text from a scenario cannot act on a terminal.
+pub fn escape_controls(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}
+
+pub fn format_bytes(bytes: u64) -> String {
+    ByteSize::b(bytes).display().si().to_string()
+}
+
+pub fn format_seconds(time: Duration) -> String {
+    format!("{:.3} s", time.as_secs_f64())
+}
+
+/// Describes the topology and the workload in one line, and the link in another.
+pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind) -> [String; 2] {
+    let join_sites = |get_count: fn(&farlink_scenario::Site) -> usize| {
+        scenario.sites.iter().map(|site| get_count(site).to_string()).collect::<Vec<_>>().join(" + ")
+    };
+    let (workload, link) = (&scenario.workload, &scenario.link);
+    let traffic = match &scenario.operations {
+        Some(operations) => format!("{} random messages", operations.messages),
+        None => {
+            let payload = if workload.fields.is_empty() { "incompressible data" } else { "model fields" };
+            format!("{} each way ({}, {payload})", format_bytes(workload.bytes.as_u64()), workload.shape.get_name())
+        }
+    };
+    let loss = if link.loss > 0.0 { format!(", {}% loss", (link.loss * 1e8).round() / 1e6) } else { String::new() };
+    let carrier = match link_kind {
+        LinkKind::Emulator => "packet emulator",
+        LinkKind::Proxy => "TCP PROXY, which hides congestion control and loss",
+        LinkKind::Simulated => "SIMULATED in virtual time",
+    };
+    [
+        format!(
+            "{} ranks, {} relays, {traffic}",
+            join_sites(|site| site.ranks as usize),
+            join_sites(|site| site.relays)
+        ),
+        format!("{}, {:?} round trip, MTU {}{loss}; {carrier}", link.rate, link.round_trip, link.mtu),
+    ]
+}
+
+pub struct ExchangeRow {
+    /// Counted from 1.
+    pub number: usize,
+    pub time: String,
+    pub floor_ratio: String,
+    /// The faults that began during the exchange.
+    pub faults: String,
+}
+
+/// Returns the rows of the exchange table, and a note if some were left out.
+pub fn list_exchange_rows(report: &Report) -> (Vec<ExchangeRow>, Option<String>) {
+    let exchanges = &report.measurements.exchanges;
+    let mut indexes: Vec<usize> = (0..exchanges.len()).collect();
+    indexes.sort_by_key(|&index| std::cmp::Reverse(exchanges[index].duration.unwrap_or(Duration::MAX)));
+    indexes.truncate(MAX_EXCHANGE_ROW_COUNT);
+    indexes.sort_unstable();
+    let create_row = |index: usize| {
+        let exchange = &exchanges[index];
+        let next_start = exchanges.get(index + 1).map_or(report.duration, |next| next.start);
+        let interval = exchange.start..exchange.duration.map_or(next_start, |duration| exchange.start + duration);
+        let faults = report.faults.iter().filter(|record| interval.contains(&record.begin));
+        ExchangeRow {
+            number: index + 1,
+            time: exchange.duration.map_or("incomplete".into(), format_seconds),
+            floor_ratio: (exchange.duration)
+                .map_or(String::new(), |duration| format!("{:.3}", duration.div_duration_f64(exchange.floor))),
+            faults: faults.map(|record| record.label.as_str()).collect::<Vec<_>>().join(", "),
+        }
+    };
+    let note = (exchanges.len() > indexes.len())
+        .then(|| format!("Only the slowest {} of {} exchanges are listed.", indexes.len(), exchanges.len()));
+    (indexes.into_iter().map(create_row).collect(), note)
+}
+
+/// A measured figure. `value` is short, and `detail` qualifies it.
+pub struct Figure {
+    pub label: &'static str,
+    pub value: String,
+    pub detail: String,
+}
+
+/// Lists the figures that the run measured.
+pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
+    let mut figures = Vec::new();
+    let mut add_figure = |label, value, detail| figures.push(Figure { label, value, detail });
+    if let Some((seconds, ratio)) = summary.mean_exchange_seconds.zip(summary.mean_floor_ratio) {
+        let without_cuts =
+            summary.mean_floor_ratio_without_cuts.map_or(String::new(), |ratio| format!("; {ratio:.3} × without cuts"));
+        let detail = format!("{ratio:.3} × the link floor of {:.3} s{without_cuts}", summary.link_floor_seconds);
+        add_figure("Mean exchange", format!("{seconds:.3} s"), detail);
+    }
+    if let Some(control) = summary.control {
+        let on_bulk_pairs = (summary.control_on_bulk_pairs)
+            .map_or(String::new(), |worst| format!("; p99 {:.1} ms on bulk pairs", worst.p99_milliseconds));
+        let (p50, max) = (control.p50_milliseconds, control.max_milliseconds);
+        let detail = format!("one way; p50 {p50:.1} ms, max {max:.1} ms{on_bulk_pairs}");
+        add_figure("Control p99", format!("{:.1} ms", control.p99_milliseconds), detail);
+    }
+    let verified_bytes = report.check.verified_bytes;
+    let describe_share = |bytes| match (bytes, verified_bytes) {
+        (0, _) | (_, 0) => String::new(),
+        _ => format!("{:.2}% of the verified bytes", 100.0 * bytes as f64 / verified_bytes as f64),
+    };
+    if let Some(bytes) = summary.resent_bytes {
+        add_figure("Resent", format_bytes(bytes), describe_share(bytes));
+    }
+    if let Some(bytes) = summary.saved_bytes.filter(|&bytes| bytes > 0) {
+        add_figure("Saved by compression", format_bytes(bytes), describe_share(bytes));
+    }
+    if let Some(bytes) = summary.peak_relay_memory_bytes {
+        let detail = format!("relay_memory is {}", ByteSize::b(report.scenario.relay_memory).display().iec());
+        add_figure("Peak relay memory", ByteSize::b(bytes).display().iec().to_string(), detail);
+    }
+    if let Some(count) = summary.verified_message_count.filter(|&count| count > 0 || summary.control.is_some()) {
+        add_figure("Messages verified", count.to_string(), format!("{}, every byte", format_bytes(verified_bytes)));
+    }
+    if let Some(error) = &report.check.first_error {
+        add_figure("Failed operations", report.check.failed_operation_count.to_string(), format!("first: {error}"));
+    }
+    if let Some(fraction) = summary.emulator_late_fraction {
+        let warning = if fraction > LATE_FRACTION_LIMIT { ": this machine limited the run" } else { "" };
+        let detail = format!("of packets more than 2 ms late{warning}");
+        add_figure("Emulator lateness", format!("{:.2}%", 100.0 * fraction), detail);
+    }
+    figures
+}
+
+/// Describes a fault's interval and whether it hit traffic.
+pub fn describe_fault(record: &FaultRecord) -> String {
+    let duration = record.end.map_or(String::new(), |end| format!(" for {}", format_seconds(end - record.begin)));
+    let effect = match record.hit_traffic {
+        Some(true) => ", hit traffic in flight",
+        Some(false) => ", hit no traffic",
+        None => "",
+    };
+    format!("at {}{duration}{effect}", format_seconds(record.begin))
+}
+
+/// The result for one promise.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Status {
+    Kept,
+    Violated,
+    NotExercised,
+}
+
+pub fn describe_verdict(verdict: &PromiseVerdict) -> (Status, String) {
+    match (verdict.violation_count, verdict.checked_count) {
+        (0, 0) => (Status::NotExercised, "not exercised".into()),
+        (0, checked_count) => (Status::Kept, format!("{checked_count} checked")),
+        (violation_count, checked_count) => {
+            (Status::Violated, format!("VIOLATED in {violation_count} of {checked_count} cases"))
+        }
+    }
+}
+
+impl Status {
+    pub fn get_symbol(self) -> char {
+        match self {
+            Self::Kept => '✓',
+            Self::Violated => '✗',
+            Self::NotExercised => '–',
+        }
+    }
+}
+
+pub fn describe_result(summary: &Summary) -> &'static str {
+    if summary.has_passed { "PASSED: no promise was violated" } else { "FAILED: a promise was violated" }
+}
