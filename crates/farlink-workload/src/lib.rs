@@ -1,0 +1,32 @@
+//! Runs the built-in workload on real processes of one machine, and records its history.
+//!
+//! Each rank process calls [`run_rank`]. A [`Coordinator`] in the launching process keeps the ranks in step over a Unix
+//! socket, which no emulated fault affects. Hundreds of ranks share a few cores, so they generate and verify payloads
+//! only while no exchange runs, start each exchange at one instant of the machine's monotonic clock, and never poll.
+
+#![allow(dead_code, reason = "the rank side follows")]
+
+mod clock;
+mod coordinator;
+mod protocol;
+mod recording;
+
+pub use coordinator::{Coordinator, WorkloadEvent};
+pub use recording::Recording;
+
+/// A failure of the workload's own machinery. Errors of Farlink operations are part of the history instead.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The workload settings are invalid.
+    #[error(transparent)]
+    Workload(#[from] farlink_scenario::workload::WorkloadError),
+    /// The rank's environment or job file is invalid.
+    #[error(transparent)]
+    Config(#[from] farlink_config::ConfigError),
+    /// The process was not started by a runner.
+    #[error("{} is not set: only `farlink run`, `bench` and `demo` start this command", protocol::SOCKET_VARIABLE)]
+    MissingCoordinator,
+    /// The coordinator's socket failed.
+    #[error("workload coordinator socket: {0}")]
+    Socket(#[from] std::io::Error),
+}

@@ -1,0 +1,80 @@
+//! What a rank and the coordinator send each other: length-prefixed `postcard` values.
+//!
+//! A rank sends its world rank and receives an [`Assignment`]. It then sends [`Update`]s, and receives one [`Command`]
+//! for each [`Update::Waiting`]. [`Command::Stop`] may arrive at any time.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use farlink_scenario::workload::{Message, Workload};
+use farlink_scenario::{Event, LatencySample, ProcessMemory, ResendSample};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The environment variable that holds the path of the coordinator's socket.
+pub(crate) const SOCKET_VARIABLE: &str = "FARLINK_COORDINATOR";
+
+/// A rank's part of the plan.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    pub workload: Workload,
+    pub seed: u64,
+    pub monotonic_launch: Duration,
+    pub compute_time: Duration,
+    /// The messages that the rank sends or receives, in plan order.
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Run the exchange `index` from the time `start`.
+    RunExchange { index: u32, start: Duration },
+    /// Verify the last exchange's payloads, and generate those of `next_index`.
+    Verify { next_index: Option<u32> },
+    /// Finalize and exit.
+    Finalize,
+    /// Send the log, whatever is still pending, and exit.
+    Stop,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Update {
+    /// The rank has finished all commands so far.
+    Waiting,
+    /// `success_count` bulk sends and receives of the exchange `index` succeeded, the last one at `end`.
+    BulkFinished {
+        index: u32,
+        success_count: u64,
+        end: Duration,
+    },
+    Log(Log),
+}
+
+/// What a rank recorded since its previous `Log`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Log {
+    pub events: Vec<Event>,
+    pub control_latencies: Vec<LatencySample>,
+    /// Each sample holds the bytes that this rank resent since its previous sample.
+    pub resend_increments: Vec<ResendSample>,
+    pub peak_memory: ProcessMemory,
+    /// The rank's counters since its start, or nothing if they were not read.
+    pub counters: BTreeMap<String, u64>,
+}
+
+pub(crate) fn write_value(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = postcard::to_extend(value, vec![0; 4]).map_err(io::Error::other)?;
+    let length = u32::try_from(bytes.len() - 4).map_err(io::Error::other)?;
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    stream.write_all(&bytes)
+}
+
+pub(crate) fn read_value<T: DeserializeOwned>(mut stream: &UnixStream) -> io::Result<T> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length)?;
+    let mut bytes = Vec::new();
+    stream.take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}
