@@ -1,0 +1,291 @@
+//! One rank's process: runs its part of the program on a rank engine and records what it sees.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farlink_codec::ByteOrder;
+use farlink_config::Job;
+use farlink_proto::{
+    Cause, Envelope, Error, JoinError, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet,
+    ReceiveRequest, SendMode, SendRequest, Time,
+};
+use farlink_scenario::{Endianness, FailureCause, Operation, Outcome};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use crate::link::Host;
+use crate::payload::{DigestBuffer, Payload, scramble_bits};
+use crate::process::{Environment, Process};
+use crate::program::{Call, Metric, Program};
+use crate::recorder::Recorder;
+
+/// Where a rank is in its life. The operation ids are those of the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Joining { operation: u64 },
+    Running { round: u32 },
+    Finalizing { operation: u64 },
+    Exited,
+}
+
+/// The progress of one thread in the current round.
+#[derive(Clone, Copy, Default)]
+struct Thread {
+    step_index: usize,
+    /// The history's id of the probe that blocks the thread.
+    probe: Option<u64>,
+}
+
+struct Pending {
+    operation: u64,
+    peer: Option<u32>,
+    metric: Metric,
+}
+
+pub struct Application {
+    pub process: Process<RankEngine>,
+    pub stage: Stage,
+    /// The id with which `farlink exec` reports this process's exit, if the rank runs under it.
+    pub supervisor: Option<u64>,
+    rank: u32,
+    byte_order: Endianness,
+    job: Arc<Job>,
+    program: Arc<Program>,
+    world: Arc<RankSet>,
+    payload_seed: u64,
+    threads: Vec<Thread>,
+    pending: FxHashMap<OperationId, Pending>,
+    /// When the current round started, once that is known.
+    round_start: Option<Duration>,
+    wake_time: Option<Duration>,
+}
+
+impl Application {
+    pub fn start(
+        environment: &mut Environment,
+        recorder: &mut Recorder,
+        job: &Arc<Job>,
+        program: &Arc<Program>,
+        rank: u32,
+        byte_order: Endianness,
+    ) -> Self {
+        let supervisor = environment.random.random::<bool>().then(|| environment.random.random());
+        let create_engine = |now, incarnation| {
+            let byte_order = if byte_order == Endianness::Big { ByteOrder::Big } else { ByteOrder::Little };
+            let options = RankOptions { rank, incarnation, supervisor, byte_order, contact: rank.to_le_bytes().into() };
+            RankEngine::new(now, job.clone(), options)
+        };
+        Self {
+            process: Process::start(environment, Host::Rank(rank), create_engine),
+            stage: Stage::Joining { operation: recorder.record_post(environment.now, rank, Operation::Join) },
+            supervisor,
+            rank,
+            byte_order,
+            job: job.clone(),
+            program: program.clone(),
+            world: Arc::new((0..job.get_world_size()).into()),
+            payload_seed: environment.random.random(),
+            threads: vec![Thread::default(); program.ranks[rank as usize].len()],
+            pending: FxHashMap::default(),
+            round_start: None,
+            wake_time: None,
+        }
+    }
+
+    /// Returns whether a step waits for its time.
+    pub fn has_future_step(&self, now: Duration) -> bool {
+        self.wake_time.is_some_and(|time| time > now)
+    }
+
+    /// Handles completions and posts the steps that are due, until nothing changes.
+    pub fn run_until_idle(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
+        loop {
+            let has_progressed = self.advance_program(environment, recorder);
+            self.process.flush_output(environment);
+            recorder.observe_rank(self.rank, &self.process.engine);
+            let mut has_event = false;
+            while let Some(event) = self.process.engine.poll_event() {
+                self.handle_event(environment.now, event, recorder);
+                has_event = true;
+            }
+            if !has_progressed && !has_event {
+                return;
+            }
+        }
+    }
+
+    fn handle_event(&mut self, now: Duration, event: RankEvent, recorder: &mut Recorder) {
+        let (operation, outcome) = match (event, self.stage) {
+            (RankEvent::Joined { .. }, Stage::Joining { operation }) => {
+                self.stage = Stage::Running { round: 0 };
+                recorder.discard_earlier_incarnations(self.rank, operation);
+                (operation, Outcome::Done)
+            }
+            (RankEvent::JoinFailed(error), Stage::Joining { operation }) => {
+                self.stage = Stage::Exited;
+                let cause =
+                    if let JoinError::Timeout { .. } = error { FailureCause::JoinTimeout } else { FailureCause::Other };
+                (operation, Outcome::Failed { cause, message: error.to_string() })
+            }
+            (RankEvent::SendCompleted { operation, result, .. }, Stage::Running { .. }) => {
+                let pending = self.pending.remove(&operation).expect("a send completes once");
+                (
+                    pending.operation,
+                    result.map_or_else(|error| self.convert_error(&error, pending.peer), |()| Outcome::Done),
+                )
+            }
+            (RankEvent::ReceiveCompleted { operation, result, buffer }, Stage::Running { round }) => {
+                let pending = self.pending.remove(&operation).expect("a receive completes once");
+                let buffer =
+                    (buffer as Box<dyn Any>).downcast::<DigestBuffer>().expect("the engine returns the posted buffer");
+                if let Ok(envelope) = &result {
+                    recorder.record_metric(now, round, pending.metric, envelope.length);
+                }
+                (pending.operation, self.convert_match(result, pending.peer, buffer.get_digest()))
+            }
+            (RankEvent::Finalized(report), Stage::Finalizing { operation }) => {
+                self.stage = Stage::Exited;
+                (operation, report.error.map_or(Outcome::Done, |error| self.convert_error(&error, None)))
+            }
+            (RankEvent::Verdict(verdict), _) => return recorder.count_verdict(&verdict.cause),
+            (RankEvent::JoinWaiting { .. } | RankEvent::ProbeChanged, _) => return,
+            (_, stage) => panic!("rank {} got a completion that is impossible in stage {stage:?}", self.rank),
+        };
+        recorder.record_completion(now, self.rank, operation, outcome);
+    }
+
+    /// Returns whether it called the engine.
+    fn advance_program(&mut self, environment: &mut Environment, recorder: &mut Recorder) -> bool {
+        let Stage::Running { round } = self.stage else { return false };
+        let (now, clock) = (environment.now, self.process.read_clock(environment));
+        if round == self.program.round_count {
+            self.stage = Stage::Finalizing { operation: recorder.record_post(now, self.rank, Operation::Finalize) };
+            self.process.engine.begin_finalize(clock);
+            return true;
+        }
+        self.round_start = self.round_start.or_else(|| recorder.find_round_start(now, round));
+        let Some(round_start) = self.round_start else { return false };
+
+        let (mut has_progressed, mut is_finished) = (false, true);
+        let program = self.program.clone();
+        for (thread_index, steps) in program.ranks[self.rank as usize].iter().enumerate() {
+            while let Some(step) = steps.get(self.threads[thread_index].step_index) {
+                let time = round_start + step.offset;
+                if time > now && self.wake_time.is_none_or(|wake_time| wake_time <= now || time < wake_time) {
+                    self.wake_time = Some(time);
+                    environment.timers.push_event(time, Host::Rank(self.rank));
+                }
+                if time > now || !self.run_step(now, clock, thread_index, step.call, recorder) {
+                    is_finished = false;
+                    break;
+                }
+                self.threads[thread_index].step_index += 1;
+                has_progressed = true;
+            }
+        }
+        if is_finished && self.pending.is_empty() && now >= round_start {
+            self.stage = Stage::Running { round: round + 1 };
+            self.threads.fill(Thread::default());
+            self.round_start = None;
+            return true;
+        }
+        if now < round_start && !self.has_future_step(now) {
+            self.wake_time = Some(round_start);
+            environment.timers.push_event(round_start, Host::Rank(self.rank));
+        }
+        has_progressed
+    }
+
+    /// Returns whether the thread may continue.
+    fn run_step(
+        &mut self,
+        now: Duration,
+        clock: Time,
+        thread_index: usize,
+        call: Call,
+        recorder: &mut Recorder,
+    ) -> bool {
+        let (rank, byte_order, typing) = (self.rank, self.byte_order, self.program.typing);
+        let engine = &mut self.process.engine;
+        let get_group = |pattern: Pattern| pattern.source.is_none().then(|| self.world.clone());
+        match call {
+            Call::Send { destination, context, tag, length, mode } => {
+                self.payload_seed = scramble_bits(self.payload_seed);
+                let element_type = typing.get_element_type(tag);
+                let payload = Payload { seed: self.payload_seed, length, element_type, byte_order };
+                let (digest, is_synchronous) = (payload.compute_digest(), mode == SendMode::Synchronous);
+                let operation = recorder.record_post(
+                    now,
+                    rank,
+                    Operation::Send { destination, context, tag, length, digest, is_synchronous },
+                );
+                let request = SendRequest {
+                    destination,
+                    context,
+                    tag,
+                    layout: element_type.create_layout(),
+                    mode,
+                    buffer: Box::new(payload),
+                };
+                self.pending.insert(
+                    engine.post_send(clock, request),
+                    Pending { operation, peer: Some(destination), metric: Metric::None },
+                );
+            }
+            Call::Receive { pattern: pattern @ Pattern { source, context, tag }, metric } => {
+                let operation = recorder.record_post(now, rank, Operation::Receive { source, context, tag });
+                let buffer = Box::new(DigestBuffer::new(typing, byte_order));
+                let request = ReceiveRequest { pattern, group: get_group(pattern), gate: None, buffer };
+                self.pending.insert(engine.post_receive(clock, request), Pending { operation, peer: source, metric });
+            }
+            Call::Probe(pattern @ Pattern { source, context, tag }) => {
+                let probe = &mut self.threads[thread_index].probe;
+                let operation = *probe
+                    .get_or_insert_with(|| recorder.record_post(now, rank, Operation::Probe { source, context, tag }));
+                let Some(result) = engine.probe_message(&pattern, get_group(pattern).as_deref()).transpose() else {
+                    return false;
+                };
+                *probe = None;
+                recorder.record_completion(now, rank, operation, self.convert_match(result, source, 0));
+            }
+            Call::Revoke => {
+                let operation = recorder.record_post(now, rank, Operation::Revoke);
+                engine.revoke_job(clock);
+                recorder.record_completion(now, rank, operation, Outcome::Done);
+            }
+        }
+        true
+    }
+
+    fn convert_match(&self, result: Result<Envelope, Error>, peer: Option<u32>, digest: u64) -> Outcome {
+        match result {
+            Ok(Envelope { source, tag, length, .. }) => Outcome::Received { source, tag, length, digest },
+            Err(error) => self.convert_error(&error, peer),
+        }
+    }
+
+    fn convert_error(&self, error: &Error, peer: Option<u32>) -> Outcome {
+        let cause = match error {
+            Error::PeerFinalized { rank } => Some(FailureCause::Finalized(*rank)),
+            Error::Failed(cause) => match &**cause {
+                Cause::Silent { ranks, .. } => {
+                    let mut candidates = peer.into_iter().chain([self.rank]).chain(ranks.iter_ranks());
+                    candidates.find(|rank| ranks.contains(*rank)).map(FailureCause::Rank)
+                }
+                Cause::Exited { rank, .. }
+                | Cause::Isolated { rank, .. }
+                | Cause::Unreachable { destination: rank, .. } => Some(FailureCause::Rank(*rank)),
+                Cause::LinkDown { sites: [first, second], .. } => self
+                    .job
+                    .find_site(first)
+                    .zip(self.job.find_site(second))
+                    .map(|(first, second)| FailureCause::Link(first, second)),
+                Cause::Revoked { .. } => Some(FailureCause::Revoked),
+                Cause::Aborted { .. } => None,
+            },
+            _ => None,
+        };
+        Outcome::Failed { cause: cause.unwrap_or(FailureCause::Other), message: error.to_string() }
+    }
+}

@@ -1,0 +1,101 @@
+//! Runs many seeds in parallel.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use farlink_config::ConfigError;
+use farlink_scenario::{Promise, Report, Scenario};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::simulate_scenario;
+
+/// How many failures a campaign describes. All are counted.
+const MAX_DESCRIBED_FAILURE_COUNT: usize = 1000;
+
+/// The totals of many simulations. They do not depend on the thread count.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Campaign {
+    /// The seeds that ran.
+    pub seed_count: u64,
+    /// The seeds that violated a promise.
+    pub failure_count: u64,
+    /// The lowest of those seeds.
+    pub failures: Vec<SeedFailure>,
+    /// The seeds in which some operation returned an error, rightly or not.
+    pub error_seed_count: u64,
+    /// The messages that arrived intact.
+    pub verified_message_count: u64,
+    /// The faults that began.
+    pub fault_count: u64,
+    /// The faults that affected messages in flight.
+    pub hit_count: u64,
+    /// The virtual time of all seeds, in milliseconds.
+    pub simulated_milliseconds: u64,
+    /// For each counter of the engines and the network, the seeds in which it was not zero.
+    pub coverage: BTreeMap<String, u64>,
+}
+
+/// The first violation of one seed.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SeedFailure {
+    /// The seed.
+    pub seed: u64,
+    /// The promise that it violates.
+    pub promise: Promise,
+    /// The description of the violation.
+    pub message: String,
+}
+
+/// Simulates `create_scenario(seed)` for each seed on Rayon's thread pool, and calls `report_progress` after each.
+pub fn run_campaign(
+    seeds: Range<u64>,
+    create_scenario: impl Fn(u64) -> Scenario + Sync,
+    report_progress: impl Fn(&Report) + Sync,
+) -> Result<Campaign, ConfigError> {
+    let run_seed = |seed| {
+        let report = simulate_scenario(&create_scenario(seed))?;
+        report_progress(&report);
+        Ok(Campaign::summarize_report(seed, report))
+    };
+    // Seeds differ widely in cost, so each thread takes one at a time.
+    seeds.par_bridge().map(run_seed).try_reduce(Campaign::default, |first, second| Ok(first.merge_totals(second)))
+}
+
+impl Campaign {
+    fn summarize_report(seed: u64, report: Report) -> Self {
+        let violation = report.check.find_first_violation();
+        Self {
+            seed_count: 1,
+            failure_count: violation.is_some().into(),
+            failures: Vec::from_iter(violation.map(|(promise, violation)| SeedFailure {
+                seed,
+                promise,
+                message: violation.message.clone(),
+            })),
+            error_seed_count: report.check.first_error.is_some().into(),
+            verified_message_count: report.check.verified_message_count,
+            fault_count: report.faults.len() as u64,
+            hit_count: report.faults.iter().filter(|fault| fault.hit_traffic == Some(true)).count() as u64,
+            simulated_milliseconds: report.duration.as_millis() as u64,
+            coverage: report.measurements.counters.into_iter().map(|(name, count)| (name, count.min(1))).collect(),
+        }
+    }
+
+    fn merge_totals(mut self, other: Self) -> Self {
+        self.seed_count += other.seed_count;
+        self.failure_count += other.failure_count;
+        self.error_seed_count += other.error_seed_count;
+        self.verified_message_count += other.verified_message_count;
+        self.fault_count += other.fault_count;
+        self.hit_count += other.hit_count;
+        self.simulated_milliseconds += other.simulated_milliseconds;
+        self.failures.extend(other.failures);
+        self.failures.sort_by_key(|failure| failure.seed);
+        self.failures.truncate(MAX_DESCRIBED_FAILURE_COUNT);
+        for (name, count) in other.coverage {
+            *self.coverage.entry(name).or_default() += count;
+        }
+        self
+    }
+}

@@ -1,0 +1,47 @@
+//! Runs the production rank and relay engines against scripted or generated faults, in virtual time.
+//!
+//! [`simulate_scenario`] runs one scenario; equal scenarios give equal traces. [`generate_scenario`] derives a scenario
+//! from a seed, [`run_campaign`] runs many seeds in parallel, and [`shrink_scenario`] reduces a failing scenario.
+//!
+//! From the bottom up: `link` decides the fate of a packet, `transport` builds TCP-like streams on it, `process` is the
+//! driver of one engine, `application` posts the operations of a `program`, and `simulation` holds the event loop.
+
+mod application;
+mod campaign;
+mod event_queue;
+mod generate;
+mod link;
+mod payload;
+mod process;
+mod program;
+mod recorder;
+mod shrink;
+mod simulation;
+mod supervisor;
+mod transport;
+
+pub use campaign::{Campaign, SeedFailure, run_campaign};
+pub use generate::generate_scenario;
+pub use shrink::shrink_scenario;
+pub use simulation::simulate_scenario;
+
+use rand::SeedableRng;
+
+/// A generator whose output is the same on every platform and in every version of its crate.
+type Random = rand_chacha::ChaCha8Rng;
+
+/// The independent random streams of one seed. A change in one, such as a removed fault, leaves the others intact.
+#[derive(Clone, Copy)]
+enum RandomStream {
+    Scenario = 1,
+    Program,
+    Link,
+    Transport,
+    Processes,
+}
+
+fn create_random(seed: u64, stream: RandomStream) -> Random {
+    let mut random = Random::seed_from_u64(seed);
+    random.set_stream(stream as u64);
+    random
+}

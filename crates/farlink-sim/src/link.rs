@@ -1,0 +1,176 @@
+//! Decides when a packet arrives, or that it is lost.
+
+use std::time::Duration;
+
+use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario};
+use rand::Rng;
+
+use crate::{Random, RandomStream, create_random};
+
+/// Competing traffic leaves at least the rate divided by this, as a shared queue would.
+const COMPETING_SHARE_DIVISOR: u64 = 10;
+
+/// The owner of sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Host {
+    Rank(u32),
+    Relay(usize),
+    /// The `farlink exec` process of a rank, on the same machine.
+    Supervisor(u32),
+}
+
+/// The current state of one direction between two relays.
+#[derive(Clone, Default)]
+struct Path {
+    is_cut: bool,
+    bits_per_second: u64,
+    /// Index into `Links::queue_ends`.
+    queue_index: usize,
+    delay: Duration,
+    jitter: Duration,
+    loss: f64,
+    max_packet_size: u32,
+}
+
+/// The LAN of each site, which has only a delay, and the wide-area links.
+pub struct Links {
+    settings: Link,
+    site_count: usize,
+    relay_sites: Vec<usize>,
+    /// By source relay, then destination relay.
+    paths: Vec<Vec<Path>>,
+    /// When each queue becomes empty: one for each ordered pair of sites, then two for each gateway.
+    queue_ends: Vec<Duration>,
+    /// The hosts whose machine is off or paused.
+    silent_hosts: Vec<Host>,
+    lan_delay: Duration,
+    random: Random,
+}
+
+impl Links {
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut random = create_random(scenario.seed, RandomStream::Link);
+        let (site_count, relay_sites) = (scenario.sites.len(), scenario.list_relay_sites());
+        let mut links = Self {
+            settings: scenario.link.clone(),
+            queue_ends: vec![Duration::ZERO; site_count * site_count + 2 * relay_sites.len()],
+            site_count,
+            relay_sites,
+            paths: Vec::new(),
+            silent_hosts: Vec::new(),
+            lan_delay: Duration::from_micros(random.random_range(20..200)),
+            random,
+        };
+        links.apply_faults(&[]);
+        links
+    }
+
+    /// Replaces the set of active faults.
+    pub fn apply_faults(&mut self, faults: &[&Fault]) {
+        let relays = 0..self.relay_sites.len();
+        let derive_paths =
+            |source| relays.clone().map(|destination| self.derive_path(faults, source, destination)).collect();
+        self.paths = relays.clone().map(derive_paths).collect();
+        self.silent_hosts.clear();
+        for fault in faults {
+            if let Fault::Kill(target) | Fault::Pause(target) = fault
+                && target.is_machine()
+            {
+                self.silent_hosts.extend(target.get_relay().map(Host::Relay));
+                self.silent_hosts
+                    .extend(target.get_ranks().flat_map(|rank| [Host::Rank(rank), Host::Supervisor(rank)]));
+            }
+        }
+    }
+
+    fn derive_path(&self, faults: &[&Fault], source: usize, destination: usize) -> Path {
+        let mut path = Path {
+            is_cut: false,
+            bits_per_second: self.settings.rate.get_bits_per_second(),
+            queue_index: self.relay_sites[source] * self.site_count + self.relay_sites[destination],
+            delay: self.settings.round_trip / 2,
+            jitter: self.settings.jitter,
+            loss: self.settings.loss,
+            max_packet_size: self.settings.mtu,
+        };
+        let mut competing_rate = 0;
+        for fault in faults {
+            let Fault::Link { scope, effect } = **fault else { continue };
+            match effect {
+                _ if !self.is_in_scope(scope, Host::Relay(source), Host::Relay(destination)) => {}
+                LinkEffect::Cut => path.is_cut = true,
+                LinkEffect::Slow(rate) => {
+                    path.bits_per_second = path.bits_per_second.min(rate.get_bits_per_second());
+                    if let LinkScope::Gateway(relay) = scope {
+                        path.queue_index = self.site_count * self.site_count + 2 * relay + usize::from(relay == source);
+                    }
+                }
+                LinkEffect::Delay(delay) => path.delay += delay,
+                LinkEffect::Jitter(jitter) => path.jitter += jitter,
+                LinkEffect::Loss(probability) => path.loss = path.loss.max(probability),
+                LinkEffect::CompetingTraffic(rate) => competing_rate += rate.get_bits_per_second(),
+                LinkEffect::DropLargePackets(size) => path.max_packet_size = path.max_packet_size.min(size),
+                LinkEffect::ForgetConnections => {}
+            }
+        }
+        let minimum_rate = path.bits_per_second.div_ceil(COMPETING_SHARE_DIVISOR);
+        path.bits_per_second = path.bits_per_second.saturating_sub(competing_rate).max(minimum_rate);
+        path
+    }
+
+    pub fn is_in_scope(&self, scope: LinkScope, source: Host, destination: Host) -> bool {
+        matches!((source, destination), (Host::Relay(source), Host::Relay(destination))
+            if scope.contains_path(&self.relay_sites, source, destination))
+    }
+
+    fn find_path(&self, source: Host, destination: Host) -> Option<&Path> {
+        let (Host::Relay(source), Host::Relay(destination)) = (source, destination) else { return None };
+        Some(&self.paths[source][destination])
+    }
+
+    pub fn get_segment_size(&self) -> usize {
+        self.settings.get_segment_size() as usize
+    }
+
+    pub fn get_round_trip(&self, source: Host, destination: Host) -> Duration {
+        let get_delay = |from, to| self.find_path(from, to).map_or(self.lan_delay, |path| path.delay + path.jitter);
+        get_delay(source, destination) + get_delay(destination, source)
+    }
+
+    /// Returns how many bytes may travel as one event: up to a millisecond of the link, in whole packets.
+    pub fn get_burst_size(&self, source: Host, destination: Host) -> usize {
+        const MAX_BURST_BYTES: u64 = 64 << 10;
+        let bytes = self.find_path(source, destination).map_or(MAX_BURST_BYTES, |path| path.bits_per_second / 8000);
+        (bytes.min(MAX_BURST_BYTES) as usize / self.get_segment_size()).max(1) * self.get_segment_size()
+    }
+
+    /// Returns when `length` bytes of TCP payload arrive, or `None` if any of their packets is lost.
+    pub fn transmit_bytes(
+        &mut self,
+        now: Duration,
+        source: Host,
+        destination: Host,
+        length: usize,
+    ) -> Option<Duration> {
+        if self.silent_hosts.contains(&source) || self.silent_hosts.contains(&destination) {
+            return None;
+        }
+        let Some(path) = self.find_path(source, destination).cloned() else { return Some(now + self.lan_delay) };
+        let segment_size = self.get_segment_size();
+        let packet_count = length.div_ceil(segment_size).max(1);
+        let packet_size = self.settings.mtu as usize - segment_size.saturating_sub(length);
+        let queue_end = &mut self.queue_ends[path.queue_index];
+        let is_queue_full = *queue_end > now + self.settings.queue;
+        if path.is_cut || is_queue_full || packet_size > path.max_packet_size as usize {
+            return None;
+        }
+        let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES as usize) as u64;
+        *queue_end = now.max(*queue_end) + Duration::from_nanos(bit_count * 1_000_000_000 / path.bits_per_second);
+        if path.loss > 0.0 && (0..packet_count).any(|_| self.random.random_bool(path.loss)) {
+            return None;
+        }
+        let jitter =
+            if path.jitter.is_zero() { path.jitter } else { self.random.random_range(Duration::ZERO..path.jitter) };
+        Some(*queue_end + path.delay + jitter)
+    }
+}

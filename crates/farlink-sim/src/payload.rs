@@ -1,0 +1,213 @@
+//! Message contents that are computed on demand, so that a message of any size takes no memory.
+//!
+//! The byte-order conversion here is separate from the product's, so that two equal errors cannot cancel.
+
+use farlink_codec::Layout;
+use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
+use farlink_scenario::Endianness;
+
+/// The primitive widths of each element type.
+const ELEMENT_TYPES: [&[usize]; 8] = [&[8], &[8], &[1, 4, 8], &[1], &[4], &[2], &[16], &[8, 2, 2, 1, 16]];
+/// The element type whose values are smooth, like a model's field, and therefore compressible.
+const SMOOTH_TYPE_INDEX: usize = 1;
+
+/// How a program assigns element types to tags.
+#[derive(Clone, Copy)]
+pub enum Typing {
+    /// Incompressible 8-byte values.
+    Float64,
+    /// Each tag has the next type, starting at this index.
+    ByTag(u64),
+}
+
+/// An index into [`ELEMENT_TYPES`].
+#[derive(Clone, Copy)]
+pub struct ElementType(usize);
+
+impl Typing {
+    pub fn get_element_type(self, tag: u32) -> ElementType {
+        match self {
+            Self::Float64 => ElementType(0),
+            Self::ByTag(first) => ElementType((first.wrapping_add(tag.into()) % ELEMENT_TYPES.len() as u64) as usize),
+        }
+    }
+}
+
+impl ElementType {
+    pub fn get_size(self) -> u64 {
+        ELEMENT_TYPES[self.0].iter().sum::<usize>() as u64
+    }
+
+    pub fn create_layout(self) -> Layout {
+        Layout::sequence(ELEMENT_TYPES[self.0].iter().map(|width| Layout::primitive(*width)))
+            .expect("the layout is small")
+    }
+
+    /// Reverses each primitive of `bytes`, which start at `offset` of a message.
+    fn reverse_primitives(self, offset: u64, mut bytes: &mut [u8]) {
+        let mut skipped_length = (offset % self.get_size()) as usize;
+        for width in ELEMENT_TYPES[self.0].iter().copied().cycle() {
+            if bytes.is_empty() {
+                break;
+            }
+            assert!(
+                skipped_length >= width || (skipped_length == 0 && bytes.len() >= width),
+                "the range at offset {offset} splits a primitive"
+            );
+            if skipped_length > 0 {
+                skipped_length -= width;
+            } else {
+                let (primitive, remainder) = bytes.split_at_mut(width);
+                primitive.reverse();
+                bytes = remainder;
+            }
+        }
+    }
+}
+
+/// The contents of one message.
+pub struct Payload {
+    pub seed: u64,
+    pub length: u64,
+    pub element_type: ElementType,
+    pub byte_order: Endianness,
+}
+
+impl Payload {
+    /// Returns the little-endian bytes from offset `8 * index`.
+    fn compute_word(&self, index: u64) -> [u8; 8] {
+        if self.element_type.0 == SMOOTH_TYPE_INDEX {
+            (280.0 + (self.seed % 65_536) as f64 / 1024.0 + index as f64 / 64.0).to_le_bytes()
+        } else {
+            scramble_bits(self.seed.wrapping_add(index)).to_le_bytes()
+        }
+    }
+
+    /// Returns what [`DigestBuffer::get_digest`] returns after the message has arrived intact.
+    pub fn compute_digest(&self) -> u64 {
+        let mut digest = Digest::default();
+        for (offset, length) in split_words(0, self.length as usize) {
+            digest.add_word(offset, &self.compute_word(offset / 8)[..length]);
+        }
+        digest.get_value()
+    }
+}
+
+impl SendBuffer for Payload {
+    fn get_length(&self) -> u64 {
+        self.length
+    }
+
+    fn read_range(&self, start: u64, destination: &mut [u8]) {
+        assert!(start + destination.len() as u64 <= self.length, "the read at offset {start} exceeds the message");
+        for (offset, length) in split_words(start, destination.len()) {
+            let word = self.compute_word(offset / 8);
+            destination[(offset - start) as usize..][..length].copy_from_slice(&word[offset as usize % 8..][..length]);
+        }
+        if self.byte_order == Endianness::Big {
+            self.element_type.reverse_primitives(start, destination);
+        }
+    }
+}
+
+/// A receive buffer that keeps only a digest. A missing, repeated, misplaced or changed byte changes it.
+pub struct DigestBuffer {
+    typing: Typing,
+    byte_order: Endianness,
+    element_type: Option<ElementType>,
+    digest: Digest,
+}
+
+impl DigestBuffer {
+    pub fn new(typing: Typing, byte_order: Endianness) -> Self {
+        Self { typing, byte_order, element_type: None, digest: Digest::default() }
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        self.digest.get_value()
+    }
+}
+
+impl ReceiveBuffer for DigestBuffer {
+    fn get_capacity(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn begin_message(&mut self, envelope: &Envelope) {
+        self.element_type = Some(self.typing.get_element_type(envelope.tag));
+    }
+
+    fn write_range(&mut self, start: u64, source: &[u8]) {
+        let element_type = self.element_type.expect("begin_message precedes write_range");
+        let mut bytes = source.to_vec();
+        if self.byte_order == Endianness::Big {
+            element_type.reverse_primitives(start, &mut bytes);
+        }
+        for (offset, length) in split_words(start, bytes.len()) {
+            self.digest.add_word(offset, &bytes[(offset - start) as usize..][..length]);
+        }
+    }
+}
+
+/// The byte count plus the sum of each little-endian word times a pseudorandom weight of its index. It is linear, so
+/// it does not depend on how the message is cut into ranges, or on their order.
+#[derive(Default)]
+struct Digest(u128);
+
+impl Digest {
+    fn add_word(&mut self, offset: u64, bytes: &[u8]) {
+        let mut word = [0; 8];
+        word[offset as usize % 8..][..bytes.len()].copy_from_slice(bytes);
+        let product = u128::from(u64::from_le_bytes(word)) * u128::from(scramble_bits(offset / 8) | 1);
+        self.0 = self.0.wrapping_add(product + bytes.len() as u128);
+    }
+
+    fn get_value(&self) -> u64 {
+        (self.0 >> 64) as u64 ^ self.0 as u64
+    }
+}
+
+/// Cuts a range at multiples of 8, and returns the offset and the length of each part.
+fn split_words(start: u64, length: usize) -> impl Iterator<Item = (u64, usize)> {
+    let end = start + length as u64;
+    (start / 8..end.div_ceil(8)).map(move |index| {
+        let offset = start.max(8 * index);
+        (offset, (end.min(8 * index + 8) - offset) as usize)
+    })
+}
+
+/// SplitMix64.
+pub fn scramble_bits(value: u64) -> u64 {
+    let value = value.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Copies the given ranges of a big-endian struct message, without conversion, and returns whether it is intact.
+    fn is_intact_after_copy(receiver_order: Endianness, ranges: &[(u64, usize)]) -> bool {
+        let typing = Typing::ByTag(2);
+        let payload =
+            Payload { seed: 7, length: 39, element_type: typing.get_element_type(0), byte_order: Endianness::Big };
+        let mut buffer = DigestBuffer::new(typing, receiver_order);
+        buffer.begin_message(&Envelope { source: 0, context: 0, tag: 0, length: payload.length });
+        for (offset, length) in ranges {
+            let mut bytes = vec![0; *length];
+            payload.read_range(*offset, &mut bytes);
+            buffer.write_range(*offset, &bytes);
+        }
+        buffer.get_digest() == payload.compute_digest()
+    }
+
+    #[test]
+    fn digest_accepts_any_order_and_rejects_missing_repeated_or_unconverted_ranges() {
+        assert!(is_intact_after_copy(Endianness::Big, &[(14, 25), (0, 5), (5, 9)]));
+        assert!(!is_intact_after_copy(Endianness::Big, &[(14, 25), (0, 5)]));
+        assert!(!is_intact_after_copy(Endianness::Big, &[(0, 39), (13, 1)]));
+        assert!(!is_intact_after_copy(Endianness::Little, &[(0, 39)]));
+    }
+}

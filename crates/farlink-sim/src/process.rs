@@ -1,0 +1,247 @@
+//! The driver of one engine: the counterpart of the socket driver, over the simulated transport.
+
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, FrameDecoder, Network, Time};
+use farlink_scenario::Scenario;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rustc_hash::{FxHashMap, FxHasher};
+
+use crate::event_queue::EventQueue;
+use crate::link::Host;
+use crate::transport::{Input, SocketId, Transport};
+use crate::{Random, RandomStream, create_random};
+
+/// The most that a timer fires late. Waiting on sockets has this granularity.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(1);
+/// An engine whose timer is still due after this many consecutive timeouts would occupy a core.
+const MAX_IMMEDIATE_TIMEOUT_COUNT: u32 = 1000;
+
+/// What all processes share.
+pub struct Environment {
+    pub now: Duration,
+    pub transport: Transport,
+    /// When each process asked to be woken. Entries may be stale.
+    pub timers: EventQueue<Host>,
+    pub random: Random,
+    /// Covers every byte that any process reads, with its time.
+    pub trace: FxHasher,
+    pub corrupted_frame_count: u64,
+}
+
+impl Environment {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            now: Duration::ZERO,
+            transport: Transport::new(scenario),
+            timers: EventQueue::new(),
+            random: create_random(scenario.seed, RandomStream::Processes),
+            trace: FxHasher::default(),
+            corrupted_frame_count: 0,
+        }
+    }
+}
+
+/// Why a process runs.
+#[derive(Clone, Copy)]
+pub enum Trigger {
+    Socket(SocketId),
+    Timer,
+    /// The process started or resumed, or its owner has work for it.
+    Poll,
+}
+
+struct Connection {
+    socket: SocketId,
+    decoder: FrameDecoder,
+    is_established: bool,
+    may_have_frame: bool,
+}
+
+/// A running engine with its connections and its clock.
+pub struct Process<E> {
+    pub engine: E,
+    /// The probability that a forwarded frame is corrupted.
+    pub corruption_probability: f64,
+    host: Host,
+    /// The reading of this process's clock at virtual time zero.
+    clock_origin: Time,
+    connections: FxHashMap<ConnectionId, Connection>,
+    connection_ids: FxHashMap<SocketId, ConnectionId>,
+    /// The time of this process's earliest valid entry in [`Environment::timers`].
+    wake_time: Option<Duration>,
+    immediate_timeout_count: u32,
+}
+
+impl<E: Engine> Process<E> {
+    /// Starts a process on a machine that booted between a moment and a year ago.
+    pub fn start(environment: &mut Environment, host: Host, create_engine: impl FnOnce(Time, u64) -> E) -> Self {
+        let uptime_bits = environment.random.random_range(20..55);
+        let clock_origin = Time(environment.random.random_range(0..1 << uptime_bits));
+        Self {
+            engine: create_engine(clock_origin + environment.now, environment.random.random()),
+            corruption_probability: 0.0,
+            host,
+            clock_origin,
+            connections: FxHashMap::default(),
+            connection_ids: FxHashMap::default(),
+            wake_time: None,
+            immediate_timeout_count: 0,
+        }
+    }
+
+    pub fn read_clock(&self, environment: &Environment) -> Time {
+        self.clock_origin + environment.now
+    }
+
+    /// Passes input and time to the engine. Follow it with [`Self::flush_output`].
+    pub fn handle_trigger(&mut self, environment: &mut Environment, trigger: Trigger) {
+        match trigger {
+            Trigger::Socket(socket) => self.service_socket(environment, socket),
+            Trigger::Timer if self.wake_time.is_some_and(|time| time <= environment.now) => {
+                self.wake_time = None;
+                self.run_timers(environment);
+            }
+            Trigger::Timer | Trigger::Poll => {}
+        }
+    }
+
+    /// Catches up after a pause. The overdue timers and the sockets are served in a random order.
+    pub fn resume_execution(&mut self, environment: &mut Environment) {
+        self.wake_time = Some(environment.now);
+        let sockets = environment.transport.list_sockets(self.host);
+        let mut triggers: Vec<_> = sockets.into_iter().map(Trigger::Socket).chain([Trigger::Timer]).collect();
+        triggers.shuffle(&mut environment.random);
+        for trigger in triggers {
+            self.handle_trigger(environment, trigger);
+            self.flush_output(environment);
+        }
+    }
+
+    fn run_timers(&mut self, environment: &Environment) {
+        let now = self.read_clock(environment);
+        let is_due = |engine: &E| engine.poll_timeout().is_some_and(|time| time <= now);
+        if is_due(&self.engine) {
+            self.engine.handle_timeout(now);
+            self.immediate_timeout_count = if is_due(&self.engine) { self.immediate_timeout_count + 1 } else { 0 };
+            assert!(
+                self.immediate_timeout_count < MAX_IMMEDIATE_TIMEOUT_COUNT,
+                "the timer of {:?} is always due",
+                self.host
+            );
+        }
+    }
+
+    fn service_socket(&mut self, environment: &mut Environment, socket: SocketId) {
+        let now = self.read_clock(environment);
+        while let Some(input) = environment.transport.read_input(environment.now, socket) {
+            let id = self.connection_ids.get(&socket).copied();
+            match (input, id) {
+                (Input::Established(peer), _) => {
+                    let segment_size = Some(environment.transport.links.get_segment_size() as u32);
+                    let network = if matches!(peer, Host::Relay(_)) { Network::Wan } else { Network::Lan };
+                    id.inspect(|id| self.engine.handle_connected(now, *id, segment_size));
+                    let id = id.unwrap_or_else(|| self.engine.handle_accepted(now, network, segment_size));
+                    self.add_connection(id, socket, true);
+                }
+                (Input::Data(bytes), Some(id)) => {
+                    (environment.now, socket).hash(&mut environment.trace);
+                    environment.trace.write(&bytes);
+                    let mut frames = Vec::new();
+                    let connection = self.connections.get_mut(&id).expect("both maps have the connection");
+                    let result = connection.decoder.decode_frames(&bytes, &mut frames);
+                    self.engine.handle_input(now, id, bytes.len(), frames);
+                    if let Err(error) = result {
+                        self.close_connection(environment, id);
+                        self.engine.handle_closed(now, id, CloseReason::Transport(error.to_string()));
+                    }
+                }
+                (Input::Reset, Some(id)) => {
+                    self.close_connection(environment, id);
+                    self.engine.handle_closed(now, id, CloseReason::Transport("connection reset".to_owned()));
+                }
+                (Input::Data(_) | Input::Reset, None) => {}
+            }
+        }
+        if let Some(id) = self.connection_ids.get(&socket) {
+            self.write_frames(environment, *id);
+        }
+    }
+
+    /// Performs the engine's actions, writes its frames and schedules its timer.
+    pub fn flush_output(&mut self, environment: &mut Environment) {
+        while let Some(action) = self.engine.poll_action() {
+            match action {
+                Action::Connect { connection, relay, lane, .. } => {
+                    let socket =
+                        environment.transport.open_connection(environment.now, self.host, Host::Relay(relay), lane);
+                    self.add_connection(connection, socket, false);
+                }
+                Action::Wake(id) => {
+                    self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
+                    self.write_frames(environment, id);
+                }
+                Action::Close(id) => self.close_connection(environment, id),
+                Action::Classify { .. } => {}
+            }
+        }
+        let Some(timeout) = self.engine.poll_timeout() else { return };
+        let deadline = environment.now.max(timeout - self.clock_origin);
+        if self.wake_time.is_none_or(|time| deadline + MAX_TIMER_LATENESS < time) {
+            let time = deadline + environment.random.random_range(Duration::from_micros(1)..MAX_TIMER_LATENESS);
+            self.wake_time = Some(time);
+            environment.timers.push_event(time, self.host);
+        }
+    }
+
+    fn add_connection(&mut self, id: ConnectionId, socket: SocketId, is_established: bool) {
+        self.connection_ids.insert(socket, id);
+        self.connections
+            .insert(id, Connection { socket, decoder: FrameDecoder::default(), is_established, may_have_frame: true });
+    }
+
+    fn close_connection(&mut self, environment: &mut Environment, id: ConnectionId) {
+        if let Some(connection) = self.connections.remove(&id) {
+            self.connection_ids.remove(&connection.socket);
+            environment.transport.close_socket(environment.now, connection.socket);
+        }
+    }
+
+    fn write_frames(&mut self, environment: &mut Environment, id: ConnectionId) {
+        let now = self.read_clock(environment);
+        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_established) else {
+            return;
+        };
+        let Environment { transport, random, .. } = environment;
+        while connection.may_have_frame && transport.is_writable(connection.socket) {
+            while transport.is_writable(connection.socket) {
+                let Some(frame) = self.engine.poll_frame(now, id) else {
+                    connection.may_have_frame = false;
+                    break;
+                };
+                let sections = [&frame.encode_header()[..], &frame.metadata, &frame.payload];
+                let is_corrupted = frame.is_routed()
+                    && self.corruption_probability > 0.0
+                    && random.random_bool(self.corruption_probability);
+                if is_corrupted {
+                    environment.corrupted_frame_count += 1;
+                    transport.write_bytes(connection.socket, &flip_bit(sections, random));
+                } else {
+                    sections.iter().for_each(|section| transport.write_bytes(connection.socket, section));
+                }
+            }
+            transport.flush_socket(environment.now, connection.socket);
+        }
+    }
+}
+
+/// Concatenates a frame's header, metadata and payload, with one bit flipped in one of them.
+fn flip_bit(sections: [&[u8]; 3], random: &mut Random) -> Vec<u8> {
+    let section_index = random.random_range(0..if sections[2].is_empty() { 2 } else { 3 });
+    let start: usize = sections[..section_index].iter().map(|section| section.len()).sum();
+    let mut bytes = sections.concat();
+    bytes[start + random.random_range(0..sections[section_index].len())] ^= 1 << random.random_range(0..8);
+    bytes
+}

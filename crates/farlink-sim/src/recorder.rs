@@ -1,0 +1,180 @@
+//! Collects the history and the measurements of a simulation.
+
+use std::time::Duration;
+
+use farlink_proto::{Cause, RankEngine, RelayStatistics};
+use farlink_scenario::{
+    Event, EventKind, ExchangeRecord, History, LatencySample, Measurements, Operation, Outcome, ProcessMemory,
+    RelaySample, RelayTimeline, ResendSample, Scenario,
+};
+use serde::Serialize;
+
+use crate::program::Metric;
+
+pub struct Recorder {
+    pub history: History,
+    pub measurements: Measurements,
+    /// The time of the last operation, fault or first transmission of payload.
+    pub last_activity: Duration,
+    /// The bulk bytes that have been received in each exchange.
+    pub exchange_bytes: Vec<u64>,
+    /// Whether rounds start at the same time on all ranks. Otherwise each rank starts when it has joined.
+    has_exchanges: bool,
+    bulk_bytes: u64,
+    operation_count: u64,
+    /// The bytes that each rank's process has sent and resent.
+    rank_bytes: Vec<(u64, u64)>,
+    /// The bytes that earlier processes of each relay forwarded.
+    earlier_forwarded_bytes: Vec<u64>,
+}
+
+impl Recorder {
+    pub fn new(scenario: &Scenario, bulk_bytes: u64) -> Self {
+        let (rank_count, relay_names) = (scenario.get_world_size() as usize, scenario.list_relay_names());
+        Self {
+            history: History {
+                ranks: vec![Vec::new(); rank_count],
+                relay_memory: vec![0; relay_names.len()],
+                rank_memory: vec![ProcessMemory::default(); rank_count],
+                has_exact_completion_order: true,
+                ..History::default()
+            },
+            earlier_forwarded_bytes: vec![0; relay_names.len()],
+            measurements: Measurements {
+                relays: relay_names
+                    .into_iter()
+                    .map(|name| RelayTimeline { name, ..RelayTimeline::default() })
+                    .collect(),
+                ..Measurements::default()
+            },
+            last_activity: Duration::ZERO,
+            exchange_bytes: Vec::new(),
+            has_exchanges: scenario.operations.is_none(),
+            bulk_bytes,
+            operation_count: 0,
+            rank_bytes: vec![(0, 0); rank_count],
+        }
+    }
+
+    /// Returns the id of the new operation.
+    pub fn record_post(&mut self, now: Duration, rank: u32, operation: Operation) -> u64 {
+        self.operation_count += 1;
+        self.record_event(now, rank, self.operation_count, EventKind::Post(operation));
+        self.operation_count
+    }
+
+    pub fn record_completion(&mut self, now: Duration, rank: u32, operation_id: u64, outcome: Outcome) {
+        self.record_event(now, rank, operation_id, EventKind::Complete(outcome));
+    }
+
+    fn record_event(&mut self, time: Duration, rank: u32, operation_id: u64, kind: EventKind) {
+        self.last_activity = time;
+        self.history.ranks[rank as usize].push(Event { time, operation_id, kind });
+    }
+
+    /// Forgets what killed processes of `rank` did before the join with this id. They belong to a run that never
+    /// committed at the other ranks; if it did, the checker finds receives that no send explains.
+    pub fn discard_earlier_incarnations(&mut self, rank: u32, join_id: u64) {
+        self.history.ranks[rank as usize].retain(|event| event.operation_id >= join_id);
+    }
+
+    pub fn start_exchange(&mut self, start: Duration, floor: Duration) {
+        let duration = (self.bulk_bytes == 0).then_some(Duration::ZERO);
+        self.measurements.exchanges.push(ExchangeRecord { start, duration, floor });
+        self.exchange_bytes.push(0);
+    }
+
+    /// Returns the start of a round for a rank that is ready for it at `now`, unless it is not yet known.
+    pub fn find_round_start(&self, now: Duration, round: u32) -> Option<Duration> {
+        if self.has_exchanges {
+            self.measurements.exchanges.get(round as usize).map(|exchange| exchange.start)
+        } else {
+            Some(now)
+        }
+    }
+
+    pub fn record_metric(&mut self, now: Duration, round: u32, metric: Metric, length: u64) {
+        let Some(exchange) = self.measurements.exchanges.get_mut(round as usize) else { return };
+        match metric {
+            Metric::None => {}
+            Metric::ExchangeTime => {
+                let received_bytes = &mut self.exchange_bytes[round as usize];
+                *received_bytes += length;
+                exchange.duration = (*received_bytes == self.bulk_bytes).then(|| now - exchange.start);
+            }
+            Metric::ControlLatency { send_offset, shares_bulk_pair } => {
+                let time = exchange.start + send_offset;
+                self.measurements.control_latencies.push(LatencySample {
+                    time,
+                    latency: now.saturating_sub(time),
+                    shares_bulk_pair,
+                });
+            }
+        }
+    }
+
+    /// Updates the peak memory and the byte counts of a rank.
+    pub fn observe_rank(&mut self, rank: u32, engine: &RankEngine) {
+        let statistics = engine.get_statistics();
+        let peak = &mut self.history.rank_memory[rank as usize];
+        peak.send_buffer = peak.send_buffer.max(statistics.buffered_send_bytes);
+        peak.receive_buffer = peak.receive_buffer.max(statistics.buffered_receive_bytes);
+        let bytes = &mut self.rank_bytes[rank as usize];
+        *bytes = (bytes.0.max(statistics.sent_bytes), bytes.1.max(statistics.resent_bytes));
+    }
+
+    /// Returns the payload bytes that all ranks have transmitted at least once.
+    pub fn count_sent_bytes(&self) -> u64 {
+        self.rank_bytes.iter().map(|(sent, _)| sent).sum()
+    }
+
+    /// Adds a sample to each timeline. `relays` has the statistics of each running relay.
+    pub fn record_samples(&mut self, time: Duration, relays: impl Iterator<Item = Option<RelayStatistics>>) {
+        for ((timeline, earlier_bytes), statistics) in
+            self.measurements.relays.iter_mut().zip(&self.earlier_forwarded_bytes).zip(relays)
+        {
+            let RelayStatistics { outbound_bytes, held_bytes, .. } = statistics.unwrap_or_default();
+            timeline.samples.push(RelaySample {
+                time,
+                forwarded_bytes: earlier_bytes + outbound_bytes,
+                memory_bytes: held_bytes,
+            });
+        }
+        let resent_bytes = self.rank_bytes.iter().map(|(_, resent)| resent).sum();
+        self.measurements.resends.push(ResendSample { time, resent_bytes });
+    }
+
+    /// Keeps the totals of a relay process that ends.
+    pub fn retire_relay(&mut self, relay: usize, statistics: &RelayStatistics) {
+        self.earlier_forwarded_bytes[relay] += statistics.outbound_bytes;
+        let peak = &mut self.history.relay_memory[relay];
+        *peak = statistics.peak_held_bytes.max(*peak);
+        self.add_statistics("relay", statistics);
+    }
+
+    /// Adds each counter of an engine's statistics to the totals.
+    pub fn add_statistics(&mut self, prefix: &str, statistics: &impl Serialize) {
+        let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(statistics) else { return };
+        let is_gauge = |name: &str| name.starts_with("buffered_") || name.ends_with("held_bytes");
+        for (name, value) in fields.iter().filter(|(name, _)| !is_gauge(name)) {
+            self.add_count(&format!("{prefix}.{name}"), value.as_u64().unwrap_or(0));
+        }
+    }
+
+    pub fn count_verdict(&mut self, cause: &Cause) {
+        let name = match cause {
+            Cause::Silent { .. } => "verdict.silent",
+            Cause::Exited { .. } => "verdict.exited",
+            Cause::LinkDown { .. } => "verdict.link_down",
+            Cause::Isolated { .. } => "verdict.isolated",
+            Cause::Unreachable { .. } => "verdict.unreachable",
+            Cause::Aborted { .. } => "verdict.aborted",
+            Cause::Revoked { .. } => "verdict.revoked",
+        };
+        self.add_count(name, 1);
+    }
+
+    pub fn add_count(&mut self, name: &str, count: u64) {
+        *self.measurements.counters.entry(name.to_owned()).or_default() += count;
+    }
+}

@@ -1,0 +1,250 @@
+//! The event loop of one simulation.
+
+mod faults;
+
+use std::hash::{Hash, Hasher};
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farlink_config::{ConfigError, Job};
+use farlink_proto::{DrainState, RelayEngine, RelayEvent};
+use farlink_scenario::{FaultSchedule, LinkKind, Promise, Report, Scenario, Violation};
+
+use crate::application::{Application, Stage};
+use crate::link::Host;
+use crate::process::{Environment, Process, Trigger};
+use crate::program::Program;
+use crate::recorder::Recorder;
+use crate::supervisor::ExitReporter;
+
+/// The interval of timeline samples. In a long run it grows to the elapsed time divided by [`SAMPLE_DIVISOR`].
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+const SAMPLE_DIVISOR: u32 = 1000;
+/// A run ends once nothing has happened for twice its timeout plus this time. Pending operations are then hangs.
+const HANG_MARGIN: Duration = Duration::from_secs(10);
+
+/// Runs `scenario` in virtual time and checks its history. A panic in an engine is reported as a violation.
+pub fn simulate_scenario(scenario: &Scenario) -> Result<Report, ConfigError> {
+    scenario.validate()?;
+    let mut simulation = Simulation::new(scenario)?;
+    let panic = catch_unwind(AssertUnwindSafe(|| simulation.run_to_end())).err();
+    let mut report = simulation.create_report();
+    if let Some(panic) = panic {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let violation = Violation { time: report.duration, message: format!("panic: {}", text.unwrap_or_default()) };
+        // The history is cut short, so its other violations mean nothing.
+        for verdict in &mut report.check.verdicts {
+            verdict.violations =
+                Vec::from_iter((verdict.promise == Promise::NoSpuriousErrors).then(|| violation.clone()));
+            verdict.violation_count = verdict.violations.len() as u64;
+        }
+    }
+    Ok(report)
+}
+
+/// The place of one process, which faults may stop, pause and restart.
+struct Slot<P> {
+    process: Option<P>,
+    is_paused: bool,
+    /// Whether a process starts as soon as no fault prevents it.
+    needs_start: bool,
+}
+
+impl<P> Slot<P> {
+    fn get_running(&mut self) -> Option<&mut P> {
+        self.process.as_mut().filter(|_| !self.is_paused)
+    }
+}
+
+fn create_slots<P>(count: usize) -> Vec<Slot<P>> {
+    (0..count).map(|_| Slot { process: None, is_paused: false, needs_start: true }).collect()
+}
+
+struct Simulation<'a> {
+    scenario: &'a Scenario,
+    job: Arc<Job>,
+    program: Arc<Program>,
+    environment: Environment,
+    recorder: Recorder,
+    schedule: FaultSchedule,
+    ranks: Vec<Slot<Application>>,
+    relays: Vec<Slot<Process<RelayEngine>>>,
+    supervisors: Vec<Slot<Process<ExitReporter>>>,
+    /// The next time at which a process starts, an alarm trips or a drain's deadline expires.
+    reconcile_time: Option<Duration>,
+    sample_time: Duration,
+    /// Whether every rank has joined, failed to join or been stopped.
+    has_joined: bool,
+    /// The payload that had been transmitted at the last sample, and at the start of the last exchange.
+    sampled_bytes: u64,
+    exchange_start_bytes: u64,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(scenario: &'a Scenario) -> Result<Self, ConfigError> {
+        // The engines name relays by index, so these addresses are never used.
+        let create_address = |port| SocketAddr::from(([192, 0, 2, 1], port)).into();
+        let find_addresses = |relay| (create_address(7400 + relay as u16), create_address(7500 + relay as u16));
+        let job = scenario.create_job(Path::new("unused.secret"), find_addresses);
+        let program = Program::new(scenario)?;
+        Ok(Self {
+            scenario,
+            environment: Environment::new(scenario),
+            recorder: Recorder::new(scenario, program.bulk_bytes),
+            schedule: FaultSchedule::new(scenario),
+            ranks: create_slots(job.get_world_size() as usize),
+            relays: create_slots(job.relays.len()),
+            supervisors: create_slots(job.get_world_size() as usize),
+            job: Arc::new(job),
+            program: Arc::new(program),
+            reconcile_time: Some(Duration::ZERO),
+            sample_time: Duration::ZERO,
+            has_joined: false,
+            sampled_bytes: 0,
+            exchange_start_bytes: 0,
+        })
+    }
+
+    fn run_to_end(&mut self) {
+        loop {
+            let times = [
+                self.schedule.get_next_deadline(),
+                self.reconcile_time,
+                self.environment.transport.get_next_time(),
+                self.environment.timers.get_next_time(),
+            ];
+            let now = times.into_iter().flatten().fold(self.sample_time, Duration::min).max(self.environment.now);
+            self.environment.now = now;
+            if let Some(step) = self.schedule.poll_step(now) {
+                self.apply_fault_step(&step);
+            } else if self.reconcile_time.is_some_and(|time| time <= now) {
+                self.reconcile_processes();
+            } else if let Some((host, socket)) = self.environment.transport.handle_event(now) {
+                self.run_host(host, Trigger::Socket(socket));
+            } else if let Some(host) = self.environment.timers.pop_event(now) {
+                self.run_host(host, Trigger::Timer);
+            } else if self.sample_time <= now {
+                self.record_samples();
+                if self.is_finished() {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn run_host(&mut self, host: Host, trigger: Trigger) {
+        let environment = &mut self.environment;
+        match host {
+            Host::Rank(rank) => {
+                let Some(application) = self.ranks[rank as usize].get_running() else { return };
+                let earlier_stage = application.stage;
+                application.process.handle_trigger(environment, trigger);
+                application.run_until_idle(environment, &mut self.recorder);
+                let stage = application.stage;
+                if stage == Stage::Exited {
+                    self.stop_rank(rank, true);
+                }
+                if stage != earlier_stage {
+                    self.coordinate_ranks();
+                }
+            }
+            Host::Relay(relay) => {
+                let Some(process) = self.relays[relay].get_running() else { return };
+                process.handle_trigger(environment, trigger);
+                process.flush_output(environment);
+                while let Some(event) = process.engine.poll_event() {
+                    if event == RelayEvent::DrainChanged(DrainState::Drained) {
+                        self.recorder.add_count("relay.completed_drains", 1);
+                        self.reconcile_time = Some(environment.now);
+                    }
+                }
+            }
+            Host::Supervisor(rank) => {
+                let Some(process) = self.supervisors[rank as usize].get_running() else { return };
+                process.handle_trigger(environment, trigger);
+                process.flush_output(environment);
+            }
+        }
+    }
+
+    /// Reports the join to the fault schedule, and starts an exchange once the running ranks finished the last one.
+    fn coordinate_ranks(&mut self) {
+        let now = self.environment.now;
+        let next_round = self.recorder.measurements.exchanges.len() as u32;
+        let stages =
+            || self.ranks.iter().filter(|slot| !slot.is_paused).filter_map(|slot| Some(slot.process.as_ref()?.stage));
+        if !self.has_joined {
+            let is_waiting = |slot: &Slot<Application>| match &slot.process {
+                Some(application) => matches!(application.stage, Stage::Joining { .. }) && !slot.is_paused,
+                None => slot.needs_start,
+            };
+            if self.ranks.iter().any(is_waiting) || stages().next().is_none() {
+                return;
+            }
+            self.has_joined = true;
+            self.schedule.handle_join(now);
+        }
+        let is_ready = stages().all(|stage| !matches!(stage, Stage::Running { round } if round < next_round));
+        if self.scenario.operations.is_none()
+            && next_round < self.program.round_count
+            && is_ready
+            && stages().next().is_some()
+        {
+            let start = if next_round == 0 { now } else { now + self.scenario.workload.idle };
+            self.recorder.start_exchange(start, self.scenario.get_link_floor());
+            self.schedule.handle_exchange_start(next_round, start);
+            self.exchange_start_bytes = self.recorder.count_sent_bytes();
+            (0..self.job.get_world_size()).for_each(|rank| self.environment.timers.push_event(now, Host::Rank(rank)));
+        }
+    }
+
+    fn record_samples(&mut self) {
+        let now = self.environment.now;
+        self.sample_time = now + SAMPLE_INTERVAL.max(now / SAMPLE_DIVISOR);
+        let statistics =
+            self.relays.iter().map(|slot| slot.process.as_ref().map(|process| process.engine.get_statistics()));
+        self.recorder.record_samples(now, statistics);
+        let sent_bytes = self.recorder.count_sent_bytes();
+        if std::mem::replace(&mut self.sampled_bytes, sent_bytes) != sent_bytes {
+            self.recorder.last_activity = now;
+            if let Some(index) = self.recorder.exchange_bytes.len().checked_sub(1) {
+                let fraction = (sent_bytes - self.exchange_start_bytes) as f64 / self.program.bulk_bytes as f64;
+                self.schedule.handle_exchange_progress(index as u32, fraction, now);
+            }
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        let now = self.environment.now;
+        let has_future_change = self.schedule.get_next_deadline().or(self.reconcile_time).is_some();
+        let is_stopped = |slot: &Slot<Application>| match slot.process {
+            Some(_) => slot.is_paused && !has_future_change,
+            None => !slot.needs_start || !has_future_change,
+        };
+        let applications = || self.ranks.iter().filter_map(|slot| slot.process.as_ref());
+        let is_joining = applications().any(|application| matches!(application.stage, Stage::Joining { .. }));
+        let timeout =
+            if is_joining { self.scenario.join_timeout } else { Duration::ZERO } + 2 * self.scenario.failure_timeout;
+        let is_waiting = has_future_change || applications().any(|application| application.has_future_step(now));
+        self.ranks.iter().all(is_stopped) || (!is_waiting && now > self.recorder.last_activity + timeout + HANG_MARGIN)
+    }
+
+    fn create_report(mut self) -> Report {
+        (0..self.job.get_world_size()).for_each(|rank| self.stop_rank(rank, false));
+        (0..self.relays.len()).for_each(|relay| self.stop_relay(relay));
+        let Self { mut recorder, mut environment, schedule, scenario, .. } = self;
+        recorder.add_count("network.retransmission_timeouts", environment.transport.timeout_count);
+        recorder.add_count("network.half_open_segments", environment.transport.half_open_count);
+        recorder.add_count("network.corrupted_frames", environment.corrupted_frame_count);
+        recorder.history.end = environment.now;
+        recorder.history.faults = schedule.get_records().to_vec();
+        recorder.history.ranks.hash(&mut environment.trace);
+        let mut report = Report::new(scenario, LinkKind::Simulated, &recorder.history, recorder.measurements);
+        report.pending_faults = schedule.list_pending_faults();
+        report.trace_hash = Some(format!("{:016x}", environment.trace.finish()));
+        report
+    }
+}
