@@ -1,7 +1,6 @@
 //! The `farlink` executable. Each subcommand is a module of [`commands`].
 
 mod commands;
-#[allow(dead_code, reason = "the commands that print reports follow")]
 mod report;
 
 use std::io::{self, IsTerminal};

@@ -6,6 +6,7 @@ mod completions;
 mod exec;
 mod init;
 mod relay;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -14,6 +15,7 @@ pub enum Command {
     Init(init::Arguments),
     Relay(relay::Arguments),
     Exec(exec::Arguments),
+    Sim(sim::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -23,6 +25,7 @@ impl Command {
             Self::Init(arguments) => init::run_command(arguments),
             Self::Relay(arguments) => relay::run_command(arguments),
             Self::Exec(arguments) => exec::run_command(arguments),
+            Self::Sim(arguments) => sim::run_command(arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }
     }
