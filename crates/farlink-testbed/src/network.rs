@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering;
 use emulator::Emulator;
 use link::Direction;
 pub use link::{LinkSettings, LinkStatistics};
+pub(crate) use namespace::run_on_thread;
 use proxy::Proxy;
 use topology::Topology;
 pub use topology::WAN_SUBNET;
@@ -163,7 +164,7 @@ impl Network {
     pub fn run_on_host<T: Send>(&self, host: Host, action: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
         match &self.transport {
             Transport::Emulator(emulator) => emulator.run_on_host(self.topology.get_host_index(host), action),
-            Transport::Proxy { .. } => namespace::run_on_thread(action),
+            Transport::Proxy { .. } => run_on_thread(action),
         }
     }
 

@@ -145,8 +145,7 @@ fn wait_for_worker(worker: Pid, signals: &SigSet) -> nix::Result<i32> {
 /// Kills one generation at a time: the children of a killed process become children of this subreaper.
 fn kill_descendants() {
     loop {
-        let children = fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
-        let children: Vec<Pid> = children.split_whitespace().flat_map(str::parse).map(Pid::from_raw).collect();
+        let children = list_children(Pid::this());
         if children.is_empty() {
             return;
         }
@@ -157,6 +156,13 @@ fn kill_descendants() {
             let _ = waitpid(child, None);
         }
     }
+}
+
+/// Returns the child processes of all threads of `parent`, or none if it has ended.
+pub(crate) fn list_children(parent: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten();
+    let lists: String = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
+    lists.split_whitespace().flat_map(str::parse).map(Pid::from_raw).collect()
 }
 
 fn get_exit_code(status: WaitStatus) -> i32 {

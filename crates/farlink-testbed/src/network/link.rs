@@ -9,8 +9,11 @@ use rand_chacha::ChaCha8Rng;
 
 /// Preamble, Ethernet header, frame check sequence and interpacket gap.
 const ETHERNET_OVERHEAD: usize = 38;
-/// A packet delivered later than this after its scheduled time counts as late.
-const LATENESS_THRESHOLD: Duration = Duration::from_millis(2);
+/// The resolution of the lateness histogram. Its last bucket has no upper bound.
+const BUCKET_WIDTH: Duration = Duration::from_micros(100);
+const BUCKET_COUNT: usize = 1000;
+/// Packets from this bucket on, 2 ms after their scheduled time, count as late.
+const FIRST_LATE_BUCKET: usize = 20;
 /// Shorter sleeps would cost a context switch for nearly every packet.
 const MINIMUM_SLEEP: Duration = Duration::from_micros(200);
 
@@ -57,6 +60,8 @@ pub struct LinkStatistics {
     pub delivered_packets: u64,
     /// Packets that the emulator delivered more than 2 ms after their scheduled time.
     pub late_packets: u64,
+    /// The 99th percentile of lateness, rounded up to 0.1 ms; of several directions, the largest.
+    pub p99_lateness: Duration,
     /// The longest time by which a packet missed its scheduled delivery.
     pub max_lateness: Duration,
     /// Packets dropped because the queue was full.
@@ -76,6 +81,7 @@ impl LinkStatistics {
             wire_bytes: self.wire_bytes + other.wire_bytes,
             delivered_packets: self.delivered_packets + other.delivered_packets,
             late_packets: self.late_packets + other.late_packets,
+            p99_lateness: self.p99_lateness.max(other.p99_lateness),
             max_lateness: self.max_lateness.max(other.max_lateness),
             overflow_packets: self.overflow_packets + other.overflow_packets,
             lost_packets: self.lost_packets + other.lost_packets,
@@ -141,8 +147,7 @@ pub(super) struct Direction {
     pub bottleneck: Mutex<Bottleneck>,
     /// Counts the times that a firewall on this link lost its connection table.
     pub firewall_epoch: AtomicU64,
-    delivered_packets: AtomicU64,
-    late_packets: AtomicU64,
+    lateness_histogram: [AtomicU64; BUCKET_COUNT],
     max_lateness_ns: AtomicU64,
 }
 
@@ -151,8 +156,7 @@ impl Direction {
         Self {
             bottleneck: Mutex::new(Bottleneck::new(settings, seed, Instant::now())),
             firewall_epoch: AtomicU64::new(0),
-            delivered_packets: AtomicU64::new(0),
-            late_packets: AtomicU64::new(0),
+            lateness_histogram: [const { AtomicU64::new(0) }; BUCKET_COUNT],
             max_lateness_ns: AtomicU64::new(0),
         }
     }
@@ -163,18 +167,25 @@ impl Direction {
             std::thread::sleep(remaining.max(MINIMUM_SLEEP));
         }
         let lateness = delivery.elapsed();
-        self.delivered_packets.fetch_add(packet_count as u64, Ordering::Relaxed);
+        let bucket = (lateness.div_duration_f64(BUCKET_WIDTH) as usize).min(BUCKET_COUNT - 1);
+        self.lateness_histogram[bucket].fetch_add(packet_count as u64, Ordering::Relaxed);
         self.max_lateness_ns.fetch_max(lateness.as_nanos() as u64, Ordering::Relaxed);
-        if lateness > LATENESS_THRESHOLD {
-            self.late_packets.fetch_add(packet_count as u64, Ordering::Relaxed);
-        }
     }
 
     pub fn get_statistics(&self) -> LinkStatistics {
+        let mut delivered_packets = 0;
+        let cumulative_counts = self.lateness_histogram.each_ref().map(|count| {
+            delivered_packets += count.load(Ordering::Relaxed);
+            delivered_packets
+        });
+        let max_lateness = Duration::from_nanos(self.max_lateness_ns.load(Ordering::Relaxed));
+        let p99_bucket = cumulative_counts.partition_point(|count| count * 100 < delivered_packets * 99);
+        let p99_bound = if p99_bucket == BUCKET_COUNT - 1 { Duration::MAX } else { BUCKET_WIDTH * (p99_bucket as u32 + 1) };
         LinkStatistics {
-            delivered_packets: self.delivered_packets.load(Ordering::Relaxed),
-            late_packets: self.late_packets.load(Ordering::Relaxed),
-            max_lateness: Duration::from_nanos(self.max_lateness_ns.load(Ordering::Relaxed)),
+            delivered_packets,
+            late_packets: delivered_packets - cumulative_counts[FIRST_LATE_BUCKET - 1],
+            p99_lateness: p99_bound.min(max_lateness),
+            max_lateness,
             ..self.bottleneck.lock().statistics
         }
     }
@@ -227,6 +238,16 @@ mod tests {
         assert!(deliveries.is_sorted());
         assert!((8_850..9_150).contains(&deliveries.len()), "{} packets delivered", deliveries.len());
         assert!((33_000..=33_500).contains(&max_delay.as_micros()), "max_delay is {max_delay:?}");
+    }
+
+    #[test]
+    fn lateness_is_reported_by_packet() {
+        let direction = Direction::new(LinkSettings::default(), 1);
+        direction.wait_for_delivery(Instant::now() - Duration::from_millis(5), 98);
+        direction.wait_for_delivery(Instant::now() - Duration::from_secs(1), 2);
+        let statistics = direction.get_statistics();
+        assert_eq!((statistics.delivered_packets, statistics.late_packets), (100, 100));
+        assert!(statistics.p99_lateness >= Duration::from_secs(1), "{statistics:?}");
     }
 
     #[test]

@@ -1,0 +1,113 @@
+//! Link faults.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use farlink_scenario::{Fault, FaultStep, LinkEffect, LinkScope, Phase, Scenario};
+
+use super::deployment::Deployment;
+use crate::{CompetingTraffic, Host, LinkSettings, NetworkOptions};
+
+/// Returns the sites, gateways and fault-free link of `scenario`.
+pub fn create_network_options(scenario: &Scenario) -> NetworkOptions {
+    let link = &scenario.link;
+    NetworkOptions {
+        gateway_counts: scenario.sites.iter().map(|site| site.relays).collect(),
+        mtu: u16::try_from(link.mtu).unwrap_or(u16::MAX),
+        link: LinkSettings {
+            rate: link.rate.get_bits_per_second(),
+            delay: link.round_trip / 2,
+            jitter: link.jitter,
+            queue: link.queue,
+            loss: link.loss,
+            ..LinkSettings::default()
+        },
+        seed: scenario.seed,
+        ..NetworkOptions::default()
+    }
+}
+
+pub struct Links<'a> {
+    deployment: &'a Deployment<'a>,
+    /// The flows of each active `competing_traffic` fault, by fault index.
+    competing_traffic: HashMap<usize, Vec<CompetingTraffic>>,
+}
+
+impl<'a> Links<'a> {
+    pub fn new(deployment: &'a Deployment<'a>) -> Self {
+        Self { deployment, competing_traffic: HashMap::new() }
+    }
+
+    /// Applies `step`. `active_faults` are those after it.
+    pub fn apply_step<'f>(&mut self, step: &FaultStep, active_faults: impl Iterator<Item = &'f Fault> + Clone) {
+        let Fault::Link { scope, effect } = step.fault else { return };
+        let network = &self.deployment.network;
+        match (effect, step.phase) {
+            (LinkEffect::ForgetConnections, Phase::Begin) => match scope {
+                LinkScope::Gateway(relay) => network.forget_host_connections(Host::Gateway(relay)),
+                _ => self.list_directions(scope).for_each(|(from, to)| network.forget_connections(from, to)),
+            },
+            (LinkEffect::CompetingTraffic(rate), Phase::Begin) => {
+                let start_flows = |(from, to)| CompetingTraffic::start(network.clone(), from, to, rate.get_bits_per_second());
+                self.competing_traffic.insert(step.index, self.list_host_pairs(scope).into_iter().map(start_flows).collect());
+            }
+            (LinkEffect::CompetingTraffic(_), Phase::End) => _ = self.competing_traffic.remove(&step.index),
+            _ => self.update_settings(active_faults),
+        }
+    }
+
+    fn update_settings<'f>(&self, faults: impl Iterator<Item = &'f Fault> + Clone) {
+        let (network, base) = (&self.deployment.network, create_network_options(self.deployment.scenario).link);
+        let effects = faults.filter_map(|fault| match *fault {
+            Fault::Link { scope, effect } => Some((scope, effect)),
+            _ => None,
+        });
+        for (from, to) in self.list_directions(LinkScope::All) {
+            let effects = effects.clone().filter(|(scope, _)| contains_direction(*scope, from, to));
+            network.set_link(from, to, effects.fold(base.clone(), |settings, (_, effect)| add_effect(settings, effect)));
+        }
+        let neutral = LinkSettings { delay: Duration::ZERO, jitter: Duration::ZERO, loss: 0.0, ..base };
+        for relay in 0..self.deployment.job.relays.len() {
+            let effects = effects.clone().filter(|(scope, _)| *scope == LinkScope::Gateway(relay));
+            let settings = effects.fold(neutral.clone(), |settings, (_, effect)| add_effect(settings, effect));
+            network.set_access_link(Host::Gateway(relay), Some(&settings).filter(|settings| **settings != neutral));
+        }
+    }
+
+    fn list_directions(&self, scope: LinkScope) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let site_count = self.deployment.job.sites.len();
+        let directions = (0..site_count).flat_map(move |from| (0..site_count).map(move |to| (from, to)));
+        directions.filter(move |&(from, to)| contains_direction(scope, from, to))
+    }
+
+    /// Returns a sending and a receiving host for each link direction in `scope`.
+    fn list_host_pairs(&self, scope: LinkScope) -> Vec<(Host, Host)> {
+        let LinkScope::Gateway(relay) = scope else {
+            return self.list_directions(scope).map(|(from, to)| (Host::Site(from), Host::Site(to))).collect();
+        };
+        let site = self.deployment.job.relays[relay].site;
+        let get_host = |index| if index == site { Host::Gateway(relay) } else { Host::Site(index) };
+        let directions = self.list_directions(LinkScope::All).filter(|&(from, to)| from == site || to == site);
+        directions.map(|(from, to)| (get_host(from), get_host(to))).collect()
+    }
+}
+
+/// Returns whether `scope` covers all traffic from site `from` to site `to`.
+fn contains_direction(scope: LinkScope, from: usize, to: usize) -> bool {
+    !matches!(scope, LinkScope::Gateway(_)) && scope.contains_path(&[from, to], 0, 1)
+}
+
+fn add_effect(mut settings: LinkSettings, effect: LinkEffect) -> LinkSettings {
+    match effect {
+        LinkEffect::Cut => settings.is_cut = true,
+        LinkEffect::Slow(rate) => settings.rate = settings.rate.min(rate.get_bits_per_second()),
+        LinkEffect::Delay(delay) => settings.delay += delay,
+        LinkEffect::Jitter(jitter) => settings.jitter += jitter,
+        LinkEffect::Loss(probability) => settings.loss = 1.0 - (1.0 - settings.loss) * (1.0 - probability),
+        LinkEffect::DropLargePackets(size) => {
+            settings.max_packet_size = Some(settings.max_packet_size.unwrap_or(usize::MAX).min(size as usize));
+        }
+        LinkEffect::CompetingTraffic(_) | LinkEffect::ForgetConnections => {}
+    }
+    settings
+}

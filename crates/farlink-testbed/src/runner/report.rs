@@ -1,0 +1,132 @@
+//! Passes a run's observations to the checker.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::BufWriter;
+use std::time::Duration;
+
+use farlink_relay::Sample;
+use farlink_scenario::{
+    ExpectedOutcome, History, LinkKind, Promise, RelaySample, RelayTimeline, Report, Scenario, Violation,
+};
+
+use super::deployment::Deployment;
+use super::event_loop::Observations;
+use crate::Backend;
+
+/// How late a rank may record an operation's result, when hundreds of ranks share the cores.
+const TIME_TOLERANCE: Duration = Duration::from_millis(250);
+/// A fault hit a program's traffic if relays forwarded bulk data both this long before and after it began.
+const TRAFFIC_WINDOW: Duration = Duration::from_millis(150);
+const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10;
+
+pub fn create_report(deployment: &Deployment<'_>, observations: Observations) -> anyhow::Result<Report> {
+    let Observations { recording, schedule, relay_samples, monotonic_launch, rank_failures, end, .. } = observations;
+    let (scenario, is_program) = (deployment.scenario, recording.is_none());
+    let recording = recording.unwrap_or_default();
+
+    let mut measurements = recording.measurements;
+    for (name, incarnations) in scenario.list_relay_names().into_iter().zip(&relay_samples) {
+        measurements.relays.push(RelayTimeline { name, samples: merge_incarnations(incarnations, monotonic_launch) });
+    }
+    for sample in relay_samples.iter().flatten().filter_map(|samples| samples.last()) {
+        let counters: BTreeMap<String, u64> = serde_json::from_value(serde_json::to_value(&sample.statistics)?)?;
+        for (name, value) in counters.into_iter().filter(|(name, _)| !name.ends_with("held_bytes")) {
+            *measurements.counters.entry(format!("relay_{name}")).or_default() += value;
+        }
+    }
+    let link = deployment.network.get_statistics();
+    measurements.emulator_lateness_p99 = Some(link.p99_lateness);
+    measurements.emulator_lateness_max = Some(link.max_lateness);
+    let link_counters = [
+        ("link_wire_bytes", link.wire_bytes),
+        ("link_delivered_packets", link.delivered_packets),
+        ("link_late_packets", link.late_packets),
+        ("link_overflow_packets", link.overflow_packets),
+        ("link_lost_packets", link.lost_packets),
+    ];
+    measurements.counters.extend(link_counters.map(|(name, value)| (name.to_owned(), value)));
+
+    let get_peak_memory = |relay: &RelayTimeline| relay.samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0);
+    let mut history = History {
+        ranks: recording.ranks,
+        faults: schedule.get_records().to_vec(),
+        relay_memory: measurements.relays.iter().map(get_peak_memory).collect(),
+        rank_memory: recording.rank_memory,
+        end,
+        has_exact_completion_order: false,
+        time_tolerance: TIME_TOLERANCE,
+    };
+    history.ranks.resize(scenario.get_world_size() as usize, Vec::new());
+    if let Some(directory) = &deployment.options.log_directory {
+        serde_json::to_writer(BufWriter::new(File::create(directory.join("history.json"))?), &history)?;
+    }
+
+    let link_kind = if deployment.network.get_backend() == Backend::Emulator { LinkKind::Emulator } else { LinkKind::Proxy };
+    // A program records no history, so its outcome is judged by its exit statuses instead.
+    let expect = if is_program { ExpectedOutcome::Either } else { scenario.expect };
+    let mut report = Report::new(&Scenario { expect, ..scenario.clone() }, link_kind, &history, measurements);
+    report.scenario.expect = scenario.expect;
+    report.pending_faults = schedule.list_pending_faults();
+    let hang = observations.is_hung.then(|| format!("the job was still running after {end:.1?}"));
+    add_case(&mut report, Promise::ErrorsNeverHangs, end, hang);
+    for crash in observations.relay_crashes {
+        add_case(&mut report, Promise::NoSpuriousErrors, end, Some(crash));
+    }
+    if is_program {
+        judge_program(&mut report, &rank_failures);
+    } else {
+        // A rank of the built-in workload exits with status 0 even after errors, which are part of its history.
+        for (time, failure) in rank_failures {
+            add_case(&mut report, Promise::NoSpuriousErrors, time, Some(failure));
+        }
+    }
+    Ok(report)
+}
+
+fn judge_program(report: &mut Report, failures: &[(Duration, String)]) {
+    let (time, first_error) = failures.first().cloned().unzip();
+    let violation = match (report.scenario.expect, &first_error) {
+        (ExpectedOutcome::Survives, Some(error)) => Some(format!("expected the job to survive, but {error}")),
+        (ExpectedOutcome::Fails, None) => Some("expected the job to fail, but no process failed".to_owned()),
+        _ => None,
+    };
+    add_case(report, Promise::ExpectedOutcome, time.unwrap_or(report.duration), violation);
+    report.check.first_error = first_error;
+
+    let get_forwarded_bytes = |time: Duration| -> u64 {
+        let get_latest = |relay: &RelayTimeline| relay.samples.iter().rfind(|sample| sample.time <= time).copied();
+        report.measurements.relays.iter().filter_map(get_latest).map(|sample| sample.forwarded_bytes).sum()
+    };
+    for fault in &mut report.faults {
+        let times = [fault.begin.saturating_sub(TRAFFIC_WINDOW), fault.begin, fault.end.unwrap_or(fault.begin) + TRAFFIC_WINDOW];
+        // Small messages are not counted, so the lack of bulk data proves nothing.
+        fault.hit_traffic = times.map(get_forwarded_bytes).is_sorted_by(|earlier, later| earlier < later).then_some(true);
+    }
+}
+
+/// Adds a case that the history does not show to the verdict of `promise`.
+fn add_case(report: &mut Report, promise: Promise, time: Duration, violation: Option<String>) {
+    for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise == promise) {
+        verdict.checked_count += 1;
+        if let Some(message) = violation.clone() {
+            verdict.violation_count += 1;
+            if verdict.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
+                verdict.violations.push(Violation { time, message });
+            }
+        }
+    }
+}
+
+fn merge_incarnations(incarnations: &[Vec<Sample>], monotonic_launch: Duration) -> Vec<RelaySample> {
+    let mut timeline: Vec<RelaySample> = Vec::new();
+    for samples in incarnations {
+        let earlier_bytes = timeline.last().map_or(0, |sample| sample.forwarded_bytes);
+        timeline.extend(samples.iter().map(|sample| RelaySample {
+            time: Duration::from_nanos(sample.monotonic_nanoseconds).saturating_sub(monotonic_launch),
+            forwarded_bytes: earlier_bytes + sample.statistics.outbound_bytes,
+            memory_bytes: sample.resident_bytes + sample.socket_bytes,
+        }));
+    }
+    timeline
+}
