@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use farlink_config::ConfigError;
-use farlink_scenario::{Endianness, Report, Scenario};
+use farlink_scenario::{Action, Endianness, Report, Scenario};
 use farlink_workload::WorkloadEvent;
 
 use self::deployment::Deployment;
@@ -90,15 +90,14 @@ pub fn run_scenario(
 
 fn check_support(scenario: &Scenario, options: &RunOptions) -> Result<(), &'static str> {
     let is_big_endian = scenario.sites.iter().any(|site| [site.byte_order, site.relay_byte_order].contains(&Endianness::Big));
-    let has_exchange_faults = scenario.faults.iter().any(|entry| entry.exchange.or(entry.until_exchange).is_some());
     let has_node_faults = scenario.faults.iter().any(|entry| entry.node.is_some());
+    let restarts_ranks =
+        scenario.faults.iter().any(|entry| entry.action == Action::Restart && (entry.rank.is_some() || entry.node.is_some()));
     match &options.program {
+        _ if restarts_ranks => Err("only `farlink sim` restarts a rank or node; use the action `kill`"),
         _ if scenario.operations.is_some() => Err("only `farlink sim` runs a scenario with an [operations] table"),
         _ if is_big_endian && options.big_endian_command.is_empty() => {
             Err("the scenario has big-endian processes, which need --big-endian-command")
-        }
-        Some(_) if has_exchange_faults => {
-            Err("`exchange` and `until_exchange` refer to the built-in workload; with a program, time faults by `at`")
         }
         Some(program) if has_node_faults && !program.launcher.is_empty() => {
             Err("a launcher runs all ranks of a site on one node; with --launcher, use `rank` instead of `node`")

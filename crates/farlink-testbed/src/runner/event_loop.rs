@@ -61,11 +61,12 @@ pub fn run_job(deployment: &Deployment<'_>, report_progress: &mut (dyn FnMut(Pro
     let scenario = deployment.scenario;
     let (launch, monotonic_launch) = (Instant::now(), nix::time::ClockId::CLOCK_MONOTONIC.now()?.into());
     let (event_sender, events) = mpsc::channel();
-    let (mut coordinator, mut exchange_bytes) = (None, 0);
+    let plan = scenario.create_plan()?;
+    let messages = plan.get_messages().iter().filter(|message| message.kind != MessageKind::Local);
+    let exchange_bytes = messages.map(|message| message.length).sum();
+    let mut coordinator = None;
     if deployment.options.program.is_none() {
-        let (plan, event_sender) = (scenario.create_plan()?, event_sender.clone());
-        let messages = plan.get_messages().iter().filter(|message| message.kind != MessageKind::Local);
-        exchange_bytes = messages.map(|message| message.length).sum();
+        let event_sender = event_sender.clone();
         let send_event = move |event| _ = event_sender.send(event);
         coordinator = Some(Coordinator::start(deployment.get_directory(), scenario, launch, send_event)?);
     }
@@ -135,6 +136,9 @@ impl EventLoop<'_> {
             }
             if let Some((index, fraction)) = self.get_exchange_progress().filter(|(_, fraction)| *fraction > 0.0) {
                 self.schedule.handle_exchange_progress(index, fraction, self.launch.elapsed());
+                if fraction == 1.0 && self.deployment.options.program.is_some() {
+                    self.start_exchange(index + 1, self.launch.elapsed());
+                }
             }
         }
     }
@@ -171,6 +175,7 @@ impl EventLoop<'_> {
             let status = relay.and_then(|relay| deployment.send_operator_request(relay, OperatorRequest::GetStatus));
             if status.is_some_and(|status| !status.runs.is_empty()) {
                 self.handle_event(WorkloadEvent::Joined { time: self.launch.elapsed() });
+                self.start_exchange(0, self.launch.elapsed());
             }
         }
         Ok(())
@@ -186,8 +191,7 @@ impl EventLoop<'_> {
             }
             WorkloadEvent::ExchangeScheduled { index, start } => {
                 self.last_step = self.last_step.max(start);
-                self.exchange = Some((index, self.get_received_bytes()));
-                self.schedule.handle_exchange_start(index, start);
+                self.start_exchange(index, start);
             }
             WorkloadEvent::ExchangeFinished { index, .. } => {
                 self.exchange = None;
@@ -196,6 +200,12 @@ impl EventLoop<'_> {
             WorkloadEvent::Finished => self.is_workload_finished = true,
         }
         (self.report_progress)(Progress::Workload(event));
+    }
+
+    /// With a program, each `exchange_bytes` that the link carries count as one exchange.
+    fn start_exchange(&mut self, index: u32, start: Duration) {
+        self.exchange = Some((index, self.get_received_bytes()));
+        self.schedule.handle_exchange_start(index, start);
     }
 
     fn get_received_bytes(&self) -> u64 {

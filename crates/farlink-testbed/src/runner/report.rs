@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farlink_relay::Sample;
 use farlink_scenario::{
-    ExpectedOutcome, History, LinkKind, Promise, RelaySample, RelayTimeline, Report, Scenario, Violation,
+    ExpectedOutcome, History, LinkKind, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report, Violation,
 };
 
 use super::deployment::Deployment;
@@ -63,10 +63,13 @@ pub fn create_report(deployment: &Deployment<'_>, observations: Observations) ->
     }
 
     let link_kind = if deployment.network.get_backend() == Backend::Emulator { LinkKind::Emulator } else { LinkKind::Proxy };
-    // A program records no history, so its outcome is judged by its exit statuses instead.
-    let expect = if is_program { ExpectedOutcome::Either } else { scenario.expect };
-    let mut report = Report::new(&Scenario { expect, ..scenario.clone() }, link_kind, &history, measurements);
-    report.scenario.expect = scenario.expect;
+    let mut report = Report::new(scenario, link_kind, &history, measurements);
+    if is_program {
+        // A program records no history, so only the relays' memory and its exit statuses can be judged.
+        for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise != Promise::BoundedMemory) {
+            *verdict = PromiseVerdict { checked_count: 0, violation_count: 0, violations: Vec::new(), ..*verdict };
+        }
+    }
     report.pending_faults = schedule.list_pending_faults();
     let hang = observations.is_hung.then(|| format!("the job was still running after {end:.1?}"));
     add_case(&mut report, Promise::ErrorsNeverHangs, end, hang);
