@@ -51,6 +51,8 @@ pub struct Program {
     pub launcher: Vec<String>,
     /// The working directory, if not the current one.
     pub working_directory: Option<String>,
+    /// Sends the program's standard output to standard error, which leaves standard output to a JSON report.
+    pub redirects_output: bool,
 }
 
 /// A report from a running scenario.

@@ -68,6 +68,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         arguments: arguments.program,
         launcher: arguments.launcher.unwrap_or_default(),
         working_directory: arguments.directory,
+        redirects_output: arguments.output.json,
     };
     let options = RunOptions {
         program: Some(program).filter(|program| !program.arguments.is_empty()),

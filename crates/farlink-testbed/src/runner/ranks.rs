@@ -110,6 +110,9 @@ impl<'a> Ranks<'a> {
         command.arg("--").args(program.arguments.iter().map(expand));
         // Launchers name their session files by process id, which is not unique across PID namespaces.
         command.env("TMPDIR", deployment.get_directory());
+        if program.redirects_output {
+            command.stdout(std::io::stderr());
+        }
         if let Some(directory) = &program.working_directory {
             command.current_dir(expand(directory));
         }

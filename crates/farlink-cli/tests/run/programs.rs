@@ -1,0 +1,91 @@
+//! A user's program instead of the built-in workload. Shell commands stand in for it.
+
+use std::fs;
+use std::process::Command;
+
+use farlink_scenario::{Promise, Report};
+use tempfile::TempDir;
+
+use crate::{FARLINK, create_run_command, expect_report};
+
+/// Returns a directory that holds a scenario, which has 4 + 4 ranks by default, and the command that runs it there.
+fn create_fixture(scenario_text: &str) -> (TempDir, Command) {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("scenario.toml");
+    fs::write(&path, scenario_text).unwrap();
+    let mut command = create_run_command(&[], &path);
+    command.current_dir(&directory);
+    (directory, command)
+}
+
+#[track_caller]
+fn run_program(scenario_text: &str, arguments: &[&str], expected_code: i32) -> Report {
+    let (_directory, mut command) = create_fixture(scenario_text);
+    expect_report(command.args(arguments), expected_code)
+}
+
+#[track_caller]
+fn assert_violation(report: &Report, expected_promise: Promise, expected_text: &str) {
+    let (promise, violation) = report.check.find_first_violation().unwrap();
+    assert!(promise == expected_promise && violation.message.contains(expected_text), "{promise:?}: {violation:?}");
+}
+
+#[test]
+fn each_rank_runs_in_the_directory_of_its_site() {
+    let (directory, mut command) = create_fixture("");
+    let sites = ["ocean", "atmosphere"];
+    sites.iter().for_each(|site| fs::create_dir(directory.path().join(site)).unwrap());
+    expect_report(command.args(["--directory", "{site}", "--", "sh", "-c", "echo {ranks} $FARLINK_SITE | tee $FARLINK_RANK"]), 0);
+    for (site, rank) in sites.iter().flat_map(|site| (0..4).map(move |rank| (site, rank))) {
+        assert_eq!(fs::read_to_string(directory.path().join(format!("{site}/{rank}"))).unwrap(), format!("4 {site}\n"));
+    }
+}
+
+#[test]
+fn launcher_runs_once_for_each_site() {
+    let (directory, mut command) = create_fixture("");
+    let launcher = r#"sh -c 'for rank in $(seq 0 $(({ranks} - 1))); do FARLINK_RANK=$rank "$@"; done' launcher"#;
+    expect_report(command.args(["--launcher", launcher, "--", "sh", "-c", "echo $FARLINK_RANK >> {site}"]), 0);
+    for site in ["ocean", "atmosphere"] {
+        assert_eq!(fs::read_to_string(directory.path().join(site)).unwrap(), "0\n1\n2\n3\n");
+    }
+}
+
+#[test]
+fn exit_statuses_are_compared_with_the_expected_outcome() {
+    let failing_program = ["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere1 ] || exit 3"];
+    let report = run_program("", &failing_program, 1);
+    assert_violation(&report, Promise::ExpectedOutcome, "rank 5 ended with exit status: 3");
+    run_program("expect = 'fails'", &failing_program, 0);
+    let report = run_program("expect = 'fails'", &["--", "true"], 1);
+    assert_violation(&report, Promise::ExpectedOutcome, "no process failed");
+}
+
+#[test]
+fn rank_kill_spares_its_supervisor() {
+    let (_directory, mut command) = create_fixture("[[fault]]\naction = 'kill'\nrank = 6\nfrom_launch = true\nat = '2s'");
+    let report = expect_report(command.args(["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere2 ] || exec sleep 600"]), 1);
+    assert_violation(&report, Promise::ExpectedOutcome, "rank 6 ended with exit status: 137");
+}
+
+#[test]
+fn timeout_ends_a_program_that_hangs() {
+    let (directory, _) = create_fixture("");
+    let mut command = Command::new(FARLINK);
+    command.current_dir(&directory).args(["run", "scenario.toml", "--json", "--timeout", "1s", "--", "sleep", "600"]);
+    assert_violation(&expect_report(&mut command, 1), Promise::ErrorsNeverHangs, "still running");
+}
+
+#[test]
+fn unsupported_scenarios_are_refused() {
+    let cases = [
+        ("[operations]", "farlink sim"),
+        ("[[site]]\nname = 'a'\nranks = 1\nbyte_order = 'big'\n[[site]]\nname = 'b'\nranks = 1", "--big-endian-command"),
+    ];
+    for (text, expected_error) in cases {
+        let (_directory, mut command) = create_fixture(text);
+        let output = command.output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && error.contains(expected_error), "{}: {error}", output.status);
+    }
+}
