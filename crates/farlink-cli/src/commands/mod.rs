@@ -7,6 +7,7 @@ mod exec;
 mod init;
 mod relay;
 mod sim;
+mod run;
 
 use std::process::ExitCode;
 
@@ -16,6 +17,7 @@ pub enum Command {
     Relay(relay::Arguments),
     Exec(exec::Arguments),
     Sim(sim::Arguments),
+    Run(run::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -26,6 +28,7 @@ impl Command {
             Self::Relay(arguments) => relay::run_command(arguments),
             Self::Exec(arguments) => exec::run_command(arguments),
             Self::Sim(arguments) => sim::run_command(arguments),
+            Self::Run(arguments) => run::run_command(arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }
     }

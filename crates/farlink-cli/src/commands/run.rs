@@ -7,7 +7,7 @@ use std::time::Duration;
 use farlink_scenario::Scenario;
 use farlink_testbed::{Program, RunOptions, isolate, run_scenario};
 
-use crate::report::{OutputArguments, ProgressDisplay};
+use crate::report::OutputArguments;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -79,8 +79,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         timeout: arguments.timeout,
     };
     let sandbox = isolate()?;
-    let mut display = ProgressDisplay::new(&scenario);
-    let report = run_scenario(&sandbox, &scenario, &options, &mut |progress| display.handle_progress(progress))?;
-    drop(display);
+    let report = run_scenario(&sandbox, &scenario, &options, &mut drop)?;
     arguments.output.print_report(&report)
 }

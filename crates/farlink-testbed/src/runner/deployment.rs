@@ -10,8 +10,8 @@ use std::{env, io};
 
 use anyhow::Context;
 use farlink_config::{Job, Secret};
-use farlink_net::{Network as RelaySide, OperatorClient};
-use farlink_proto::{OperatorRequest, RelayStatus};
+use farlink_net::OperatorClient;
+use farlink_proto::{Network as RelaySide, OperatorRequest, RelayStatus};
 use farlink_scenario::{Endianness, Scenario};
 use tempfile::TempDir;
 

@@ -40,13 +40,13 @@ pub struct Observations {
     pub end: Duration,
 }
 
-struct EventLoop<'a> {
+struct EventLoop<'a, 'c> {
     deployment: &'a Deployment<'a>,
     report_progress: &'a mut (dyn FnMut(Progress) + Send),
     launch: Instant,
     schedule: FaultSchedule,
     gateways: Vec<Gateway<'a>>,
-    ranks: Ranks<'a>,
+    ranks: Ranks<'c>,
     links: Links<'a>,
     has_joined: bool,
     is_workload_finished: bool,
@@ -109,7 +109,7 @@ fn list_active_faults(schedule: &FaultSchedule) -> impl Iterator<Item = &FaultRe
     schedule.get_records().iter().filter(|record| record.end.is_none())
 }
 
-impl EventLoop<'_> {
+impl EventLoop<'_, '_> {
     /// Returns false if the job did not end in time.
     fn run_until_end(&mut self, events: &mpsc::Receiver<WorkloadEvent>) -> anyhow::Result<bool> {
         let mut next_poll = Duration::ZERO;

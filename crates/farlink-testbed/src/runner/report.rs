@@ -37,6 +37,7 @@ pub fn create_report(deployment: &Deployment<'_>, observations: Observations) ->
     }
     let link = deployment.network.get_statistics();
     measurements.emulator_lateness_p99 = Some(link.p99_lateness);
+    measurements.emulator_late_fraction = Some(link.get_late_fraction());
     measurements.emulator_lateness_max = Some(link.max_lateness);
     let link_counters = [
         ("link_wire_bytes", link.wire_bytes),
