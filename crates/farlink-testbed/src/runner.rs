@@ -91,10 +91,13 @@ pub fn run_scenario(
 }
 
 fn check_support(scenario: &Scenario, options: &RunOptions) -> Result<(), &'static str> {
-    let is_big_endian = scenario.sites.iter().any(|site| [site.byte_order, site.relay_byte_order].contains(&Endianness::Big));
+    let is_big_endian =
+        scenario.sites.iter().any(|site| [site.byte_order, site.relay_byte_order].contains(&Endianness::Big));
     let has_node_faults = scenario.faults.iter().any(|entry| entry.node.is_some());
-    let restarts_ranks =
-        scenario.faults.iter().any(|entry| entry.action == Action::Restart && (entry.rank.is_some() || entry.node.is_some()));
+    let restarts_ranks = scenario
+        .faults
+        .iter()
+        .any(|entry| entry.action == Action::Restart && (entry.rank.is_some() || entry.node.is_some()));
     match &options.program {
         _ if restarts_ranks => Err("only `farlink sim` restarts a rank or node; use the action `kill`"),
         _ if scenario.operations.is_some() => Err("only `farlink sim` runs a scenario with an [operations] table"),

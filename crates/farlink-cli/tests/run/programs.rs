@@ -35,7 +35,10 @@ fn each_rank_runs_in_the_directory_of_its_site() {
     let (directory, mut command) = create_fixture("");
     let sites = ["ocean", "atmosphere"];
     sites.iter().for_each(|site| fs::create_dir(directory.path().join(site)).unwrap());
-    expect_report(command.args(["--directory", "{site}", "--", "sh", "-c", "echo {ranks} $FARLINK_SITE | tee $FARLINK_RANK"]), 0);
+    expect_report(
+        command.args(["--directory", "{site}", "--", "sh", "-c", "echo {ranks} $FARLINK_SITE | tee $FARLINK_RANK"]),
+        0,
+    );
     for (site, rank) in sites.iter().flat_map(|site| (0..4).map(move |rank| (site, rank))) {
         assert_eq!(fs::read_to_string(directory.path().join(format!("{site}/{rank}"))).unwrap(), format!("4 {site}\n"));
     }
@@ -63,8 +66,10 @@ fn exit_statuses_are_compared_with_the_expected_outcome() {
 
 #[test]
 fn rank_kill_spares_its_supervisor() {
-    let (_directory, mut command) = create_fixture("[[fault]]\naction = 'kill'\nrank = 6\nfrom_launch = true\nat = '2s'");
-    let report = expect_report(command.args(["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere2 ] || exec sleep 600"]), 1);
+    let (_directory, mut command) =
+        create_fixture("[[fault]]\naction = 'kill'\nrank = 6\nfrom_launch = true\nat = '2s'");
+    let report =
+        expect_report(command.args(["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere2 ] || exec sleep 600"]), 1);
     assert_violation(&report, Promise::ExpectedOutcome, "rank 6 ended with exit status: 137");
 }
 
@@ -80,7 +85,10 @@ fn timeout_ends_a_program_that_hangs() {
 fn unsupported_scenarios_are_refused() {
     let cases = [
         ("[operations]", "farlink sim"),
-        ("[[site]]\nname = 'a'\nranks = 1\nbyte_order = 'big'\n[[site]]\nname = 'b'\nranks = 1", "--big-endian-command"),
+        (
+            "[[site]]\nname = 'a'\nranks = 1\nbyte_order = 'big'\n[[site]]\nname = 'b'\nranks = 1",
+            "--big-endian-command",
+        ),
     ];
     for (text, expected_error) in cases {
         let (_directory, mut command) = create_fixture(text);

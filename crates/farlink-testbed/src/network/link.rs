@@ -180,7 +180,8 @@ impl Direction {
         });
         let max_lateness = Duration::from_nanos(self.max_lateness_ns.load(Ordering::Relaxed));
         let p99_bucket = cumulative_counts.partition_point(|count| count * 100 < delivered_packets * 99);
-        let p99_bound = if p99_bucket == BUCKET_COUNT - 1 { Duration::MAX } else { BUCKET_WIDTH * (p99_bucket as u32 + 1) };
+        let p99_bound =
+            if p99_bucket == BUCKET_COUNT - 1 { Duration::MAX } else { BUCKET_WIDTH * (p99_bucket as u32 + 1) };
         LinkStatistics {
             delivered_packets,
             late_packets: delivered_packets - cumulative_counts[FIRST_LATE_BUCKET - 1],

@@ -74,7 +74,8 @@ impl<'a> Deployment<'a> {
             let mut job = self.job.clone();
             for (peer_index, peer) in job.relays.iter_mut().enumerate().filter(|(_, peer)| peer.site != relay.site) {
                 let address = get_wan_address(&self.network, peer_index);
-                peer.wan_address = self.network.create_route(Host::Gateway(index), Host::Gateway(peer_index), address)?.into();
+                peer.wan_address =
+                    self.network.create_route(Host::Gateway(index), Host::Gateway(peer_index), address)?.into();
             }
             fs::write(self.get_relay_path(index, "toml"), job.to_toml())?;
         }

@@ -57,7 +57,10 @@ struct EventLoop<'a, 'c> {
     last_step: Duration,
 }
 
-pub fn run_job(deployment: &Deployment<'_>, report_progress: &mut (dyn FnMut(Progress) + Send)) -> anyhow::Result<Observations> {
+pub fn run_job(
+    deployment: &Deployment<'_>,
+    report_progress: &mut (dyn FnMut(Progress) + Send),
+) -> anyhow::Result<Observations> {
     let scenario = deployment.scenario;
     let (launch, monotonic_launch) = (Instant::now(), nix::time::ClockId::CLOCK_MONOTONIC.now()?.into());
     let (event_sender, events) = mpsc::channel();
@@ -123,7 +126,8 @@ impl EventLoop<'_, '_> {
                 // A paused rank of a program may still be resumed, and must then finish.
                 let is_pause_pending = self.deployment.options.program.is_some() && self.ranks.has_paused_ranks();
                 let is_waiting = is_pause_pending && self.schedule.get_next_deadline().is_some();
-                let has_ended = self.ranks.have_ended() && (self.is_workload_finished || self.deployment.options.program.is_some());
+                let has_ended =
+                    self.ranks.have_ended() && (self.is_workload_finished || self.deployment.options.program.is_some());
                 if (has_ended && !is_waiting) || self.gateways.iter().any(|gateway| gateway.crash.is_some()) {
                     return Ok(true);
                 }
@@ -227,7 +231,8 @@ impl EventLoop<'_, '_> {
             let slowdown = rate as f64 / fault_rates.fold(rate, u64::min) as f64;
             let start_delay = scenario.sites.iter().map(|site| site.start_delay).max().unwrap_or_default();
             let join_time = if self.has_joined { Duration::ZERO } else { start_delay + scenario.join_timeout };
-            let transfer_time = scenario.get_link_floor().mul_f64(slowdown * HANG_FLOOR_MULTIPLE) + scenario.workload.delay;
+            let transfer_time =
+                scenario.get_link_floor().mul_f64(slowdown * HANG_FLOOR_MULTIPLE) + scenario.workload.delay;
             // Finalization may linger for a second `failure_timeout`.
             self.last_step + join_time + transfer_time + 2 * scenario.failure_timeout + HANG_MARGIN
         });

@@ -56,9 +56,11 @@ impl<'a> Gateway<'a> {
     /// Brings the machine and the relay into the state that the active `faults` require.
     pub fn apply_faults<'f>(&mut self, faults: impl Iterator<Item = &'f Fault> + Clone) -> anyhow::Result<()> {
         let (deployment, index) = (self.deployment, self.index);
-        let (machine_state, state) = RunState::derive_from_faults(faults.clone(), |target| target.get_relay() == Some(index));
+        let (machine_state, state) =
+            RunState::derive_from_faults(faults.clone(), |target| target.get_relay() == Some(index));
         let has_fault = |expected: Fault| faults.clone().any(|fault| *fault == expected);
-        let (is_terminated, is_drained) = (has_fault(Fault::Terminate { relay: index }), has_fault(Fault::Drain { relay: index }));
+        let (is_terminated, is_drained) =
+            (has_fault(Fault::Terminate { relay: index }), has_fault(Fault::Drain { relay: index }));
 
         self.machine_state.update_host(machine_state, &deployment.network, Host::Gateway(index))?;
         self.poll_process()?;
@@ -79,7 +81,9 @@ impl<'a> Gateway<'a> {
             relay.is_terminated = true;
             relay.process.send_signal(Signal::SIGTERM);
         }
-        if relay.is_drained != is_drained && deployment.send_operator_request(index, OperatorRequest::SetDrain(is_drained)).is_some() {
+        if relay.is_drained != is_drained
+            && deployment.send_operator_request(index, OperatorRequest::SetDrain(is_drained)).is_some()
+        {
             relay.is_drained = is_drained;
         }
 
@@ -106,8 +110,19 @@ impl<'a> Gateway<'a> {
         let samples_path = deployment.get_relay_path(self.index, "jsonl");
         File::create(&samples_path)?;
         let mut command = deployment.create_command(&[], deployment.scenario.sites[relay.site].relay_byte_order);
-        command.args(["relay", "--name", &relay.name, "--corrupt-on-sigusr1", "--statistics-interval", SAMPLE_INTERVAL]);
-        command.arg("--config").arg(deployment.get_relay_path(self.index, "toml")).arg("--statistics-file").arg(&samples_path);
+        command.args([
+            "relay",
+            "--name",
+            &relay.name,
+            "--corrupt-on-sigusr1",
+            "--statistics-interval",
+            SAMPLE_INTERVAL,
+        ]);
+        command
+            .arg("--config")
+            .arg(deployment.get_relay_path(self.index, "toml"))
+            .arg("--statistics-file")
+            .arg(&samples_path);
         let log_path = deployment.redirect_output(&mut command, &format!("relay-{}", relay.name))?;
         self.samples.push(Vec::new());
         Ok(Incarnation {

@@ -48,8 +48,10 @@ impl<'a> Links<'a> {
                 _ => self.list_directions(scope).for_each(|(from, to)| network.forget_connections(from, to)),
             },
             (LinkEffect::CompetingTraffic(rate), Phase::Begin) => {
-                let start_flows = |(from, to)| CompetingTraffic::start(network.clone(), from, to, rate.get_bits_per_second());
-                self.competing_traffic.insert(step.index, self.list_host_pairs(scope).into_iter().map(start_flows).collect());
+                let start_flows =
+                    |(from, to)| CompetingTraffic::start(network.clone(), from, to, rate.get_bits_per_second());
+                self.competing_traffic
+                    .insert(step.index, self.list_host_pairs(scope).into_iter().map(start_flows).collect());
             }
             (LinkEffect::CompetingTraffic(_), Phase::End) => _ = self.competing_traffic.remove(&step.index),
             _ => self.update_settings(active_faults),
@@ -64,7 +66,11 @@ impl<'a> Links<'a> {
         });
         for (from, to) in self.list_directions(LinkScope::All) {
             let effects = effects.clone().filter(|(scope, _)| contains_direction(*scope, from, to));
-            network.set_link(from, to, effects.fold(base.clone(), |settings, (_, effect)| add_effect(settings, effect)));
+            network.set_link(
+                from,
+                to,
+                effects.fold(base.clone(), |settings, (_, effect)| add_effect(settings, effect)),
+            );
         }
         let neutral = LinkSettings { delay: Duration::ZERO, jitter: Duration::ZERO, loss: 0.0, ..base };
         for relay in 0..self.deployment.job.relays.len() {

@@ -23,7 +23,12 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(network: &Network, host: Host, command: &mut Command, log_path: Option<PathBuf>) -> anyhow::Result<Self> {
+    pub fn start(
+        network: &Network,
+        host: Host,
+        command: &mut Command,
+        log_path: Option<PathBuf>,
+    ) -> anyhow::Result<Self> {
         let child = network.spawn(host, command).with_context(|| format!("cannot run {:?}", command.get_program()))?;
         Ok(Self { child, log_path, status: None })
     }
@@ -57,7 +62,8 @@ impl Process {
         // A backtrace or later log lines would otherwise displace the panic message.
         let panic_index = lines.iter().position(|line| line.contains("panicked at"));
         let first_index = panic_index.unwrap_or(lines.len().saturating_sub(LOG_EXCERPT_LINE_COUNT));
-        let excerpt: String = lines[first_index..].iter().take(LOG_EXCERPT_LINE_COUNT).flat_map(|line| ["\n", line]).collect();
+        let excerpt: String =
+            lines[first_index..].iter().take(LOG_EXCERPT_LINE_COUNT).flat_map(|line| ["\n", line]).collect();
         format!("{name} ended with {status}{excerpt}")
     }
 }

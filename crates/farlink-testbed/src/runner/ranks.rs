@@ -120,9 +120,14 @@ impl<'a> Ranks<'a> {
     }
 
     /// Brings `ranks` and their node into the state that the active `faults` require. A dead rank stays dead.
-    pub fn apply_faults<'f>(&mut self, ranks: Range<u32>, faults: impl Iterator<Item = &'f Fault> + Clone) -> anyhow::Result<()> {
+    pub fn apply_faults<'f>(
+        &mut self,
+        ranks: Range<u32>,
+        faults: impl Iterator<Item = &'f Fault> + Clone,
+    ) -> anyhow::Result<()> {
         for rank in ranks {
-            let (node_state, state) = RunState::derive_from_faults(faults.clone(), |target| target.get_ranks().contains(&rank));
+            let (node_state, state) =
+                RunState::derive_from_faults(faults.clone(), |target| target.get_ranks().contains(&rank));
             let host = self.hosts[rank as usize];
             let applied_node_state = self.node_states.entry(host).or_default();
             let affects_node = node_state.max(*applied_node_state) != RunState::Running;
@@ -130,7 +135,8 @@ impl<'a> Ranks<'a> {
             if let Some(launch) = self.launches.iter().find(|launch| launch.ranks.contains(&rank)) {
                 // A fault of the rank alone spares its `farlink exec`, which then reports the exit.
                 let is_rank = |process: &Pid| self.coordinator.is_some() || self.is_supervised_rank(*process, rank);
-                let (rank_processes, others): (Vec<_>, Vec<_>) = launch.process.list_tree().into_iter().partition(is_rank);
+                let (rank_processes, others): (Vec<_>, Vec<_>) =
+                    launch.process.list_tree().into_iter().partition(is_rank);
                 signal_processes(others.into_iter().filter(|_| affects_node), node_state.get_signal());
                 signal_processes(rank_processes, state.get_signal());
             }
@@ -184,7 +190,8 @@ impl<'a> Ranks<'a> {
 
     /// Returns whether every process has started and ended, apart from those whose ranks are all paused.
     pub fn have_ended(&self) -> bool {
-        let is_paused = |launch: &Launch| launch.ranks.clone().all(|rank| self.states[rank as usize] == RunState::Paused);
+        let is_paused =
+            |launch: &Launch| launch.ranks.clone().all(|rank| self.states[rank as usize] == RunState::Paused);
         self.pending_sites.is_empty() && self.launches.iter().all(is_paused)
     }
 }

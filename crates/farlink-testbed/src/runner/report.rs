@@ -48,7 +48,8 @@ pub fn create_report(deployment: &Deployment<'_>, observations: Observations) ->
     ];
     measurements.counters.extend(link_counters.map(|(name, value)| (name.to_owned(), value)));
 
-    let get_peak_memory = |relay: &RelayTimeline| relay.samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0);
+    let get_peak_memory =
+        |relay: &RelayTimeline| relay.samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0);
     let mut history = History {
         ranks: recording.ranks,
         faults: schedule.get_records().to_vec(),
@@ -63,7 +64,8 @@ pub fn create_report(deployment: &Deployment<'_>, observations: Observations) ->
         serde_json::to_writer(BufWriter::new(File::create(directory.join("history.json"))?), &history)?;
     }
 
-    let link_kind = if deployment.network.get_backend() == Backend::Emulator { LinkKind::Emulator } else { LinkKind::Proxy };
+    let link_kind =
+        if deployment.network.get_backend() == Backend::Emulator { LinkKind::Emulator } else { LinkKind::Proxy };
     let mut report = Report::new(scenario, link_kind, &history, measurements);
     if is_program {
         // A program records no history, so only the relays' memory and its exit statuses can be judged.
@@ -103,9 +105,14 @@ fn judge_program(report: &mut Report, failures: &[(Duration, String)]) {
         report.measurements.relays.iter().filter_map(get_latest).map(|sample| sample.forwarded_bytes).sum()
     };
     for fault in &mut report.faults {
-        let times = [fault.begin.saturating_sub(TRAFFIC_WINDOW), fault.begin, fault.end.unwrap_or(fault.begin) + TRAFFIC_WINDOW];
+        let times = [
+            fault.begin.saturating_sub(TRAFFIC_WINDOW),
+            fault.begin,
+            fault.end.unwrap_or(fault.begin) + TRAFFIC_WINDOW,
+        ];
         // Small messages are not counted, so the lack of bulk data proves nothing.
-        fault.hit_traffic = times.map(get_forwarded_bytes).is_sorted_by(|earlier, later| earlier < later).then_some(true);
+        fault.hit_traffic =
+            times.map(get_forwarded_bytes).is_sorted_by(|earlier, later| earlier < later).then_some(true);
     }
 }
 
