@@ -29,5 +29,5 @@ pub use credentials::Credentials;
 pub use driver::{Driver, DriverOptions};
 pub use operator::OperatorClient;
 pub use shared::read_clock;
-pub use socket::Listener;
+pub use socket::{Listener, probe_congestion_control};
 use tls::ConnectionError;

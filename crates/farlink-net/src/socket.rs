@@ -64,9 +64,18 @@ pub(crate) fn tune_for_lane(stream: &TcpStream, network: Network, lane: Lane) {
         Lane::Bulk => drop(socket.set_tcp_notsent_lowat(BULK_UNSENT_LIMIT)),
     }
     if (network, lane) == (Network::Wan, Lane::Bulk) {
-        // Where BBR is not allowed, CUBIC regains its window after a loss far sooner than Reno.
-        let _ = socket.set_tcp_congestion(b"bbr").or_else(|_| socket.set_tcp_congestion(b"cubic"));
+        set_bulk_congestion_control(&socket);
     }
+}
+
+/// Where BBR is not allowed, CUBIC regains its window after a loss far sooner than Reno.
+fn set_bulk_congestion_control(socket: &Socket) -> Option<&'static str> {
+    ["bbr", "cubic"].into_iter().find(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok())
+}
+
+/// Returns the congestion control that wide-area bulk connections get on this machine, or `None` for Reno.
+pub fn probe_congestion_control() -> Option<&'static str> {
+    set_bulk_congestion_control(&Socket::new(Domain::IPV4, Type::STREAM, None).ok()?)
 }
 
 pub(crate) fn get_segment_size(stream: &TcpStream) -> Option<u32> {

@@ -6,7 +6,7 @@ use rustix::process::{Resource, Rlimit};
 /// A control and a bulk connection.
 const DESCRIPTORS_PER_RANK: u64 = 2;
 /// Bulk streams, control connections, and the attempts that replace them after a cut.
-const DESCRIPTORS_PER_PEER: u64 = 96;
+const DESCRIPTORS_PER_PEER: u64 = 80;
 /// Listeners, event loops, sensors, operators and standard streams.
 const FIXED_DESCRIPTOR_COUNT: u64 = 64;
 

@@ -4,7 +4,7 @@
 
 mod corruption;
 mod descriptors;
-mod health;
+pub mod health;
 mod listeners;
 mod logging;
 mod memory;
@@ -14,7 +14,6 @@ mod sample;
 mod sensor;
 
 pub use descriptors::{DescriptorLimit, count_required_descriptors};
-pub use health::find_silent_ranks;
 pub use logging::LogRateLimiter;
 pub use relay::{Relay, RelayOptions, StartError};
 pub use sample::Sample;

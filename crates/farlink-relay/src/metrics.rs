@@ -83,7 +83,7 @@ impl Snapshot {
     fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let Self { job, status, .. } = self;
         let run = status.runs.first();
-        let silent_rank_count = run.map_or(0, |run| crate::find_silent_ranks(job, run).count_ranks());
+        let silent_rank_count = run.map_or(0, |run| crate::health::find_silent_ranks(job, run).count_ranks());
         let count_ranks = |ranks: &RankSet| Some(ranks.count_ranks() as u64);
         for (name, help, value) in [
             ("uptime_seconds", "Time since the relay started.", Some(status.uptime.as_secs())),

@@ -5,6 +5,7 @@
 mod completions;
 mod exec;
 mod init;
+mod operator;
 mod relay;
 mod sim;
 mod run;
@@ -15,6 +16,9 @@ use std::process::ExitCode;
 pub enum Command {
     Init(init::Arguments),
     Relay(relay::Arguments),
+    Check(operator::check::Arguments),
+    Status(operator::status::Arguments),
+    Drain(operator::drain::Arguments),
     Exec(exec::Arguments),
     Sim(sim::Arguments),
     Run(run::Arguments),
@@ -26,6 +30,9 @@ impl Command {
         match self {
             Self::Init(arguments) => init::run_command(arguments),
             Self::Relay(arguments) => relay::run_command(arguments),
+            Self::Check(arguments) => operator::check::run_command(arguments),
+            Self::Status(arguments) => operator::status::run_command(arguments),
+            Self::Drain(arguments) => operator::drain::run_command(arguments),
             Self::Exec(arguments) => exec::run_command(arguments),
             Self::Sim(arguments) => sim::run_command(arguments),
             Self::Run(arguments) => run::run_command(arguments),

@@ -157,6 +157,8 @@ pub struct LinkStatus {
     pub site: usize,
     /// This relay's pacing rate, in bytes per second.
     pub pacing_rate: u64,
+    /// The estimated capacity of the link for all of this site's relays, in bytes per second.
+    pub capacity: u64,
     /// The recent delivery rate of all of this site's relays, in bytes per second.
     pub delivery_rate: u64,
     /// The measured queueing delay toward that site.

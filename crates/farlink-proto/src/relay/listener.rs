@@ -119,6 +119,7 @@ impl RelayEngine {
             LinkStatus {
                 site,
                 pacing_rate: link.get_rate() as u64,
+                capacity: link.controller.estimate_capacity() as u64,
                 delivery_rate: if is_live { link.delivery_rate as u64 } else { 0 },
                 queue_delay: link.queue_delay,
                 backlog_bytes: link.scheduler.sum_demands(),

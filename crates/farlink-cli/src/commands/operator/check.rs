@@ -1,0 +1,168 @@
+//! `farlink check`.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use farlink_config::Job;
+use farlink_proto::{PeerStatus, RankSet};
+use farlink_relay::health::{JobHealth, Subject, Surveyor, describe_ranks};
+use serde::Serialize;
+
+use super::{ConnectionArguments, escape_controls, format_rate, host};
+
+/// A relay that has just started needs this long to connect to its peers and to measure the link.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+const EXAMPLES: &str = "\
+Examples:
+  farlink check --config job.toml --offline          Validate the files, and print the job with its defaults
+  farlink check --config job.toml --name ocean-1     On that relay's gateway, once all relays run
+  farlink check --config job.toml --site ocean       On a compute node of the site
+  farlink check --config job.toml --site ocean --wait-for atmosphere
+
+Exit status: 0 if nothing failed, 1 if a check failed, 2 on a bad file.";
+
+/// Test a deployment before ranks are allocated
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Also test this machine as the gateway of this relay: limits, TCP settings and sensors
+    #[arg(long, value_name = "RELAY")]
+    name: Option<String>,
+    /// First wait, for at most join_timeout, until all ranks of this site have started
+    #[arg(long, value_name = "SITE")]
+    wait_for: Option<String>,
+    /// Only validate the job file and the secret file, and print the normalized job
+    #[arg(long, conflicts_with_all = ["name", "wait_for"])]
+    offline: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Outcome {
+    Ok,
+    Warning,
+    Failure,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Report {
+    failure_count: usize,
+    checks: Vec<Check>,
+}
+
+#[derive(Serialize)]
+struct Check {
+    outcome: Outcome,
+    message: String,
+}
+
+impl Report {
+    pub(super) fn add_check(&mut self, outcome: Outcome, message: String) {
+        self.failure_count += usize::from(outcome == Outcome::Failure);
+        self.checks.push(Check { outcome, message });
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let surveyor = arguments.connection.create_surveyor()?;
+    let job = &*surveyor.job;
+    if arguments.offline {
+        let text = job.to_toml();
+        let text = if arguments.json { serde_json::to_string_pretty(&text.parse::<toml::Table>()?)? } else { text };
+        println!("{}", text.trim_end());
+        return Ok(ExitCode::SUCCESS);
+    }
+    let relay = arguments.name.map(|name| job.require_relay(&name)).transpose()?;
+    let mut report = Report::default();
+    if let Some(name) = arguments.wait_for {
+        wait_for_site(&surveyor, job.require_site(&name)?, &mut report);
+    }
+    let health = survey_settled_relays(&surveyor);
+    check_network(job, &health, &mut report);
+    match relay {
+        Some(relay) => host::check_gateway(job, relay, &health, &mut report),
+        None => host::check_mpi(&mut report),
+    }
+
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        for Check { outcome, message } in &report.checks {
+            println!("{:8}{}", format!("{outcome:?}").to_uppercase(), escape_controls(message));
+        }
+        println!("\n{} of {} checks failed.", report.failure_count, report.checks.len());
+    }
+    Ok(ExitCode::from(u8::from(report.failure_count > 0)))
+}
+
+fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
+    let job = &surveyor.job;
+    let deadline = Instant::now() + job.join_timeout;
+    tracing::info!(site = job.sites[site].name, "waiting for the site's ranks to start");
+    loop {
+        let answers = surveyor.collect_answers();
+        let mut missing = RankSet::from(job.sites[site].ranks.clone());
+        missing.remove_all(&JobHealth::evaluate_answers(job, &answers).ranks.connected);
+        if missing.is_empty() {
+            return report.add_check(Outcome::Ok, format!("all ranks of site {} have started", job.sites[site].name));
+        }
+        let is_hopeless =
+            answers.iter().flatten().all(|answer| answer.as_ref().is_err_and(|error| error.is_misconfiguration));
+        if is_hopeless || Instant::now() >= deadline {
+            return report.add_check(Outcome::Failure, format!("did not see {} start", describe_ranks(job, &missing)));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Asks again after `SETTLING_TIME` if a relay may have just started.
+fn survey_settled_relays(surveyor: &Surveyor) -> JobHealth {
+    let health = JobHealth::evaluate_answers(&surveyor.job, &surveyor.collect_answers());
+    let is_young = health.relays.iter().flat_map(|relay| &relay.status).any(|status| status.uptime < SETTLING_TIME);
+    if !is_young && health.findings.iter().all(|finding| !matches!(finding.subject, Subject::Link | Subject::Relay)) {
+        return health;
+    }
+    std::thread::sleep(SETTLING_TIME);
+    JobHealth::evaluate_answers(&surveyor.job, &surveyor.collect_answers())
+}
+
+fn check_network(job: &Job, health: &JobHealth, report: &mut Report) {
+    for finding in &health.findings {
+        match finding.subject {
+            Subject::Link | Subject::Relay => report.add_check(Outcome::Failure, finding.message.clone()),
+            Subject::Drain => report.add_check(Outcome::Warning, finding.message.clone()),
+            Subject::Run => {}
+        }
+    }
+    for (name, status) in health.relays.iter().filter_map(|relay| Some((&relay.name, relay.status.as_ref()?))) {
+        report.add_check(Outcome::Ok, format!("relay {name} has this secret, job file and protocol version"));
+        for peer in status.peers.iter().filter(|peer| peer.is_live) {
+            report.add_check(Outcome::Ok, describe_connection(name, &job.relays[peer.relay].name, peer));
+        }
+    }
+    for link in health.links.iter().filter(|link| link.round_trip_seconds.and(link.progress_age_seconds).is_some()) {
+        let ([source, destination], capacity) = (&link.sites, format_rate(link.capacity_bits_per_second));
+        report.add_check(Outcome::Ok, format!("the relays measured {capacity} from {source} to {destination}"));
+    }
+    for site in job.sites.iter().filter(|site| site.relays.len() == 1) {
+        let message = format!("site {} has one relay, so its loss cuts the site off; add a [[site.relay]]", site.name);
+        report.add_check(Outcome::Warning, message);
+    }
+}
+
+fn describe_connection(name: &str, peer_name: &str, peer: &PeerStatus) -> String {
+    let direction = match (peer.outbound_connections, peer.inbound_connections) {
+        (0, _) => format!("only {peer_name} can dial"),
+        (_, 0) => format!("only {name} can dial"),
+        _ => "both can dial".to_owned(),
+    };
+    let round_trip = peer.round_trip_time.map(|time| format!(", round trip {:.1} ms", time.as_secs_f64() * 1e3));
+    format!("relay {name} reaches relay {peer_name}: {direction}{}", round_trip.unwrap_or_default())
+}

@@ -1,0 +1,61 @@
+//! `farlink drain`.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use farlink_proto::{DrainState, OperatorRequest};
+
+use super::{ConnectionArguments, escape_controls, parse_interval};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+const EXAMPLES: &str = "\
+Examples:
+  farlink drain --config job.toml --name ocean-1            Returns once the relay can stop without a resend
+  farlink drain --config job.toml --name ocean-1 --resume";
+
+/// Move traffic off a relay, or return it to service
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The relay's name in the job file
+    #[arg(long, value_name = "RELAY")]
+    name: String,
+    /// End a drain that this command started
+    #[arg(long)]
+    resume: bool,
+    /// The longest wait; the relay keeps draining after it
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_interval)]
+    timeout: Duration,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { connection, name, resume, timeout } = arguments;
+    let surveyor = connection.create_surveyor()?;
+    let relay = surveyor.job.require_relay(&name)?;
+    let send_request =
+        |request| surveyor.send_request(relay, &request).with_context(|| format!("cannot reach relay {name}"));
+    let deadline = Instant::now() + timeout;
+    let mut status = send_request(OperatorRequest::SetDrain(!resume))?;
+    if resume {
+        let reasons = escape_controls(&status.drain_reasons.join(", "));
+        ensure!(status.drain_state == DrainState::Serving, "relay {name} stays out of service: {reasons}");
+        println!("Relay {name} is in service.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    while status.drain_state != DrainState::Drained {
+        ensure!(status.drain_state == DrainState::Draining, "relay {name} was resumed or restarted during the drain");
+        ensure!(
+            Instant::now() < deadline,
+            "relay {name} still holds {} bytes after {timeout:?}, and keeps draining; it may be the only route for some ranks",
+            status.statistics.held_bytes
+        );
+        std::thread::sleep(POLL_INTERVAL);
+        status = send_request(OperatorRequest::GetStatus)?;
+    }
+    println!("Relay {name} is drained. It can stop without a resend; --resume returns it to service.");
+    Ok(ExitCode::SUCCESS)
+}

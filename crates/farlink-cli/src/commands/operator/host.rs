@@ -1,0 +1,78 @@
+//! The checks of the machine on which `farlink check` runs.
+
+use std::process::{Command, Stdio};
+
+use farlink_config::{BitRate, Job};
+use farlink_relay::health::JobHealth;
+use farlink_relay::{DescriptorLimit, count_required_descriptors, read_sensor};
+
+use super::check::{Outcome, Report};
+use super::format_rate;
+
+/// The most bulk streams between two relays.
+const MAX_STREAM_COUNT: f64 = 64.0;
+
+pub(super) fn check_gateway(job: &Job, relay: usize, health: &JobHealth, report: &mut Report) {
+    match DescriptorLimit::raise_limit(job, relay) {
+        Ok(limit) => {
+            let required = count_required_descriptors(job, relay);
+            report.add_check(
+                Outcome::Ok,
+                format!("the limit on open files is {limit}, and the relay requires {required}"),
+            );
+        }
+        Err(error) => report.add_check(Outcome::Failure, error.to_string()),
+    }
+    check_socket_buffers(job, job.relays[relay].site, health, report);
+    match farlink_net::probe_congestion_control() {
+        Some("bbr") => report.add_check(Outcome::Ok, "wide-area streams can use BBR".to_owned()),
+        other => {
+            let advice = "ask an administrator to load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control";
+            let algorithm = other.unwrap_or("reno");
+            report.add_check(Outcome::Warning, format!("streams use {algorithm}, which is slow under loss; {advice}"));
+        }
+    }
+    for sensor in job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&job.relays[relay].name)) {
+        match read_sensor(sensor) {
+            Ok(reading) => report.add_check(Outcome::Ok, format!("sensor {} reads {reading}", sensor.name)),
+            Err(error) => report.add_check(Outcome::Failure, format!("sensor {} is unreadable: {error}", sensor.name)),
+        }
+    }
+}
+
+/// Compares the rate that the kernel's buffer limits allow between two relays with the rate of each link.
+fn check_socket_buffers(job: &Job, site: usize, health: &JobHealth, report: &mut Report) {
+    for setting in ["tcp_rmem", "tcp_wmem"] {
+        let text = std::fs::read_to_string(format!("/proc/sys/net/ipv4/{setting}")).unwrap_or_default();
+        let Some(limit) = text.split_whitespace().nth(2).and_then(|field| field.parse::<u64>().ok()) else {
+            report.add_check(Outcome::Warning, format!("cannot read net.ipv4.{setting}"));
+            continue;
+        };
+        for link in health.links.iter().filter(|link| link.sites[0] == job.sites[site].name) {
+            let Some(round_trip_seconds) = link.round_trip_seconds else { continue };
+            let max_rate = job.find_site(&link.sites[1]).and_then(|other_site| job.get_max_rate(site, other_site));
+            let link_rate = max_rate.map_or(link.capacity_bits_per_second, BitRate::get_bits_per_second);
+            // About half of a socket buffer is payload in flight.
+            let allowed_rate = (MAX_STREAM_COUNT * limit as f64 / 2.0 * 8.0 / round_trip_seconds) as u64;
+            let message = format!("the maximum of net.ipv4.{setting}, {limit} bytes,");
+            if allowed_rate >= link_rate {
+                report.add_check(Outcome::Ok, format!("{message} suffices for the link to {}", link.sites[1]));
+            } else {
+                let rate = format_rate(allowed_rate);
+                let advice = "ask an administrator to raise it, or add relays";
+                report.add_check(Outcome::Warning, format!("{message} limits two relays to {rate}; {advice}"));
+            }
+        }
+    }
+}
+
+pub(super) fn check_mpi(report: &mut Report) {
+    let Ok(output) = Command::new("mpirun").arg("--version").stdin(Stdio::null()).output() else {
+        let message = "mpirun is not in PATH; load the site's MPI module, unless srun starts the ranks";
+        return report.add_check(Outcome::Warning, message.to_owned());
+    };
+    let text = String::from_utf8_lossy(&output.stdout);
+    let version = text.lines().take(2).flat_map(str::split_whitespace).collect::<Vec<_>>().join(" ");
+    let outcome = if output.status.success() { Outcome::Ok } else { Outcome::Warning };
+    report.add_check(outcome, format!("mpirun --version prints {version:?}"));
+}

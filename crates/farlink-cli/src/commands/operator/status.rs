@@ -1,0 +1,123 @@
+//! `farlink status`.
+
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use farlink_config::{Job, format_duration};
+use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, describe_ranks};
+
+use super::{ConnectionArguments, escape_controls, format_rate};
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+const EXAMPLES: &str = "\
+Examples:
+  farlink status --config job.toml
+  farlink status --config job.toml --site ocean --watch
+
+Exit status: 0 if the job is healthy or degraded; 1 if it is stalled or has failed, or if no relay answers.";
+
+/// Show the health of a job's relays, links and ranks
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Repeat every second
+    #[arg(long)]
+    watch: bool,
+    /// Print one line of JSON for each report
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let surveyor = arguments.connection.create_surveyor()?;
+    loop {
+        let health = JobHealth::evaluate_answers(&surveyor.job, &surveyor.collect_answers());
+        let report =
+            if arguments.json { serde_json::to_string(&health)? } else { format_report(&surveyor.job, &health) };
+        let prefix = if arguments.watch && !arguments.json && io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+        let is_closed = match writeln!(io::stdout(), "{prefix}{report}") {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => true,
+            result => result.map(|()| false)?,
+        };
+        if !arguments.watch || is_closed {
+            return Ok(ExitCode::from(u8::from(health.condition > Condition::Degraded)));
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+fn format_report(job: &Job, health: &JobHealth) -> String {
+    let mut lines = vec![format!("{}: {}", format!("{:?}", health.condition).to_uppercase(), health.summary)];
+    lines.extend(health.findings.iter().skip(1).map(|finding| format!("  - {}", finding.message)));
+
+    let ranks = &health.ranks;
+    if health.condition != Condition::Unknown {
+        let counts = format!("{} of {} connected", ranks.connected.count_ranks(), job.get_world_size());
+        lines.extend([String::new(), format!("Ranks: {}, {counts}", ranks.phase)]);
+    }
+    for (label, set) in [("missing", &ranks.missing), ("silent", &ranks.silent), ("in finalize", &ranks.finalizing)] {
+        if !set.is_empty() && ranks.phase != "finished" {
+            lines.push(format!("  {label}: {}", describe_ranks(job, set)));
+        }
+    }
+    let titles = ["Relay", "State", "Uptime", "Sent", "Delivered", "Held", "Dropped frames"];
+    append_table(&mut lines, titles, health.relays.iter().map(format_relay).collect());
+    let titles = ["Link", "Round trip", "Rate", "Capacity", "Backlog", "Last progress"];
+    append_table(&mut lines, titles, health.links.iter().map(format_link).collect());
+
+    let annotations = health.relays.iter().flat_map(|relay| {
+        relay.status.iter().flat_map(|status| &status.annotations).map(|line| format!("{} {line}", relay.name))
+    });
+    let annotations: Vec<_> = annotations.collect();
+    lines.extend((!annotations.is_empty()).then(String::new).into_iter().chain(annotations));
+    lines.iter().map(|line| escape_controls(line)).collect::<Vec<_>>().join("\n")
+}
+
+fn format_bytes(byte_count: u64) -> String {
+    ByteSize(byte_count).display().si().to_string()
+}
+
+fn format_relay(relay: &RelayHealth) -> [String; 7] {
+    let [uptime, sent, delivered, held, dropped] = relay.status.as_ref().map_or_else(Default::default, |status| {
+        let statistics = &status.statistics;
+        [
+            format_duration(Duration::from_secs(status.uptime.as_secs())),
+            format_bytes(statistics.outbound_bytes),
+            format_bytes(statistics.inbound_bytes),
+            format_bytes(statistics.held_bytes),
+            statistics.dropped_frames.to_string(),
+        ]
+    });
+    [relay.name.clone(), relay.state.to_owned(), uptime, sent, delivered, held, dropped]
+}
+
+fn format_link(link: &LinkHealth) -> [String; 6] {
+    [
+        link.sites.join(" -> "),
+        link.round_trip_seconds.map_or_else(String::new, |seconds| format!("{:.1} ms", seconds * 1e3)),
+        format_rate(link.bits_per_second),
+        link.progress_age_seconds.map_or_else(String::new, |_| format_rate(link.capacity_bits_per_second)),
+        format_bytes(link.backlog_bytes),
+        link.progress_age_seconds.map_or("never".to_owned(), |seconds| format!("{seconds:.1} s ago")),
+    ]
+}
+
+fn append_table<const N: usize>(lines: &mut Vec<String>, titles: [&str; N], mut rows: Vec<[String; N]>) {
+    if rows.is_empty() {
+        return;
+    }
+    rows.insert(0, titles.map(String::from));
+    let widths: [_; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    lines.push(String::new());
+    for row in rows {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        lines.push(cells.collect::<String>().trim_end().to_owned());
+    }
+}

@@ -1,0 +1,293 @@
+//! Drivers on loopback sockets, with an engine that sends scripted frames and records what it is told.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use farlink_config::{Address, Job, Secret};
+use farlink_net::{Driver, DriverOptions, Listener, MAX_HANDSHAKE_COUNT};
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, Lane, Network, OperatorRequest, Time};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const CHUNK_SIZE: usize = 256 << 10;
+
+#[derive(Default)]
+struct ScriptedEngine {
+    actions: VecDeque<Action>,
+    outgoing: BTreeMap<ConnectionId, VecDeque<Frame>>,
+    received: BTreeMap<ConnectionId, Vec<Frame>>,
+    received_byte_count: usize,
+    established: Vec<ConnectionId>,
+    closed: Vec<(ConnectionId, CloseReason)>,
+    deadline: Option<Time>,
+    expiry_time: Option<Time>,
+    is_echoing: bool,
+}
+
+impl ScriptedEngine {
+    fn dial_relay(&mut self, connection: ConnectionId, lane: Lane) {
+        self.actions.push_back(Action::Connect { connection, relay: 0, network: Network::Wan, lane });
+    }
+
+    fn send_frames(&mut self, connection: ConnectionId, frames: impl IntoIterator<Item = Frame>) {
+        self.outgoing.entry(connection).or_default().extend(frames);
+        self.actions.push_back(Action::Wake(connection));
+    }
+
+    fn count_received_frames(&self) -> usize {
+        self.received.values().map(Vec::len).sum()
+    }
+}
+
+impl Engine for ScriptedEngine {
+    fn handle_connected(&mut self, _: Time, connection: ConnectionId, _: Option<u32>) {
+        self.established.push(connection);
+    }
+
+    fn handle_accepted(&mut self, _: Time, _: Network, _: Option<u32>) -> ConnectionId {
+        let connection = ConnectionId(self.established.len() as u64);
+        let lane = if connection.0 % 4 == 3 { Lane::Control } else { Lane::Bulk };
+        self.established.push(connection);
+        self.actions.push_back(Action::Classify { connection, lane });
+        connection
+    }
+
+    fn handle_input(&mut self, _: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        self.received_byte_count += byte_count;
+        if self.is_echoing {
+            self.send_frames(connection, frames);
+        } else {
+            self.received.entry(connection).or_default().extend(frames);
+        }
+    }
+
+    fn handle_closed(&mut self, _: Time, connection: ConnectionId, reason: CloseReason) {
+        self.closed.push((connection, reason));
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        if self.deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.expiry_time = Some(now);
+        }
+    }
+
+    fn poll_frame(&mut self, _: Time, connection: ConnectionId) -> Option<Frame> {
+        self.outgoing.get_mut(&connection)?.pop_front()
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.deadline
+    }
+}
+
+fn create_options(address: Address, secret: u8) -> DriverOptions {
+    let mut job = Job::new("test", "unused");
+    job.add_site("site", 1);
+    job.add_relay("relay", address.clone(), address);
+    DriverOptions::new(Arc::new(job), &Secret::from_bytes([secret; 32]))
+}
+
+fn bind_listener() -> (Listener, SocketAddr) {
+    let listener = Listener::bind_address("127.0.0.1:0".parse().unwrap(), Network::Wan).unwrap();
+    let address = listener.get_address().unwrap();
+    (listener, address)
+}
+
+fn start_server(is_echoing: bool) -> (Driver<ScriptedEngine>, SocketAddr) {
+    let (listener, address) = bind_listener();
+    let options =
+        DriverOptions { bulk_worker_count: 2, listeners: vec![listener], ..create_options(address.into(), 1) };
+    (Driver::start(ScriptedEngine { is_echoing, ..Default::default() }, options, |_, _| ()).unwrap(), address)
+}
+
+fn start_client(address: impl Into<Address>, secret: u8, lane: Lane) -> Driver<ScriptedEngine> {
+    let mut engine = ScriptedEngine::default();
+    engine.dial_relay(ConnectionId(0), lane);
+    Driver::start(engine, create_options(address.into(), secret), |_, _| ()).unwrap()
+}
+
+fn create_frame(payload: Bytes) -> Frame {
+    let job = create_options("127.0.0.1:1".parse().unwrap(), 1).job;
+    let mut frame = farlink_proto::encode_operator_request(&job, 0, OperatorRequest::GetStatus);
+    frame.payload = payload;
+    frame
+}
+
+/// Returns frames whose sizes lie on both sides of the record, batch and read sizes.
+fn create_frames(seed: usize, frame_count: usize) -> Vec<Frame> {
+    let pattern: Bytes = (0..2 * CHUNK_SIZE).map(|index| (index % 251) as u8).collect();
+    let sizes = [0, 1, 100, 16383, 16384, 16385, 65536, 200_001, CHUNK_SIZE, CHUNK_SIZE, CHUNK_SIZE];
+    let template = create_frame(Bytes::new());
+    let create_indexed_frame = |index: usize| {
+        let mut frame = template.clone();
+        frame.payload = pattern.slice(index..index + sizes[index * index % 97 % sizes.len()]);
+        frame
+    };
+    (seed..seed + frame_count).map(create_indexed_frame).collect()
+}
+
+#[track_caller]
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < TEST_TIMEOUT, "the condition is still false after {TEST_TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+#[track_caller]
+fn wait_for_engine(driver: &Driver<ScriptedEngine>, condition: impl Fn(&ScriptedEngine) -> bool) {
+    wait_until(|| driver.with_engine(|engine, _| condition(engine)));
+}
+
+#[test]
+fn frames_return_intact_and_in_order_on_every_connection() {
+    let (_server, address) = start_server(true);
+    let client = start_client(address, 1, Lane::Control);
+    let expected: BTreeMap<_, _> = (0..8).map(|id| (ConnectionId(id), create_frames(id as usize, 150))).collect();
+    client.with_engine(|engine, _| {
+        (1..8).for_each(|id| engine.dial_relay(ConnectionId(id), Lane::Bulk));
+        expected.iter().for_each(|(id, frames)| engine.send_frames(*id, frames.clone()));
+    });
+    wait_for_engine(&client, |engine| engine.count_received_frames() == 8 * 150);
+    client.with_engine(|engine, _| {
+        assert!(engine.received == expected);
+        assert_eq!(engine.received_byte_count, expected.values().flatten().map(Frame::get_length).sum::<usize>());
+        assert_eq!(engine.closed, []);
+    });
+}
+
+#[test]
+fn wake_from_another_thread_is_never_lost() {
+    let (_server, address) = start_server(true);
+    let (sender, receiver) = mpsc::channel();
+    let forward_frames = move |engine: &mut ScriptedEngine, _| {
+        std::mem::take(&mut engine.received).into_values().flatten().for_each(|frame| sender.send(frame).unwrap());
+    };
+    let client = Driver::start(ScriptedEngine::default(), create_options(address.into(), 1), forward_frames).unwrap();
+    client.with_engine(|engine, _| engine.dial_relay(ConnectionId(0), Lane::Control));
+    let frame = create_frame(Bytes::new());
+    for _ in 0..2000 {
+        client.with_engine(|engine, _| engine.send_frames(ConnectionId(0), [frame.clone()]));
+        assert_eq!(receiver.recv_timeout(TEST_TIMEOUT).unwrap(), frame);
+    }
+}
+
+#[test]
+fn blocked_receiver_leaves_frames_in_the_sending_engine() {
+    const FRAME_COUNT: usize = 400;
+    let (server, address) = start_server(false);
+    let client = start_client(address, 1, Lane::Bulk);
+    wait_for_engine(&server, |engine| engine.established.len() == 1);
+    let frame = create_frame(vec![7; CHUNK_SIZE].into());
+    // The server's threads block on the engine's lock, so it stops reading.
+    server.with_engine(|_, _| {
+        client.with_engine(|engine, _| engine.send_frames(ConnectionId(0), vec![frame.clone(); FRAME_COUNT]));
+        wait_for_engine(&client, |engine| engine.outgoing[&ConnectionId(0)].len() < FRAME_COUNT);
+        std::thread::sleep(Duration::from_millis(300));
+        let fetched_count = FRAME_COUNT - client.with_engine(|engine, _| engine.outgoing[&ConnectionId(0)].len());
+        assert!(fetched_count <= 32, "the driver fetched {fetched_count} chunks for a blocked socket");
+    });
+    wait_for_engine(&server, |engine| engine.count_received_frames() == FRAME_COUNT);
+}
+
+#[test]
+fn shut_down_writes_queued_frames_before_the_close() {
+    let (server, address) = start_server(false);
+    let client = start_client(address, 1, Lane::Bulk);
+    wait_for_engine(&client, |engine| engine.established.len() == 1);
+    let expected = create_frames(0, 100);
+    client.with_engine(|engine, _| engine.send_frames(ConnectionId(0), expected.clone()));
+    client.shut_down(TEST_TIMEOUT);
+    wait_for_engine(&server, |engine| engine.closed.len() == 1);
+    assert!(server.with_engine(|engine, _| engine.received[&ConnectionId(0)] == expected));
+}
+
+#[test]
+fn close_is_reported_only_to_the_peer() {
+    let (server, address) = start_server(false);
+    let client = start_client(address, 1, Lane::Bulk);
+    wait_for_engine(&server, |engine| engine.established.len() == 1);
+    server.with_engine(|engine, _| engine.actions.push_back(Action::Close(ConnectionId(0))));
+    wait_for_engine(&client, |engine| matches!(engine.closed[..], [(ConnectionId(0), CloseReason::Transport(_))]));
+    assert_eq!(server.with_engine(|engine, _| engine.closed.len()), 0);
+}
+
+#[test]
+fn wrong_secret_is_an_authentication_failure_on_both_ends() {
+    let (server, address) = start_server(false);
+    let client = start_client(address, 2, Lane::Control);
+    wait_for_engine(&client, |engine| engine.closed == [(ConnectionId(0), CloseReason::Authentication)]);
+    wait_until(|| server.get_accept_statistics().authentication_failures == 1);
+    assert_eq!(server.with_engine(|engine, _| engine.established.len()), 0);
+}
+
+#[test]
+fn refused_connection_reports_its_cause() {
+    // A bound socket that does not listen keeps the port from other tests.
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let client = start_client(socket.local_addr().unwrap().as_socket().unwrap(), 1, Lane::Control);
+    wait_for_engine(&client, |engine| engine.closed.len() == 1);
+    let reason = client.with_engine(|engine, _| engine.closed[0].1.to_string());
+    assert!(reason.contains("refused"), "{reason}");
+}
+
+#[test]
+fn host_name_is_resolved_and_each_of_its_addresses_is_tried() {
+    let (_server, address) = start_server(false);
+    let client = start_client(Address::Name { host: "localhost".into(), port: address.port() }, 1, Lane::Control);
+    // Where `localhost` is `::1` first, the first attempt fails.
+    wait_for_engine(&client, |engine| engine.established.len() + engine.closed.len() == 1);
+    client.with_engine(|engine, _| engine.dial_relay(ConnectionId(1), Lane::Control));
+    wait_for_engine(&client, |engine| engine.established.contains(&ConnectionId(1)));
+}
+
+#[test]
+fn earlier_deadline_replaces_the_armed_one() {
+    let (server, _) = start_server(false);
+    for _ in 0..3 {
+        server.with_engine(|engine, now| (engine.deadline, engine.expiry_time) = (Some(now + 10 * TEST_TIMEOUT), None));
+        server.with_engine(|engine, now| engine.deadline = Some(now + Duration::from_millis(5)));
+        wait_for_engine(&server, |engine| engine.expiry_time.is_some());
+    }
+    // A postponed deadline first causes an early call, after which the timer must be armed again.
+    server.with_engine(|engine, now| {
+        (engine.deadline, engine.expiry_time) = (Some(now + Duration::from_millis(20)), None)
+    });
+    server.with_engine(|engine, now| engine.deadline = Some(now + Duration::from_millis(40)));
+    wait_for_engine(&server, |engine| engine.expiry_time.is_some());
+}
+
+#[test]
+fn silent_and_non_tls_peers_neither_reach_the_engine_nor_lock_out_members() {
+    let (server, address) = start_server(true);
+    let mut non_tls_peer = TcpStream::connect(address).unwrap();
+    non_tls_peer.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    let mut reply = Vec::new();
+    non_tls_peer.read_to_end(&mut reply).unwrap();
+    assert!(reply.len() <= 7, "expected at most a TLS alert, got {reply:?}");
+
+    let _silent_peers: Vec<_> = (0..MAX_HANDSHAKE_COUNT + 50).map(|_| TcpStream::connect(address).unwrap()).collect();
+    let client = start_client(address, 1, Lane::Control);
+    client.with_engine(|engine, _| engine.send_frames(ConnectionId(0), create_frames(0, 1)));
+    wait_for_engine(&client, |engine| engine.count_received_frames() == 1);
+    assert_eq!(server.with_engine(|engine, _| engine.established.len()), 1);
+    assert!(server.get_accept_statistics().failed_handshakes > 1);
+}
+
+#[test]
+fn port_can_be_bound_again_while_old_connections_linger() {
+    let (server, address) = start_server(false);
+    let _client = start_client(address, 1, Lane::Control);
+    wait_for_engine(&server, |engine| engine.established.len() == 1);
+    drop(server);
+    Listener::bind_address(address, Network::Wan).unwrap();
+}

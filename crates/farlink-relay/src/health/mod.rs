@@ -1,0 +1,304 @@
+//! The health of a job, derived from the answers of whichever relays can be reached.
+
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use farlink_config::{Job, format_duration};
+use farlink_proto::{DrainState, Network, PeerStatus, RankSet, RelayStatus, RunStatus};
+use serde::Serialize;
+
+use survey::describe_dial_error;
+pub use survey::{Answer, RequestError, Surveyor};
+
+/// Relays probe an idle link four times a second, so this long without progress is an outage.
+const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+
+/// The severity of a finding, from the least severe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Nothing is wrong.
+    Healthy,
+    /// Messages flow, with less redundancy.
+    Degraded,
+    /// Some messages cannot flow. The job fails if this lasts for `failure_timeout`.
+    Stalled,
+    /// No relay answers, so nothing is known.
+    Unknown,
+    /// The run has a permanent failure.
+    Failed,
+}
+
+/// The part of the deployment that a finding is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names are the description")]
+pub enum Subject {
+    Link,
+    Relay,
+    Drain,
+    Run,
+}
+
+/// One problem.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// Its severity.
+    pub condition: Condition,
+    /// What it is about.
+    pub subject: Subject,
+    /// Its description.
+    pub message: String,
+}
+
+/// One relay, as seen directly or by the relays of other sites.
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayHealth {
+    /// The relay's name.
+    pub name: String,
+    /// `serving`, `draining`, `drained`, `silent` or `unknown`.
+    pub state: &'static str,
+    /// Its own report, if it answered.
+    pub status: Option<RelayStatus>,
+}
+
+/// One direction of a link, as seen by the relays at its source.
+#[derive(Clone, Debug, Serialize)]
+pub struct LinkHealth {
+    /// The names of the source and the destination site.
+    pub sites: [String; 2],
+    /// The least round-trip time between their relays.
+    pub round_trip_seconds: Option<f64>,
+    /// The current delivery rate.
+    pub bits_per_second: u64,
+    /// The relays' estimate of the capacity.
+    pub capacity_bits_per_second: u64,
+    /// Bytes that wait in the source's ranks.
+    pub backlog_bytes: u64,
+    /// The time since the last two-way progress, if there was any.
+    pub progress_age_seconds: Option<f64>,
+    /// The time until the run fails, while the link is stalled.
+    pub seconds_left: Option<u64>,
+}
+
+/// The ranks of the current or the latest run. Each set is a list of half-open ranges of world ranks.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RankHealth {
+    /// `idle`, `joining`, `running`, `finalizing`, `finished` or `ended`.
+    pub phase: &'static str,
+    /// Ranks that are connected to a relay.
+    pub connected: RankSet,
+    /// Ranks for which the others wait to join.
+    pub missing: RankSet,
+    /// Ranks that joined and have not finished, and that no relay hears.
+    pub silent: RankSet,
+    /// Ranks that have called finalize.
+    pub finalizing: RankSet,
+}
+
+/// Everything that `farlink status` shows.
+#[derive(Clone, Debug, Serialize)]
+pub struct JobHealth {
+    /// The condition of the most severe finding.
+    pub condition: Condition,
+    /// That finding's message, or a description of a healthy job.
+    pub summary: String,
+    /// The problems, the most severe first.
+    pub findings: Vec<Finding>,
+    /// The ranks.
+    pub ranks: RankHealth,
+    /// The relays, in job file order.
+    pub relays: Vec<RelayHealth>,
+    /// The link directions whose source has a relay that answered.
+    pub links: Vec<LinkHealth>,
+}
+
+impl JobHealth {
+    /// Evaluates the result of [`Surveyor::collect_answers`].
+    pub fn evaluate_answers(job: &Job, answers: &[Option<Answer>]) -> Self {
+        let statuses = answers.iter().flatten().flatten().collect();
+        let mut evaluator = Evaluator { job, statuses, findings: Vec::new(), unobserved: RankSet::default() };
+        if evaluator.statuses.is_empty() {
+            let causes = answers.iter().flatten().filter_map(|answer| answer.as_ref().err());
+            let is_refused = causes.into_iter().any(|error| error.is_misconfiguration);
+            let message = if is_refused { "no relay accepts this secret and job file" } else { "no relay answers" };
+            evaluator.add_finding(Condition::Unknown, Subject::Relay, message.to_owned());
+        }
+        let site_pairs = (0..job.sites.len()).flat_map(|source| (0..job.sites.len()).map(move |other| (source, other)));
+        let links =
+            site_pairs.filter_map(|(source, destination)| evaluator.evaluate_link(source, destination)).collect();
+        let relays =
+            answers.iter().enumerate().map(|(relay, answer)| evaluator.evaluate_relay(relay, answer)).collect();
+        let ranks = evaluator.evaluate_ranks();
+
+        let mut findings = evaluator.findings;
+        findings.sort_by_key(|finding| std::cmp::Reverse(finding.condition));
+        let (condition, summary) = match findings.first() {
+            Some(finding) => (finding.condition, finding.message.clone()),
+            None if ranks.missing.is_empty() => {
+                let counts = format!("{} of {} ranks connected", ranks.connected.count_ranks(), job.get_world_size());
+                (Condition::Healthy, format!("{}, {counts}, all {} relays up", ranks.phase, job.relays.len()))
+            }
+            None => (Condition::Healthy, format!("joining, waiting for {}", describe_ranks(job, &ranks.missing))),
+        };
+        Self { condition, summary, findings, ranks, relays, links }
+    }
+}
+
+/// Returns the ranks of `run` that are not heard, although they have not finished.
+pub(crate) fn find_silent_ranks(job: &Job, run: &RunStatus) -> RankSet {
+    let mut ranks = RankSet::from(0..job.get_world_size());
+    ranks.remove_all(&run.heard);
+    ranks.remove_all(&run.ledger.settled);
+    ranks
+}
+
+/// Formats world ranks site by site, as in `ranks 0-3 of site ocean`.
+pub fn describe_ranks(job: &Job, ranks: &RankSet) -> String {
+    let parts = job.sites.iter().map(|site| (ranks.intersect_with(&site.ranks.clone().into()), &site.name));
+    let descriptions =
+        parts.filter(|(ranks, _)| !ranks.is_empty()).map(|(ranks, site)| format!("{ranks} of site {site}"));
+    descriptions.collect::<Vec<_>>().join(" and ")
+}
+
+struct Evaluator<'a> {
+    job: &'a Job,
+    statuses: Vec<&'a RelayStatus>,
+    findings: Vec<Finding>,
+    /// Ranks behind a stalled link, at a site none of whose relays answered.
+    unobserved: RankSet,
+}
+
+impl<'a> Evaluator<'a> {
+    fn add_finding(&mut self, condition: Condition, subject: Subject, message: String) {
+        let finding = Finding { condition, subject, message };
+        if !self.findings.contains(&finding) {
+            self.findings.push(finding);
+        }
+    }
+
+    fn list_site_statuses(&self, site: usize) -> Vec<&'a RelayStatus> {
+        self.statuses.iter().copied().filter(|status| self.job.sites[site].relays.contains(&status.relay)).collect()
+    }
+
+    /// Returns a run whose ranks are heard, or else the latest run.
+    fn find_run(&self) -> Option<&'a RunStatus> {
+        self.statuses.iter().flat_map(|status| &status.runs).min_by_key(|run| run.heard.is_empty())
+    }
+
+    fn evaluate_link(&mut self, source: usize, destination: usize) -> Option<LinkHealth> {
+        let (job, statuses) = (self.job, self.list_site_statuses(source));
+        let links: Vec<_> =
+            statuses.iter().flat_map(|status| &status.links).filter(|link| link.site == destination).collect();
+        let capacity = links.iter().map(|link| link.capacity).max()?;
+        let is_at_destination = |peer: &&PeerStatus| job.sites[destination].relays.contains(&peer.relay);
+        let peers =
+            || statuses.iter().flat_map(|status| &status.peers).filter(is_at_destination).filter(|peer| peer.is_live);
+        let progress_age = links.iter().filter_map(|link| link.progress_age).min();
+        let sites = [source, destination].map(|site| job.sites[site].name.clone());
+        let mut seconds_left = None;
+        if progress_age.is_none_or(|age| age > STALL_THRESHOLD) {
+            let mut message = format!("the link from {} to {} has made no progress", sites[0], sites[1]);
+            if let Some(age) = progress_age {
+                let format_seconds = |seconds| format_duration(Duration::from_secs(seconds));
+                message += &format!(" for {}", format_seconds(age.as_secs()));
+                let is_running = self.find_run().is_some_and(|run| !run.heard.is_empty());
+                seconds_left = is_running.then(|| job.failure_timeout.saturating_sub(age).as_secs());
+                message.extend(
+                    seconds_left.map(|seconds| format!(", {} before failure_timeout", format_seconds(seconds))),
+                );
+            }
+            if peers().next().is_some() {
+                message +=
+                    "; small packets pass but large packets are lost (lower the gateways' MTU to that of the path)";
+            }
+            self.add_finding(Condition::Stalled, Subject::Link, message);
+            if self.list_site_statuses(destination).is_empty() {
+                self.unobserved.insert_range(job.sites[destination].ranks.clone());
+            }
+        }
+        Some(LinkHealth {
+            sites,
+            round_trip_seconds: peers().filter_map(|peer| peer.round_trip_time).min().map(|time| time.as_secs_f64()),
+            bits_per_second: links.iter().map(|link| link.delivery_rate).max()?.saturating_mul(8),
+            capacity_bits_per_second: capacity.saturating_mul(8),
+            backlog_bytes: links.iter().map(|link| link.backlog_bytes).sum(),
+            progress_age_seconds: progress_age.map(|age| age.as_secs_f64()),
+            seconds_left,
+        })
+    }
+
+    fn evaluate_relay(&mut self, relay: usize, answer: &Option<Answer>) -> RelayHealth {
+        let (job, name) = (self.job, &self.job.relays[relay].name);
+        let find_view =
+            |status: &&'a RelayStatus| Some((status.relay, status.peers.iter().find(|peer| peer.relay == relay)?));
+        let views: Vec<_> = self.statuses.iter().filter_map(find_view).collect();
+        let live_view = views.iter().map(|(_, view)| view).find(|view| view.is_live);
+        let status = answer.clone().and_then(Result::ok);
+        let state = match (status.as_ref().map(|status| status.drain_state), live_view) {
+            (Some(DrainState::Drained), _) => "drained",
+            (Some(DrainState::Draining), _) | (None, Some(PeerStatus { is_draining: true, .. })) => "draining",
+            (Some(DrainState::Serving), _) | (None, Some(_)) => "serving",
+            (None, None) if views.is_empty() => "unknown",
+            (None, None) => "silent",
+        };
+        if let Some(Err(error)) = answer {
+            // An operator's machine often reaches no address of another site's relay, which is no fault.
+            let has_reachable_sibling = !self.list_site_statuses(job.relays[relay].site).is_empty();
+            if live_view.is_none() || has_reachable_sibling {
+                self.add_finding(Condition::Degraded, Subject::Relay, format!("relay {name} gives no status: {error}"));
+            }
+        }
+        for (observer, view) in views.iter().filter(|(_, view)| !view.is_live) {
+            let mut message = format!("relay {} cannot reach relay {name}", job.relays[*observer].name);
+            message.extend(
+                view.error.iter().map(|error| format!(": {}", describe_dial_error(job, relay, Network::Wan, error))),
+            );
+            self.add_finding(Condition::Degraded, Subject::Relay, message);
+        }
+        if matches!(state, "draining" | "drained") {
+            let reasons =
+                status.iter().map(|status| format!(": {}", status.drain_reasons.join(", "))).collect::<String>();
+            self.add_finding(Condition::Degraded, Subject::Drain, format!("relay {name} is {state}{reasons}"));
+        }
+        RelayHealth { name: name.clone(), state, status }
+    }
+
+    fn evaluate_ranks(&mut self) -> RankHealth {
+        let mut ranks = RankHealth { phase: "idle", ..RankHealth::default() };
+        self.statuses.iter().for_each(|status| ranks.connected.insert_all(&status.reachable));
+        let world = RankSet::from(0..self.job.get_world_size());
+        let Some(run) = self.find_run().filter(|run| !run.heard.is_empty() || ranks.connected.is_empty()) else {
+            if !ranks.connected.is_empty() {
+                (ranks.phase, ranks.missing) = ("joining", world);
+                ranks.missing.remove_all(&ranks.connected);
+            }
+            return ranks;
+        };
+        ranks.silent = world.clone();
+        let views: Vec<_> =
+            self.statuses.iter().flat_map(|status| &status.runs).filter(|view| view.run_id == run.run_id).collect();
+        for view in views {
+            ranks.silent = ranks.silent.intersect_with(&find_silent_ranks(self.job, view));
+            ranks.finalizing.insert_all(&view.ledger.closed);
+            for verdict in &view.ledger.verdicts {
+                self.add_finding(Condition::Failed, Subject::Run, verdict.cause.to_string());
+            }
+        }
+        ranks.silent.remove_all(&self.unobserved);
+        ranks.phase = match (run.heard.is_empty(), ranks.finalizing.contains_all(&world)) {
+            (true, true) => "finished",
+            (true, false) => "ended",
+            (false, true) => "finalizing",
+            (false, false) => "running",
+        };
+        if !ranks.silent.is_empty() {
+            let message = format!("no relay hears {}", describe_ranks(self.job, &ranks.silent));
+            self.add_finding(Condition::Stalled, Subject::Run, message);
+        }
+        ranks
+    }
+}

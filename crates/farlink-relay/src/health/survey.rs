@@ -1,0 +1,114 @@
+//! Requests to relays from a machine that may reach only some of their addresses.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use farlink_config::{Job, Secret};
+use farlink_net::OperatorClient;
+use farlink_proto::{CloseReason, ConnectError, Network, OperatorRequest, RelayStatus};
+
+/// A relay's status, or a description of why neither of its addresses gave one.
+pub type Answer = Result<RelayStatus, RequestError>;
+
+/// The failure of a request on every address that was tried.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{description}")]
+pub struct RequestError {
+    /// Each address with its error.
+    pub description: String,
+    /// Whether a process answered, but with another secret, job file or version.
+    pub is_misconfiguration: bool,
+}
+
+/// Sends operator requests to the relays of a job.
+#[derive(Clone, Debug)]
+pub struct Surveyor {
+    /// The job.
+    pub job: Arc<Job>,
+    /// The job's secret.
+    pub secret: Secret,
+    /// The time that each address may take.
+    pub timeout: Duration,
+    /// If set, only this site's relays are asked, and only on their `lan_address`.
+    pub site: Option<usize>,
+}
+
+impl Surveyor {
+    /// Asks all relays at once. The result is indexed like `Job::relays`, with `None` for those outside `site`.
+    pub fn collect_answers(&self) -> Vec<Option<Answer>> {
+        let is_selected = |relay: usize| self.site.is_none_or(|site| self.job.relays[relay].site == site);
+        let start_request = |relay| is_selected(relay).then(|| self.start_request(relay, &OperatorRequest::GetStatus));
+        let pending: Vec<_> = (0..self.job.relays.len()).map(start_request).collect();
+        pending.into_iter().map(|wait_for_answer| wait_for_answer.map(|wait_for_answer| wait_for_answer())).collect()
+    }
+
+    /// Sends one request. A request that changes the relay goes to one address at a time: a late copy could
+    /// otherwise undo the next request.
+    pub fn send_request(&self, relay: usize, request: &OperatorRequest) -> Answer {
+        if *request == OperatorRequest::GetStatus {
+            return self.start_request(relay, request)();
+        }
+        select_answer(
+            &self.job,
+            relay,
+            self.list_networks().map(|network| (network, self.ask_relay(relay, network, request))),
+        )
+    }
+
+    fn list_networks(&self) -> impl Iterator<Item = Network> + use<> {
+        [Network::Lan].into_iter().chain(self.site.is_none().then_some(Network::Wan))
+    }
+
+    fn ask_relay(
+        &self,
+        relay: usize,
+        network: Network,
+        request: &OperatorRequest,
+    ) -> Result<RelayStatus, ConnectError> {
+        OperatorClient::new(&self.job, &self.secret, self.timeout).send_request(relay, network, request.clone())
+    }
+
+    /// Asks on each address in parallel, and returns the function that waits for the first success.
+    fn start_request(&self, relay: usize, request: &OperatorRequest) -> impl FnOnce() -> Answer + use<> {
+        let (sender, receiver) = mpsc::channel();
+        for network in self.list_networks() {
+            let (surveyor, sender, request) = (self.clone(), sender.clone(), request.clone());
+            std::thread::spawn(move || sender.send((network, surveyor.ask_relay(relay, network, &request))).is_ok());
+        }
+        let job = self.job.clone();
+        move || select_answer(&job, relay, receiver.into_iter())
+    }
+}
+
+fn select_answer(
+    job: &Job,
+    relay: usize,
+    results: impl Iterator<Item = (Network, Result<RelayStatus, ConnectError>)>,
+) -> Answer {
+    let (mut descriptions, mut is_misconfiguration) = (Vec::new(), false);
+    for (network, result) in results {
+        let error = match result {
+            Ok(status) => return Ok(status),
+            Err(error) => error,
+        };
+        is_misconfiguration |= error.is_misconfiguration();
+        descriptions.push(describe_dial_error(job, relay, network, &error));
+    }
+    descriptions.sort();
+    Err(RequestError { description: descriptions.join("; "), is_misconfiguration })
+}
+
+/// Names the address and the cause, and what to change.
+pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, error: &ConnectError) -> String {
+    let (key, address) = match network {
+        Network::Lan => ("lan_address", &job.relays[relay].lan_address),
+        Network::Wan => ("wan_address", &job.relays[relay].wan_address),
+    };
+    let advice = match error {
+        ConnectError::Closed(CloseReason::Authentication) => " (copy one secret file to every site)",
+        ConnectError::Closed(CloseReason::Transport(cause)) if cause.contains("refused") => " (is the relay running?)",
+        ConnectError::Timeout => " (does a firewall drop this port, or is the gateway down?)",
+        _ => "",
+    };
+    format!("{key} {address}: {error}{advice}")
+}

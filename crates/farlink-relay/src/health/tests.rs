@@ -1,0 +1,114 @@
+use farlink_proto::{Cause, ConnectError, Ledger, LinkStatus, Verdict};
+
+use super::*;
+
+/// Two sites with 4 ranks and 2 relays each.
+fn create_job() -> Job {
+    let mut job = Job::new("job", "unused");
+    for site in ["ocean", "atmosphere"] {
+        job.add_site(site, 4);
+        for index in 1..=2 {
+            job.add_relay(format!("{site}-{index}"), "192.0.2.1:1".parse().unwrap(), "192.0.2.2:2".parse().unwrap());
+        }
+    }
+    job
+}
+
+/// The status of an ocean relay in a healthy run.
+fn create_status(relay: usize) -> RelayStatus {
+    let create_peer = |relay| PeerStatus {
+        relay,
+        is_live: true,
+        is_draining: false,
+        round_trip_time: Some(Duration::from_millis(45)),
+        outbound_connections: 9,
+        inbound_connections: 9,
+        error: None,
+    };
+    let link = LinkStatus {
+        site: 1,
+        pacing_rate: 50,
+        capacity: 100,
+        delivery_rate: 10,
+        queue_delay: Duration::ZERO,
+        backlog_bytes: 7,
+        progress_age: Some(Duration::ZERO),
+    };
+    RelayStatus {
+        relay,
+        uptime: Duration::from_secs(100),
+        drain_state: DrainState::Serving,
+        drain_reasons: Vec::new(),
+        reachable: (0..8).into(),
+        runs: vec![RunStatus { run_id: 1, heard: (0..8).into(), ledger: Ledger::default() }],
+        peers: vec![create_peer(2), create_peer(3)],
+        links: vec![link],
+        statistics: Default::default(),
+        annotations: Vec::new(),
+    }
+}
+
+/// Evaluates the view from the ocean site, after `modify` has changed the status of both of its relays.
+fn evaluate_view(modify: impl Fn(&mut RelayStatus)) -> JobHealth {
+    let error = RequestError { description: "no answer".into(), is_misconfiguration: false };
+    let mut answers = vec![Some(Ok(create_status(0))), Some(Ok(create_status(1))), Some(Err(error)), None];
+    answers.iter_mut().flatten().flatten().for_each(modify);
+    JobHealth::evaluate_answers(&create_job(), &answers)
+}
+
+#[track_caller]
+fn assert_verdict(health: &JobHealth, condition: Condition, summary: &str) {
+    assert_eq!((health.condition, &*health.summary), (condition, summary));
+}
+
+#[test]
+fn remote_relays_behind_a_firewall_are_judged_by_their_peers() {
+    let health = evaluate_view(|_| ());
+    assert_verdict(&health, Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
+    assert_eq!((health.links.len(), health.links[0].bits_per_second, health.links[0].backlog_bytes), (1, 80, 14));
+}
+
+#[test]
+fn outage_shows_the_time_left_and_does_not_blame_remote_ranks() {
+    let health = evaluate_view(|status| {
+        status.links[0].progress_age = Some(Duration::from_secs(90));
+        status.runs[0].heard = (0..4).into();
+        status.peers.iter_mut().for_each(|peer| (peer.is_live, peer.error) = (false, Some(ConnectError::Timeout)));
+    });
+    let summary = "the link from ocean to atmosphere has made no progress for 1m 30s, 8m 30s before failure_timeout";
+    assert_verdict(&health, Condition::Stalled, summary);
+    assert!(health.ranks.silent.is_empty());
+    assert_eq!(health.relays[3].state, "silent");
+}
+
+#[test]
+fn rank_that_one_relay_hears_is_not_silent() {
+    let health =
+        evaluate_view(|status| status.runs[0].heard.remove_all(&[status.relay as u32, 6].into_iter().collect()));
+    assert_verdict(&health, Condition::Stalled, "no relay hears rank 6 of site atmosphere");
+}
+
+#[test]
+fn verdict_outranks_other_findings_until_a_new_run_joins() {
+    let fail_run = |status: &mut RelayStatus| {
+        let cause = Cause::Aborted { rank: 1, code: 7 };
+        status.runs[0].ledger.verdicts.push(Verdict { first: 1.into(), second: (0..8).into(), cause });
+        (status.runs[0].heard, status.reachable) = Default::default();
+    };
+    assert_verdict(&evaluate_view(fail_run), Condition::Failed, "rank 1 aborted the job with code 7");
+    let health = evaluate_view(|status| {
+        fail_run(status);
+        status.reachable = (0..5).into();
+    });
+    assert_verdict(&health, Condition::Healthy, "joining, waiting for ranks 5-7 of site atmosphere");
+}
+
+#[test]
+fn finished_run_is_healthy() {
+    let health = evaluate_view(|status| {
+        let ledger = &mut status.runs[0].ledger;
+        (ledger.closed, ledger.settled) = ((0..8).into(), (0..8).into());
+        (status.runs[0].heard, status.reachable) = Default::default();
+    });
+    assert_verdict(&health, Condition::Healthy, "finished, 0 of 8 ranks connected, all 4 relays up");
+}
