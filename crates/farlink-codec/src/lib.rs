@@ -1,6 +1,7 @@
-//! Type layouts, checksums and byte-order conversion. Nothing here performs I/O or reads a clock.
+//! Type layouts, checksums, byte-order conversion and compression. Nothing here performs I/O or reads a clock.
 
 mod checksum;
+pub mod compression;
 mod layout;
 
 pub use checksum::{compute_canonical_crc, compute_crc};
