@@ -19,6 +19,8 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod collective;
+mod completion_queue;
 mod endpoint;
 mod local;
 mod notifier;
@@ -35,6 +37,8 @@ mod sync {
     pub(crate) use std::sync::{Condvar, Mutex};
 }
 
+pub use collective::{CollectiveCall, CollectiveChannel};
+pub use completion_queue::CompletionQueue;
 pub use endpoint::{ClaimedMessage, Endpoint};
 pub use options::{JoinOptions, StartError};
 pub use request::{Completion, Request};

@@ -65,6 +65,11 @@ impl Request {
         if self.is_complete() { self.0.outcome.lock().completion.take() } else { None }
     }
 
+    /// Returns whether [`take_completion`](Self::take_completion) has returned the outcome.
+    pub fn is_completion_taken(&self) -> bool {
+        self.is_complete() && self.0.outcome.lock().completion.is_none()
+    }
+
     /// Wakes `waker` once the operation has completed, which may be now. It replaces an earlier waker.
     ///
     /// The waker runs under a lock of the endpoint, so it must not block or call the endpoint. Threads in

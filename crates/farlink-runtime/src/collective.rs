@@ -1,0 +1,131 @@
+//! Runs collective schedules on an endpoint.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use bytes::Bytes;
+use farlink_codec::{ByteOrder, Layout};
+use farlink_collective::{Action, CollectiveError, Executor, Reducer, Schedule, StepId, get_collective_context};
+use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendBuffer, SendMode, SendRequest};
+
+use crate::{CompletionQueue, Endpoint, Request};
+
+/// The collective traffic of one communicator.
+#[derive(Debug)]
+pub struct CollectiveChannel {
+    context: u64,
+    members: Arc<RankSet>,
+    call_count: AtomicU32,
+}
+
+impl CollectiveChannel {
+    /// Creates the channel of the communicator with the id `context`. The failure of any of `members` fails a call.
+    pub fn new(context: u64, members: Arc<RankSet>) -> Self {
+        Self { context: get_collective_context(context), members, call_count: AtomicU32::new(0) }
+    }
+
+    /// Returns the communicator's members.
+    pub fn get_members(&self) -> &Arc<RankSet> {
+        &self.members
+    }
+
+    /// Numbers the next call, which every member must do in the same order. Nothing is posted until it is polled.
+    pub fn start_call(&self, schedule: Schedule) -> CollectiveCall {
+        CollectiveCall {
+            executor: Executor::new(schedule, self.call_count.fetch_add(1, Ordering::Relaxed), ByteOrder::NATIVE),
+            context: self.context,
+            members: self.members.clone(),
+            sends: CompletionQueue::default(),
+            receives: CompletionQueue::default(),
+        }
+    }
+}
+
+/// A collective call in progress.
+pub struct CollectiveCall {
+    executor: Executor<Error>,
+    context: u64,
+    members: Arc<RankSet>,
+    sends: CompletionQueue<(StepId, Request)>,
+    receives: CompletionQueue<(StepId, Request)>,
+}
+
+impl CollectiveCall {
+    /// Advances the call without blocking, and returns whether it has finished. It is a valid condition for
+    /// [`Endpoint::wait_until`]. Without a `reducer`, the reductions wait for a later poll.
+    pub fn poll_completion(&mut self, endpoint: &Endpoint, mut reducer: Option<&mut Reducer<'_>>) -> bool {
+        loop {
+            if let Some(action) = self.executor.poll_action(reducer.as_deref_mut()) {
+                self.post_action(endpoint, action);
+            } else if let Some((id, request)) = self.receives.pop_completed() {
+                let completion = request.take_completion().expect("the request has completed");
+                let data = completion.buffer.downcast::<Vec<u8>>().expect("the endpoint returns the posted buffer");
+                self.executor.handle_received(id, completion.result.map(|_| Bytes::from(*data)));
+            } else if let Some((id, request)) = self.sends.pop_completed() {
+                let completion = request.take_completion().expect("the request has completed");
+                self.executor.handle_sent(id, completion.result.map(drop));
+            } else {
+                break;
+            }
+        }
+        // A member that knows of a failure receives no more, so a send to it must not be waited for.
+        if self.sends.count_requests() > 0
+            && let Err(error) = endpoint.check_group(&self.members)
+        {
+            for (id, _) in std::mem::take(&mut self.sends).iter_values() {
+                self.executor.handle_sent(*id, Err(error.clone()));
+            }
+        }
+        self.executor.is_finished()
+    }
+
+    /// Returns the schedule's outputs, once [`poll_completion`](Self::poll_completion) has returned true.
+    ///
+    /// A known failure of a member fails the call even if this rank's part succeeded, as it does at a sender whose
+    /// messages were all buffered.
+    pub fn into_outputs(self, endpoint: &Endpoint) -> Result<Vec<Bytes>, CollectiveError<Error>> {
+        endpoint.check_group(&self.members).map_err(CollectiveError::Transport)?;
+        self.executor.into_outputs()
+    }
+
+    /// Runs the call to its end, and returns the schedule's outputs.
+    pub fn wait_outputs(
+        mut self,
+        endpoint: &Endpoint,
+        mut reducer: Option<&mut Reducer<'_>>,
+    ) -> Result<Vec<Bytes>, CollectiveError<Error>> {
+        endpoint.wait_until(None, || self.poll_completion(endpoint, reducer.as_deref_mut()));
+        self.into_outputs(endpoint)
+    }
+
+    fn post_action(&mut self, endpoint: &Endpoint, action: Action) {
+        let context = self.context;
+        match action {
+            Action::Send { id, destination, tag, data } => {
+                // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
+                let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
+                let (layout, buffer) = (Layout::BYTES, Box::new(SharedBytes(data)));
+                let request = endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });
+                self.sends.insert_request(&request.clone(), (id, request));
+            }
+            Action::Receive { id, source, tag, expected_length } => {
+                let pattern = Pattern { source: Some(source), context, tag: Some(tag) };
+                let (group, buffer) = (Some(self.members.clone()), Box::new(Vec::<u8>::with_capacity(expected_length)));
+                let request = endpoint.post_receive(ReceiveRequest { pattern, group, gate: None, buffer });
+                self.receives.insert_request(&request.clone(), (id, request));
+            }
+        }
+    }
+}
+
+struct SharedBytes(Bytes);
+
+impl SendBuffer for SharedBytes {
+    fn get_length(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    fn read_range(&self, offset: u64, destination: &mut [u8]) {
+        destination.copy_from_slice(&self.0[offset as usize..][..destination.len()]);
+    }
+}
