@@ -131,22 +131,21 @@ impl Endpoint {
 
     /// Returns the envelope of a message that a receive with these parameters could match now.
     pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
-        self.search_paths(
-            self.select_paths(pattern, group),
-            || Ok(self.local.probe_message(pattern, group, false)?.map(|(envelope, _)| envelope)),
-            || self.wide_area.probe_message(pattern, group),
-        )
+        let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
+        if uses_local && let Some((envelope, _)) = self.local.probe_message(pattern, group, false)? {
+            return Ok(Some(envelope));
+        }
+        if uses_wide_area { self.wide_area.probe_message(pattern, group) } else { Ok(None) }
     }
 
     /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
     pub fn claim_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<ClaimedMessage>, Error> {
-        let create_claim = |(envelope, sequence)| Claim::Local { envelope, sequence };
-        let claim = self.search_paths(
-            self.select_paths(pattern, group),
-            || Ok(self.local.probe_message(pattern, group, true)?.map(create_claim)),
-            || Ok(self.wide_area.claim_message(pattern, group)?.map(Claim::WideArea)),
-        );
-        Ok(claim?.map(ClaimedMessage))
+        let (uses_local, uses_wide_area) = self.select_paths(pattern, group);
+        if uses_local && let Some((envelope, sequence)) = self.local.probe_message(pattern, group, true)? {
+            return Ok(Some(ClaimedMessage(Claim::Local { envelope, sequence })));
+        }
+        let message = if uses_wide_area { self.wide_area.claim_message(pattern, group)? } else { None };
+        Ok(message.map(|message| ClaimedMessage(Claim::WideArea(message))))
     }
 
     /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.
@@ -248,26 +247,6 @@ impl Endpoint {
             (Some(source), _) => (self.is_local(source), !self.is_local(source)),
             (None, Some(group)) => (group.overlaps(&self.site_set), !self.site_set.contains_all(group)),
             (None, None) => (true, self.job.sites.len() > 1),
-        }
-    }
-
-    /// Returns a message of either path. Finalized senders are an error only if they are all that both paths have.
-    fn search_paths<T>(
-        &self,
-        (uses_local, uses_wide_area): (bool, bool),
-        search_local: impl FnOnce() -> Result<Option<T>, Error>,
-        search_wide_area: impl FnOnce() -> Result<Option<T>, Error>,
-    ) -> Result<Option<T>, Error> {
-        if !uses_local {
-            return search_wide_area();
-        }
-        match search_local() {
-            Ok(None) if uses_wide_area => match search_wide_area() {
-                Err(Error::PeerFinalized { .. }) => Ok(None),
-                result => result,
-            },
-            Err(Error::PeerFinalized { .. }) if uses_wide_area => search_wide_area(),
-            result => result,
         }
     }
 

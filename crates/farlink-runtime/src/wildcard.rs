@@ -59,12 +59,6 @@ pub(crate) fn split_receive(
 }
 
 impl Branch {
-    /// Records that no other rank on this path can match the receive, and returns whether that holds for both paths.
-    pub(crate) fn mark_exhausted(&self) -> bool {
-        let bit = 1 << self.path as u8;
-        self.wildcard.exhausted_paths.fetch_or(bit, Ordering::AcqRel) | bit == BOTH_PATHS
-    }
-
     fn acquire_ownership(&self) -> bool {
         match self.wildcard.owner.compare_exchange(NO_OWNER, self.path as u8, Ordering::AcqRel, Ordering::Acquire) {
             Ok(_) => {
@@ -84,6 +78,11 @@ impl Branch {
 impl MatchGate for Branch {
     fn claim_receive(&self, _envelope: &Envelope) -> Claim {
         if self.acquire_ownership() { Claim::Granted } else { Claim::Lost }
+    }
+
+    fn report_exhausted(&self) -> bool {
+        let bit = 1 << self.path as u8;
+        self.wildcard.exhausted_paths.fetch_or(bit, Ordering::AcqRel) | bit == BOTH_PATHS
     }
 }
 
@@ -115,13 +114,12 @@ impl Target {
         }
     }
 
-    /// Completes the request, unless the other path owns it or can still match it.
+    /// Completes the request, unless the other path owns it.
     pub(crate) fn complete_receive(self, result: Result<Envelope, Error>, buffer: Box<dyn ReceiveBuffer>) {
         match self {
             Target::Request(request) => request.set_completion(result, buffer),
             Target::Wildcard(branch) => {
-                let can_still_match = matches!(result, Err(Error::PeerFinalized { .. })) && !branch.mark_exhausted();
-                if !can_still_match && branch.acquire_ownership() {
+                if branch.acquire_ownership() {
                     let buffer = branch.wildcard.buffer.lock().take().expect("a path completes a receive once");
                     branch.wildcard.request.set_completion(result, buffer);
                 }

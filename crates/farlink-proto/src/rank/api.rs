@@ -72,6 +72,12 @@ pub enum Claim {
 pub trait MatchGate: Send + Sync {
     /// Asks whether the receive may take the message. It runs on the progress thread and must not block.
     fn claim_receive(&self, envelope: &Envelope) -> Claim;
+
+    /// Reports, possibly more than once, that every possible source on this path has finalized. Returns whether the
+    /// receive fails with [`Error::PeerFinalized`], because no other path can match it either.
+    fn report_exhausted(&self) -> bool {
+        false
+    }
 }
 
 /// Determines when a send completes.

@@ -166,18 +166,21 @@ impl RankEngine {
     /// Fails if every possible source of an unmatched receive has finalized.
     fn check_open_source(&self, request: &ReceiveRequest) -> Result<(), Error> {
         let context = request.pattern.context;
-        let source = match (request.pattern.source, &request.group, &request.gate) {
+        let source = match (request.pattern.source, &request.group) {
             _ if self.ledger.closed.is_empty() => None,
-            (Some(source), ..) => Some(source),
-            (None, Some(group), None) => {
+            (Some(source), _) => Some(source),
+            (None, Some(group)) => {
                 let mut remote = RankSet::clone(group);
                 remote.remove_all(&self.job.sites[self.site].ranks.clone().into());
                 remote.iter_ranks().next().filter(|_| self.ledger.closed.contains_all(&remote))
             }
-            (None, ..) => None,
+            (None, None) => None,
         };
         source
             .filter(|source| self.is_exhausted(*source, context))
+            .filter(|_| {
+                request.pattern.source.is_some() || request.gate.as_ref().is_none_or(|gate| gate.report_exhausted())
+            })
             .map_or(Ok(()), |rank| Err(Error::PeerFinalized { rank }))
     }
 

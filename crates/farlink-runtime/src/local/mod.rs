@@ -19,6 +19,8 @@ mod ring;
 mod segment;
 mod state;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -184,8 +186,7 @@ impl LocalEndpoint {
     }
 
     pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {
-        let state = self.shared.lock_state();
-        state.protocol.get_finalize_report().filter(|_| !state.has_unwritten_output())
+        self.shared.lock_state().poll_finalize_report()
     }
 
     /// Runs one pass over the connections, unless another thread needs them. Returns whether anything changed.

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use farlink_config::Job;
-use farlink_proto::{Envelope, Error, FinalizeReport, OUTSTANDING_SEND_LIMIT, Pattern, RankSet, SendRequest};
+use farlink_proto::{
+    Envelope, Error, FinalizeReport, MatchGate, OUTSTANDING_SEND_LIMIT, Pattern, RankSet, SendRequest,
+};
 
 use super::inbox::{Inbox, MessageKey, Receive, Reply};
 use super::membership::Membership;
@@ -155,7 +157,7 @@ impl Protocol {
         }
     }
 
-    /// Returns the report once every rank of the site has settled or failed, and the neighbors have been told so.
+    /// Returns the report once every rank of the site has settled or failed.
     pub(super) fn get_finalize_report(&self) -> Option<FinalizeReport> {
         let failure = match &self.phase {
             Phase::Running => return None,
@@ -448,7 +450,7 @@ fn find_receive_error(membership: &Membership, pattern: &Pattern, receive: &Rece
     let closed_rank = membership.find_closed_members(group)?.iter_ranks().next();
     match &receive.target {
         // The receive stays posted while the other path can match it, because this rank may still send to itself.
-        Target::Wildcard(branch) if !branch.mark_exhausted() => None,
+        Target::Wildcard(branch) if !branch.report_exhausted() => None,
         _ => closed_rank.map(|rank| Error::PeerFinalized { rank }),
     }
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use farlink_proto::FinalizeReport;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -18,6 +19,7 @@ pub(super) struct State {
     connections: Slab<Connection>,
     /// The key of each peer's first connection, which carries all output to it and so keeps its order.
     routes: FxHashMap<u32, usize>,
+    finalize_report: Option<FinalizeReport>,
     /// Whether a connection has an error, or a rank in the backlog has no connection.
     pub has_connection_work: bool,
     /// Whether the progress thread sleeps until a socket event or a slow timer.
@@ -34,6 +36,7 @@ impl State {
             protocol,
             connections: Slab::new(),
             routes: FxHashMap::default(),
+            finalize_report: None,
             has_connection_work: false,
             is_thread_idle: false,
             has_polled: false,
@@ -84,8 +87,16 @@ impl State {
         }
     }
 
+    /// Returns the report once the last notices are written. It stays available when other ranks' exits add notices.
+    pub(super) fn poll_finalize_report(&mut self) -> Option<FinalizeReport> {
+        if self.finalize_report.is_none() {
+            self.finalize_report = self.protocol.get_finalize_report().filter(|_| !self.has_unwritten_output());
+        }
+        self.finalize_report.clone()
+    }
+
     /// Returns whether output would be lost if the process exited now, other than toward failed or unconnected ranks.
-    pub(super) fn has_unwritten_output(&self) -> bool {
+    fn has_unwritten_output(&self) -> bool {
         let is_live = |peer: &u32| self.protocol.get_membership().find_failure(*peer).is_none();
         self.protocol.backlog.iter().any(|peer| self.routes.contains_key(peer) && is_live(peer))
             || self.connections.iter().any(|entry| entry.1.has_buffered_output() && is_live(&entry.1.peer))

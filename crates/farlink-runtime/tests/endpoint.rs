@@ -1,0 +1,398 @@
+//! Endpoints and relays on real sockets. In a site of four, rank 0 reaches rank 1 by shared memory and rank 2 by TCP.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Wake;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use common::{Deployment, map_in_parallel};
+use farlink_codec::Layout;
+use farlink_config::Secret;
+use farlink_proto::{
+    Cause, Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendMode, SendRequest,
+};
+use farlink_runtime::{Completion, Endpoint, JoinOptions, Request, StartError};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const CLEAN_REPORT: FinalizeReport = FinalizeReport { error: None, unreceived_message_count: 0 };
+/// For rank 0 in a job of 4 + 1 ranks: itself, and a peer by shared memory, by TCP and through relays.
+const PEERS: [u32; 4] = [0, 1, 2, 4];
+
+fn start_job(rank_counts: &[u32]) -> (Deployment, Vec<Endpoint>) {
+    let deployment = Deployment::start_relays(rank_counts, |_| {});
+    let endpoints = deployment.join_ranks();
+    (deployment, endpoints)
+}
+
+fn create_payload(seed: u64, length: usize) -> Vec<u8> {
+    let mut payload = vec![0; length];
+    ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut payload);
+    payload
+}
+
+fn post_send_with_mode(endpoint: &Endpoint, destination: u32, tag: u32, payload: Vec<u8>, mode: SendMode) -> Request {
+    let (layout, buffer) = (Layout::BYTES, Box::new(payload));
+    endpoint.post_send(SendRequest { destination, context: 0, tag, layout, mode, buffer })
+}
+
+fn post_send(endpoint: &Endpoint, destination: u32, tag: u32, payload: Vec<u8>) -> Request {
+    post_send_with_mode(endpoint, destination, tag, payload, SendMode::Standard)
+}
+
+fn create_receive(source: Option<u32>, tag: Option<u32>) -> ReceiveRequest {
+    let pattern = Pattern { source, context: 0, tag };
+    ReceiveRequest { pattern, group: None, gate: None, buffer: Box::new(Vec::<u8>::new()) }
+}
+
+fn post_receive(endpoint: &Endpoint, source: u32, tag: u32) -> Request {
+    endpoint.post_receive(create_receive(Some(source), Some(tag)))
+}
+
+fn post_wildcard_receive(endpoint: &Endpoint, group: impl Into<RankSet>) -> Request {
+    endpoint.post_receive(ReceiveRequest { group: Some(Arc::new(group.into())), ..create_receive(None, None) })
+}
+
+#[track_caller]
+fn wait_until(endpoint: &Endpoint, condition: impl FnMut() -> bool) {
+    // At the deadline the condition is evaluated again, which would hide a lost wake-up.
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    assert!(endpoint.wait_until(Some(deadline), condition) && Instant::now() < deadline, "the wait timed out");
+}
+
+#[track_caller]
+fn wait_completion(endpoint: &Endpoint, request: &Request) -> Completion {
+    wait_until(endpoint, || request.is_complete());
+    request.take_completion().unwrap()
+}
+
+#[track_caller]
+fn wait_payload(endpoint: &Endpoint, request: &Request) -> Vec<u8> {
+    let completion = wait_completion(endpoint, request);
+    completion.result.unwrap();
+    *completion.buffer.downcast().unwrap()
+}
+
+#[track_caller]
+fn wait_cause(endpoint: &Endpoint, request: &Request) -> Cause {
+    match wait_completion(endpoint, request).result {
+        Err(Error::Failed(cause)) => Cause::clone(&cause),
+        result => panic!("expected a verdict, got {result:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_delivery(endpoints: &[Endpoint], source: u32, destination: u32) {
+    let (sender, receiver) = (&endpoints[source as usize], &endpoints[destination as usize]);
+    let (payload, receive) = (create_payload(source.into(), 300_000), post_receive(receiver, source, 99));
+    wait_payload(sender, &post_send(sender, destination, 99, payload.clone()));
+    assert!(wait_payload(receiver, &receive) == payload);
+}
+
+fn finalize_ranks(endpoints: &[Endpoint]) -> Vec<FinalizeReport> {
+    map_in_parallel(endpoints, |endpoint| {
+        endpoint.begin_finalize();
+        wait_until(endpoint, || endpoint.get_finalize_report().is_some());
+        endpoint.finalize()
+    })
+}
+
+/// Returns the tag and the payload of each message from `source` to `destination`.
+fn generate_messages(source: u32, destination: u32) -> Vec<(u32, Vec<u8>)> {
+    let mut random = ChaCha8Rng::seed_from_u64(u64::from(source * 100 + destination));
+    let generate_message = |_| {
+        let max_length = 1 << random.random_range(0..21);
+        (random.random_range(0..3), create_payload(random.random(), random.random_range(0..max_length)))
+    };
+    (0..80).map(generate_message).collect()
+}
+
+#[test]
+fn all_pairs_deliver_in_order_to_named_and_wildcard_receives() {
+    // The small budget makes messages take every route: pushed, stored, deferred and without credit.
+    for receive_buffer in [128 << 20, 1 << 20] {
+        let deployment = Deployment::start_relays(&[4, 2], |job| job.receive_buffer = receive_buffer);
+        let endpoints = deployment.join_ranks();
+        map_in_parallel(&endpoints, |endpoint| {
+            let (rank, mut sends) = (endpoint.get_rank(), Vec::new());
+            for peer in 0..6 {
+                let messages = generate_messages(rank, peer).into_iter();
+                sends.extend(messages.map(|(tag, payload)| post_send(endpoint, peer, tag, payload)));
+            }
+            let expected: BTreeMap<_, _> = (0..6).map(|source| (source, generate_messages(source, rank))).collect();
+            let named = expected.iter().flat_map(|(source, messages)| {
+                messages[..40].iter().map(|(tag, _)| post_receive(endpoint, *source, *tag))
+            });
+            let receives: Vec<_> = named.chain((0..6 * 40).map(|_| post_wildcard_receive(endpoint, 0..6))).collect();
+            let (mut actual, mut channel_times) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+            for receive in receives {
+                let Completion { result, buffer, time } = wait_completion(endpoint, &receive);
+                let Envelope { source, tag, .. } = result.unwrap();
+                assert!(channel_times.insert((source, tag), time) <= Some(time), "a channel completed out of order");
+                actual.entry(source).or_default().push((tag, *buffer.downcast::<Vec<u8>>().unwrap()));
+            }
+            assert!(actual == expected, "rank {rank} received other messages than were sent");
+            sends.iter().for_each(|send| drop(wait_payload(endpoint, send)));
+        });
+        assert_eq!(finalize_ranks(&endpoints), [CLEAN_REPORT; 6]);
+    }
+}
+
+#[test]
+fn transfer_completes_while_neither_application_calls_the_endpoint() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    let payload = create_payload(1, 20 << 20);
+    for peer in PEERS {
+        let receiver = &endpoints[peer as usize];
+        // After a poll, peers send no wake-ups, so the progress thread must notice that polling has stopped.
+        receiver.poll_progress();
+        let requests = [post_receive(receiver, 0, 1), post_send(&endpoints[0], peer, 1, payload.clone())];
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        while !requests.iter().all(Request::is_complete) {
+            assert!(Instant::now() < deadline, "the transfer to rank {peer} stalled");
+            thread::sleep(Duration::from_millis(1));
+        }
+        assert!(wait_payload(receiver, &requests[0]) == payload);
+    }
+}
+
+#[test]
+fn threads_share_one_endpoint() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    let roles: Vec<_> = (0..8u32).flat_map(|tag| [(tag, true), (tag, false)]).collect();
+    map_in_parallel(&roles, |&(tag, is_initiator)| {
+        let peer = [1, 2, 3, 4][tag as usize % 4];
+        let (endpoint, other) = if is_initiator { (&endpoints[0], peer) } else { (&endpoints[peer as usize], 0) };
+        for round in 0..300u32 {
+            wait_payload(endpoint, &post_send(endpoint, other, tag, round.to_le_bytes().into()));
+            let receive = endpoint.post_receive(create_receive(None, Some(tag)));
+            assert_eq!(wait_payload(endpoint, &receive), round.to_le_bytes());
+        }
+    });
+}
+
+#[test]
+fn standard_send_completes_without_a_receive_and_synchronous_send_does_not() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    for peer in PEERS {
+        let (sender, receiver) = (&endpoints[0], &endpoints[peer as usize]);
+        let synchronous = post_send_with_mode(sender, peer, 1, Vec::new(), SendMode::Synchronous);
+        let payload = wait_payload(sender, &post_send(sender, peer, 2, create_payload(2, 4 << 20)));
+        assert!(wait_payload(receiver, &post_receive(receiver, 0, 2)) == payload);
+        assert!(!synchronous.is_complete());
+        assert_eq!(wait_payload(receiver, &post_receive(receiver, 0, 1)), []);
+        wait_payload(sender, &synchronous);
+    }
+}
+
+#[test]
+fn local_receiver_stores_at_most_receive_buffer() {
+    let deployment = Deployment::start_relays(&[4], |job| job.receive_buffer = 1 << 20);
+    let endpoints = deployment.join_ranks();
+    for peer in [1, 2] {
+        let (sender, receiver) = (&endpoints[0], &endpoints[peer as usize]);
+        let sends: Vec<_> = (0..400).map(|seed| post_send(sender, peer, 1, create_payload(seed, 10_000))).collect();
+        // A later message on another channel passes the backlog.
+        assert_delivery(&endpoints, 0, peer);
+        let stored_bytes = 10_000 * sends.iter().filter(|send| send.is_complete()).count();
+        assert!((1..=1 << 20).contains(&stored_bytes), "{stored_bytes} bytes are stored");
+        for seed in 0..400 {
+            assert!(wait_payload(receiver, &post_receive(receiver, 0, 1)) == create_payload(seed, 10_000));
+        }
+    }
+}
+
+/// Holds at most four bytes.
+struct ShortBuffer;
+
+impl ReceiveBuffer for ShortBuffer {
+    fn get_capacity(&self) -> u64 {
+        4
+    }
+
+    fn write_range(&mut self, _offset: u64, _source: &[u8]) {
+        panic!("a truncated receive must not be written");
+    }
+}
+
+#[test]
+fn truncated_receive_leaves_the_message_for_a_probe_and_a_claim() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    for peer in PEERS {
+        let (receiver, envelope) = (&endpoints[0], Envelope { source: peer, context: 0, tag: 3, length: 5 });
+        let truncated = Err(Error::Truncated { envelope, capacity: 4 });
+        let pattern = create_receive(None, None).pattern;
+        assert_eq!(receiver.probe_message(&pattern, None), Ok(None));
+        let receive =
+            receiver.post_receive(ReceiveRequest { buffer: Box::new(ShortBuffer), ..create_receive(None, None) });
+        post_send(&endpoints[peer as usize], 0, 3, b"ocean".into());
+        assert_eq!(wait_completion(receiver, &receive).result, truncated);
+
+        wait_until(receiver, || receiver.probe_message(&pattern, None) == Ok(Some(envelope)));
+        let message = receiver.claim_message(&pattern, None).unwrap().unwrap();
+        assert_eq!((message.get_envelope(), receiver.probe_message(&pattern, None)), (envelope, Ok(None)));
+        let receive = receiver.post_claimed_receive(&message, Box::new(ShortBuffer));
+        assert_eq!(wait_completion(receiver, &receive).result, truncated);
+        assert_eq!(wait_payload(receiver, &receiver.post_claimed_receive(&message, Box::new(Vec::new()))), b"ocean");
+    }
+}
+
+#[derive(Default)]
+struct WakeCounter(AtomicUsize);
+
+impl Wake for WakeCounter {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn cancelled_receive_wakes_its_waker_once_and_takes_no_message() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    for source in [Some(1), Some(4), None] {
+        let (receive, counter) =
+            (endpoints[0].post_receive(create_receive(source, None)), Arc::<WakeCounter>::default());
+        receive.set_waker(counter.clone().into());
+        assert_eq!(counter.0.load(Ordering::Relaxed), 0);
+        endpoints[0].cancel_receive(&receive);
+        assert_eq!(wait_completion(&endpoints[0], &receive).result, Err(Error::Cancelled));
+        assert_eq!(counter.0.load(Ordering::Relaxed), 1);
+    }
+    assert_delivery(&endpoints, 1, 0);
+    assert_delivery(&endpoints, 4, 0);
+}
+
+#[test]
+fn local_traffic_and_death_detection_need_no_relay() {
+    let deployment = Deployment::start_relays(&[8, 1], |_| {});
+    let mut endpoints = deployment.join_ranks();
+    drop(deployment.relays);
+    // No rank but its neighbors has a connection to rank 7, and `failure_timeout` is 10 minutes.
+    let named = post_receive(&endpoints[3], 7, 1);
+    let wildcard = post_wildcard_receive(&endpoints[3], 0..8);
+    let unaffected = post_wildcard_receive(&endpoints[4], 0..7);
+    endpoints.truncate(7);
+    for request in [named, wildcard, post_send_with_mode(&endpoints[3], 7, 1, vec![1], SendMode::Synchronous)] {
+        assert!(matches!(wait_cause(&endpoints[3], &request), Cause::Exited { rank: 7, .. }));
+    }
+    wait_until(&endpoints[4], || endpoints[4].check_group(&(0..8).into()).is_err());
+    post_send(&endpoints[0], 4, 1, vec![5]);
+    assert_eq!(wait_payload(&endpoints[4], &unaffected), [5]);
+    for (source, destination) in [(0, 1), (1, 6), (6, 0), (2, 2)] {
+        assert_delivery(&endpoints, source, destination);
+    }
+}
+
+#[test]
+fn local_traffic_continues_after_the_wide_area_times_out() {
+    let deployment = Deployment::start_relays(&[4, 1], |job| job.failure_timeout = Duration::from_secs(2));
+    let endpoints = deployment.join_ranks();
+    let receives = [post_receive(&endpoints[0], 4, 1), post_wildcard_receive(&endpoints[0], 0..5)];
+    drop(deployment.relays);
+    for receive in &receives {
+        assert!(matches!(wait_cause(&endpoints[0], receive), Cause::Isolated { .. }));
+    }
+    assert_eq!(endpoints[0].check_group(&(0..4).into()), Ok(()));
+    assert_delivery(&endpoints, 0, 1);
+    assert_delivery(&endpoints, 2, 0);
+    assert!(finalize_ranks(&endpoints).iter().all(|report| matches!(report.error, Some(Error::Failed(_)))));
+}
+
+#[test]
+fn abort_reaches_the_other_site_after_the_rank_has_exited() {
+    let (_deployment, mut endpoints) = start_job(&[2, 1]);
+    let receive = post_receive(&endpoints[0], 2, 1);
+    let (sender, causes) = std::sync::mpsc::channel();
+    endpoints[0].get_wide_area().set_verdict_handler(move |verdict| sender.send(verdict.cause.clone()).unwrap());
+    endpoints.pop().unwrap().abort_job(7);
+    assert_eq!(wait_cause(&endpoints[0], &receive), Cause::Aborted { rank: 2, code: 7 });
+    assert_eq!(causes.try_recv(), Ok(Cause::Aborted { rank: 2, code: 7 }));
+}
+
+#[test]
+fn revoke_fails_only_cross_site_operations() {
+    let (_deployment, endpoints) = start_job(&[2, 1]);
+    let receive = post_receive(&endpoints[2], 1, 1);
+    endpoints[0].revoke_job();
+    assert_eq!(wait_cause(&endpoints[2], &receive), Cause::Revoked { rank: 0 });
+    assert_delivery(&endpoints, 0, 1);
+}
+
+#[test]
+fn finalize_fails_unmatchable_receives_and_reports_unreceived_local_messages() {
+    let (_deployment, endpoints) = start_job(&[4, 1]);
+    wait_payload(&endpoints[1], &post_send(&endpoints[1], 2, 1, vec![1]));
+    let synchronous = post_send_with_mode(&endpoints[0], 3, 1, vec![2], SendMode::Synchronous);
+    wait_until(&endpoints[3], || endpoints[3].probe_message(&create_receive(None, None).pattern, None) != Ok(None));
+    wait_payload(&endpoints[2], &post_send(&endpoints[2], 0, 2, vec![3]));
+    endpoints[1..].iter().for_each(Endpoint::begin_finalize);
+    assert_eq!(wait_completion(&endpoints[0], &synchronous).result, Err(Error::PeerFinalized { rank: 3 }));
+    let receive = post_receive(&endpoints[0], 2, 1);
+    assert_eq!(wait_completion(&endpoints[0], &receive).result, Err(Error::PeerFinalized { rank: 2 }));
+    assert_eq!(wait_payload(&endpoints[0], &post_receive(&endpoints[0], 2, 2)), [3]);
+    for group in [RankSet::from(0..4), (0..5).into(), [0, 4].into_iter().collect()] {
+        let result = wait_completion(&endpoints[0], &post_wildcard_receive(&endpoints[0], group)).result;
+        assert!(matches!(result, Err(Error::PeerFinalized { .. })), "{result:?}");
+    }
+    let reports = finalize_ranks(&endpoints);
+    assert_eq!(reports[1].error, Some(Error::PeerFinalized { rank: 2 }));
+    assert_eq!(reports.iter().map(|report| report.unreceived_message_count).collect::<Vec<_>>(), [0, 0, 1, 1, 0]);
+    assert_eq!(wait_completion(&endpoints[0], &post_send(&endpoints[0], 1, 1, vec![])).result, Err(Error::NotRunning));
+}
+
+#[test]
+fn dropped_endpoint_fails_its_requests() {
+    let (_deployment, mut endpoints) = start_job(&[2, 1]);
+    let requests = [Some(1), Some(2), None].map(|source| endpoints[0].post_receive(create_receive(source, None)));
+    drop(endpoints.remove(0));
+    assert!(requests.iter().all(|request| request.take_completion().unwrap().result.is_err()));
+}
+
+#[test]
+fn join_names_the_cause_of_its_failure() {
+    let deployment = Deployment::start_relays(&[2], |job| job.join_timeout = Duration::from_secs(2));
+    let cases = [
+        (deployment.create_options(2), "rank 2 is out of range"),
+        (JoinOptions { secret: Secret::generate(), ..deployment.create_options(1) }, "secret"),
+        (deployment.create_options(0), "rank 1"),
+        (
+            JoinOptions {
+                local_interface: Some("none0".into()),
+                local_addresses: None,
+                ..deployment.create_options(1)
+            },
+            "interface \"none0\" does not exist",
+        ),
+    ];
+    map_in_parallel(&cases, |(options, expected)| {
+        let error: StartError = Endpoint::join(options.clone()).err().unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    });
+}
+
+#[test]
+fn progress_threads_block_signals_and_the_caller_does_not() {
+    let read_mask = |task: &std::path::Path| {
+        let status = std::fs::read_to_string(task.join("status")).ok()?;
+        u64::from_str_radix(status.lines().find_map(|line| line.strip_prefix("SigBlk:"))?.trim(), 16).ok()
+    };
+    let (deployment, terminate_bit) = (Deployment::start_relays(&[1], |_| {}), 1 << (libc::SIGTERM - 1));
+    let _endpoint = Endpoint::join(deployment.create_options(0)).unwrap();
+    assert_eq!(read_mask("/proc/thread-self".as_ref()).unwrap() & terminate_bit, 0);
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    // A thread sets its name after it starts. The relays' threads have the same names, but block no signal.
+    for name in ["farlink-local\n", "farlink-control\n"] {
+        let is_expected = |task: std::path::PathBuf| {
+            std::fs::read_to_string(task.join("comm")).is_ok_and(|comm| comm == name)
+                && read_mask(&task).is_some_and(|mask| mask & terminate_bit != 0)
+        };
+        while !std::fs::read_dir("/proc/self/task").unwrap().any(|task| is_expected(task.unwrap().path())) {
+            assert!(Instant::now() < deadline, "no thread named {name:?} blocks SIGTERM");
+        }
+    }
+}
