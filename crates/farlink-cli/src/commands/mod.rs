@@ -7,8 +7,8 @@ mod exec;
 mod init;
 mod operator;
 mod relay;
-mod sim;
 mod run;
+mod sim;
 
 use std::process::ExitCode;
 

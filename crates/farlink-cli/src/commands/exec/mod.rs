@@ -9,9 +9,12 @@ use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{self, PathBuf};
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
-use std::{env, io};
+use std::time::Duration;
+use std::{env, io, thread};
 
 use farlink_config::{Job, RankEnvironment, Secret};
+use farlink_net::OperatorClient;
+use farlink_proto::{Network, OperatorRequest};
 
 use self::supervisor::Supervisor;
 
@@ -22,6 +25,9 @@ Examples:
   farlink exec --config job.toml --site ocean -n 4 -- ./rust_program
 
 Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.";
+
+/// How long a relay that does not answer delays the exit. The launcher learns of a failure only after it.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Run one rank under mpirun or srun, or start all ranks of a site on this machine
 #[derive(clap::Args)]
@@ -45,7 +51,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // The path is absolute because the program may change its directory before it joins.
     let config = path::absolute(&arguments.config)?;
     let job = Job::load(&config)?;
-    let _secret = Secret::load(&job.secret_file)?;
+    let secret = Secret::load(&job.secret_file)?;
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let launch = launcher::plan_launch(&job.sites[site], arguments.rank_count)?;
     let mut preload = library::extract_library()?.into_os_string();
@@ -75,16 +81,31 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
 
-    let mut exit_code = 0;
-    while let Some((world_rank, status)) = supervisor.wait_for_exit()? {
-        if status.signal().is_some() {
-            eprintln!("farlink: rank {world_rank} of site {} ended with {status}", arguments.site);
+    let client = &OperatorClient::new(&job, &secret, REPORT_TIMEOUT);
+    thread::scope(|scope| {
+        let mut exit_code = 0;
+        while let Some((rank, status)) = supervisor.wait_for_exit()? {
+            if status.signal().is_some() {
+                eprintln!("farlink: rank {rank} of site {} ended with {status}", arguments.site);
+            }
+            if exit_code == 0 {
+                exit_code = convert_exit_status(status);
+            }
+            // Status 0 is reported too: only the relays know whether the rank had finalized.
+            for relay in job.sites[site].relays.clone() {
+                let request =
+                    OperatorRequest::ReportExit { rank, supervisor: supervisor_id, status: status.to_string() };
+                let relay_name = &job.relays[relay].name;
+                scope.spawn(move || {
+                    // Without the report the other ranks still fail, after `failure_timeout`.
+                    if let Err(error) = client.send_request(relay, Network::Lan, request) {
+                        tracing::debug!(rank, relay = relay_name, %error, "the exit report failed");
+                    }
+                });
+            }
         }
-        if exit_code == 0 {
-            exit_code = convert_exit_status(status);
-        }
-    }
-    Ok(ExitCode::from(exit_code))
+        Ok(ExitCode::from(exit_code))
+    })
 }
 
 /// Returns the status that a shell would report.
