@@ -1,1 +1,34 @@
-//! `libfarlink_mpi.so`: presents the sites of a job as one `MPI_COMM_WORLD`.
+//! `libfarlink_mpi.so`: presents the sites of a job as one `MPI_COMM_WORLD` to an unmodified MPI program.
+//!
+//! The library is preloaded, and stands between the program and the site's native MPI. A communicator within one site
+//! is a native communicator, and its calls are forwarded. The handle of a communicator that spans sites is a native
+//! communicator of its local members, which carries their point-to-point messages, attributes and error handler.
+//!
+//! - `functions.txt` maps each exported function to its handler; `call` decodes the arguments and reports errors.
+//! - `abi` and `native` are the only modules that know the native library's binary interface.
+//! - `request` has the one loop that waits for native and wide-area operations together.
+//!
+//! The native library calls some of these exports itself (MPI-IO does), and so do the program's callbacks. No lock is
+//! held across a native call that can do so, and such calls need no special treatment: they name native objects.
+
+#![allow(clippy::too_many_arguments, reason = "handlers have the parameters of their MPI functions")]
+
+#[cfg(not(target_pointer_width = "64"))]
+compile_error!("farlink-mpi passes each MPI argument as one 64-bit word");
+
+mod abi;
+mod abort;
+mod call;
+mod collective;
+mod communicator;
+mod datatype;
+mod error;
+mod error_handler;
+mod exports;
+mod fortran;
+mod group;
+mod handle_table;
+mod native;
+mod point_to_point;
+mod request;
+mod session;

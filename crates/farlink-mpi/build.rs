@@ -1,0 +1,50 @@
+//! Generates the exported symbols from `functions.txt`.
+
+use std::fmt::Write;
+use std::path::Path;
+use std::{env, fs};
+
+fn main() {
+    println!("cargo::rerun-if-changed=functions.txt");
+    let table = fs::read_to_string("functions.txt").expect("cannot read functions.txt");
+    let mut code = String::new();
+    let mut exports = String::new();
+    for line in table.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let fields: Vec<&str> = line.split_whitespace().collect();
+        let [name, argument_count, variant, action, indexes @ ..] = &fields[..] else {
+            panic!("malformed row: {line}")
+        };
+        let argument_count: usize = argument_count.parse().expect("the second column is the argument count");
+        let body = match *action {
+            "native" => continue,
+            "refuse_comm" | "refuse_group" | "refuse_requests" => format!("call.{action}(&[{}])", indexes.join(", ")),
+            handler => {
+                let arguments: String = (0..argument_count).map(|index| format!(", decode!(call, {index})")).collect();
+                format!("{handler}(call{arguments})")
+            }
+        };
+        for suffix in ["", "_c"].into_iter().filter(|suffix| suffix.is_empty() || suffix == variant) {
+            let name = format!("{name}{suffix}");
+            // Open MPI's Fortran bindings and MPICH's `mpi_f08` call the profiling names.
+            let has_profiling_name = name.starts_with("MPI_") || name.starts_with("MPIX_");
+            let native_name = if has_profiling_name { format!("P{name}") } else { name.clone() };
+            let symbols = if has_profiling_name { vec![&name, &native_name] } else { vec![&name] };
+            let words: Vec<String> = (0..argument_count).map(|index| format!("word{index}")).collect();
+            let parameters: String = words.iter().map(|word| format!("{word}: usize, ")).collect();
+            let (words, is_large) = (words.join(", "), !suffix.is_empty());
+            writeln!(code, "static {name}_NATIVE: Symbol = Symbol::new(c\"{native_name}\");").unwrap();
+            for symbol in symbols {
+                writeln!(
+                    code,
+                    "#[unsafe(no_mangle)] unsafe extern \"C-unwind\" fn {symbol}({parameters}) -> i32 {{ unsafe {{ \
+                     Call::new(\"{name}\", &{name}_NATIVE, {is_large}, &[{words}]).run(|call| {body}) }} }}"
+                )
+                .unwrap();
+                writeln!(exports, "({symbol} as *const (), &{name}_NATIVE),").unwrap();
+            }
+        }
+    }
+    writeln!(code, "pub fn list_exports() -> Vec<(*const (), &'static Symbol)> {{ vec![{exports}] }}").unwrap();
+    let output_path = Path::new(&env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR")).join("exports.rs");
+    fs::write(output_path, code).expect("cannot write exports.rs");
+}

@@ -1,0 +1,13 @@
+//! The two binary interfaces: finding the native library, its constants, and values in its memory layout.
+
+mod constants;
+mod library;
+mod status;
+mod value;
+mod weak_references;
+
+pub use constants::{Abi, Combiner, ErrorClass, Primitive};
+pub use library::{MAX_ARGUMENT_COUNT, Symbol, call_address, find_object, find_symbol, get_abi};
+pub use status::Status;
+pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Message, Request, Slot, Value};
+pub use weak_references::clear_weak_references;

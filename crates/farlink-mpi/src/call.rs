@@ -1,0 +1,227 @@
+//! One call of an exported function: decoding its arguments, forwarding it, and reporting its error.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use crate::abi::{
+    Address, Comm, ErrorClass, GroupHandle, MAX_ARGUMENT_COUNT, Request, Slot, Status, Symbol, Value, get_abi,
+};
+use crate::communicator::{Communicator, find_communicator};
+use crate::error::{Error, Result, check_code, check_count};
+use crate::{error_handler, group, request};
+
+/// The call that a handler serves.
+pub struct Call<'a> {
+    /// The function's name, such as `MPI_Send`.
+    pub name: &'static str,
+    native: &'static Symbol,
+    /// Whether this is the large-count (`_c`) variant.
+    is_large: bool,
+    words: &'a [usize],
+    /// The communicator whose error handler applies, if not `MPI_COMM_WORLD`.
+    error_target: Cell<Option<Comm>>,
+}
+
+impl<'a> Call<'a> {
+    /// # Safety
+    ///
+    /// `words` must be valid arguments of `native`, as the MPI standard defines them.
+    #[inline(always)]
+    pub unsafe fn new(name: &'static str, native: &'static Symbol, is_large: bool, words: &'a [usize]) -> Self {
+        Self { name, native, is_large, words, error_target: Cell::new(None) }
+    }
+
+    /// Runs `handler`, and returns the call's error code.
+    #[inline(always)]
+    pub fn run(&self, handler: impl FnOnce(&Self) -> Result<()>) -> i32 {
+        handler(self).map_or_else(|error| self.report_error(error), |()| 0)
+    }
+
+    /// Invokes the error handler unless that has happened, and returns the error code.
+    #[cold]
+    pub fn report_error(&self, error: Error) -> i32 {
+        error_handler::raise_error(self.name, self.error_target.get().unwrap_or(get_abi().comm_world), error)
+    }
+
+    /// Returns the code of `error`, for the error field of a status.
+    pub fn get_error_code(&self, error: &Error) -> i32 {
+        error_handler::get_error_code(self.name, error)
+    }
+
+    pub fn set_error_target(&self, comm: Comm) {
+        self.error_target.set(Some(comm));
+    }
+
+    /// # Safety
+    ///
+    /// `T` must correspond to the C type of the argument at `index`.
+    #[inline(always)]
+    pub unsafe fn decode_argument<T: Argument<'a>>(&self, index: usize) -> Option<T> {
+        // SAFETY: guaranteed by the caller and by the caller of `new`.
+        unsafe { T::decode(self.words[index], self) }
+    }
+
+    /// Calls the native function with the original arguments.
+    #[inline(always)]
+    pub fn forward(&self) -> Result<()> {
+        self.forward_words(self.words)
+    }
+
+    /// Calls the native function with other values for the rank arguments at `indexes`.
+    #[inline(always)]
+    pub fn forward_with_ranks<const N: usize>(&self, indexes: [usize; N], ranks: [i32; N]) -> Result<()> {
+        let mut words = [0; MAX_ARGUMENT_COUNT];
+        words[..self.words.len()].copy_from_slice(self.words);
+        indexes.into_iter().zip(ranks).for_each(|(index, rank)| words[index] = rank as usize);
+        self.forward_words(&words[..self.words.len()])
+    }
+
+    #[inline(always)]
+    fn forward_words(&self, words: &[usize]) -> Result<()> {
+        // SAFETY: guaranteed by the caller of `new`.
+        match unsafe { self.native.call(words) } {
+            Some(code) => check_code(code),
+            None => Err(Error::new(ErrorClass::Unsupported, "the native MPI library does not have this function")),
+        }
+    }
+
+    /// # Safety
+    ///
+    /// The arguments at `indexes` must be communicators.
+    pub unsafe fn refuse_comm(&self, indexes: &[usize]) -> Result<()> {
+        // SAFETY: guaranteed by the caller.
+        let is_spanning = indexes.iter().any(|index| unsafe { self.decode_argument::<Spanning>(*index) }.is_some());
+        self.refuse_if(is_spanning, "a communicator that spans sites")
+    }
+
+    /// # Safety
+    ///
+    /// The arguments at `indexes` must be groups.
+    pub unsafe fn refuse_group(&self, indexes: &[usize]) -> Result<()> {
+        // SAFETY: guaranteed by the caller.
+        let mut handles = indexes.iter().filter_map(|index| unsafe { self.decode_argument::<GroupHandle>(*index) });
+        self.refuse_if(handles.any(group::has_remote_member), "a group with members at another site")
+    }
+
+    /// # Safety
+    ///
+    /// The first two arguments must be a count and an array of requests.
+    pub unsafe fn refuse_requests(&self, _indexes: &[usize]) -> Result<()> {
+        // SAFETY: guaranteed by the caller.
+        let handles =
+            unsafe { Slot::<Request>::new(self.words[1]) }.read_all(check_count("count", self.words[0] as i32)?)?;
+        self.refuse_if(handles.into_iter().any(request::is_registered), "a request of a communicator that spans sites")
+    }
+
+    fn refuse_if(&self, is_refused: bool, object: &str) -> Result<()> {
+        if is_refused {
+            Err(Error::new(ErrorClass::Unsupported, format!("not supported on {object}")))
+        } else {
+            self.forward()
+        }
+    }
+}
+
+/// A parameter type of a handler.
+pub trait Argument<'a>: Sized {
+    /// Returns `None` if the native library is to serve the call instead.
+    ///
+    /// # Safety
+    ///
+    /// `word` must be a valid argument of the corresponding C type, for the duration of the call.
+    unsafe fn decode(word: usize, call: &Call<'a>) -> Option<Self>;
+}
+
+/// A communicator that spans sites. A call with any other communicator is forwarded without reaching the handler.
+pub type Spanning = Arc<Communicator>;
+
+/// A communicator of either kind.
+pub struct AnyCommunicator {
+    pub handle: Comm,
+    pub spanning: Option<Spanning>,
+}
+
+impl From<Spanning> for AnyCommunicator {
+    fn from(communicator: Spanning) -> Self {
+        Self { handle: communicator.handle, spanning: Some(communicator) }
+    }
+}
+
+/// An `int` count, or an `MPI_Count` in the large-count variant.
+#[derive(Clone, Copy)]
+pub struct Count(pub i64);
+
+/// A pointer to counts or displacements: `int`s, or 64-bit values in the large-count variant.
+#[derive(Clone, Copy)]
+pub enum Counts<'a> {
+    Small(Slot<'a, i32>),
+    Large(Slot<'a, i64>),
+}
+
+impl Counts<'_> {
+    pub fn read_at(self, index: usize) -> Result<i64> {
+        match self {
+            Self::Small(slot) => slot.read_at(index).map(i64::from),
+            Self::Large(slot) => slot.read_at(index),
+        }
+    }
+}
+
+/// A pointer to statuses, or `MPI_STATUS_IGNORE`.
+#[derive(Clone, Copy)]
+pub struct Statuses<'a>(Option<Slot<'a, Status>>);
+
+impl Statuses<'_> {
+    /// Stores the status of a single operation. Such calls leave the error field unchanged (MPI 4.0, section 3.2.5).
+    pub fn write(self, status: Status) -> Result<()> {
+        self.0.map_or(Ok(()), |slot| slot.write(status.with_error(slot.read()?.get_error())))
+    }
+
+    pub fn write_at(self, index: usize, status: Status) -> Result<()> {
+        self.0.map_or(Ok(()), |slot| slot.write_at(index, status))
+    }
+
+    /// Replaces the source in a status that the native library wrote.
+    #[inline]
+    pub fn replace_source(self, source: i32) -> Result<()> {
+        self.0.map_or(Ok(()), |slot| slot.write(slot.read()?.map_source(|_| source)))
+    }
+}
+
+macro_rules! define_arguments {
+    ($($type:ty = |$word:ident, $call:pat_param| $value:expr;)*) => {$(
+        impl<'a> Argument<'a> for $type {
+            #[inline(always)]
+            #[allow(unused_unsafe)]
+            unsafe fn decode($word: usize, $call: &Call<'a>) -> Option<Self> {
+                // SAFETY: the caller guarantees that pointers are valid for the call.
+                Some(unsafe { $value })
+            }
+        }
+    )*};
+}
+
+define_arguments! {
+    i32 = |word, _| word as i32;
+    Address = |word, _| Address(word);
+    Count = |word, call| Count(if call.is_large { word as i64 } else { (word as i32).into() });
+    Counts<'a> = |word, call| if call.is_large { Counts::Large(Slot::new(word)) } else { Counts::Small(Slot::new(word)) };
+    Statuses<'a> = |word, _| Statuses((word != get_abi().status_ignore).then(|| Slot::new(word)));
+    Spanning = |word, call| AnyCommunicator::decode(word, call)?.spanning?;
+    AnyCommunicator = |word, call| {
+        let handle = Comm::decode(word, call)?;
+        if call.error_target.get().is_none() && handle != get_abi().comm_null {
+            call.set_error_target(handle);
+        }
+        AnyCommunicator { handle, spanning: find_communicator(handle) }
+    };
+}
+
+impl<'a, T: Value> Argument<'a> for Slot<'a, T> {
+    #[inline(always)]
+    unsafe fn decode(word: usize, _call: &Call<'a>) -> Option<Self> {
+        // SAFETY: guaranteed by the caller.
+        Some(unsafe { Slot::new(word) })
+    }
+}

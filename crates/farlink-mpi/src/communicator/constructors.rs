@@ -1,0 +1,264 @@
+//! Creates communicators from one that spans sites.
+//!
+//! The members first agree across sites, which fails if one of them has died. Only then do the members of each site
+//! create the native communicator, with a call that nothing can interrupt.
+
+use farlink_collective::Group;
+use farlink_proto::Pattern;
+
+use super::{Communicator, combine_groups};
+use crate::abi::{Address, Comm, ErrorClass, GroupHandle, Request, Slot, get_abi};
+use crate::call::{AnyCommunicator, Call, Spanning};
+use crate::collective::{self, PendingBytes};
+use crate::error::{Error, Result};
+use crate::native::{self, Variable};
+use crate::point_to_point::{receive_bytes, send_bytes};
+use crate::request::{self, Completion, NativeOperation, Operation};
+use crate::session::get_session;
+use crate::{error_handler, group};
+
+/// Marks the context in which the members of `MPI_Comm_create_group` agree. No allocated context has this bit.
+const CREATE_GROUP_BIT: u64 = 1 << 62;
+
+/// Returns a tag that separates concurrent native creations. Every MPI supports tags up to 32767.
+fn derive_tag(context: u64) -> i32 {
+    (context % 32749) as i32
+}
+
+fn create_native_comm(members: &[u32], context: u64) -> Result<Comm> {
+    let group = group::create_native_group(members)?;
+    let comm = native::create_comm(get_session().private_world, group, derive_tag(context))?;
+    group::free_native_group(group).map(|()| comm)
+}
+
+/// Creates the communicator of groups on which all their members agree. If they are all at this site, it is native.
+pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_group: Option<Group>) -> Result<Comm> {
+    let (session, all_members) = (get_session(), combine_groups(&group, remote_group.as_ref()));
+    let handle = match &remote_group {
+        Some(remote_group) if !all_members.spans_sites() => {
+            let local = create_native_comm(group.get_members(), context)?;
+            let remote_leader = (remote_group.get_members()[0] - session.site_ranks.start) as i32;
+            let created =
+                native::create_intercomm(local, 0, session.private_world, remote_leader, derive_tag(context))?;
+            native::free_comm(&mut Variable::new(local)).map(|()| created)?
+        }
+        _ => create_native_comm(all_members.get_site_members(session.site), context)?,
+    };
+    error_handler::inherit_handler(parent, handle)?;
+    if all_members.spans_sites() {
+        Communicator::new(handle, context, group, remote_group).register();
+    }
+    Ok(handle)
+}
+
+/// Starts to agree on a new context id, which `read_context` takes from the result.
+fn propose_context(parent: &Communicator) -> PendingBytes {
+    collective::start_allgather_bytes(parent, &get_session().contexts.allocate_context().to_le_bytes())
+}
+
+pub(super) fn read_context(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*bytes.first_chunk().expect("a context id has 8 bytes"))
+}
+
+fn register_duplicate(parent: &Communicator, handle: Comm, context: u64) {
+    Communicator::new(handle, context, parent.group.clone(), parent.remote_group.clone()).register();
+}
+
+/// The native call copies the attributes, the hints and the error handler.
+pub fn duplicate(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()> {
+    let context = read_context(&propose_context(&parent).wait_for_bytes()?);
+    call.forward()?;
+    output.read().map(|handle| register_duplicate(&parent, handle, context))
+}
+
+pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Address, output: Slot<Comm>) -> Result<()> {
+    duplicate(call, parent, output)
+}
+
+struct Duplication {
+    parent: Spanning,
+    handle: Comm,
+    native: NativeOperation,
+    native_result: Option<Result<()>>,
+    agreement: PendingBytes,
+    context: Option<Result<u64>>,
+}
+
+impl Operation for Duplication {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        self.native_result = self.native_result.take().or_else(|| Some(self.native.poll_completion()?.result));
+        self.context =
+            self.context.take().or_else(|| Some(self.agreement.poll_bytes()?.map(|bytes| read_context(&bytes))));
+        let context = match self.context.clone()? {
+            Ok(context) => self.native_result.clone()?.map(|()| context),
+            error => error,
+        };
+        Some(context.map(|context| register_duplicate(&self.parent, self.handle, context)).into())
+    }
+
+    fn needs_polling(&self) -> bool {
+        true
+    }
+
+    fn has_native_part(&self) -> bool {
+        self.native_result.is_none()
+    }
+}
+
+pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, request: Slot<Request>) -> Result<()> {
+    call.forward()?;
+    let operation = Duplication {
+        parent: parent.clone(),
+        handle: output.read()?,
+        native: NativeOperation::new(request.read()?, None),
+        native_result: None,
+        agreement: propose_context(&parent),
+        context: None,
+    };
+    request::create_request(parent, Box::new(operation), request)
+}
+
+pub fn start_duplicate_with_info(
+    call: &Call,
+    parent: Spanning,
+    _info: Address,
+    output: Slot<Comm>,
+    request: Slot<Request>,
+) -> Result<()> {
+    start_duplicate(call, parent, output, request)
+}
+
+/// One member's arguments of a split.
+#[derive(Clone, Copy)]
+pub(super) struct Choice {
+    pub member: u32,
+    pub color: i32,
+    pub key: i32,
+    /// The id that the member offers for its new communicator.
+    pub context: u64,
+}
+
+/// Returns the choices of `parent.all_members`.
+pub(super) fn gather_choices(parent: &Communicator, color: i32, key: i32) -> Result<Vec<Choice>> {
+    let context = get_session().contexts.allocate_context();
+    let record = [context.to_le_bytes(), (u64::from(color as u32) << 32 | u64::from(key as u32)).to_le_bytes()];
+    let records = collective::start_allgather_bytes(parent, record.as_flattened()).wait_for_bytes()?;
+    let read_choice = |(record, &member): (&[u8; 16], &u32)| {
+        let (context, arguments) = (read_context(record), read_context(&record[8..]));
+        Choice { member, color: (arguments >> 32) as i32, key: arguments as i32, context }
+    };
+    Ok(records.as_chunks().0.iter().zip(parent.all_members.get_members()).map(read_choice).collect())
+}
+
+/// Does the work of `MPI_Comm_split`. The result may be null, native or spanning.
+pub fn split(parent: &Communicator, color: i32, key: i32) -> Result<Comm> {
+    let mut choices = gather_choices(parent, color, key)?;
+    choices.retain(|choice| choice.color == color && color != get_abi().undefined);
+    choices.sort_by_key(|choice| choice.key);
+    let select_members = |group: &Group| {
+        let members = choices.iter().map(|choice| choice.member).filter(|member| group.find_index(*member).is_some());
+        get_session().create_group(members.collect())
+    };
+    let (group, remote_group) = (select_members(&parent.group), parent.remote_group.as_ref().map(select_members));
+    if group.get_size() == 0 || remote_group.as_ref().is_some_and(|group| group.get_size() == 0) {
+        return Ok(get_abi().comm_null);
+    }
+    create_communicator(parent.handle, choices[0].context, group, remote_group)
+}
+
+pub fn split_by_color(_call: &Call, parent: Spanning, color: i32, key: i32, output: Slot<Comm>) -> Result<()> {
+    if color < 0 && color != get_abi().undefined {
+        return Err(Error::new(ErrorClass::Argument, format!("color is negative: {color}")));
+    }
+    output.write(split(&parent, color, key)?)
+}
+
+/// Every split type stays within a site, so the native result is that of an intracommunicator.
+pub fn split_by_type(
+    call: &Call,
+    parent: Spanning,
+    _kind: i32,
+    key: i32,
+    _info: Address,
+    output: Slot<Comm>,
+) -> Result<()> {
+    collective::wait_for_members(&parent)?;
+    call.forward()?;
+    if parent.remote_group.is_none() {
+        return Ok(());
+    }
+    let (mut color, handle) = (get_abi().undefined, output.read()?);
+    if handle != get_abi().comm_null {
+        color = super::find_groups(&AnyCommunicator { handle, spanning: None })?
+            .map_or(color, |(group, _)| group.get_members()[0] as i32);
+        native::free_comm(&mut Variable::new(handle))?;
+    }
+    output.write(split(&parent, color, key)?)
+}
+
+/// Returns the members of `handle`, which must all be in the group of `parent`.
+fn get_subgroup(parent: &Communicator, handle: GroupHandle) -> Result<Group> {
+    let group = group::get_members(handle)?;
+    match group.get_members().iter().find(|member| parent.group.find_index(**member).is_none()) {
+        Some(member) => Err(Error::new(ErrorClass::Group, format!("world rank {member} is in group but not in comm"))),
+        None => Ok(group),
+    }
+}
+
+/// Returns the parent if it spans sites. A native one cannot contain a group that does.
+fn find_parent(comm: AnyCommunicator, group: GroupHandle) -> Result<Option<Spanning>> {
+    if comm.spanning.is_none() && group::has_remote_member(group) {
+        return Err(Error::new(ErrorClass::Group, "group has members at another site, but comm has none"));
+    }
+    Ok(comm.spanning)
+}
+
+pub fn create_from_group(call: &Call, comm: AnyCommunicator, group: GroupHandle, output: Slot<Comm>) -> Result<()> {
+    let Some(parent) = find_parent(comm, group)? else { return call.forward() };
+    let group = get_subgroup(&parent, group)?;
+    let (color, key) = match group.find_index(get_session().rank) {
+        None => (get_abi().undefined, 0),
+        Some(index) if parent.remote_group.is_some() => (0, index as i32),
+        // The members of an intracommunicator may pass different, disjoint groups.
+        Some(index) => (group.get_members()[0] as i32, index as i32),
+    };
+    output.write(split(&parent, color, key)?)
+}
+
+pub fn create_among_group(
+    call: &Call,
+    comm: AnyCommunicator,
+    group: GroupHandle,
+    tag: i32,
+    output: Slot<Comm>,
+) -> Result<()> {
+    let Some(parent) = find_parent(comm, group)? else { return call.forward() };
+    let (session, group) = (get_session(), get_subgroup(&parent, group)?);
+    if group.find_index(session.rank).is_none() {
+        return output.write(get_abi().comm_null);
+    }
+    let (leader, others) = group.get_members().split_first().expect("the group contains this process");
+    let (agreement_context, tag) = (parent.context | CREATE_GROUP_BIT, tag as u32);
+    let context = if *leader == session.rank {
+        let context = session.contexts.allocate_context();
+        others.iter().for_each(|member| send_bytes(*member, agreement_context, tag, context.to_le_bytes().into()));
+        context
+    } else {
+        read_context(&receive_bytes(Pattern { source: Some(*leader), context: agreement_context, tag: Some(tag) })?)
+    };
+    confirm_and_create(parent.handle, context, group, None).and_then(|handle| output.write(handle))
+}
+
+/// Like `create_communicator`, for members that have not yet all heard from each other.
+pub(super) fn confirm_and_create(
+    parent: Comm,
+    context: u64,
+    group: Group,
+    remote_group: Option<Group>,
+) -> Result<Comm> {
+    let provisional = Communicator::new(parent, context, group, remote_group);
+    if provisional.all_members.spans_sites() {
+        collective::wait_for_members(&provisional)?;
+    }
+    create_communicator(parent, context, provisional.group, provisional.remote_group)
+}

@@ -1,0 +1,109 @@
+//! Creates and merges intercommunicators.
+
+use farlink_collective::Group;
+
+use super::constructors::{confirm_and_create, create_communicator, gather_choices};
+use super::{find_communicator, find_groups};
+use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi};
+use crate::call::{AnyCommunicator, Call, Spanning};
+use crate::error::{Error, Result};
+use crate::point_to_point::{Data, STANDARD, post_receive, post_send};
+use crate::request::progress::wait_operation;
+use crate::session::{find_session, get_session};
+use crate::{collective, group, native};
+
+/// The first word of a leader's announcement to its group, in place of a context id.
+const FORWARD_NATIVELY: u64 = u64::MAX;
+const LEADER_FAILED: u64 = u64::MAX - 1;
+
+/// Describes `words`, which are little-endian, as untyped bytes.
+fn describe_words(words: &mut [[u8; 8]]) -> Data {
+    Data { address: Address(words.as_mut_ptr() as usize), count: size_of_val(words) as i64, datatype: get_abi().byte }
+}
+
+/// Exchanges descriptions with the remote leader. A description is a context id, a member count and the members.
+fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32) -> Result<Vec<u64>> {
+    let peer = AnyCommunicator { handle: peer, spanning: find_communicator(peer) };
+    if find_groups(&peer)?.is_none() {
+        return Ok(vec![FORWARD_NATIVELY, 0]);
+    }
+    let exchange_words = |words: &[u64], incoming_count: usize| -> Result<Vec<u64>> {
+        let mut outgoing: Vec<[u8; 8]> = words.iter().map(|word| word.to_le_bytes()).collect();
+        let mut incoming = vec![[0; 8]; incoming_count];
+        let mut send = post_send(STANDARD, describe_words(&mut outgoing), remote_leader, tag, &peer, false)?;
+        let received = post_receive(describe_words(&mut incoming), remote_leader, tag, &peer)
+            .and_then(|mut receive| wait_operation(&mut *receive).result);
+        wait_operation(&mut *send).result.and(received)?;
+        Ok(incoming.into_iter().map(u64::from_le_bytes).collect())
+    };
+    let context = get_session().contexts.allocate_context();
+    let mut description = exchange_words(&[context, group.get_size() as u64], 2)?;
+    if !(1..=get_session().endpoint.get_job().get_world_size().into()).contains(&description[1]) {
+        return Err(Error::new(ErrorClass::Tag, format!("another message with tag {tag} was pending on peer_comm")));
+    }
+    let members: Vec<u64> = group.get_members().iter().copied().map(u64::from).collect();
+    description.extend(exchange_words(&members, description[1] as usize)?);
+    description[0] = description[0].min(context);
+    Ok(description)
+}
+
+/// Replaces `words` with those of `leader`.
+fn broadcast_words(comm: &AnyCommunicator, leader: i32, words: &mut [u64]) -> Result<()> {
+    let mut bytes: Vec<[u8; 8]> = words.iter().map(|word| word.to_le_bytes()).collect();
+    match &comm.spanning {
+        Some(communicator) => collective::broadcast_bytes(communicator, leader as usize, bytes.as_flattened_mut())?,
+        None => {
+            let data = describe_words(&mut bytes);
+            native::broadcast(data.address, data.count as i32, data.datatype, leader, comm.handle)?
+        }
+    }
+    words.iter_mut().zip(bytes).for_each(|(word, bytes)| *word = u64::from_le_bytes(bytes));
+    Ok(())
+}
+
+/// Only the leaders know whether the remote group is at another site, so even native groups take this way.
+pub fn create_intercommunicator(
+    call: &Call,
+    local: AnyCommunicator,
+    leader: i32,
+    peer: Comm,
+    remote_leader: i32,
+    tag: i32,
+    output: Slot<Comm>,
+) -> Result<()> {
+    let Some(session) = find_session() else { return call.forward() };
+    let group = match find_groups(&local)? {
+        None => return call.forward(),
+        Some((_, Some(_))) => return Err(Error::new(ErrorClass::Comm, "local_comm is an intercommunicator")),
+        Some((group, None)) => group,
+    };
+    let is_leader = group::get_member(&group, leader)? == session.rank;
+    let outcome = if is_leader { exchange_descriptions(&group, peer, remote_leader, tag) } else { Ok(vec![0, 0]) };
+    let mut description = outcome.clone().unwrap_or_else(|_| vec![LEADER_FAILED, 0]);
+    broadcast_words(&local, leader, &mut description[..2])?;
+    match description[0] {
+        FORWARD_NATIVELY if local.spanning.is_none() => return call.forward(),
+        FORWARD_NATIVELY => {
+            return Err(Error::new(ErrorClass::Comm, "peer_comm has a member outside the job's MPI_COMM_WORLD"));
+        }
+        LEADER_FAILED => {
+            return outcome
+                .and(Err(Error::Failed(format!("local_leader {leader} did not reach the remote leader").into())));
+        }
+        _ => description.resize(2 + description[1] as usize, 0),
+    }
+    broadcast_words(&local, leader, &mut description[2..])?;
+    let members: Vec<u32> = description[2..].iter().map(|member| *member as u32).collect();
+    if let Some(member) = members.iter().find(|member| group.find_index(**member).is_some()) {
+        return Err(Error::new(ErrorClass::Comm, format!("world rank {member} is in both groups")));
+    }
+    output.write(confirm_and_create(local.handle, description[0], group, Some(session.create_group(members)))?)
+}
+
+pub fn merge_intercommunicator(_call: &Call, parent: Spanning, is_high: i32, output: Slot<Comm>) -> Result<()> {
+    parent.get_remote_group()?;
+    let mut choices = gather_choices(&parent, 0, (is_high != 0).into())?;
+    choices.sort_by_key(|choice| choice.key);
+    let group = get_session().create_group(choices.iter().map(|choice| choice.member).collect());
+    output.write(create_communicator(parent.handle, choices[0].context, group, None)?)
+}

@@ -1,0 +1,225 @@
+//! Communicators that span sites, and the functions that describe and free them.
+
+pub mod attribute;
+pub mod constructors;
+pub mod intercommunicator;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use farlink_collective::Group;
+use farlink_proto::RankSet;
+
+use crate::abi::{Comm, ErrorClass, GroupHandle, Slot, get_abi};
+use crate::call::{AnyCommunicator, Call, Spanning};
+use crate::collective;
+use crate::error::{Error, Result};
+use crate::group::{self, Similarity};
+use crate::handle_table::HandleTable;
+use crate::native;
+use crate::session::get_session;
+
+static COMMUNICATORS: HandleTable<Comm, Spanning> = HandleTable::new();
+
+/// A communicator with members at more than one site.
+pub struct Communicator {
+    /// The program's handle: a native intracommunicator of this site's part of `all_members`, in that order.
+    pub handle: Comm,
+    pub context: u64,
+    /// This process's group.
+    pub group: Group,
+    /// The other group of an intercommunicator.
+    pub remote_group: Option<Group>,
+    /// Both groups, in an order that is the same at every member.
+    pub all_members: Group,
+    pub member_set: Arc<RankSet>,
+    /// This process's rank in `group`.
+    pub rank: usize,
+    pub collectives: collective::State,
+    /// The native rank of each peer at this site, by peer rank.
+    native_ranks: Vec<Option<i32>>,
+    /// The peer rank of each member of `handle`. A member that is no peer never sends to this process.
+    peer_ranks: Vec<i32>,
+    has_native_peer: bool,
+    /// Whether the last wildcard probe found a message from another site.
+    has_probed_remote: AtomicBool,
+    /// The id of the thread that has begun to free the handle, or 0.
+    freeing_thread: AtomicUsize,
+}
+
+/// The way to a peer.
+pub enum Peer {
+    /// A rank in the native communicator.
+    Native(i32),
+    /// A world rank.
+    Endpoint(u32),
+}
+
+/// Returns the members of both groups. The group with the lower first world rank comes first.
+fn combine_groups(group: &Group, remote_group: Option<&Group>) -> Group {
+    let Some(remote_group) = remote_group else { return group.clone() };
+    let mut parts = [group.get_members(), remote_group.get_members()];
+    parts.sort_unstable();
+    get_session().create_group(parts.concat())
+}
+
+impl Communicator {
+    pub fn new(handle: Comm, context: u64, group: Group, remote_group: Option<Group>) -> Self {
+        let (session, all_members) = (get_session(), combine_groups(&group, remote_group.as_ref()));
+        let peers = remote_group.as_ref().unwrap_or(&group);
+        let (mut native_ranks, mut peer_ranks) = (vec![None; peers.get_size()], Vec::new());
+        for (native_rank, member) in (0..).zip(all_members.get_site_members(session.site)) {
+            let peer_rank = peers.find_index(*member).inspect(|index| native_ranks[*index] = Some(native_rank));
+            peer_ranks.push(peer_rank.map_or(get_abi().undefined, |index| index as i32));
+        }
+        let mut member_set = RankSet::default();
+        all_members.get_members().iter().for_each(|member| member_set.insert(*member));
+        let member_set = Arc::new(member_set);
+        Self {
+            handle,
+            context,
+            rank: group.find_index(session.rank).expect("a process is a member of its communicators"),
+            collectives: collective::State::new(context, member_set.clone()),
+            has_native_peer: native_ranks.iter().any(Option::is_some),
+            group,
+            remote_group,
+            all_members,
+            member_set,
+            native_ranks,
+            peer_ranks,
+            has_probed_remote: AtomicBool::new(false),
+            freeing_thread: AtomicUsize::new(0),
+        }
+    }
+
+    /// Makes the program's calls with the handle reach this communicator.
+    pub fn register(self) -> Spanning {
+        let communicator = Arc::new(self);
+        COMMUNICATORS.insert(communicator.handle, communicator.clone());
+        communicator
+    }
+
+    /// Returns the group that point-to-point ranks refer to.
+    pub fn get_peers(&self) -> &Group {
+        self.remote_group.as_ref().unwrap_or(&self.group)
+    }
+
+    #[inline]
+    pub fn find_peer(&self, rank: i32) -> Result<Peer> {
+        match self.native_ranks.get(rank as usize) {
+            Some(&Some(native_rank)) if !get_session().converts_messages() => Ok(Peer::Native(native_rank)),
+            _ => group::get_member(self.get_peers(), rank).map(Peer::Endpoint),
+        }
+    }
+
+    pub fn has_native_peer(&self) -> bool {
+        self.has_native_peer && !get_session().converts_messages()
+    }
+
+    /// Returns the rank of the peer with `world_rank`.
+    pub fn get_peer_rank(&self, world_rank: u32) -> i32 {
+        self.get_peers().find_index(world_rank).expect("only peers send in a communicator's context") as i32
+    }
+
+    pub fn translate_native_rank(&self, native_rank: i32) -> i32 {
+        self.peer_ranks.get(native_rank as usize).copied().unwrap_or(native_rank)
+    }
+
+    pub fn replace_probed_remote(&self, value: bool) -> bool {
+        self.has_probed_remote.swap(value, Ordering::Relaxed)
+    }
+
+    /// Returns the handle whose error handler applies to an operation, which may outlive the communicator.
+    pub fn get_error_target(&self) -> Comm {
+        if self.freeing_thread.load(Ordering::Relaxed) != 0 { get_abi().comm_world } else { self.handle }
+    }
+
+    fn get_remote_group(&self) -> Result<&Group> {
+        self.remote_group.as_ref().ok_or_else(|| Error::new(ErrorClass::Comm, "comm is not an intercommunicator"))
+    }
+}
+
+#[inline]
+pub fn find_communicator(handle: Comm) -> Option<Spanning> {
+    // During a free, the handle is valid in that thread's attribute callbacks. Other threads may see it reused.
+    COMMUNICATORS.find(handle).filter(|found| {
+        let id = found.freeing_thread.load(Ordering::Relaxed);
+        id == 0 || id == get_thread_id()
+    })
+}
+
+fn get_thread_id() -> usize {
+    thread_local!(static MARKER: u8 = const { 0 });
+    MARKER.with(|marker| std::ptr::from_ref(marker) as usize)
+}
+
+/// Returns the group and the remote group of any communicator, or `None` if it has a member outside the job.
+fn find_groups(comm: &AnyCommunicator) -> Result<Option<(Group, Option<Group>)>> {
+    if let Some(communicator) = &comm.spanning {
+        return Ok(Some((communicator.group.clone(), communicator.remote_group.clone())));
+    }
+    let convert_group = |handle: GroupHandle| {
+        group::find_members(handle).and_then(|members| group::free_native_group(handle).map(|()| members))
+    };
+    let Some(group) = convert_group(native::get_comm_group(comm.handle)?)? else { return Ok(None) };
+    if native::test_inter(comm.handle)? == 0 {
+        return Ok(Some((group, None)));
+    }
+    Ok(convert_group(native::get_remote_group(comm.handle)?)?.map(|remote_group| (group, Some(remote_group))))
+}
+
+pub fn get_size(_call: &Call, communicator: Spanning, size: Slot<i32>) -> Result<()> {
+    size.write(communicator.group.get_size() as i32)
+}
+
+pub fn get_rank(_call: &Call, communicator: Spanning, rank: Slot<i32>) -> Result<()> {
+    rank.write(communicator.rank as i32)
+}
+
+pub fn get_group(_call: &Call, communicator: Spanning, output: Slot<GroupHandle>) -> Result<()> {
+    output.write(group::create_handle(communicator.group.clone())?)
+}
+
+pub fn test_inter(_call: &Call, communicator: Spanning, flag: Slot<i32>) -> Result<()> {
+    flag.write(communicator.remote_group.is_some().into())
+}
+
+pub fn get_remote_size(_call: &Call, communicator: Spanning, size: Slot<i32>) -> Result<()> {
+    size.write(communicator.get_remote_group()?.get_size() as i32)
+}
+
+pub fn get_remote_group(_call: &Call, communicator: Spanning, output: Slot<GroupHandle>) -> Result<()> {
+    output.write(group::create_handle(communicator.get_remote_group()?.clone())?)
+}
+
+pub fn compare_communicators(
+    call: &Call,
+    first: AnyCommunicator,
+    second: AnyCommunicator,
+    result: Slot<i32>,
+) -> Result<()> {
+    // The native call checks the handles.
+    call.forward()?;
+    let similarity = match (first.spanning, second.spanning) {
+        (None, None) => return Ok(()),
+        _ if first.handle == second.handle => Similarity::Identical,
+        (Some(first), Some(second)) if first.remote_group.is_some() == second.remote_group.is_some() => {
+            let peers = group::compare_members(first.get_peers(), second.get_peers());
+            group::compare_members(&first.group, &second.group).max(peers).max(Similarity::Congruent)
+        }
+        _ => Similarity::Unequal,
+    };
+    result.write(similarity as i32)
+}
+
+pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
+    let Some(communicator) = find_communicator(handle.read()?) else { return call.forward() };
+    communicator.freeing_thread.store(get_thread_id(), Ordering::Relaxed);
+    call.forward().inspect_err(|_| communicator.freeing_thread.store(0, Ordering::Relaxed))?;
+    COMMUNICATORS.update(|entries| {
+        if entries.get(&communicator.handle).is_some_and(|entry| Arc::ptr_eq(entry, &communicator)) {
+            entries.remove(&communicator.handle);
+        }
+    });
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! Reads and writes the program's memory through a datatype.
+#![allow(unsafe_code)]
+
+use farlink_codec::{ByteOrder, Layout};
+use farlink_proto::{ReceiveBuffer, SendBuffer};
+
+use super::{Shape, get_type_map};
+use crate::abi::{Address, Datatype, ErrorClass};
+use crate::error::{Error, Result, check_count};
+
+/// `count` elements of a datatype in the program's memory.
+///
+/// The MPI standard obliges the program to keep the memory valid, and to leave it alone, until the operation completes.
+#[derive(Clone)]
+pub struct Buffer {
+    address: Address,
+    shape: Shape,
+    layout: Layout,
+}
+
+impl Buffer {
+    pub fn new(address: Address, count: i64, datatype: Datatype) -> Result<Self> {
+        let (count, map) = (check_count("count", count)?, get_type_map(datatype)?);
+        let shape = map.shape.repeat(count as u64, map.extent);
+        if address.0 == 0 && shape.get_size() > 0 && shape.find_contiguous_start() == Some(0) {
+            return Err(Error::new(ErrorClass::Buffer, "the buffer address is null"));
+        }
+        // A type without a layout is refused in jobs that need one.
+        let layout = map.layout.as_ref().ok().filter(|layout| layout.get_size() > 0);
+        Ok(Self { address, shape, layout: layout.map_or(Layout::BYTES, |layout| layout.get_period().clone()) })
+    }
+
+    /// Returns the packed size in bytes.
+    pub fn get_size(&self) -> u64 {
+        self.shape.get_size()
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Returns a packed copy in native byte order.
+    pub fn pack_bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.get_size() as usize];
+        self.read_range(0, &mut bytes);
+        bytes
+    }
+
+    /// Stores packed bytes in native byte order. Bytes beyond the buffer's size are ignored.
+    pub fn unpack_bytes(&self, bytes: &[u8]) {
+        self.store_range(0, bytes);
+    }
+
+    /// Returns a packed little-endian copy.
+    pub fn pack_portable(&self) -> Vec<u8> {
+        self.convert_portable(self.pack_bytes())
+    }
+
+    /// Stores packed little-endian bytes.
+    pub fn unpack_portable(&self, bytes: Vec<u8>) {
+        self.unpack_bytes(&self.convert_portable(bytes));
+    }
+
+    fn convert_portable(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        if ByteOrder::NATIVE == ByteOrder::Big {
+            self.layout.swap_bytes(0, &mut bytes);
+        }
+        bytes
+    }
+
+    fn locate_run(&self, displacement: i64) -> *mut u8 {
+        self.address.0.wrapping_add_signed(displacement as isize) as *mut u8
+    }
+
+    fn store_range(&self, offset: u64, mut source: &[u8]) {
+        let offset = offset.min(self.get_size());
+        let length = (source.len() as u64).min(self.get_size() - offset);
+        self.shape.visit_runs(offset, length, &mut |displacement, length| {
+            let (run, rest) = source.split_at(length);
+            // SAFETY: the run is part of the program's buffer.
+            unsafe { self.locate_run(displacement).copy_from_nonoverlapping(run.as_ptr(), length) };
+            source = rest;
+        });
+    }
+}
+
+impl SendBuffer for Buffer {
+    fn get_length(&self) -> u64 {
+        self.get_size()
+    }
+
+    fn read_range(&self, offset: u64, destination: &mut [u8]) {
+        let mut position = 0;
+        self.shape.visit_runs(offset, destination.len() as u64, &mut |displacement, length| {
+            let run = &mut destination[position..][..length];
+            // SAFETY: the run is part of the program's buffer.
+            unsafe { self.locate_run(displacement).copy_to_nonoverlapping(run.as_mut_ptr(), length) };
+            position += length;
+        });
+    }
+}
+
+/// In MPI, a receive consumes a message that is too long, and reports the truncation. So any length is accepted here.
+impl ReceiveBuffer for Buffer {
+    fn get_capacity(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn write_range(&mut self, offset: u64, source: &[u8]) {
+        self.store_range(offset, source);
+    }
+}

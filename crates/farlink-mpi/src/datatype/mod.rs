@@ -1,0 +1,93 @@
+//! Datatypes: their memory layout, buffers that pack them range by range, and `MPI_Pack`.
+//!
+//! In a job whose sites differ in byte order, packed data is little-endian, and so is every message of a spanning
+//! communicator. Typed and `MPI_PACKED` sends and receives then match in any combination.
+
+mod buffer;
+mod decode;
+mod shape;
+
+use std::sync::Arc;
+
+pub use buffer::Buffer;
+pub use decode::TypeMap;
+pub use shape::Shape;
+
+use crate::abi::{Address, Datatype, ErrorClass, Slot, get_abi};
+use crate::call::{Call, Count, Counts, Spanning};
+use crate::error::{Error, Result, check_count};
+use crate::handle_table::HandleTable;
+use crate::session::get_session;
+
+/// The datatypes that have crossed sites. Operations retain their own reference.
+static TYPE_MAPS: HandleTable<Datatype, Arc<TypeMap>> = HandleTable::new();
+
+/// Returns the description of `datatype`, or an error if its values cannot cross the sites of this job.
+pub fn get_type_map(datatype: Datatype) -> Result<Arc<TypeMap>> {
+    if let Some(map) = TYPE_MAPS.find(datatype) {
+        return Ok(map);
+    }
+    if datatype == get_abi().datatype_null {
+        return Err(Error::new(ErrorClass::Type, "datatype is MPI_DATATYPE_NULL"));
+    }
+    let (map, formats) = (Arc::new(TypeMap::decode(datatype)?), get_session().get_agreement());
+    if map.has_long_double && formats.long_doubles_differ {
+        let cause =
+            "the datatype contains MPI_LONG_DOUBLE or an extended Fortran real, whose format differs between the sites";
+        return Err(Error::new(ErrorClass::Type, cause));
+    }
+    if let (Err(error), true) = (&map.layout, formats.byte_orders_differ) {
+        return Err(Error::new(ErrorClass::Type, format!("cannot convert the datatype between byte orders: {error}")));
+    }
+    TYPE_MAPS.insert(datatype, map.clone());
+    Ok(map)
+}
+
+pub fn free_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
+    TYPE_MAPS.remove(datatype.read()?);
+    call.forward()
+}
+
+/// Returns the packed bytes that a native `MPI_Pack` or `MPI_Unpack` passes over in `call`.
+fn forward_and_locate(call: &Call, packed: Address, position: Counts) -> Result<Buffer> {
+    let start = check_count("position", position.read_at(0)?)?;
+    call.forward()?;
+    Buffer::new(Address(packed.0 + start), position.read_at(0)? - start as i64, get_abi().byte)
+}
+
+pub fn pack(
+    call: &Call,
+    input: Address,
+    count: Count,
+    datatype: Datatype,
+    output: Address,
+    _size: Count,
+    position: Counts,
+    _communicator: Spanning,
+) -> Result<()> {
+    // Natively, packed data is the concatenation of the values, in both implementations.
+    if !get_session().get_agreement().byte_orders_differ {
+        return call.forward();
+    }
+    let input = Buffer::new(input, count.0, datatype)?;
+    forward_and_locate(call, output, position)?.unpack_bytes(&input.pack_portable());
+    Ok(())
+}
+
+pub fn unpack(
+    call: &Call,
+    input: Address,
+    _size: Count,
+    position: Counts,
+    output: Address,
+    count: Count,
+    datatype: Datatype,
+    _communicator: Spanning,
+) -> Result<()> {
+    if !get_session().get_agreement().byte_orders_differ {
+        return call.forward();
+    }
+    let output = Buffer::new(output, count.0, datatype)?;
+    output.unpack_portable(forward_and_locate(call, input, position)?.pack_bytes());
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! Passes Farlink's errors to the program's error handlers.
+//!
+//! A handler of Farlink's stands in for `MPI_ERRORS_ARE_FATAL`, so that a native error also ends the other sites.
+#![allow(unsafe_code)]
+
+use std::ffi::CString;
+use std::sync::OnceLock;
+
+use crate::abi::{Comm, ErrorClass, ErrorHandler, Slot, get_abi};
+use crate::abort;
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::handle_table::HandleTable;
+use crate::native::{self, Variable};
+
+/// The most error codes with a text of their own. MPICH has room for 8,192, which the program shares.
+const MAX_CODE_COUNT: usize = 256;
+/// The length limit of an error string in Open MPI, which is the lower one.
+const MAX_TEXT_LENGTH: usize = 255;
+
+struct FatalHandler {
+    handler: ErrorHandler,
+    /// A communicator that keeps `MPI_ERRORS_ARE_FATAL`, from which the program gets counted references to it.
+    reference_source: Comm,
+}
+
+static FATAL_HANDLER: OnceLock<FatalHandler> = OnceLock::new();
+static ERROR_CODES: HandleTable<String, i32> = HandleTable::new();
+
+unsafe extern "C-unwind" fn handle_fatal_error(_comm: *const u8, code: *const i32) {
+    // SAFETY: the native library passes a pointer to the error code.
+    abort::abort_with_error("an MPI call", &Error::Reported(unsafe { *code }));
+}
+
+pub fn install_fatal_handler() -> Result<()> {
+    let abi = get_abi();
+    let reference_source = native::duplicate_comm(abi.comm_self)?;
+    native::set_error_handler(reference_source, abi.errors_are_fatal)?;
+    let handler = native::create_error_handler(handle_fatal_error)?;
+    FATAL_HANDLER.get_or_init(|| FatalHandler { handler, reference_source });
+    [abi.comm_world, abi.comm_self].into_iter().try_for_each(|comm| native::set_error_handler(comm, handler))
+}
+
+pub fn inherit_handler(parent: Comm, child: Comm) -> Result<()> {
+    let handler = native::get_error_handler(parent)?;
+    native::set_error_handler(child, handler)?;
+    native::free_error_handler(&mut Variable::new(handler))
+}
+
+/// Returns an error code whose class and string describe `error`.
+pub fn get_error_code(function: &str, error: &Error) -> i32 {
+    let (class, cause) = match error {
+        Error::Reported(code) => return *code,
+        Error::Invalid { class, cause } => (class.get_code(), cause),
+        Error::Failed(cause) => (ErrorClass::Other.get_code(), cause),
+    };
+    let mut text = format!("farlink: {function}: {cause}");
+    text.truncate(text.floor_char_boundary(MAX_TEXT_LENGTH));
+    if let Some(code) = ERROR_CODES.find(text.clone()) {
+        return code;
+    }
+    let add_code = || {
+        let code = native::add_error_code(class).ok()?;
+        native::add_error_string(code, &CString::new(&*text).ok()?).ok().map(|()| code)
+    };
+    let code = (ERROR_CODES.update(|codes| codes.len()) < MAX_CODE_COUNT).then(add_code).flatten();
+    code.inspect(|code| ERROR_CODES.insert(text, *code)).unwrap_or(class)
+}
+
+/// Invokes the error handler of `comm` unless that has happened, and returns the error code.
+pub fn raise_error(function: &str, comm: Comm, error: Error) -> i32 {
+    if let Error::Reported(code) = error {
+        return code;
+    }
+    let is_fatal = |fatal: &FatalHandler| {
+        let handler = native::get_error_handler(comm)?;
+        native::free_error_handler(&mut Variable::new(handler)).map(|()| handler == fatal.handler)
+    };
+    if FATAL_HANDLER.get().is_none_or(|fatal| is_fatal(fatal).unwrap_or(true)) {
+        abort::abort_with_error(function, &error);
+    }
+    let code = get_error_code(function, &error);
+    // MPICH returns the code itself.
+    let _ = native::call_error_handler(comm, code);
+    code
+}
+
+pub fn set_handler(call: &Call, comm: Comm, handler: ErrorHandler) -> Result<()> {
+    match FATAL_HANDLER.get() {
+        Some(fatal) if handler == get_abi().errors_are_fatal => native::set_error_handler(comm, fatal.handler),
+        _ => call.forward(),
+    }
+}
+
+pub fn get_handler(call: &Call, _comm: Comm, output: Slot<ErrorHandler>) -> Result<()> {
+    call.forward()?;
+    match FATAL_HANDLER.get() {
+        Some(fatal) if output.read()? == fatal.handler => {
+            native::free_error_handler(&mut Variable::new(fatal.handler))?;
+            output.write(native::get_error_handler(fatal.reference_source)?)
+        }
+        _ => Ok(()),
+    }
+}

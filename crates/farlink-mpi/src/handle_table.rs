@@ -1,0 +1,47 @@
+//! Farlink's state for native handles.
+
+use std::hash::Hash;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+/// A map that is shared between threads. A look-up in an empty table takes no lock.
+pub struct HandleTable<K, V> {
+    entries: Mutex<FxHashMap<K, V>>,
+    is_empty: AtomicBool,
+}
+
+impl<K: Eq + Hash, V: Clone> HandleTable<K, V> {
+    pub const fn new() -> Self {
+        Self { entries: Mutex::new(FxHashMap::with_hasher(FxBuildHasher)), is_empty: AtomicBool::new(true) }
+    }
+
+    /// A handle reaches another thread only through the program's own synchronization, so relaxed order suffices.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.is_empty.load(Ordering::Relaxed)
+    }
+
+    #[inline]
+    pub fn find(&self, handle: K) -> Option<V> {
+        if self.is_empty() { None } else { self.entries.lock().get(&handle).cloned() }
+    }
+
+    pub fn insert(&self, handle: K, value: V) {
+        self.update(|entries| entries.insert(handle, value));
+    }
+
+    /// Call this before the native handle is freed: another thread may be given the same handle at once.
+    #[inline]
+    pub fn remove(&self, handle: K) -> Option<V> {
+        if self.is_empty() { None } else { self.update(|entries| entries.remove(&handle)) }
+    }
+
+    pub fn update<T>(&self, change: impl FnOnce(&mut FxHashMap<K, V>) -> T) -> T {
+        let mut entries = self.entries.lock();
+        let result = change(&mut entries);
+        self.is_empty.store(entries.is_empty(), Ordering::Relaxed);
+        result
+    }
+}

@@ -1,0 +1,185 @@
+//! `MPI_Sendrecv` and its variants.
+
+use super::{Data, Route, STANDARD, post_receive, post_send, route_receive, route_send};
+use crate::abi::{Address, Datatype, Request, Slot, get_abi};
+use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
+use crate::error::{Error, Result};
+use crate::request::progress::{has_background_work, wait_operation};
+use crate::request::{self, Completion, Operation};
+
+/// One side of an exchange.
+#[derive(Clone, Copy)]
+struct Side {
+    data: Data,
+    rank: i32,
+    tag: i32,
+}
+
+struct Exchange {
+    /// The receive and the send, each with its completion once it has one.
+    operations: [(Box<dyn Operation>, Option<Completion>); 2],
+    /// The outgoing bytes of an exchange in place.
+    _packed: Vec<u8>,
+}
+
+impl Exchange {
+    fn post(mut outgoing: Side, incoming: Side, comm: &AnyCommunicator, is_in_place: bool) -> Result<Self> {
+        route_send(comm, outgoing.rank, outgoing.tag)?;
+        let mut packed = Vec::new();
+        if is_in_place {
+            let buffer = outgoing.data.to_buffer()?;
+            let is_converted = comm.spanning.is_some() && crate::session::get_session().converts_messages();
+            packed = if is_converted { buffer.pack_portable() } else { buffer.pack_bytes() };
+            outgoing.data = Data {
+                address: Address(packed.as_ptr() as usize),
+                count: packed.len() as i64,
+                datatype: get_abi().packed,
+            };
+        }
+        let mut receive = post_receive(incoming.data, incoming.rank, incoming.tag, comm)?;
+        let send = post_send(STANDARD, outgoing.data, outgoing.rank, outgoing.tag, comm, false).inspect_err(|_| {
+            receive.cancel();
+            wait_operation(&mut *receive);
+        })?;
+        Ok(Self { operations: [(receive, None), (send, None)], _packed: packed })
+    }
+}
+
+impl Operation for Exchange {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        let [(receive, received), (send, sent)] = &mut self.operations;
+        if sent.is_none() {
+            *sent = send.poll_completion();
+            if received.is_none() && sent.as_ref().is_some_and(|sent| sent.result.is_err()) {
+                receive.cancel();
+            }
+        }
+        if received.is_none() {
+            *received = receive.poll_completion();
+        }
+        let (received, sent) = (received.as_ref()?, sent.as_ref()?);
+        Some(Completion { status: received.status, result: received.result.clone().and(sent.result.clone()) })
+    }
+
+    fn find_stall(&self) -> Option<Error> {
+        let [(receive, _), (_, sent)] = &self.operations;
+        sent.as_ref().and_then(|_| receive.find_stall())
+    }
+
+    fn needs_polling(&self) -> bool {
+        true
+    }
+
+    fn has_native_part(&self) -> bool {
+        self.operations.iter().any(|(operation, _)| operation.has_native_part())
+    }
+}
+
+/// `peer_indexes` are the positions of the destination and the source among the call's arguments.
+fn run_exchange(
+    call: &Call,
+    [outgoing, incoming]: [Side; 2],
+    peer_indexes: [usize; 2],
+    comm: &AnyCommunicator,
+    status: Statuses,
+    is_in_place: bool,
+) -> Result<()> {
+    match (route_send(comm, outgoing.rank, outgoing.tag)?, route_receive(comm, incoming.rank, incoming.tag)?) {
+        (Route::Native(destination), Route::Native(source)) if !has_background_work() => {
+            let result = call.forward_with_ranks(peer_indexes, [destination, source]);
+            if source == incoming.rank { result } else { status.replace_source(incoming.rank).and(result) }
+        }
+        _ => {
+            let completion = wait_operation(&mut Exchange::post(outgoing, incoming, comm, is_in_place)?);
+            status.write(completion.status).and(completion.result)
+        }
+    }
+}
+
+fn create_request(
+    [outgoing, incoming]: [Side; 2],
+    communicator: Spanning,
+    output: Slot<Request>,
+    is_in_place: bool,
+) -> Result<()> {
+    let operation = Exchange::post(outgoing, incoming, &communicator.clone().into(), is_in_place)?;
+    request::create_request(communicator, Box::new(operation), output)
+}
+
+fn describe_side(address: Address, count: Count, datatype: Datatype, rank: i32, tag: i32) -> Side {
+    Side { data: Data::new(address, count, datatype), rank, tag }
+}
+
+pub fn exchange(
+    call: &Call,
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    destination: i32,
+    send_tag: i32,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    source: i32,
+    receive_tag: i32,
+    comm: AnyCommunicator,
+    status: Statuses,
+) -> Result<()> {
+    let outgoing = describe_side(input, input_count, input_type, destination, send_tag);
+    let incoming = describe_side(output, output_count, output_type, source, receive_tag);
+    run_exchange(call, [outgoing, incoming], [3, 8], &comm, status, false)
+}
+
+pub fn start_exchange(
+    _call: &Call,
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    destination: i32,
+    send_tag: i32,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    source: i32,
+    receive_tag: i32,
+    communicator: Spanning,
+    request: Slot<Request>,
+) -> Result<()> {
+    let outgoing = describe_side(input, input_count, input_type, destination, send_tag);
+    let incoming = describe_side(output, output_count, output_type, source, receive_tag);
+    create_request([outgoing, incoming], communicator, request, false)
+}
+
+pub fn exchange_in_place(
+    call: &Call,
+    address: Address,
+    count: Count,
+    datatype: Datatype,
+    destination: i32,
+    send_tag: i32,
+    source: i32,
+    receive_tag: i32,
+    comm: AnyCommunicator,
+    status: Statuses,
+) -> Result<()> {
+    let sides = [(destination, send_tag), (source, receive_tag)]
+        .map(|(rank, tag)| describe_side(address, count, datatype, rank, tag));
+    run_exchange(call, sides, [3, 5], &comm, status, true)
+}
+
+pub fn start_exchange_in_place(
+    _call: &Call,
+    address: Address,
+    count: Count,
+    datatype: Datatype,
+    destination: i32,
+    send_tag: i32,
+    source: i32,
+    receive_tag: i32,
+    communicator: Spanning,
+    request: Slot<Request>,
+) -> Result<()> {
+    let sides = [(destination, send_tag), (source, receive_tag)]
+        .map(|(rank, tag)| describe_side(address, count, datatype, rank, tag));
+    create_request(sides, communicator, request, true)
+}

@@ -1,0 +1,232 @@
+//! Probes and matched probes.
+
+use std::sync::Arc;
+
+use farlink_proto::Envelope;
+use farlink_runtime::ClaimedMessage;
+
+use super::transfer::Receive;
+use super::{Data, Route, STANDARD, create_pattern, native_calls, route_receive};
+use crate::abi::{Address, Datatype, Message, Request, Slot, Status, get_abi};
+use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
+use crate::datatype::Buffer;
+use crate::error::Result;
+use crate::handle_table::HandleTable;
+use crate::native::{self, Variable};
+use crate::request;
+use crate::request::progress::{self, has_background_work, wait_operation};
+use crate::session::get_session;
+
+#[derive(Clone)]
+enum Entry {
+    /// A native message, with the rank that its receive must report as the source.
+    Source(i32),
+    Claimed(Spanning, Arc<ClaimedMessage>),
+}
+
+static MESSAGES: HandleTable<Message, Entry> = HandleTable::new();
+
+/// Returns a new handle for a claimed message: that of an empty native message from this process to itself.
+fn create_placeholder() -> Result<Message> {
+    const TAG: i32 = 1;
+    let (comm, empty) = (get_session().private_self, Data { address: Address(0), count: 0, datatype: get_abi().byte });
+    native::free_request(&mut Variable::new(native_calls::start_send(STANDARD, empty, 0, TAG, comm)?))?;
+    loop {
+        if let (1.., message, _) = native::claim_message(0, TAG, comm)? {
+            return Ok(message);
+        }
+    }
+}
+
+/// A finalized sender is an error only if the probe would otherwise wait forever.
+fn convert_result<T>(
+    result: std::result::Result<Option<T>, farlink_proto::Error>,
+    may_stall: bool,
+) -> Result<Option<T>> {
+    match result {
+        Err(farlink_proto::Error::PeerFinalized { .. }) if !may_stall => Ok(None),
+        result => Ok(result?),
+    }
+}
+
+/// Looks once for a message. With `output`, removes it from matching and writes its handle.
+fn find_message(
+    route: Route,
+    source: i32,
+    tag: i32,
+    comm: &AnyCommunicator,
+    output: Option<Slot<Message>>,
+    is_blocking: bool,
+) -> Result<Option<Status>> {
+    let find_native = |rank: i32, translate: &dyn Fn(i32) -> i32| -> Result<Option<Status>> {
+        let (flag, message, native_status) = match output {
+            Some(_) => native::claim_message(rank, tag, comm.handle)?,
+            None => native::probe_message(rank, tag, comm.handle)
+                .map(|(flag, status)| (flag, get_abi().message_null, status))?,
+        };
+        let Some(status) = (flag != 0).then(|| native_status.map_source(translate)) else { return Ok(None) };
+        if let Some(output) = output {
+            output.write(message)?;
+            if status.get_source() != native_status.get_source() {
+                MESSAGES.insert(message, Entry::Source(status.get_source()));
+            }
+        }
+        Ok(Some(status))
+    };
+    let find_remote = |communicator: &Spanning, rank: Option<u32>| -> Result<Option<Status>> {
+        let (endpoint, pattern) = (&get_session().endpoint, create_pattern(communicator, rank, tag));
+        let group = rank.is_none().then_some(&*communicator.member_set);
+        let describe = |envelope: Envelope| {
+            Status::new(communicator.get_peer_rank(envelope.source), envelope.tag as i32, envelope.length)
+        };
+        let may_stall = is_blocking && matches!(route, Route::Endpoint(..));
+        let Some(output) = output else {
+            return Ok(convert_result(endpoint.probe_message(&pattern, group), may_stall)?.map(describe));
+        };
+        let Some(message) = convert_result(endpoint.claim_message(&pattern, group), may_stall)? else {
+            return Ok(None);
+        };
+        let (handle, status) = (create_placeholder()?, describe(message.get_envelope()));
+        MESSAGES.insert(handle, Entry::Claimed(communicator.clone(), Arc::new(message)));
+        output.write(handle).map(|()| Some(status))
+    };
+    match route {
+        Route::Native(rank) => find_native(rank, &|native| if rank == source { native } else { source }),
+        Route::Endpoint(communicator, rank) => find_remote(communicator, rank),
+        Route::Both(communicator) => {
+            let local = find_native(source, &|rank| communicator.translate_native_rank(rank))?;
+            let remote = if local.is_none() { find_remote(communicator, None)? } else { None };
+            communicator.replace_probed_remote(remote.is_some() && output.is_none());
+            Ok(local.or(remote))
+        }
+    }
+}
+
+/// Serves the four probes. `flag` is `None` for the blocking ones.
+fn run_probe(
+    call: &Call,
+    source: i32,
+    tag: i32,
+    comm: AnyCommunicator,
+    flag: Option<Slot<i32>>,
+    output: Option<Slot<Message>>,
+    status: Statuses,
+) -> Result<()> {
+    let route = route_receive(&comm, source, tag)?;
+    if matches!(route, Route::Native(rank) if rank == source) && !has_background_work() {
+        return call.forward();
+    }
+    let poll = || find_message(route, source, tag, &comm, output, flag.is_none()).transpose();
+    let found = match flag {
+        None => Some(progress::wait_until(!matches!(route, Route::Endpoint(..)), poll)),
+        Some(_) => progress::test_once(poll),
+    };
+    flag.map_or(Ok(()), |flag| flag.write(matches!(found, Some(Ok(_))).into()))?;
+    match found {
+        Some(found) => status.write(found?),
+        None => output.map_or(Ok(()), |output| output.write(get_abi().message_null)),
+    }
+}
+
+pub fn wait_for_message(call: &Call, source: i32, tag: i32, comm: AnyCommunicator, status: Statuses) -> Result<()> {
+    run_probe(call, source, tag, comm, None, None, status)
+}
+
+pub fn test_for_message(
+    call: &Call,
+    source: i32,
+    tag: i32,
+    comm: AnyCommunicator,
+    flag: Slot<i32>,
+    status: Statuses,
+) -> Result<()> {
+    run_probe(call, source, tag, comm, Some(flag), None, status)
+}
+
+pub fn wait_and_claim(
+    call: &Call,
+    source: i32,
+    tag: i32,
+    comm: AnyCommunicator,
+    message: Slot<Message>,
+    status: Statuses,
+) -> Result<()> {
+    run_probe(call, source, tag, comm, None, Some(message), status)
+}
+
+pub fn test_and_claim(
+    call: &Call,
+    source: i32,
+    tag: i32,
+    comm: AnyCommunicator,
+    flag: Slot<i32>,
+    message: Slot<Message>,
+    status: Statuses,
+) -> Result<()> {
+    run_probe(call, source, tag, comm, Some(flag), Some(message), status)
+}
+
+/// Starts the receive of a claimed message, and frees its handle.
+fn post_claimed(
+    call: &Call,
+    data: Data,
+    handle: Slot<Message>,
+    communicator: &Spanning,
+    message: Arc<ClaimedMessage>,
+) -> Result<Receive> {
+    call.set_error_target(communicator.get_error_target());
+    let placeholder = handle.read()?;
+    let buffer: Buffer = data
+        .to_buffer()
+        .inspect_err(|_| MESSAGES.insert(placeholder, Entry::Claimed(communicator.clone(), message.clone())))?;
+    native::receive_claimed(Address(0), 0, get_abi().byte, &mut Variable::new(placeholder))?;
+    handle.write(get_abi().message_null)?;
+    Ok(Receive::post_claimed(buffer, &message, communicator))
+}
+
+pub fn receive_claimed(
+    call: &Call,
+    address: Address,
+    count: Count,
+    datatype: Datatype,
+    handle: Slot<Message>,
+    status: Statuses,
+) -> Result<()> {
+    match MESSAGES.remove(handle.read()?) {
+        None => call.forward(),
+        Some(Entry::Source(source)) => {
+            let result = call.forward();
+            status.replace_source(source).and(result)
+        }
+        Some(Entry::Claimed(communicator, message)) => {
+            let completion = wait_operation(&mut post_claimed(
+                call,
+                Data::new(address, count, datatype),
+                handle,
+                &communicator,
+                message,
+            )?);
+            status.write(completion.status).and(completion.result)
+        }
+    }
+}
+
+pub fn start_claimed_receive(
+    call: &Call,
+    address: Address,
+    count: Count,
+    datatype: Datatype,
+    handle: Slot<Message>,
+    output: Slot<Request>,
+) -> Result<()> {
+    match MESSAGES.remove(handle.read()?) {
+        None => call.forward(),
+        Some(Entry::Source(source)) => {
+            call.forward().and_then(|()| output.read()).map(|request| request::set_source(request, source))
+        }
+        Some(Entry::Claimed(communicator, message)) => {
+            let receive = post_claimed(call, Data::new(address, count, datatype), handle, &communicator, message)?;
+            request::create_request(communicator, Box::new(receive), output)
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Sends and receives on Farlink's endpoint.
+
+use std::sync::Arc;
+
+use farlink_codec::Layout;
+use farlink_proto::{MatchGate, Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest};
+use farlink_runtime::{ClaimedMessage, Request};
+
+use super::{BUFFERED, SYNCHRONOUS, create_pattern};
+use crate::abi::{ErrorClass, Status};
+use crate::call::Spanning;
+use crate::datatype::Buffer;
+use crate::error::{Error, Result};
+use crate::request::progress::wait_until;
+use crate::request::{Completion, Operation};
+use crate::session::get_session;
+
+pub struct Send {
+    request: Request,
+    mode: SendMode,
+}
+
+impl Send {
+    /// Sends to the world rank `destination`.
+    pub fn post(
+        mode: usize,
+        buffer: Buffer,
+        destination: u32,
+        tag: i32,
+        communicator: &Spanning,
+        is_blocking: bool,
+    ) -> Result<Box<dyn Operation>> {
+        let session = get_session();
+        let layout =
+            if session.get_agreement().byte_orders_differ { Layout::BYTES } else { buffer.get_layout().clone() };
+        let buffer: Box<dyn SendBuffer> = match mode {
+            _ if session.converts_messages() => Box::new(buffer.pack_portable()),
+            BUFFERED => Box::new(buffer.pack_bytes()),
+            _ => Box::new(buffer),
+        };
+        let send_mode = match mode {
+            SYNCHRONOUS => SendMode::Synchronous,
+            _ if is_blocking && mode != BUFFERED => SendMode::Blocking,
+            _ => SendMode::Standard,
+        };
+        let (context, tag) = (communicator.context, tag as u32);
+        let request =
+            session.endpoint.post_send(SendRequest { destination, context, tag, layout, mode: send_mode, buffer });
+        let mut send = Self { request, mode: send_mode };
+        // A buffered send continues without an owner. The next operation with the peer reports a later failure.
+        Ok(if mode == BUFFERED {
+            Box::new(send.poll_completion().unwrap_or_else(|| Ok(()).into()))
+        } else {
+            Box::new(send)
+        })
+    }
+}
+
+impl Operation for Send {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        let result = match self.request.is_complete().then(|| self.request.take_completion())??.result {
+            // Native libraries let a program finalize with messages that it has not received.
+            Err(farlink_proto::Error::PeerFinalized { .. }) if self.mode != SendMode::Synchronous => Ok(()),
+            result => result.map(drop).map_err(Error::from),
+        };
+        Some(result.into())
+    }
+}
+
+pub struct Receive {
+    request: Request,
+    buffer: Buffer,
+    communicator: Spanning,
+    /// The error of a receive whose senders have all finalized.
+    stall: Option<Error>,
+    is_cancelled: bool,
+}
+
+impl Receive {
+    /// Receives from the world rank `source`, or from any member.
+    pub fn post(
+        buffer: Buffer,
+        source: Option<u32>,
+        tag: i32,
+        communicator: &Spanning,
+        gate: Option<Arc<dyn MatchGate>>,
+    ) -> Self {
+        let (pattern, group) =
+            (create_pattern(communicator, source, tag), source.is_none().then(|| communicator.member_set.clone()));
+        Self::start(buffer, communicator, |buffer| {
+            get_session().endpoint.post_receive(ReceiveRequest { pattern, group, gate, buffer })
+        })
+    }
+
+    pub fn post_claimed(buffer: Buffer, message: &ClaimedMessage, communicator: &Spanning) -> Self {
+        Self::start(buffer, communicator, |buffer| get_session().endpoint.post_claimed_receive(message, buffer))
+    }
+
+    fn start(buffer: Buffer, communicator: &Spanning, post: impl FnOnce(Box<dyn ReceiveBuffer>) -> Request) -> Self {
+        // The sender's chunks may end inside a value of the receiver's type, so conversion needs the whole message.
+        let request =
+            post(if get_session().converts_messages() { Box::new(Vec::new()) } else { Box::new(buffer.clone()) });
+        Self { request, buffer, communicator: communicator.clone(), stall: None, is_cancelled: false }
+    }
+}
+
+impl Operation for Receive {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        let create_cancelled = || Completion { status: Status::create_cancelled(), result: Ok(()) };
+        if self.stall.is_some() {
+            return self.is_cancelled.then(create_cancelled);
+        }
+        let completion = self.request.is_complete().then(|| self.request.take_completion())??;
+        let envelope = match completion.result {
+            Ok(envelope) => envelope,
+            Err(farlink_proto::Error::Cancelled) => return Some(create_cancelled()),
+            Err(error @ farlink_proto::Error::PeerFinalized { .. }) => {
+                self.stall = Some(error.into());
+                return self.is_cancelled.then(create_cancelled);
+            }
+            Err(error) => return Some(Err(error.into()).into()),
+        };
+        if let Ok(bytes) = completion.buffer.downcast::<Vec<u8>>() {
+            self.buffer.unpack_portable(*bytes);
+        }
+        let (source, capacity) = (self.communicator.get_peer_rank(envelope.source), self.buffer.get_size());
+        let result = if envelope.length <= capacity {
+            Ok(())
+        } else {
+            let (tag, length) = (envelope.tag, envelope.length);
+            let cause = format!(
+                "the message from rank {source} with tag {tag} has {length} bytes, but the receive buffer holds {capacity}"
+            );
+            Err(Error::new(ErrorClass::Truncate, cause))
+        };
+        Some(Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result })
+    }
+
+    fn cancel(&mut self) {
+        self.is_cancelled = true;
+        get_session().endpoint.cancel_receive(&self.request);
+    }
+
+    fn find_stall(&self) -> Option<Error> {
+        self.stall.clone()
+    }
+
+    fn needs_polling(&self) -> bool {
+        get_session().converts_messages()
+    }
+}
+
+/// Sends an internal message to any world rank, without waiting.
+pub fn send_bytes(destination: u32, context: u64, tag: u32, bytes: Vec<u8>) {
+    let request = SendRequest {
+        destination,
+        context,
+        tag,
+        layout: Layout::BYTES,
+        mode: SendMode::Standard,
+        buffer: Box::new(bytes),
+    };
+    get_session().endpoint.post_send(request);
+}
+
+/// Waits for an internal message.
+pub fn receive_bytes(pattern: Pattern) -> Result<Vec<u8>> {
+    let request = get_session().endpoint.post_receive(ReceiveRequest {
+        pattern,
+        group: None,
+        gate: None,
+        buffer: Box::new(Vec::new()),
+    });
+    let completion = wait_until(false, || request.take_completion());
+    completion.result?;
+    Ok(*completion.buffer.downcast().expect("the endpoint returns the posted buffer"))
+}

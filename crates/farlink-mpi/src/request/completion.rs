@@ -1,0 +1,331 @@
+//! The Wait and Test functions, over any mixture of native requests and Farlink's own.
+
+use std::sync::Arc;
+
+use super::progress::{self, has_background_work};
+use super::{Completion, Entry, OwnRequest, REQUESTS};
+use crate::abi::{Array, ErrorClass, Request, Slot, Status, get_abi};
+use crate::call::{Call, Statuses};
+use crate::error::{Error, Result, check_count};
+use crate::native::{Variable, declare_functions};
+use crate::session::get_session;
+
+declare_functions! {
+    fn wait_native_any = Waitany(count: i32, requests: &mut Array<Request>, index: &mut Array<i32>, status: &mut Array<Status>);
+    fn test_native_any = Testany(count: i32, requests: &mut Array<Request>, index: &mut Array<i32>, flag: &mut Variable<i32>, status: &mut Array<Status>);
+    fn wait_native_all = Waitall(count: i32, requests: &mut Array<Request>, statuses: &mut Array<Status>);
+    fn test_native_all = Testall(count: i32, requests: &mut Array<Request>, flag: &mut Variable<i32>, statuses: &mut Array<Status>);
+    fn wait_native_some = Waitsome(count: i32, requests: &mut Array<Request>, completed: &mut Variable<i32>, indexes: &mut Array<i32>, statuses: &mut Array<Status>);
+    fn test_native_some = Testsome(count: i32, requests: &mut Array<Request>, completed: &mut Variable<i32>, indexes: &mut Array<i32>, statuses: &mut Array<Status>);
+}
+
+/// The requests that a call completes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Selection {
+    Any,
+    All,
+    Some,
+}
+
+/// The completed requests, with their indexes. It is empty if no request was active.
+type Completions = Vec<(usize, Completion)>;
+
+/// The request array of one call.
+struct Batch<'a> {
+    call: &'a Call<'a>,
+    selection: Selection,
+    handles: Slot<'a, Request>,
+    /// Farlink's requests, with their indexes.
+    own: Vec<(usize, Arc<OwnRequest>)>,
+    /// The number of leading requests in `own` that are known not to be pending.
+    finished_count: usize,
+    /// The other requests that are not null, and for each its index and the source that it must report.
+    native: Array<Request>,
+    native_entries: Vec<(usize, Option<i32>)>,
+    native_statuses: Array<Status>,
+    native_indexes: Array<i32>,
+}
+
+impl<'a> Batch<'a> {
+    /// Returns `None` if the native library can serve the call by itself.
+    #[inline]
+    fn collect(call: &'a Call, selection: Selection, count: i32, handles: Slot<'a, Request>) -> Result<Option<Self>> {
+        if REQUESTS.is_empty() && !has_background_work() {
+            return Ok(None);
+        }
+        let values = handles.read_all(check_count("count", count)?)?;
+        let (mut own, mut native_entries) = (Vec::new(), Vec::new());
+        REQUESTS.update(|entries| {
+            for (index, handle) in values.iter().enumerate().filter(|(_, handle)| **handle != get_abi().request_null) {
+                match entries.get(handle) {
+                    Some(Entry::Own(request)) => own.push((index, request.clone())),
+                    // The native library may free the handle. `restore_handles` registers it again otherwise.
+                    Some(&Entry::Source(source)) => {
+                        native_entries.push((index, entries.remove(handle).and(Some(source))))
+                    }
+                    None => native_entries.push((index, None)),
+                }
+            }
+        });
+        if own.is_empty() && native_entries.iter().all(|(_, source)| source.is_none()) && !has_background_work() {
+            return Ok(None);
+        }
+        let native = Array::from_values(native_entries.iter().map(|(index, _)| values[*index]));
+        let (native_statuses, native_indexes) = (Array::new(native_entries.len()), Array::new(native_entries.len()));
+        Ok(Some(Self {
+            call,
+            selection,
+            handles,
+            own,
+            finished_count: 0,
+            native,
+            native_entries,
+            native_statuses,
+            native_indexes,
+        }))
+    }
+
+    /// Completes the selected requests. Returns `None` if they are pending, unless `is_blocking`.
+    fn complete(mut self, is_blocking: bool) -> Result<Option<Completions>> {
+        if self.selection != Selection::All {
+            self.own.retain(|(_, request)| !request.is_inactive());
+        }
+        let result = if !is_blocking {
+            progress::test_once(|| self.poll_requests(false))
+        } else {
+            let has_native_part =
+                !self.native_entries.is_empty() || self.own.iter().any(|(_, request)| request.has_native_part());
+            progress::wait_until(has_native_part, || self.poll_requests(true).transpose()).map(Some)
+        };
+        self.restore_handles()?;
+        result
+    }
+
+    fn poll_requests(&mut self, is_blocking: bool) -> Result<Option<Completions>> {
+        if self.selection == Selection::All {
+            return self.poll_all(is_blocking);
+        }
+        let limit = if self.selection == Selection::Any { 1 } else { usize::MAX };
+        let ready = self.own.iter().filter(|(_, request)| !request.poll_is_pending()).take(limit);
+        let mut completions =
+            ready.map(|(index, request)| self.retire_own(*index, request)).collect::<Result<Completions>>()?;
+        if completions.len() == limit {
+            return Ok(Some(completions));
+        }
+        let native = self.poll_native(is_blocking && self.own.is_empty())?;
+        let is_inactive = self.own.is_empty() && native.is_some();
+        let is_stalled = |(_, request): &(usize, Arc<OwnRequest>)| request.find_stall().is_some();
+        if is_blocking
+            && completions.is_empty()
+            && native.as_ref().is_some_and(Vec::is_empty)
+            && self.own.iter().all(is_stalled)
+        {
+            // The next poll reports it.
+            self.own.first().map(|(_, request)| request.fail_if_stalled());
+        }
+        completions.extend(native.into_iter().flatten());
+        Ok((is_inactive || !completions.is_empty()).then_some(completions))
+    }
+
+    fn poll_all(&mut self, is_blocking: bool) -> Result<Option<Completions>> {
+        self.finished_count += self.own[self.finished_count..]
+            .iter()
+            .take_while(|(_, request)| !request.poll_is_pending() || is_blocking && request.fail_if_stalled())
+            .count();
+        let is_finished = self.finished_count == self.own.len();
+        // After a verdict, the other requests may never complete: their peers have got errors too.
+        let has_failed = |(_, request): &(usize, Arc<OwnRequest>)| {
+            !request.poll_is_pending() && matches!(request.get_completion().result, Err(Error::Failed(_)))
+        };
+        let is_failed = get_session().has_verdict() && self.own.iter().any(has_failed);
+        let native = if is_finished || is_failed { self.poll_native(is_blocking && !is_failed)? } else { None };
+        let create_pending = |index: usize| (index, Err(Error::Reported(ErrorClass::Pending.get_code())).into());
+        let mut completions = match native {
+            Some(completions) => completions,
+            None if is_failed => self.native_entries.iter().map(|(index, _)| create_pending(*index)).collect(),
+            None => return Ok(None),
+        };
+        for (index, request) in &self.own {
+            let is_pending = is_failed && request.poll_is_pending();
+            completions.push(if is_pending { create_pending(*index) } else { self.retire_own(*index, request)? });
+        }
+        Ok(Some(completions))
+    }
+
+    fn retire_own(&self, index: usize, request: &OwnRequest) -> Result<(usize, Completion)> {
+        let (completion, handle) = request.retire(self.handles.read_at(index)?)?;
+        if completion.result.is_err() {
+            self.call.set_error_target(request.communicator.get_error_target());
+        }
+        self.handles.write_at(index, handle).map(|()| (index, completion))
+    }
+
+    /// Applies the selection to the native requests. `may_block` says that nothing else in this call is pending.
+    fn poll_native(&mut self, may_block: bool) -> Result<Option<Completions>> {
+        let count = self.native_entries.len() as i32;
+        if count == 0 {
+            return Ok(Some(Vec::new()));
+        }
+        let undefined = get_abi().undefined;
+        self.native_indexes.set(0, undefined);
+        let (requests, indexes, statuses) = (&mut self.native, &mut self.native_indexes, &mut self.native_statuses);
+        // A flag, or the number of completed requests.
+        let mut output = Variable::new(i32::from(self.selection != Selection::Some));
+        let result = match (self.selection, may_block && !has_background_work()) {
+            (Selection::Any, true) => wait_native_any(count, requests, indexes, statuses),
+            (Selection::Any, false) => test_native_any(count, requests, indexes, &mut output, statuses),
+            (Selection::All, true) => wait_native_all(count, requests, statuses),
+            (Selection::All, false) => test_native_all(count, requests, &mut output, statuses),
+            (Selection::Some, true) => wait_native_some(count, requests, &mut output, indexes, statuses),
+            (Selection::Some, false) => test_native_some(count, requests, &mut output, indexes, statuses),
+        };
+        if output.get() == 0 && result.is_ok() {
+            return Ok(None);
+        }
+        let completed_count = match self.selection {
+            Selection::Any => i32::from(indexes.get(0) != undefined),
+            Selection::All => count,
+            Selection::Some => output.get().max(0),
+        };
+        let create_completion = |position: usize| {
+            let entry_index = if self.selection == Selection::All { position } else { indexes.get(position) as usize };
+            let ((index, source), status) = (self.native_entries[entry_index], statuses.get(position));
+            let result = match &result {
+                Err(_) if self.selection != Selection::Any => crate::error::check_code(status.get_error()),
+                result => result.clone(),
+            };
+            (index, Completion { status: status.map_source(|native| source.unwrap_or(native)), result })
+        };
+        let completions: Completions = (0..completed_count as usize).map(create_completion).collect();
+        match result {
+            Err(error) if completions.iter().all(|(_, completion)| completion.result.is_ok()) => Err(error),
+            _ => Ok(Some(completions)),
+        }
+    }
+
+    fn restore_handles(&self) -> Result<()> {
+        for (handle, (index, source)) in self.native.iter_values().zip(&self.native_entries) {
+            self.handles.write_at(*index, handle)?;
+            if let (Some(source), true) = (source, handle != get_abi().request_null) {
+                super::set_source(handle, *source);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Serves the calls that return one status. `flag` is `None` for a Wait.
+fn complete_any(
+    call: &Call,
+    count: i32,
+    handles: Slot<Request>,
+    index: Option<Slot<i32>>,
+    flag: Option<Slot<i32>>,
+    status: Statuses,
+) -> Result<()> {
+    let Some(batch) = Batch::collect(call, Selection::Any, count, handles)? else { return call.forward() };
+    let completions = batch.complete(flag.is_none())?;
+    flag.map_or(Ok(()), |flag| flag.write(completions.is_some().into()))?;
+    let completion = completions.map(|mut completions| completions.pop());
+    let completed_index =
+        completion.as_ref().and_then(Option::as_ref).map_or(get_abi().undefined, |(index, _)| *index as i32);
+    index.map_or(Ok(()), |index| index.write(completed_index))?;
+    match completion {
+        None => Ok(()),
+        Some(None) => status.write(Status::create_empty()),
+        Some(Some((_, completion))) => status.write(completion.status).and(completion.result),
+    }
+}
+
+/// Writes each status at its position, and invokes the error handler at most once.
+fn write_statuses(
+    call: &Call,
+    completions: impl Iterator<Item = (usize, Completion)>,
+    statuses: Statuses,
+) -> Result<()> {
+    let (mut has_error, mut unreported) = (false, None);
+    for (position, Completion { status, result }) in completions {
+        has_error |= result.is_err();
+        statuses.write_at(
+            position,
+            status.with_error(result.as_ref().err().map_or(0, |error| call.get_error_code(error))),
+        )?;
+        unreported = unreported.or(result.err().filter(|error| !matches!(error, Error::Reported(_))));
+    }
+    unreported.map(|error| call.report_error(error));
+    if has_error { Err(Error::Reported(ErrorClass::InStatus.get_code())) } else { Ok(()) }
+}
+
+fn complete_all(
+    call: &Call,
+    count: i32,
+    handles: Slot<Request>,
+    flag: Option<Slot<i32>>,
+    statuses: Statuses,
+) -> Result<()> {
+    let Some(batch) = Batch::collect(call, Selection::All, count, handles)? else { return call.forward() };
+    let Some(completions) = batch.complete(flag.is_none())? else { return flag.map_or(Ok(()), |flag| flag.write(0)) };
+    let pending = ErrorClass::Pending.get_code();
+    let is_complete = !completions
+        .iter()
+        .any(|(_, completion)| matches!(completion.result, Err(Error::Reported(code)) if code == pending));
+    flag.map_or(Ok(()), |flag| flag.write(is_complete.into()))?;
+    (0..count as usize).try_for_each(|index| statuses.write_at(index, Status::create_empty()))?;
+    write_statuses(call, completions.into_iter(), statuses)
+}
+
+pub fn complete_some<const IS_BLOCKING: bool>(
+    call: &Call,
+    count: i32,
+    handles: Slot<Request>,
+    completed_count: Slot<i32>,
+    indexes: Slot<i32>,
+    statuses: Statuses,
+) -> Result<()> {
+    let Some(batch) = Batch::collect(call, Selection::Some, count, handles)? else { return call.forward() };
+    let Some(mut completions) = batch.complete(IS_BLOCKING)? else { return completed_count.write(0) };
+    completions.sort_by_key(|(index, _)| *index);
+    completed_count.write(if completions.is_empty() { get_abi().undefined } else { completions.len() as i32 })?;
+    completions.iter().enumerate().try_for_each(|(position, (index, _))| indexes.write_at(position, *index as i32))?;
+    write_statuses(call, completions.into_iter().map(|(_, completion)| completion).enumerate(), statuses)
+}
+
+pub fn wait_one(call: &Call, handle: Slot<Request>, status: Statuses) -> Result<()> {
+    // The common end of a site-local receive, without the allocations of a batch.
+    if let (Some(Entry::Source(source)), false) = (REQUESTS.find(handle.read()?), has_background_work()) {
+        REQUESTS.remove(handle.read()?);
+        let result = call.forward();
+        if handle.read()? != get_abi().request_null {
+            super::set_source(handle.read()?, source);
+        }
+        return status.replace_source(source).and(result);
+    }
+    complete_any(call, 1, handle, None, None, status)
+}
+
+pub fn test_one(call: &Call, handle: Slot<Request>, flag: Slot<i32>, status: Statuses) -> Result<()> {
+    complete_any(call, 1, handle, None, Some(flag), status)
+}
+
+pub fn wait_any(call: &Call, count: i32, handles: Slot<Request>, index: Slot<i32>, status: Statuses) -> Result<()> {
+    complete_any(call, count, handles, Some(index), None, status)
+}
+
+pub fn test_any(
+    call: &Call,
+    count: i32,
+    handles: Slot<Request>,
+    index: Slot<i32>,
+    flag: Slot<i32>,
+    status: Statuses,
+) -> Result<()> {
+    complete_any(call, count, handles, Some(index), Some(flag), status)
+}
+
+pub fn wait_all(call: &Call, count: i32, handles: Slot<Request>, statuses: Statuses) -> Result<()> {
+    complete_all(call, count, handles, None, statuses)
+}
+
+pub fn test_all(call: &Call, count: i32, handles: Slot<Request>, flag: Slot<i32>, statuses: Statuses) -> Result<()> {
+    complete_all(call, count, handles, Some(flag), statuses)
+}

@@ -1,0 +1,249 @@
+//! Requests. A site-local request stays native. Any other is an [`Operation`] behind a generalized request, which
+//! serves only as a handle that the native library can convert to Fortran.
+
+pub mod completion;
+mod native_operation;
+pub mod progress;
+
+use std::sync::Arc;
+
+pub use native_operation::NativeOperation;
+use parking_lot::Mutex;
+
+use crate::abi::{Address, ErrorClass, Request, Slot, Status, get_abi};
+use crate::call::{Call, Spanning, Statuses};
+use crate::error::{Error, Result, check_count};
+use crate::handle_table::HandleTable;
+use crate::native::{self, Variable};
+
+/// The outcome of an operation.
+#[derive(Clone)]
+pub struct Completion {
+    pub status: Status,
+    pub result: Result<()>,
+}
+
+impl From<Result<()>> for Completion {
+    fn from(result: Result<()>) -> Self {
+        Self { status: Status::create_empty(), result }
+    }
+}
+
+/// Work in progress. Its methods run on the program's threads, inside MPI calls.
+pub trait Operation: Send {
+    /// Advances the operation without blocking. It is not called again once it has returned a completion.
+    fn poll_completion(&mut self) -> Option<Completion>;
+
+    /// Asks the operation to complete early, as cancelled. Only receives can.
+    fn cancel(&mut self) {}
+
+    /// Returns the error for a wait that only this operation could end, if its peer has finalized. The operation is
+    /// still pending otherwise, because the program may cancel it.
+    fn find_stall(&self) -> Option<Error> {
+        None
+    }
+
+    /// Returns whether the operation advances only when it is polled. Every MPI wait then polls it.
+    fn needs_polling(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the native library may complete the operation, which wakes no sleeping thread.
+    fn has_native_part(&self) -> bool {
+        false
+    }
+}
+
+/// An operation that was complete from the start.
+impl Operation for Completion {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        Some(self.clone())
+    }
+}
+
+/// Starts the next operation of a persistent request.
+pub type Starter = Box<dyn Fn() -> Result<Box<dyn Operation>> + Send + Sync>;
+
+enum State {
+    Inactive,
+    Active(Box<dyn Operation>),
+    Complete(Completion),
+}
+
+/// A request that Farlink completes.
+pub struct OwnRequest {
+    communicator: Spanning,
+    starter: Option<Starter>,
+    state: Mutex<State>,
+}
+
+#[derive(Clone)]
+enum Entry {
+    /// A native receive, with the rank that its status must report as the source.
+    Source(i32),
+    Own(Arc<OwnRequest>),
+}
+
+static REQUESTS: HandleTable<Request, Entry> = HandleTable::new();
+
+impl OwnRequest {
+    fn activate(self: &Arc<Self>, operation: Box<dyn Operation>) {
+        let needs_polling = operation.needs_polling();
+        *self.state.lock() = State::Active(operation);
+        if needs_polling {
+            progress::add_background_request(self.clone());
+        }
+    }
+
+    /// Advances the operation, and returns whether it is still in progress.
+    fn poll_is_pending(&self) -> bool {
+        // The holder is another thread that polls, or this thread, inside a callback of the operation.
+        let Some(mut state) = self.state.try_lock() else { return true };
+        let State::Active(operation) = &mut *state else { return false };
+        operation.poll_completion().map(|completion| *state = State::Complete(completion)).is_none()
+    }
+
+    fn find_stall(&self) -> Option<Error> {
+        if let State::Active(operation) = &*self.state.try_lock()? { operation.find_stall() } else { None }
+    }
+
+    /// Fails the request if it is stalled, and returns whether it did.
+    fn fail_if_stalled(&self) -> bool {
+        self.find_stall().map(|error| *self.state.lock() = State::Complete(Err(error).into())).is_some()
+    }
+
+    fn is_inactive(&self) -> bool {
+        matches!(*self.state.lock(), State::Inactive)
+    }
+
+    fn has_native_part(&self) -> bool {
+        matches!(&*self.state.lock(), State::Active(operation) if operation.has_native_part())
+    }
+
+    /// Returns the outcome of a request that is not pending.
+    fn get_completion(&self) -> Completion {
+        match &*self.state.lock() {
+            State::Complete(completion) => completion.clone(),
+            _ => Ok(()).into(),
+        }
+    }
+
+    /// Deactivates or frees a request that is not pending. Returns its outcome and the new value of its handle.
+    fn retire(&self, handle: Request) -> Result<(Completion, Request)> {
+        let completion = self.get_completion();
+        *self.state.lock() = State::Inactive;
+        if self.starter.is_some() {
+            return Ok((completion, handle));
+        }
+        free_handle(handle)?;
+        Ok((completion, get_abi().request_null))
+    }
+
+    fn register(communicator: Spanning, starter: Option<Starter>, output: Slot<Request>) -> Result<Arc<Self>> {
+        extern "C" fn do_nothing(_state: usize) -> i32 {
+            0
+        }
+        let request = Arc::new(Self { communicator, starter, state: Mutex::new(State::Inactive) });
+        let handle = native::start_generalized_request(do_nothing, do_nothing, do_nothing, Address(0))?;
+        REQUESTS.insert(handle, Entry::Own(request.clone()));
+        output.write(handle).map(|()| request)
+    }
+}
+
+fn free_handle(handle: Request) -> Result<()> {
+    REQUESTS.remove(handle);
+    native::complete_generalized_request(handle)?;
+    native::free_request(&mut Variable::new(handle))
+}
+
+fn find_own_request(handle: Request) -> Option<Arc<OwnRequest>> {
+    match REQUESTS.find(handle)? {
+        Entry::Own(request) => Some(request),
+        Entry::Source(_) => None,
+    }
+}
+
+/// Gives the program a request for `operation`.
+pub fn create_request(communicator: Spanning, operation: Box<dyn Operation>, output: Slot<Request>) -> Result<()> {
+    OwnRequest::register(communicator, None, output).map(|request| request.activate(operation))
+}
+
+/// Gives the program an inactive persistent request.
+pub fn create_persistent_request(communicator: Spanning, starter: Starter, output: Slot<Request>) -> Result<()> {
+    OwnRequest::register(communicator, Some(starter), output).map(drop)
+}
+
+/// Makes the status of a native receive report `source`, in place of the rank in the native communicator.
+pub fn set_source(handle: Request, source: i32) {
+    REQUESTS.insert(handle, Entry::Source(source));
+}
+
+pub fn is_registered(handle: Request) -> bool {
+    REQUESTS.find(handle).is_some()
+}
+
+pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuses) -> Result<()> {
+    progress::advance_background_work();
+    match REQUESTS.find(handle) {
+        None => call.forward(),
+        Some(Entry::Source(source)) => {
+            call.forward()?;
+            if flag.read()? == 0 { Ok(()) } else { status.replace_source(source) }
+        }
+        Some(Entry::Own(request)) => {
+            progress::advance_paths();
+            if request.poll_is_pending() {
+                return flag.write(0);
+            }
+            let completion = request.get_completion();
+            call.set_error_target(request.communicator.get_error_target());
+            flag.write(1)?;
+            status.write(completion.status).and(completion.result)
+        }
+    }
+}
+
+pub fn free_request(call: &Call, handle: Slot<Request>) -> Result<()> {
+    let Some(Entry::Own(request)) = REQUESTS.remove(handle.read()?) else { return call.forward() };
+    free_handle(handle.read()?)?;
+    // A wide-area transfer continues without an owner.
+    if request.has_native_part() {
+        progress::add_background_request(request);
+    }
+    handle.write(get_abi().request_null)
+}
+
+pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
+    let Some(request) = find_own_request(handle.read()?) else { return call.forward() };
+    if let State::Active(operation) = &mut *request.state.lock() {
+        operation.cancel();
+    }
+    Ok(())
+}
+
+pub fn start_one(call: &Call, handle: Slot<Request>) -> Result<()> {
+    start_all(call, 1, handle)
+}
+
+pub fn start_all(call: &Call, count: i32, handles: Slot<Request>) -> Result<()> {
+    let indexes = 0..check_count("count", count)?;
+    if !indexes.clone().any(|index| handles.read_at(index).is_ok_and(|handle| find_own_request(handle).is_some())) {
+        return call.forward();
+    }
+    for index in indexes {
+        let handle = handles.read_at(index)?;
+        let Some(request) = find_own_request(handle) else {
+            // Open MPI replaces the handle of a buffered send whose previous message is still in progress.
+            let mut handle = Variable::new(handle);
+            native::start_request(&mut handle)?;
+            handles.write_at(index, handle.get())?;
+            continue;
+        };
+        call.set_error_target(request.communicator.get_error_target());
+        match &request.starter {
+            Some(starter) if request.is_inactive() => request.activate(starter()?),
+            _ => return Err(Error::new(ErrorClass::Request, format!("request {index} is active or not persistent"))),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,36 @@
+//! A native request as an operation.
+
+use super::{Completion, Operation};
+use crate::abi::Request;
+use crate::native::{self, Variable};
+
+/// A native request that the program does not see.
+pub struct NativeOperation {
+    request: Variable<Request>,
+    /// The rank that the status reports as the source, if not the native one.
+    source: Option<i32>,
+}
+
+impl NativeOperation {
+    pub fn new(request: Request, source: Option<i32>) -> Self {
+        Self { request: Variable::new(request), source }
+    }
+}
+
+impl Operation for NativeOperation {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        let (mut flag, mut status) = (Variable::new(0), Variable::create_zeroed());
+        let result = native::test_request(&mut self.request, &mut flag, &mut status);
+        (flag.get() != 0 || result.is_err())
+            .then(|| Completion { status: status.get().map_source(|source| self.source.unwrap_or(source)), result })
+    }
+
+    fn cancel(&mut self) {
+        // The native library has reported a failure to the error handler, and the operation continues.
+        let _ = native::cancel_request(&mut self.request);
+    }
+
+    fn has_native_part(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,113 @@
+//! The loop in which a thread of the program waits, and the work that only such threads can do.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::{Completion, Operation, OwnRequest};
+use crate::abi::get_abi;
+use crate::native;
+use crate::point_to_point::arbitrate_wildcards;
+use crate::session::get_session;
+
+/// For this long, a wait that the native library may end polls without sleeping.
+const NATIVE_SPIN_TIME: Duration = Duration::from_millis(2);
+/// After this long, such a wait yields the processor between polls.
+const NATIVE_YIELD_TIME: Duration = Duration::from_micros(20);
+/// The longest sleep of such a wait.
+const NATIVE_POLL_INTERVAL: Duration = Duration::from_micros(100);
+/// The longest sleep of any other wait. Local peers may depend on this rank's calls of the native library.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+static BACKGROUND_COUNT: AtomicUsize = AtomicUsize::new(0);
+static BACKGROUND_REQUESTS: Mutex<Vec<(Arc<OwnRequest>, BackgroundWork)>> = Mutex::new(Vec::new());
+
+/// While one of these exists, point-to-point calls and waits poll instead of blocking inside the native library.
+pub struct BackgroundWork(());
+
+impl BackgroundWork {
+    pub fn new() -> Self {
+        BACKGROUND_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for BackgroundWork {
+    fn drop(&mut self) {
+        BACKGROUND_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[inline]
+pub fn has_background_work() -> bool {
+    BACKGROUND_COUNT.load(Ordering::Relaxed) > 0
+}
+
+pub(super) fn add_background_request(request: Arc<OwnRequest>) {
+    BACKGROUND_REQUESTS.lock().push((request, BackgroundWork::new()));
+}
+
+/// Decides tentative wildcard matches, and polls the operations that need it.
+#[inline]
+pub fn advance_background_work() {
+    if has_background_work() {
+        arbitrate_wildcards();
+        // The operations may call back into the program, so the list is not locked meanwhile.
+        let mut requests = std::mem::take(&mut *BACKGROUND_REQUESTS.lock());
+        requests.retain(|(request, _)| request.poll_is_pending());
+        BACKGROUND_REQUESTS.lock().append(&mut requests);
+    }
+}
+
+/// Lets the native library and Farlink's local path advance their transfers.
+pub fn advance_paths() {
+    let session = get_session();
+    // No message has this tag. An error on the private communicator is fatal.
+    let _ = native::probe_message(get_abi().any_source, 0, session.private_self);
+    session.endpoint.poll_progress();
+}
+
+/// Makes progress until `poll` returns a value. `has_native_part` says whether the native library may cause that.
+pub fn wait_until<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>) -> T {
+    let mut advance_and_poll = || {
+        advance_background_work();
+        poll()
+    };
+    let mut value = advance_and_poll();
+    let mut start = None;
+    loop {
+        if let Some(value) = value {
+            return value;
+        }
+        advance_paths();
+        let now = Instant::now();
+        let elapsed = now - *start.get_or_insert(now);
+        if has_native_part && elapsed < NATIVE_SPIN_TIME {
+            if elapsed > NATIVE_YIELD_TIME {
+                std::thread::yield_now();
+            }
+            value = advance_and_poll();
+            continue;
+        }
+        let interval = if has_native_part { NATIVE_POLL_INTERVAL } else { IDLE_POLL_INTERVAL };
+        get_session().endpoint.wait_until(Some(now + (elapsed / 8).min(interval)), || {
+            value = value.take().or_else(&mut advance_and_poll);
+            value.is_some()
+        });
+    }
+}
+
+/// Makes progress once, and returns the result of `poll`.
+pub fn test_once<T>(poll: impl FnOnce() -> T) -> T {
+    advance_paths();
+    advance_background_work();
+    poll()
+}
+
+pub fn wait_operation(operation: &mut dyn Operation) -> Completion {
+    wait_until(operation.has_native_part(), || {
+        operation.poll_completion().or_else(|| Some(Err(operation.find_stall()?).into()))
+    })
+}

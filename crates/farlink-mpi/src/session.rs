@@ -1,0 +1,219 @@
+//! Joins the job in `MPI_Init`, and leaves it in `MPI_Finalize`.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI32, Ordering};
+
+use farlink_codec::ByteOrder;
+use farlink_collective::{ContextAllocator, Group, WORLD_CONTEXT};
+use farlink_runtime::{Endpoint, JoinOptions};
+
+use crate::abi::{Address, Comm, ErrorClass, GroupHandle, Slot, clear_weak_references, get_abi};
+use crate::call::Call;
+use crate::communicator::Communicator;
+use crate::error::{Error, Result, check_code};
+use crate::native::{self, Variable};
+use crate::request::progress;
+use crate::{abort, collective, error_handler, exports};
+
+/// This process's part in the job.
+pub struct Session {
+    pub endpoint: Endpoint,
+    /// World rank.
+    pub rank: u32,
+    pub site: usize,
+    /// The world ranks of this site. The native `MPI_COMM_WORLD` has them in order.
+    pub site_ranks: Range<u32>,
+    pub site_group: GroupHandle,
+    /// Duplicates of the native `MPI_COMM_WORLD` and `MPI_COMM_SELF`, whose errors are always fatal.
+    pub private_world: Comm,
+    pub private_self: Comm,
+    pub contexts: ContextAllocator,
+    agreement: OnceLock<Agreement>,
+}
+
+/// What the sites' MPI libraries and processors have in common.
+pub struct Agreement {
+    /// `MPI_TAG_UB`: the least of the sites' bounds.
+    pub tag_bound: i32,
+    /// `MPI_APPNUM`: the programs are numbered through the sites in order.
+    pub application_number: i32,
+    pub universe_size: i32,
+    pub byte_orders_differ: bool,
+    pub long_doubles_differ: bool,
+}
+
+static SESSION: OnceLock<Session> = OnceLock::new();
+static FINALIZE_CODE: AtomicI32 = AtomicI32::new(0);
+
+/// Returns the session, unless MPI is not initialized or the program runs without `farlink exec`.
+pub fn find_session() -> Option<&'static Session> {
+    SESSION.get()
+}
+
+/// Returns the session. A spanning communicator or group exists only if there is one.
+#[inline]
+pub fn get_session() -> &'static Session {
+    SESSION.get().expect("MPI_Init has joined the job")
+}
+
+impl Session {
+    #[inline]
+    pub fn get_agreement(&self) -> &Agreement {
+        self.agreement.get().expect("MPI_Init has exchanged the sites' properties")
+    }
+
+    /// Returns whether this process converts the messages of spanning communicators, also those within its site.
+    #[inline]
+    pub fn converts_messages(&self) -> bool {
+        ByteOrder::NATIVE == ByteOrder::Big && self.get_agreement().byte_orders_differ
+    }
+
+    pub fn has_verdict(&self) -> bool {
+        self.endpoint.get_wide_area().get_verdict_count() > 0
+    }
+
+    /// Creates the group of distinct world ranks.
+    pub fn create_group(&self, members: Vec<u32>) -> Group {
+        Group::new(members, |rank| self.endpoint.get_job().find_site_of_rank(rank))
+    }
+}
+
+fn is_launched() -> bool {
+    std::env::var_os("FARLINK_CONFIG").is_some()
+}
+
+fn hide_missing_functions() {
+    clear_weak_references(|| {
+        let missing = exports::list_exports().into_iter().filter(|(_, native)| native.find_address().is_none());
+        missing.map(|(export, _)| export as usize).collect()
+    });
+}
+
+fn join_job() -> Result<()> {
+    let world = get_abi().comm_world;
+    let create_error = |cause: String| Error::new(ErrorClass::Other, cause);
+    let options = JoinOptions::from_environment().map_err(|error| create_error(error.to_string()))?;
+    let (rank, site) = (options.rank, options.job.find_site_of_rank(options.rank));
+    let (site_name, site_ranks) = (&options.job.sites[site].name, options.job.sites[site].ranks.clone());
+    let (native_rank, native_size) = (native::get_comm_rank(world)?, native::get_comm_size(world)?);
+    if (native_rank as u32, native_size as usize) != (rank - site_ranks.start, site_ranks.len()) {
+        return Err(create_error(format!(
+            "this process is rank {native_rank} of {native_size} in the site's MPI, but rank {} of {} at site {site_name:?} \
+             in the job file; start `farlink exec` with the MPI's own launcher, as in `mpirun -np {1} farlink exec ...`",
+            rank - site_ranks.start,
+            site_ranks.len(),
+        )));
+    }
+    error_handler::install_fatal_handler()?;
+    let session = Session {
+        rank,
+        site,
+        site_ranks,
+        site_group: native::get_comm_group(world)?,
+        private_world: native::duplicate_comm(world)?,
+        private_self: native::duplicate_comm(get_abi().comm_self)?,
+        contexts: ContextAllocator::new(rank),
+        agreement: OnceLock::new(),
+        endpoint: Endpoint::join(options).map_err(|error| create_error(error.to_string()))?,
+    };
+    let session = SESSION.get_or_init(|| session);
+    abort::start_watching();
+    let group = session.create_group((0..session.endpoint.get_job().get_world_size()).collect());
+    let communicator = Communicator::new(world, WORLD_CONTEXT, group, None);
+    let agreement = exchange_properties(&communicator)?;
+    session.agreement.get_or_init(|| agreement);
+    communicator.register();
+
+    // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, the oldest one last. So the program's own
+    // callbacks can still communicate across sites.
+    let mut key = Variable::create_zeroed();
+    native::create_key(native::copy_nothing, leave_job, &mut key, Address(0))?;
+    native::set_attribute(get_abi().comm_self, key.get(), Address(0))
+}
+
+fn exchange_properties(world: &Communicator) -> Result<Agreement> {
+    let session = get_session();
+    let [tag_bound, _, application_number, universe_size] = get_abi().attribute_keys.map(native::find_world_attribute);
+    let application_number = application_number?.unwrap_or(0).max(0);
+    // The x87 format, a pair of doubles, or IEEE binary128.
+    let long_double_format =
+        ["x86_64", "powerpc64"].iter().position(|name| *name == std::env::consts::ARCH).unwrap_or(2);
+    let properties = [
+        tag_bound?.unwrap_or(32767),
+        application_number,
+        (ByteOrder::NATIVE == ByteOrder::Big).into(),
+        long_double_format as i32,
+    ];
+    let bytes =
+        collective::start_allgather_bytes(world, properties.map(i32::to_le_bytes).as_flattened()).wait_for_bytes()?;
+    let values: Vec<i32> = bytes.as_chunks().0.iter().copied().map(i32::from_le_bytes).collect();
+    let rows = values.as_chunks::<4>().0;
+    let count_programs = |ranks: Range<u32>| ranks.map(|rank| rows[rank as usize][1] + 1).max().unwrap_or(0);
+    let earlier_sites = &session.endpoint.get_job().sites[..session.site];
+    Ok(Agreement {
+        tag_bound: rows.iter().map(|row| row[0]).min().unwrap_or(properties[0]),
+        application_number: application_number
+            + earlier_sites.iter().map(|site| count_programs(site.ranks.clone())).sum::<i32>(),
+        universe_size: universe_size?.unwrap_or(0).max(rows.len() as i32),
+        byte_orders_differ: rows.iter().any(|row| row[2] != properties[2]),
+        long_doubles_differ: rows.iter().any(|row| row[3] != properties[3]),
+    })
+}
+
+extern "C-unwind" fn leave_job() -> i32 {
+    let endpoint = &get_session().endpoint;
+    endpoint.begin_finalize();
+    progress::wait_until(false, || endpoint.get_finalize_report());
+    let report = endpoint.finalize();
+    if report.unreceived_message_count > 0 {
+        abort::print_line(&format!(
+            "warning: rank {} did not receive {} messages",
+            endpoint.get_rank(),
+            report.unreceived_message_count
+        ));
+    }
+    if let Some(error @ farlink_proto::Error::Failed(_)) = report.error {
+        let code = error_handler::raise_error("MPI_Finalize", get_abi().comm_world, error.into());
+        FINALIZE_CODE.store(code, Ordering::Relaxed);
+    }
+    abort::stop_watching();
+    0
+}
+
+pub fn initialize(call: &Call, _argument_count: Address, _arguments: Address) -> Result<()> {
+    hide_missing_functions();
+    call.forward()?;
+    if is_launched() && find_session().is_none() {
+        join_job().unwrap_or_else(|error| abort::abort_with_error(call.name, &error));
+    }
+    Ok(())
+}
+
+pub fn initialize_with_threads(
+    call: &Call,
+    argument_count: Address,
+    arguments: Address,
+    _required: i32,
+    _provided: Slot<i32>,
+) -> Result<()> {
+    initialize(call, argument_count, arguments)
+}
+
+/// A module that is loaded after `MPI_Init` calls this first.
+pub fn test_initialized(call: &Call, _flag: Slot<i32>) -> Result<()> {
+    hide_missing_functions();
+    call.forward()
+}
+
+pub fn finalize(call: &Call) -> Result<()> {
+    call.forward().and_then(|()| check_code(FINALIZE_CODE.load(Ordering::Relaxed)))
+}
+
+pub fn refuse_session(call: &Call, _info: Address, _handler: Address, _session: Address) -> Result<()> {
+    if is_launched() {
+        Err(Error::new(ErrorClass::Unsupported, "sessions are not supported across sites; use MPI_Init"))
+    } else {
+        call.forward()
+    }
+}
