@@ -3,6 +3,7 @@
 //! A [`Workload`] holds the settings, a [`Plan`] lists the messages that they produce for a topology and a seed, and a
 //! [`PayloadGenerator`] defines the contents of each message in each exchange.
 
+mod export;
 mod fields;
 mod payload;
 mod plan;

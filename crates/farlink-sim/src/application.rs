@@ -7,8 +7,8 @@ use std::time::Duration;
 use farlink_codec::ByteOrder;
 use farlink_config::Job;
 use farlink_proto::{
-    Cause, Envelope, Error, JoinError, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet,
-    ReceiveRequest, SendMode, SendRequest, Time,
+    Envelope, Error, JoinError, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet, ReceiveRequest,
+    SendMode, SendRequest, Time,
 };
 use farlink_scenario::{Endianness, FailureCause, Operation, Outcome};
 use rand::Rng;
@@ -268,22 +268,7 @@ impl Application {
     fn convert_error(&self, error: &Error, peer: Option<u32>) -> Outcome {
         let cause = match error {
             Error::PeerFinalized { rank } => Some(FailureCause::Finalized(*rank)),
-            Error::Failed(cause) => match &**cause {
-                Cause::Silent { ranks, .. } => {
-                    let mut candidates = peer.into_iter().chain([self.rank]).chain(ranks.iter_ranks());
-                    candidates.find(|rank| ranks.contains(*rank)).map(FailureCause::Rank)
-                }
-                Cause::Exited { rank, .. }
-                | Cause::Isolated { rank, .. }
-                | Cause::Unreachable { destination: rank, .. } => Some(FailureCause::Rank(*rank)),
-                Cause::LinkDown { sites: [first, second], .. } => self
-                    .job
-                    .find_site(first)
-                    .zip(self.job.find_site(second))
-                    .map(|(first, second)| FailureCause::Link(first, second)),
-                Cause::Revoked { .. } => Some(FailureCause::Revoked),
-                Cause::Aborted { .. } => None,
-            },
+            Error::Failed(cause) => Some(crate::classify_cause(cause, &self.job, self.rank, peer)),
             _ => None,
         };
         Outcome::Failed { cause: cause.unwrap_or(FailureCause::Other), message: error.to_string() }

@@ -8,6 +8,7 @@
 
 mod application;
 mod campaign;
+mod cause;
 mod event_queue;
 mod generate;
 mod link;
@@ -21,6 +22,7 @@ mod supervisor;
 mod transport;
 
 pub use campaign::{Campaign, SeedFailure, run_campaign};
+pub use cause::classify_cause;
 pub use generate::generate_scenario;
 pub use shrink::shrink_scenario;
 pub use simulation::simulate_scenario;

@@ -4,14 +4,17 @@
 //! socket, which no emulated fault affects. Hundreds of ranks share a few cores, so they generate and verify payloads
 //! only while no exchange runs, start each exchange at one instant of the machine's monotonic clock, and never poll.
 
-#![allow(dead_code, reason = "the rank side follows")]
-
 mod clock;
 mod coordinator;
+mod exchange;
+mod failure;
 mod protocol;
+mod rank;
+mod recorder;
 mod recording;
 
 pub use coordinator::{Coordinator, WorkloadEvent};
+pub use rank::run_rank;
 pub use recording::Recording;
 
 /// A failure of the workload's own machinery. Errors of Farlink operations are part of the history instead.

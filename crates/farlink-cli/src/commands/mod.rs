@@ -2,10 +2,13 @@
 //!
 //! An error exits with status 2 if a `ConfigError` is among its causes, and otherwise with status 1.
 
+mod bench;
 mod completions;
+mod demo;
 mod exec;
 mod init;
 mod operator;
+mod rank;
 mod relay;
 mod run;
 mod sim;
@@ -14,6 +17,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Arguments),
     Init(init::Arguments),
     Relay(relay::Arguments),
     Check(operator::check::Arguments),
@@ -22,12 +26,15 @@ pub enum Command {
     Exec(exec::Arguments),
     Sim(sim::Arguments),
     Run(run::Arguments),
+    Bench(Box<bench::Arguments>),
+    Rank(rank::Arguments),
     Completions(completions::Arguments),
 }
 
 impl Command {
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo(arguments) => demo::run_command(arguments),
             Self::Init(arguments) => init::run_command(arguments),
             Self::Relay(arguments) => relay::run_command(arguments),
             Self::Check(arguments) => operator::check::run_command(arguments),
@@ -36,6 +43,8 @@ impl Command {
             Self::Exec(arguments) => exec::run_command(arguments),
             Self::Sim(arguments) => sim::run_command(arguments),
             Self::Run(arguments) => run::run_command(arguments),
+            Self::Bench(arguments) => bench::run_command(*arguments),
+            Self::Rank(arguments) => rank::run_command(arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }
     }

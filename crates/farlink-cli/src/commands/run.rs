@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use farlink_scenario::Scenario;
-use farlink_testbed::{Program, RunOptions, isolate, run_scenario};
+use farlink_testbed::{Program, RunOptions, isolate};
 
-use crate::report::OutputArguments;
+use crate::report::{OutputArguments, run_with_progress};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -79,6 +79,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         timeout: arguments.timeout,
     };
     let sandbox = isolate()?;
-    let report = run_scenario(&sandbox, &scenario, &options, &mut drop)?;
+    let report = run_with_progress(&sandbox, &scenario, &options)?;
     arguments.output.print_report(&report)
 }

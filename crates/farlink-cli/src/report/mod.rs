@@ -2,6 +2,7 @@
 
 mod chart;
 mod html;
+mod progress;
 mod summary;
 mod terminal;
 #[cfg(test)]
@@ -16,7 +17,10 @@ use anyhow::Context;
 use farlink_scenario::Report;
 use serde::Serialize;
 
-use summary::Summary;
+pub use progress::run_with_progress;
+pub use summary::{LATE_FRACTION_LIMIT, Latencies, Summary, compute_mean};
+pub use terminal::list_faults;
+pub use text::describe_setup;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Report")]

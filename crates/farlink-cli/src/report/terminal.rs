@@ -19,7 +19,7 @@ pub fn render_report(report: &Report, summary: &Summary) -> String {
     let sections = [
         heading,
         render_exchanges(report),
-        render_faults(report),
+        list_faults(report).iter().map(|fault| format!("  Fault: {fault}")).collect(),
         text::list_figures(report, summary).into_iter().map(describe_figure).collect(),
         render_verdicts(report),
         vec![if summary.has_passed { result.green() } else { result.red() }.to_string()],
@@ -37,10 +37,11 @@ fn render_exchanges(report: &Report) -> Vec<String> {
     header.into_iter().chain(lines).chain(note.map(|note| format!("  {note}"))).collect()
 }
 
-fn render_faults(report: &Report) -> Vec<String> {
+/// Describes each fault of the scenario in one line.
+pub fn list_faults(report: &Report) -> Vec<String> {
     let begun = report.faults.iter().map(|record| (&record.label, text::describe_fault(record)));
     let pending = report.pending_faults.iter().map(|label| (label, "never occurred".to_owned()));
-    begun.chain(pending).map(|(label, detail)| format!("  Fault: {} {detail}", escape_controls(label))).collect()
+    begun.chain(pending).map(|(label, detail)| format!("{} {detail}", escape_controls(label))).collect()
 }
 
 fn render_verdicts(report: &Report) -> Vec<String> {

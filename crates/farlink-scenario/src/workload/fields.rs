@@ -5,6 +5,7 @@
 //! codec therefore finds neither a repeated tile nor a repeated step.
 
 use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use memmap2::Mmap;
@@ -69,6 +70,7 @@ fn map_file(path: &Path) -> std::io::Result<Mmap> {
 /// A raw little-endian `f64` array `[step][field][row][column]`.
 #[derive(Debug)]
 pub(super) struct FieldFile {
+    path: PathBuf,
     contents: Mmap,
     dimensions: Dimensions,
 }
@@ -101,7 +103,19 @@ impl FieldFile {
         if step_count < u64::from(exchanges) {
             return Err(WorkloadError::TooFewSteps { path, step_count, exchanges });
         }
-        Ok(Self { contents, dimensions })
+        Ok(Self { path, contents, dimensions })
+    }
+
+    /// Writes the sizes, the field of each tile of one period, and the absolute path.
+    pub(super) fn write_description(&self, output: &mut impl Write) -> std::io::Result<()> {
+        let Dimensions { step_bytes, values_per_field, ref field_indexes, field_count } = self.dimensions;
+        let period = field_indexes.as_ref().map_or(field_count, |indexes| indexes.len() as u64);
+        write!(output, "field_file {step_bytes} {values_per_field} {period} ")?;
+        for tile_index in 0..period {
+            write!(output, "{} ", self.dimensions.get_field_of_tile(tile_index))?;
+        }
+        output.write_all(std::path::absolute(&self.path)?.as_os_str().as_encoded_bytes())?;
+        writeln!(output)
     }
 
     /// Writes the values from `first_index` of the tiled sequence at `step`.

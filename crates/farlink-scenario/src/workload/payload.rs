@@ -22,8 +22,8 @@ fn mix_bits(mut bits: u64) -> u64 {
 /// differ between any two messages and exchanges.
 #[derive(Debug)]
 pub struct PayloadGenerator {
-    key: u64,
-    field_files: Vec<FieldFile>,
+    pub(super) key: u64,
+    pub(super) field_files: Vec<FieldFile>,
 }
 
 impl PayloadGenerator {

@@ -67,7 +67,7 @@ impl Message {
 pub struct Plan {
     messages: Vec<Message>,
     compute_time: Duration,
-    payloads: PayloadGenerator,
+    pub(super) payloads: PayloadGenerator,
 }
 
 impl Plan {

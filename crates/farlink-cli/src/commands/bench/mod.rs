@@ -1,0 +1,85 @@
+//! `farlink bench`.
+
+mod arguments;
+mod comparison;
+pub(super) mod faults;
+mod mpi;
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use farlink_config::ConfigError;
+use farlink_scenario::workload::Plan;
+use farlink_scenario::{Scenario, Site};
+use farlink_testbed::isolate;
+use sysinfo::System;
+
+pub use self::arguments::Arguments;
+use crate::report::run_with_progress;
+
+const MAIN_JOB_RANK_COUNT: u32 = 480;
+/// An estimate of the memory of a rank process, without its message buffers.
+const BYTES_PER_RANK: u64 = 2 << 20;
+
+/// Returns the coupled exchange at full size on the reference link, without faults.
+pub(super) fn create_main_job(name: &str) -> Scenario {
+    Scenario {
+        name: name.to_owned(),
+        sites: ["ocean", "atmosphere"].map(|name| Site::new(name, MAIN_JOB_RANK_COUNT, 2)).into(),
+        failure_timeout: Duration::from_secs(30),
+        ..Scenario::default()
+    }
+}
+
+/// Returns the memory that new processes can use, within the limit of this process's control group.
+pub(super) fn read_available_memory() -> u64 {
+    let mut system = System::new();
+    system.refresh_memory();
+    system.available_memory().min(system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory))
+}
+
+/// Refuses a scenario that is invalid or that cannot fit into this machine's memory.
+pub(super) fn check_scenario(scenario: &Scenario) -> Result<Plan, ConfigError> {
+    scenario.validate()?;
+    let plan = scenario.create_plan().map_err(ConfigError::new)?;
+    let buffer_bytes: u64 = plan.get_messages().iter().map(|message| 2 * message.length).sum();
+    let required_memory = buffer_bytes + u64::from(scenario.get_world_size()) * BYTES_PER_RANK;
+    let available_memory = read_available_memory();
+    if required_memory > available_memory {
+        let [required, available] = [required_memory, available_memory].map(|bytes| ByteSize::b(bytes).display().si());
+        return Err(ConfigError::new(format!(
+            "the ranks and their buffers need {required} of memory, but {available} is available; \
+             use fewer bytes or ranks, as `farlink demo` does"
+        )));
+    }
+    Ok(plan)
+}
+
+fn save_plan(plan: &Plan, scenario: &Scenario, path: &Path) -> anyhow::Result<()> {
+    File::create(path)
+        .and_then(|file| plan.write_text(scenario, &mut BufWriter::new(file)))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let scenario = arguments.create_scenario()?;
+    if let Some(path) = &arguments.save_plan {
+        save_plan(&scenario.create_plan().map_err(ConfigError::new)?, &scenario, path)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let plan = check_scenario(&scenario)?;
+    let sandbox = isolate()?;
+    if arguments.is_single_rust_run() {
+        return arguments.output.print_report(&run_with_progress(
+            &sandbox,
+            &scenario,
+            &arguments.create_run_options(),
+        )?);
+    }
+    comparison::compare_modes(&sandbox, &arguments, &scenario, &plan)
+}

@@ -1,0 +1,184 @@
+//! `farlink demo` and `farlink bench` on real processes, at sizes that fit two cores. No test asserts a speed.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
+use serde_json::Value;
+
+const FARLINK: &str = env!("CARGO_BIN_EXE_farlink");
+
+/// 16 pairs of 3 bulk messages and 50 control messages, each way.
+const SMALL_JOB: &str = "bench --ranks 4 --bytes 8MB --rate 200Mbps --control-messages 50 --exchanges 2";
+const SMALL_JOB_MESSAGE_COUNT: u64 = 2 * 2 * (16 * 3 + 50);
+
+fn run_farlink(directory: &Path, command_line: &str) -> Output {
+    Command::new(FARLINK).args(command_line.split_whitespace()).current_dir(directory).output().unwrap()
+}
+
+fn get_stdout(output: &Output) -> String {
+    let stdout = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.success(), "{}\n{stdout:.4000}\n{}", output.status, String::from_utf8_lossy(&output.stderr));
+    stdout
+}
+
+fn run_small_job(directory: &Path, options: &str) -> Value {
+    serde_json::from_str(&get_stdout(&run_farlink(directory, &format!("{SMALL_JOB} --json {options}")))).unwrap()
+}
+
+/// Checks that both exchanges completed, and that no measurement beats what the link permits.
+fn assert_physical_times(summary: &Value) {
+    let floor = summary["link_floor_seconds"].as_f64().unwrap();
+    let times = summary["exchange_seconds"].as_array().unwrap();
+    assert!(times.len() == 2 && times.iter().all(|time| time.as_f64().unwrap() > 0.98 * floor), "{summary}");
+    assert!(summary["control"]["p50_milliseconds"].as_f64().unwrap() >= 22.5, "{summary}");
+}
+
+/// Writes 2 steps of 3 smooth fields of 20 x 30 values, with a NaN as fill value, and returns the option for them.
+fn write_field_file(directory: &Path) -> &'static str {
+    let compute_value = |index: i32| if index % 97 == 0 { f64::NAN } else { (f64::from(index) / 500.0).sin() };
+    fs::write(directory.join("model.f64"), (0..3600).map(compute_value).flat_map(f64::to_le_bytes).collect::<Vec<_>>())
+        .unwrap();
+    "--fields model.f64:3x20x30:2,0"
+}
+
+#[test]
+fn the_demo_sizes_itself_to_two_cores_and_survives_its_relay_kill() {
+    let allowed_cores = sched_getaffinity(Pid::from_raw(0)).unwrap();
+    let cores = (0..CpuSet::count()).filter(|&core| allowed_cores.is_set(core).unwrap()).take(2);
+    let cores: Vec<String> = cores.map(|core| core.to_string()).collect();
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("taskset");
+    command.args(["-c", &cores.join(","), FARLINK, "demo", "--exchanges", "2", "--html", "demo.html"]);
+    let output = command.current_dir(&directory).output().unwrap();
+    let report = get_stdout(&output);
+    for expected in [
+        &format!("{0} + {0} ranks", 4 * cores.len()),
+        "kill relay",
+        "hit traffic in flight",
+        "the link floor",
+        "Control p99",
+        "Resent",
+        "Peak relay memory",
+        "Messages verified",
+        "PASSED",
+    ] {
+        assert!(report.contains(expected), "{expected:?} is missing from\n{report}");
+    }
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Exchange 2 of 2"));
+    assert_eq!(fs::read_to_string(directory.path().join("demo.html")).unwrap().matches("<svg").count(), 4);
+}
+
+#[test]
+fn the_json_report_counts_every_message_and_honors_the_idle_time() {
+    let report = run_small_job(Path::new("."), "--local-messages 10 --idle 1s");
+    assert_physical_times(&report["summary"]);
+    assert_eq!(report["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT + 2 * 2 * 10);
+    assert_eq!(report["summary"]["control"]["count"], 2 * 2 * 50);
+    let report: farlink_scenario::Report = serde_json::from_value(report).unwrap();
+    let [first, second] = report.measurements.exchanges[..] else { panic!("expected two exchanges") };
+    assert!((second.start - first.start - first.duration.unwrap()).as_secs_f64() >= 1.0);
+}
+
+#[test]
+fn every_shape_delivers_all_of_its_bytes() {
+    for shape in farlink_scenario::workload::Shape::ALL.map(|shape| shape.get_name()) {
+        let report = run_small_job(Path::new("."), &format!("--shape {shape} --delay 200ms"));
+        let bulk_bytes = if shape == "asymmetric" { 8_800_000 } else { 16_000_000 };
+        assert_eq!(report["check"]["verified_bytes"], 2 * (bulk_bytes + 2 * 50 * 64), "{shape}");
+    }
+}
+
+#[test]
+fn fields_verify_on_the_labelled_proxy() {
+    let directory = tempfile::tempdir().unwrap();
+    let report = run_small_job(directory.path(), &format!("--proxy {}", write_field_file(directory.path())));
+    assert_eq!(report["link_kind"], "proxy");
+    assert_eq!(report["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT);
+}
+
+#[test]
+fn a_mixed_schedule_injects_every_kind_of_fault() {
+    let command_line = "bench --ranks 4 --bytes 8MB --rate 200Mbps --exchanges 5 --mixed-faults 5 --json";
+    let report: Value = serde_json::from_str(&get_stdout(&run_farlink(Path::new("."), command_line))).unwrap();
+    assert_eq!(report["faults"].as_array().unwrap().len(), 5);
+    assert!(report["summary"]["exchange_seconds"].as_array().unwrap().iter().all(Value::is_f64));
+}
+
+#[test]
+fn the_c_program_runs_under_farlink_beside_bare_tcp() {
+    let comparison = run_small_job(Path::new("."), "--mode mpi,tcp");
+    let [mpi, tcp] = &comparison["runs"].as_array().unwrap()[..] else { panic!("expected two runs: {comparison}") };
+    assert_eq!(mpi["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT);
+    assert_physical_times(&mpi["summary"]);
+    assert_physical_times(&tcp["summary"]);
+}
+
+#[test]
+fn the_c_program_survives_a_relay_kill_with_fields() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = format!("--mode mpi --faults kill {}", write_field_file(directory.path()));
+    let run = &run_small_job(directory.path(), &options)["runs"][0];
+    assert_eq!(run["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT);
+    assert!(run["faults"][0].as_str().unwrap().contains(" at "), "the kill did not occur: {run}");
+}
+
+#[test]
+fn plain_open_mpi_crosses_the_emulated_link_and_is_refused_on_the_proxy() {
+    let directory = Path::new(".");
+    let has_emulator = run_small_job(directory, "--mode tcp")["runs"][0]["link_kind"] == "emulator";
+    if has_emulator {
+        let summary = &run_small_job(directory, "--mode open-mpi --tcp-links 2")["runs"][0]["summary"];
+        assert_eq!(summary["verified_message_count"], SMALL_JOB_MESSAGE_COUNT);
+        assert_physical_times(summary);
+    }
+    let output = run_farlink(directory, &format!("{SMALL_JOB} --mode open-mpi --proxy"));
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("need the packet emulator"));
+}
+
+#[test]
+fn the_c_program_detects_a_wrong_payload() {
+    let directory = tempfile::tempdir().unwrap();
+    get_stdout(&run_farlink(directory.path(), "bench --ranks 1 --bytes 1MB --exchanges 1 --save-plan plan.txt"));
+    let plan = fs::read_to_string(directory.path().join("plan.txt")).unwrap();
+    let key_line = plan.lines().find(|line| line.starts_with("key ")).unwrap();
+    fs::write(directory.path().join("other.txt"), plan.replace(key_line, "key 1")).unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/benchmark/exchange.c");
+    let run_command = |program, arguments: &[&str]| {
+        let mut command = Command::new(program);
+        command.args(arguments).current_dir(&directory).env("TMPDIR", directory.path()).output().unwrap()
+    };
+    get_stdout(&run_command("mpicc", &["-std=c11", "-Wall", "-Wextra", "-Werror", "-o", "exchange", source]));
+    for (second_plan, is_expected_to_pass) in [("plan.txt", true), ("other.txt", false)] {
+        let arguments =
+            format!("--allow-run-as-root --oversubscribe -np 1 ./exchange plan.txt : -np 1 ./exchange {second_plan}");
+        let output = run_command("mpirun", &Vec::from_iter(arguments.split(' ')));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(
+            (output.status.success(), !stderr.contains("is corrupt")),
+            (is_expected_to_pass, is_expected_to_pass),
+            "{stderr}"
+        );
+    }
+}
+
+#[test]
+fn bad_options_exit_2_and_name_the_cause() {
+    for (options, expected) in [
+        ("--ranks 0", "ranks"),
+        ("--bytes 1TB --ranks 100000", "of memory"),
+        ("--loss 200%", "loss"),
+        ("--shape round", "uneven"),
+        ("--fields missing", "neither a directory"),
+        ("--exchanges 2 --faults kill,kill,cut", "--exchanges is 2"),
+        ("--mode tcp --faults kill", "only to --mode rust"),
+        ("--mode mpi --html page.html", "--html requires"),
+    ] {
+        let output = run_farlink(Path::new("."), &format!("bench {options}"));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && stderr.contains(expected), "{options}: {stderr}");
+    }
+}

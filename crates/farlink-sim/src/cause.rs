@@ -1,0 +1,24 @@
+//! Translates the protocol's verdicts into the terms of the history checker, which does not depend on the protocol.
+
+use farlink_config::Job;
+use farlink_proto::Cause;
+use farlink_scenario::FailureCause;
+
+/// Returns what `cause` names when it fails an operation of `rank` with `peer`.
+pub fn classify_cause(cause: &Cause, job: &Job, rank: u32, peer: Option<u32>) -> FailureCause {
+    let named_cause = match cause {
+        Cause::Silent { ranks, .. } => {
+            let mut candidates = peer.into_iter().chain([rank]).chain(ranks.iter_ranks());
+            candidates.find(|rank| ranks.contains(*rank)).map(FailureCause::Rank)
+        }
+        Cause::Exited { rank, .. } | Cause::Isolated { rank, .. } | Cause::Unreachable { destination: rank, .. } => {
+            Some(FailureCause::Rank(*rank))
+        }
+        Cause::LinkDown { sites: [first, second], .. } => {
+            job.find_site(first).zip(job.find_site(second)).map(|(first, second)| FailureCause::Link(first, second))
+        }
+        Cause::Revoked { .. } => Some(FailureCause::Revoked),
+        Cause::Aborted { .. } => None,
+    };
+    named_cause.unwrap_or(FailureCause::Other)
+}
