@@ -6,7 +6,7 @@ mod tests;
 
 use std::time::Duration;
 
-use farlink_config::{Job, format_duration};
+use farlink_config::{BitRate, Job, format_duration};
 use farlink_proto::{DrainState, Network, PeerStatus, RankSet, RelayStatus, RunStatus};
 use serde::Serialize;
 
@@ -74,7 +74,7 @@ pub struct LinkHealth {
     pub round_trip_seconds: Option<f64>,
     /// The current delivery rate.
     pub bits_per_second: u64,
-    /// The relays' estimate of the capacity.
+    /// The relays' estimate of the capacity, at most `max_rate`.
     pub capacity_bits_per_second: u64,
     /// Bytes that wait in the source's ranks.
     pub backlog_bytes: u64,
@@ -84,7 +84,7 @@ pub struct LinkHealth {
     pub seconds_left: Option<u64>,
 }
 
-/// The ranks of the current or the latest run. Each set is a list of half-open ranges of world ranks.
+/// The ranks of the current or the latest run. Each set is a list of first and last world ranks.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct RankHealth {
     /// `idle`, `joining`, `running`, `finalizing`, `finished` or `ended`.
@@ -199,6 +199,7 @@ impl<'a> Evaluator<'a> {
             || statuses.iter().flat_map(|status| &status.peers).filter(is_at_destination).filter(|peer| peer.is_live);
         let progress_age = links.iter().filter_map(|link| link.progress_age).min();
         let sites = [source, destination].map(|site| job.sites[site].name.clone());
+        let max_rate = job.get_max_rate(source, destination).map_or(u64::MAX, BitRate::get_bits_per_second);
         let mut seconds_left = None;
         if progress_age.is_none_or(|age| age > STALL_THRESHOLD) {
             let mut message = format!("the link from {} to {} has made no progress", sites[0], sites[1]);
@@ -224,7 +225,7 @@ impl<'a> Evaluator<'a> {
             sites,
             round_trip_seconds: peers().filter_map(|peer| peer.round_trip_time).min().map(|time| time.as_secs_f64()),
             bits_per_second: links.iter().map(|link| link.delivery_rate).max()?.saturating_mul(8),
-            capacity_bits_per_second: capacity.saturating_mul(8),
+            capacity_bits_per_second: capacity.saturating_mul(8).min(max_rate),
             backlog_bytes: links.iter().map(|link| link.backlog_bytes).sum(),
             progress_age_seconds: progress_age.map(|age| age.as_secs_f64()),
             seconds_left,

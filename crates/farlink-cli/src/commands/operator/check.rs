@@ -149,7 +149,7 @@ fn check_network(job: &Job, health: &JobHealth, report: &mut Report) {
     }
     for link in health.links.iter().filter(|link| link.round_trip_seconds.and(link.progress_age_seconds).is_some()) {
         let ([source, destination], capacity) = (&link.sites, format_rate(link.capacity_bits_per_second));
-        report.add_check(Outcome::Ok, format!("the relays measured {capacity} from {source} to {destination}"));
+        report.add_check(Outcome::Ok, format!("the relays estimate {capacity} from {source} to {destination}"));
     }
     for site in job.sites.iter().filter(|site| site.relays.len() == 1) {
         let message = format!("site {} has one relay, so its loss cuts the site off; add a [[site.relay]]", site.name);

@@ -1,0 +1,155 @@
+//! Addresses, restarts, failed handshakes and descriptor limits.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use farlink_config::{Address, Secret};
+use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+
+use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
+use crate::ranks::{Rank, finalize_ranks, join_ranks};
+
+/// Returns a socket that never answers, like a port behind a firewall.
+fn bind_silent_port() -> (TcpListener, Address) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().into();
+    (listener, address)
+}
+
+#[test]
+fn relay_behind_nat_listens_on_its_own_interfaces() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    // Only the relay's own copy has the public address, which it never dials. Its peer dials the forwarded port.
+    let mut own_job = deployment.job.clone();
+    own_job.relays[0].wan_address = SocketAddr::from(([192, 0, 2, 1], own_job.relays[0].wan_address.get_port())).into();
+    let _relays = [deployment.start_relay_with(&own_job, 0, &[]), deployment.start_relay(1)];
+    wait_until(|| deployment.get_status(0).peers[0].inbound_connections > 0);
+    let ranks = join_ranks(&deployment);
+    ranks[1].transfer_message(&ranks[0]);
+
+    own_job.relays[0].lan_address = "192.0.2.1:7400".parse().unwrap();
+    let error = expect_output(deployment.create_command(&[], &own_job, &["relay", "--name", "ocean-1"]), 1);
+    assert_contains(&error, "cannot listen on lan_address 192.0.2.1:7400: it is not an address of this machine");
+}
+
+#[test]
+fn job_runs_if_one_site_can_dial_and_check_fails_if_none_can() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let mut silent_ports = Vec::new();
+    let mut block_inbound = |deployment: &mut Deployment, relay: usize| {
+        let (listener, address) = bind_silent_port();
+        let relay = &mut deployment.job.relays[relay];
+        relay.wan_listen = Some(std::mem::replace(&mut relay.wan_address, address.clone()));
+        silent_ports.push(listener);
+        address
+    };
+    let blocked_address = block_inbound(&mut deployment, 0);
+    let relays = deployment.start_relays();
+    let ranks = join_ranks(&deployment);
+    ranks[0].transfer_message(&ranks[1]);
+    ranks[1].transfer_message(&ranks[0]);
+    assert_contains(&deployment.run_command(&["check"], 0), "only ocean-1 can dial");
+
+    drop((ranks, relays));
+    block_inbound(&mut deployment, 1);
+    let _relays = deployment.start_relays();
+    wait_until(|| deployment.get_status(1).peers[0].error.is_some());
+    let expected = format!("relay atmosphere-1 cannot reach relay ocean-1: wan_address {blocked_address}: no answer");
+    assert_contains(&deployment.run_command(&["check"], 1), &expected);
+}
+
+#[test]
+fn host_names_work_and_one_set_of_relays_serves_a_chain_of_jobs() {
+    let mut deployment = Deployment::new([2, 2], [1, 1]);
+    for address in deployment.job.relays.iter_mut().flat_map(|relay| [&mut relay.lan_address, &mut relay.wan_address]) {
+        *address = format!("localhost:{}", address.get_port()).parse().unwrap();
+    }
+    let _relays = deployment.start_relays();
+    for _ in 0..3 {
+        let ranks = join_ranks(&deployment);
+        ranks[1].transfer_message(&ranks[2]);
+        finalize_ranks(ranks);
+        deployment.wait_for_report("HEALTHY: finished, 0 of 4 ranks connected");
+    }
+}
+
+#[test]
+fn restarts_on_the_same_ports_leak_no_descriptors() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let survivor = deployment.start_relay(1);
+    let baseline = survivor.count_descriptors();
+    let mut relay = deployment.start_relay(0);
+    let ranks = join_ranks(&deployment);
+    for index in 0..20 {
+        drop(relay);
+        relay = deployment.start_relay(0);
+        ranks[index % 2].transfer_message(&ranks[1 - index % 2]);
+    }
+    drop((relay, ranks));
+    // The baseline may include one attempt to dial the absent peer.
+    wait_until(|| survivor.count_descriptors() <= baseline);
+}
+
+#[test]
+fn ranks_retry_at_a_bounded_rate_and_reconnect_after_failed_handshakes() {
+    const RANK_COUNT: u32 = 24;
+    let deployment = Deployment::new([RANK_COUNT, 1], [2, 1]);
+    let mut relays = deployment.start_relays();
+    let ranks = join_ranks(&deployment);
+    drop(relays.remove(0));
+
+    let mock = TcpListener::bind(&deployment.job.relays[0].lan_address).unwrap();
+    let start_time = Instant::now();
+    let attempt_count = mock.incoming().take_while(|_| start_time.elapsed() < Duration::from_secs(2)).count();
+    assert!(attempt_count <= 2 * 25 * RANK_COUNT as usize, "{attempt_count} connection attempts in 2 s");
+    drop(mock);
+
+    let mut other_job = deployment.job.clone();
+    other_job.secret_file.set_extension("other");
+    Secret::generate().save(&other_job.secret_file).unwrap();
+    let start_time = Instant::now();
+    let impostor = deployment.start_relay_with(&other_job, 0, &["--metrics", "0"]);
+    wait_until(|| impostor.fetch_metric("farlink_authentication_failures_total") > 2.0 * f64::from(RANK_COUNT));
+    ranks[0].transfer_message(&ranks[RANK_COUNT as usize]);
+    let report = deployment.wait_for_report("relay atmosphere-1 cannot reach relay ocean-1");
+    assert_contains(&report, "authentication failed");
+    let line_count = impostor.read_log().matches("refused a connection").count() as u64;
+    assert!((1..=21 + start_time.elapsed().as_secs() / 5).contains(&line_count), "{line_count} log lines");
+    drop(impostor);
+
+    let _relay = deployment.start_relay(0);
+    wait_until(|| deployment.get_status(0).reachable.count_ranks() == RANK_COUNT as usize + 1);
+}
+
+#[test]
+fn low_descriptor_limit_is_refused_at_startup() {
+    let deployment = Deployment::new([480, 480], [2, 2]);
+    let wrapper = ["sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"];
+    let error = expect_output(deployment.create_command(&wrapper, &deployment.job, &["relay", "--name", "ocean-1"]), 1);
+    assert_contains(&error, "the limit on open files is 256, and relay \"ocean-1\" requires 1696");
+}
+
+#[test]
+fn relay_without_free_descriptors_keeps_forwarding_and_recovers() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let relays = [deployment.start_relay_with(&deployment.job, 0, &["--metrics", "0"]), deployment.start_relay(1)];
+    let ranks: Vec<_> = (0..2).map(|index| Rank::start(&deployment, index)).collect();
+    ranks.iter().for_each(Rank::wait_for_join);
+    ranks[0].transfer_message(&ranks[1]);
+
+    let start_time = Instant::now();
+    let limit = Rlimit { current: Some(relays[0].count_descriptors() as u64 + 8), ..getrlimit(Resource::Nofile) };
+    let original = prlimit(Some(relays[0].get_pid()), Resource::Nofile, limit).unwrap();
+    let address = &deployment.job.relays[0].lan_address;
+    let _idle_clients: Vec<_> = (0..64).map(|_| TcpStream::connect(address).unwrap()).collect();
+    wait_until(|| relays[0].read_log().contains("Too many open files"));
+    ranks[0].transfer_message(&ranks[1]);
+    ranks[1].transfer_message(&ranks[0]);
+    std::thread::sleep(Duration::from_secs(1));
+
+    prlimit(Some(relays[0].get_pid()), Resource::Nofile, original).unwrap();
+    assert_eq!(deployment.get_status(0).relay, 0);
+    let error_count = relays[0].fetch_metric("farlink_accept_errors_total");
+    // Each of the two listeners retries ten times a second.
+    assert!(error_count <= 2.0 + 20.0 * start_time.elapsed().as_secs_f64(), "{error_count} failed calls of accept");
+}

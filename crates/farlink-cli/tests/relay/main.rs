@@ -1,0 +1,7 @@
+//! Real relay processes on loopback, with the commands that operate them.
+
+mod connections;
+mod drain;
+mod fixture;
+mod operator;
+mod ranks;

@@ -1,0 +1,86 @@
+//! Rank engines inside the test process.
+
+use std::any::Any;
+use std::sync::{Arc, mpsc};
+
+use farlink_codec::{ByteOrder, Layout};
+use farlink_net::{Driver, DriverOptions};
+use farlink_proto::{Pattern, RankEngine, RankEvent, RankOptions, ReceiveRequest, SendMode, SendRequest};
+
+use crate::fixture::{Deployment, TEST_TIMEOUT};
+
+pub struct Rank {
+    index: u32,
+    driver: Driver<RankEngine>,
+    events: mpsc::Receiver<RankEvent>,
+}
+
+impl Rank {
+    pub fn start(deployment: &Deployment, index: u32) -> Self {
+        let job = Arc::new(deployment.job.clone());
+        let (incarnation, byte_order) = (rand::random(), ByteOrder::NATIVE);
+        let options = RankOptions { rank: index, incarnation, supervisor: None, byte_order, contact: Vec::new() };
+        let engine = RankEngine::new(farlink_net::read_clock(), job.clone(), options);
+        let (sender, events) = mpsc::channel();
+        let forward_events = move |engine: &mut RankEngine, _| {
+            std::iter::from_fn(|| engine.poll_event()).for_each(|event| sender.send(event).unwrap());
+        };
+        let driver = Driver::start(engine, DriverOptions::new(job, &deployment.secret), forward_events).unwrap();
+        Self { index, driver, events }
+    }
+
+    fn wait_for_event<T>(&self, select: impl Fn(RankEvent) -> Option<T>) -> T {
+        loop {
+            match self.events.recv_timeout(TEST_TIMEOUT).unwrap() {
+                RankEvent::JoinFailed(error) => panic!("rank {}: {error}", self.index),
+                RankEvent::Verdict(verdict) => panic!("rank {}: {}", self.index, verdict.cause),
+                event => {
+                    if let Some(value) = select(event) {
+                        return value;
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn wait_for_join(&self) {
+        self.wait_for_event(|event| matches!(event, RankEvent::Joined { .. }).then_some(()));
+    }
+
+    /// Sends 1 MB to `destination`, and verifies it there.
+    pub fn transfer_message(&self, destination: &Rank) {
+        let expected: Vec<u8> = (0..1_000_000).map(|index| (index * 7 % 251) as u8).collect();
+        let request = SendRequest {
+            destination: destination.index,
+            context: 0,
+            tag: 0,
+            layout: Layout::BYTES,
+            mode: SendMode::Standard,
+            buffer: Box::new(expected.clone()),
+        };
+        self.driver.with_engine(|engine, now| engine.post_send(now, request));
+        let pattern = Pattern { source: Some(self.index), context: 0, tag: None };
+        let request = ReceiveRequest { pattern, group: None, gate: None, buffer: Box::new(Vec::new()) };
+        destination.driver.with_engine(|engine, now| engine.post_receive(now, request));
+        let buffer: Box<dyn Any> = destination.wait_for_event(|event| match event {
+            RankEvent::ReceiveCompleted { result, buffer, .. } => Some(result.map(|_| buffer).unwrap()),
+            _ => None,
+        });
+        assert!(*buffer.downcast::<Vec<u8>>().unwrap() == expected);
+    }
+}
+
+/// Starts every rank of the job, and waits until they have joined.
+pub fn join_ranks(deployment: &Deployment) -> Vec<Rank> {
+    let ranks: Vec<_> = (0..deployment.job.get_world_size()).map(|index| Rank::start(deployment, index)).collect();
+    ranks.iter().for_each(Rank::wait_for_join);
+    ranks
+}
+
+pub fn finalize_ranks(ranks: Vec<Rank>) {
+    ranks.iter().for_each(|rank| rank.driver.with_engine(RankEngine::begin_finalize));
+    for rank in ranks {
+        rank.wait_for_event(|event| matches!(event, RankEvent::Finalized(_)).then_some(()));
+        rank.driver.shut_down(TEST_TIMEOUT);
+    }
+}

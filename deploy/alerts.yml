@@ -1,0 +1,53 @@
+# Example Prometheus alert rules. They assume a scrape job named "farlink" with one target for each relay.
+groups:
+  - name: farlink
+    rules:
+      - alert: FarlinkRunFailed
+        expr: max(farlink_verdicts) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The run has a permanent failure. `farlink status` names the cause.
+      - alert: FarlinkLinkStalled
+        expr: min by (site) (farlink_link_stall_seconds / ignoring(site) group_left farlink_failure_timeout_seconds) > 0.05
+        labels: { severity: critical }
+        annotations:
+          summary: The link to {{ $labels.site }} has been down for {{ $value | humanizePercentage }} of failure_timeout.
+      - alert: FarlinkRanksSilent
+        expr: min(farlink_silent_ranks) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No relay hears {{ $value }} ranks.
+      - alert: FarlinkRelayDown
+        expr: up{job="farlink"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Relay {{ $labels.instance }} does not answer.
+      - alert: FarlinkPeerSilent
+        expr: farlink_peer_up == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Relay {{ $labels.instance }} does not hear relay {{ $labels.peer }}.
+      - alert: FarlinkSensorAlarm
+        expr: farlink_sensor_alarm > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Sensor {{ $labels.sensor }} has drained relay {{ $labels.instance }}.
+      - alert: FarlinkSensorUnreadable
+        expr: farlink_sensor_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Relay {{ $labels.instance }} cannot read sensor {{ $labels.sensor }}.
+      - alert: FarlinkCorruptFrames
+        expr: increase(farlink_corrupt_frames_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Relay {{ $labels.instance }} saw corrupt frames. Test the memory of the gateways.
+      - alert: FarlinkAuthenticationFailures
+        expr: increase(farlink_authentication_failures_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A process with another secret is dialing relay {{ $labels.instance }}.
