@@ -11,13 +11,21 @@ fn main() {
     let mut exports = String::new();
     for line in table.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         let fields: Vec<&str> = line.split_whitespace().collect();
-        let [name, argument_count, variant, action, indexes @ ..] = &fields[..] else {
+        let [name, argument_count, variant, action, operands @ ..] = &fields[..] else {
             panic!("malformed row: {line}")
         };
         let argument_count: usize = argument_count.parse().expect("the second column is the argument count");
         let body = match *action {
             "native" => continue,
-            "refuse_comm" | "refuse_group" | "refuse_requests" => format!("call.{action}(&[{}])", indexes.join(", ")),
+            "refuse_comm" | "refuse_group" | "refuse_requests" => format!("call.{action}(&[{}])", operands.join(", ")),
+            "run_blocking" | "start_request" | "create_persistent_request" => {
+                // The later forms append a request, and the persistent form also an info, to the blocking arguments.
+                let extra_count = usize::from(*action != "run_blocking") + usize::from(action.starts_with("create"));
+                let decode = |index: usize| format!("decode!(call, {index}), ");
+                let arguments: String = (0..argument_count - extra_count).map(decode).collect();
+                let request = if extra_count > 0 { decode(argument_count - 1) } else { String::new() };
+                format!("{}({arguments})?.{action}({request})", operands[0])
+            }
             handler => {
                 let arguments: String = (0..argument_count).map(|index| format!(", decode!(call, {index})")).collect();
                 format!("{handler}(call{arguments})")

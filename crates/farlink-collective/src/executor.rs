@@ -212,14 +212,14 @@ impl<E: Display> Executor<E> {
         self.unfinished_count == 0
     }
 
-    /// Returns the outputs that the schedule's constructor documents, packed, or the first error.
+    /// Returns the outputs that the schedule's constructor documents, packed, or the first error. Call it once.
     ///
     /// # Panics
     ///
     /// Panics unless [`is_finished`](Self::is_finished).
-    pub fn into_outputs(mut self) -> Result<Vec<Bytes>, CollectiveError<E>> {
+    pub fn take_outputs(&mut self) -> Result<Vec<Bytes>, CollectiveError<E>> {
         assert!(self.is_finished(), "{} steps are unfinished", self.unfinished_count);
-        if let Some(error) = self.error {
+        if let Some(error) = self.error.take() {
             return Err(error);
         }
         let outputs = self.schedule.outputs.iter().map(|(step, layout)| {

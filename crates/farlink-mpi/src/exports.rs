@@ -6,6 +6,8 @@
 
 use crate::abi::Symbol;
 use crate::call::Call;
+use crate::collective::topology::{self, cartesian, graph};
+use crate::collective::{distribution, neighborhood, operator, reduction};
 use crate::communicator::{attribute, constructors, intercommunicator};
 use crate::point_to_point::{BUFFERED, READY, STANDARD, SYNCHRONOUS, probe};
 use crate::request::completion;

@@ -83,9 +83,9 @@ impl CollectiveCall {
     ///
     /// A known failure of a member fails the call even if this rank's part succeeded, as it does at a sender whose
     /// messages were all buffered.
-    pub fn into_outputs(self, endpoint: &Endpoint) -> Result<Vec<Bytes>, CollectiveError<Error>> {
+    pub fn take_outputs(&mut self, endpoint: &Endpoint) -> Result<Vec<Bytes>, CollectiveError<Error>> {
         endpoint.check_group(&self.members).map_err(CollectiveError::Transport)?;
-        self.executor.into_outputs()
+        self.executor.take_outputs()
     }
 
     /// Runs the call to its end, and returns the schedule's outputs.
@@ -95,7 +95,7 @@ impl CollectiveCall {
         mut reducer: Option<&mut Reducer<'_>>,
     ) -> Result<Vec<Bytes>, CollectiveError<Error>> {
         endpoint.wait_until(None, || self.poll_completion(endpoint, reducer.as_deref_mut()));
-        self.into_outputs(endpoint)
+        self.take_outputs(endpoint)
     }
 
     fn post_action(&mut self, endpoint: &Endpoint, action: Action) {

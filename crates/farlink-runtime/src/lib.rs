@@ -42,4 +42,5 @@ pub use completion_queue::CompletionQueue;
 pub use endpoint::{ClaimedMessage, Endpoint};
 pub use options::{JoinOptions, StartError};
 pub use request::{Completion, Request};
+pub use signals::spawn_with_blocked_signals;
 pub use wide_area::WideAreaEndpoint;

@@ -4,7 +4,7 @@ use std::mem::MaybeUninit;
 use std::ptr;
 
 /// Runs `spawn` with every signal blocked, so that the threads it starts inherit that mask.
-pub(crate) fn spawn_with_blocked_signals<T>(spawn: impl FnOnce() -> T) -> T {
+pub fn spawn_with_blocked_signals<T>(spawn: impl FnOnce() -> T) -> T {
     let (mut all, mut previous) = (MaybeUninit::uninit(), MaybeUninit::uninit());
     // SAFETY: `sigfillset` initializes `all` before it is read. With a valid `how`, neither call can fail.
     unsafe {

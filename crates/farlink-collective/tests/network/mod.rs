@@ -205,12 +205,12 @@ impl Job {
                 }
             }
         }
-        for (rank, executor) in executors {
+        for (rank, mut executor) in executors {
             assert!(executor.is_finished(), "seed {}: rank {rank} waits forever", self.seed);
             let decode = |outputs: Vec<Bytes>| {
                 outputs.iter().map(|data| decode_words(data, self.byte_orders[rank as usize])).collect()
             };
-            run.outcomes.insert(rank, executor.into_outputs().map(decode));
+            run.outcomes.insert(rank, executor.take_outputs().map(decode));
         }
         run
     }

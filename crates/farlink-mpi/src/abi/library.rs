@@ -47,6 +47,21 @@ pub fn find_object(name: &CStr) -> Option<usize> {
     if address == 0 { find_symbol(name) } else { Some(address) }
 }
 
+/// Returns a predefined handle, given the name of its object in Open MPI and its value in MPICH.
+pub fn find_predefined_handle(open_mpi_object: &CStr, mpich_handle: u32) -> Option<usize> {
+    if get_abi().is_open_mpi { find_object(open_mpi_object) } else { Some(mpich_handle as usize) }
+}
+
+/// Returns `MPI_UNWEIGHTED`, which is a constant in Open MPI and a variable in MPICH.
+pub fn get_unweighted_address() -> usize {
+    if get_abi().is_open_mpi {
+        return 2;
+    }
+    let variable = find_symbol(c"MPI_UNWEIGHTED").expect("MPICH exports MPI_UNWEIGHTED");
+    // SAFETY: the variable is an `int *const`.
+    unsafe { *(variable as *const usize) }
+}
+
 /// A function of the native library, resolved on first use.
 pub struct Symbol {
     name: &'static CStr,

@@ -7,7 +7,10 @@ mod value;
 mod weak_references;
 
 pub use constants::{Abi, Combiner, ErrorClass, Primitive};
-pub use library::{MAX_ARGUMENT_COUNT, Symbol, call_address, find_object, find_symbol, get_abi};
+pub use library::{
+    MAX_ARGUMENT_COUNT, Symbol, call_address, find_object, find_predefined_handle, find_symbol, get_abi,
+    get_unweighted_address,
+};
 pub use status::Status;
-pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Message, Request, Slot, Value};
+pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Message, Op, Request, Slot, Value};
 pub use weak_references::clear_weak_references;

@@ -96,6 +96,8 @@ define_handles! {
     GroupHandle,
     /// `MPI_Message`.
     Message,
+    /// `MPI_Op`.
+    Op,
     /// `MPI_Request`.
     Request,
 }

@@ -1,34 +1,237 @@
-//! Collective operations on communicators that span sites.
+//! Collectives, reduction operations and topologies on communicators that span sites.
+//!
+//! A handler turns its arguments into a [`Collective`], and serves the blocking, non-blocking and persistent forms of
+//! its function. Every step, also one within a site, runs on Farlink's endpoint, so that a background thread can
+//! advance a non-blocking collective while the program is blocked inside the native library.
 
-mod agreement;
+mod background;
+mod blocks;
+pub mod distribution;
+mod kernel;
+pub mod neighborhood;
+pub mod operator;
+pub mod reduction;
+pub mod topology;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-pub use agreement::{PendingBytes, broadcast_bytes, start_allgather_bytes, wait_for_members};
-use farlink_collective::CollectiveError;
+use background::SharedCall;
+use bytes::Bytes;
+use farlink_codec::Layout;
+use farlink_collective::{Block, CollectiveError, Group, Participant, Payload, Root, Schedule};
 use farlink_proto::RankSet;
-use farlink_runtime::CollectiveChannel;
+use farlink_runtime::{CollectiveCall, CollectiveChannel};
+use operator::Operator;
+use topology::Topology;
 
-use crate::abi::ErrorClass;
-use crate::error::Error;
+use crate::abi::{ErrorClass, Request, Slot, get_abi};
+use crate::call::Spanning;
+use crate::communicator::Communicator;
+use crate::datatype::Buffer;
+use crate::error::{Error, Result};
+use crate::request::{self, Completion, Operation, progress};
+use crate::session::get_session;
 
 /// The collective state of one communicator.
 pub struct State {
     channel: CollectiveChannel,
+    participant: Participant,
+    /// Both groups of an intercommunicator as one, for Farlink's own agreements.
+    all_members: Participant,
+    topology: OnceLock<Arc<Topology>>,
 }
 
 impl State {
-    pub fn new(context: u64, members: Arc<RankSet>) -> Self {
-        Self { channel: CollectiveChannel::new(context, members) }
+    pub fn new(
+        context: u64,
+        member_set: Arc<RankSet>,
+        group: &Group,
+        remote_group: Option<&Group>,
+        all_members: &Group,
+    ) -> Self {
+        let rank = get_session().rank;
+        Self {
+            channel: CollectiveChannel::new(context, member_set),
+            participant: Participant::new(rank, group.clone(), remote_group.cloned()),
+            all_members: Participant::new(rank, all_members.clone(), None),
+            topology: OnceLock::new(),
+        }
+    }
+
+    /// Gives a new duplicate the topology of `parent`.
+    pub fn inherit_topology(&self, parent: &State) {
+        parent.topology.get().map(|topology| self.topology.set(topology.clone()));
     }
 }
 
-impl From<CollectiveError<farlink_proto::Error>> for Error {
-    fn from(error: CollectiveError<farlink_proto::Error>) -> Self {
-        match error {
-            CollectiveError::Transport(error) => error.into(),
-            CollectiveError::Member { cause } => Self::Failed(cause.into()),
-            error => Self::new(ErrorClass::Truncate, error.to_string()),
-        }
+/// Packs the inputs and builds the schedule. The flag is `Reduction::is_deferred`.
+type Planner = Box<dyn Fn(&Participant, bool) -> Schedule + Send + Sync>;
+
+/// The validated arguments of a collective function.
+pub struct Collective {
+    communicator: Spanning,
+    plan: Planner,
+    /// The destination of each output of the schedule.
+    outputs: Vec<Buffer>,
+    operator: Option<Operator>,
+}
+
+impl Collective {
+    fn new(
+        communicator: Spanning,
+        outputs: Vec<Buffer>,
+        plan: impl Fn(&Participant) -> Schedule + Send + Sync + 'static,
+    ) -> Self {
+        Self { communicator, plan: Box::new(move |participant, _| plan(participant)), outputs, operator: None }
     }
+
+    /// The call of a process that passes `MPI_PROC_NULL` as the root.
+    fn create_empty(communicator: Spanning) -> Self {
+        Self::new(communicator, Vec::new(), |_| Schedule::default())
+    }
+
+    /// Serves the blocking form.
+    pub fn run_blocking(self) -> Result<()> {
+        let state = &self.communicator.collectives;
+        let mut call = state.channel.start_call((self.plan)(&state.participant, false));
+        progress::wait_until(false, || self.poll_call(&mut call))
+    }
+
+    /// Serves the non-blocking form.
+    pub fn start_request(self, output: Slot<Request>) -> Result<()> {
+        let (communicator, collective) = (self.communicator.clone(), Arc::new(self));
+        let operation = collective.start_operation(&communicator.collectives.channel);
+        request::create_request(communicator, operation, output)
+    }
+
+    /// Serves the persistent form. Members may start their requests in any order, so each has its own context.
+    pub fn create_persistent_request(self, output: Slot<Request>) -> Result<()> {
+        let (communicator, collective) = (self.communicator.clone(), Arc::new(self));
+        let mut context = get_session().contexts.allocate_context().to_le_bytes();
+        broadcast_bytes(&communicator, 0, &mut context)?;
+        let members = communicator.collectives.channel.get_members().clone();
+        let channel = CollectiveChannel::new(u64::from_le_bytes(context), members);
+        request::create_persistent_request(
+            communicator,
+            Box::new(move || Ok(collective.start_operation(&channel))),
+            output,
+        )
+    }
+
+    fn start_operation(self: &Arc<Self>, channel: &CollectiveChannel) -> Box<dyn Operation> {
+        // The background thread may call neither the native library nor the program.
+        let kernel = self.operator.as_ref().and_then(Operator::get_kernel);
+        let call = channel.start_call((self.plan)(&self.communicator.collectives.participant, kernel.is_none()));
+        Box::new(PendingCollective { collective: self.clone(), call: SharedCall::start(call, kernel) })
+    }
+
+    /// Advances `call` on a thread of the program. Once it has finished, stores its outputs.
+    fn poll_call(&self, call: &mut CollectiveCall) -> Option<Result<()>> {
+        let mut reducer = |left: &[u8], right: &mut [u8]| {
+            self.operator.as_ref().expect("only a reduction has such steps").combine_elements(left, right);
+        };
+        let outputs = poll_outputs(call, Some(&mut reducer))?;
+        Some(
+            outputs
+                .map(|outputs| self.outputs.iter().zip(outputs).for_each(|(buffer, data)| buffer.unpack_bytes(&data))),
+        )
+    }
+}
+
+struct PendingCollective {
+    collective: Arc<Collective>,
+    call: Arc<SharedCall>,
+}
+
+impl Operation for PendingCollective {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        self.collective.poll_call(&mut self.call.lock_call()).map(Completion::from)
+    }
+}
+
+fn poll_outputs(
+    call: &mut CollectiveCall,
+    reducer: Option<&mut farlink_collective::Reducer>,
+) -> Option<Result<Vec<Bytes>>> {
+    let endpoint = &get_session().endpoint;
+    let convert_error = |error: CollectiveError<farlink_proto::Error>| match error {
+        CollectiveError::Transport(error) => error.into(),
+        CollectiveError::Member { cause } => Error::Failed(cause.into()),
+        CollectiveError::LengthMismatch { .. } => Error::new(ErrorClass::Truncate, error.to_string()),
+    };
+    call.poll_completion(endpoint, reducer).then(|| call.take_outputs(endpoint).map_err(convert_error))
+}
+
+/// Returns `None` for `MPI_PROC_NULL` on an intercommunicator.
+fn resolve_root(communicator: &Communicator, root: i32) -> Result<Option<Root>> {
+    let (is_intercommunicator, size) = (communicator.remote_group.is_some(), communicator.get_peers().get_size());
+    match usize::try_from(root) {
+        Ok(index) if index < size => Ok(Some(Root::Peer(index))),
+        _ if is_intercommunicator && root == get_abi().root => Ok(Some(Root::ThisRank)),
+        _ if is_intercommunicator && root == get_abi().proc_null => Ok(None),
+        _ => Err(Error::new(ErrorClass::Root, format!("root {root} is outside a group of {size} processes"))),
+    }
+}
+
+fn is_root(communicator: &Communicator, root: Root) -> bool {
+    root == Root::ThisRank || (communicator.remote_group.is_none() && root == Root::Peer(communicator.rank))
+}
+
+/// Returns the layout with which `buffer` is converted. `MPI_PACKED` data is little-endian only in a job whose sites
+/// differ in byte order, and typed data must match it.
+fn select_layout(buffer: &Buffer) -> Layout {
+    if get_session().get_agreement().byte_orders_differ { buffer.get_layout().clone() } else { Layout::BYTES }
+}
+
+fn pack_payload(buffer: &Buffer) -> Payload {
+    Payload { data: buffer.pack_bytes().into(), layout: select_layout(buffer) }
+}
+
+fn describe_block(buffer: &Buffer) -> Block {
+    Block { length: buffer.get_size() as usize, layout: select_layout(buffer) }
+}
+
+fn describe_bytes(length: usize) -> Block {
+    Block { length, layout: Layout::BYTES }
+}
+
+/// Runs one of Farlink's own calls among `communicator.all_members`.
+fn run_internal_call(communicator: &Communicator, plan: impl FnOnce(&Participant) -> Schedule) -> Result<Vec<Bytes>> {
+    let mut call = communicator.collectives.channel.start_call(plan(&communicator.collectives.all_members));
+    progress::wait_until(false, || poll_outputs(&mut call, None))
+}
+
+/// An allgather of Farlink's own. Its result has the members' bytes in the order of `all_members`.
+pub struct PendingBytes(Arc<SharedCall>);
+
+impl PendingBytes {
+    pub fn poll_bytes(&mut self) -> Option<Result<Vec<u8>>> {
+        poll_outputs(&mut self.0.lock_call(), None).map(|outputs| Ok(outputs?.concat()))
+    }
+
+    pub fn wait_for_bytes(mut self) -> Result<Vec<u8>> {
+        progress::wait_until(false, || self.poll_bytes())
+    }
+}
+
+/// Starts to gather `bytes`, which has the same length at every member.
+pub fn start_allgather_bytes(communicator: &Communicator, bytes: &[u8]) -> PendingBytes {
+    let state = &communicator.collectives;
+    let blocks = vec![describe_bytes(bytes.len()); communicator.all_members.get_size()];
+    let schedule = state.all_members.plan_all_gather(Payload::from_bytes(bytes.to_vec()), blocks);
+    PendingBytes(SharedCall::start(state.channel.start_call(schedule), None))
+}
+
+/// Copies the `bytes` of the member at index `root` of `all_members` to every other member.
+pub fn broadcast_bytes(communicator: &Communicator, root: usize, bytes: &mut [u8]) -> Result<()> {
+    let (payload, block) = (Payload::from_bytes(bytes.to_vec()), describe_bytes(bytes.len()));
+    let outputs =
+        run_internal_call(communicator, |members| members.plan_broadcast(Root::Peer(root), Some(payload), block))?;
+    outputs.iter().for_each(|data| bytes.copy_from_slice(data));
+    Ok(())
+}
+
+/// Waits until every member of both groups has called this function.
+pub fn wait_for_members(communicator: &Communicator) -> Result<()> {
+    run_internal_call(communicator, Participant::plan_barrier).map(drop)
 }

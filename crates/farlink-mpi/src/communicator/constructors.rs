@@ -61,7 +61,9 @@ pub(super) fn read_context(bytes: &[u8]) -> u64 {
 }
 
 fn register_duplicate(parent: &Communicator, handle: Comm, context: u64) {
-    Communicator::new(handle, context, parent.group.clone(), parent.remote_group.clone()).register();
+    let duplicate = Communicator::new(handle, context, parent.group.clone(), parent.remote_group.clone());
+    duplicate.collectives.inherit_topology(&parent.collectives);
+    duplicate.register();
 }
 
 /// The native call copies the attributes, the hints and the error handler.

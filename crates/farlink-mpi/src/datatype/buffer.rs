@@ -4,7 +4,7 @@
 use farlink_codec::{ByteOrder, Layout};
 use farlink_proto::{ReceiveBuffer, SendBuffer};
 
-use super::{Shape, get_type_map};
+use super::{Shape, TypeMap, get_type_map};
 use crate::abi::{Address, Datatype, ErrorClass};
 use crate::error::{Error, Result, check_count};
 
@@ -20,14 +20,18 @@ pub struct Buffer {
 
 impl Buffer {
     pub fn new(address: Address, count: i64, datatype: Datatype) -> Result<Self> {
-        let (count, map) = (check_count("count", count)?, get_type_map(datatype)?);
-        let shape = map.shape.repeat(count as u64, map.extent);
-        if address.0 == 0 && shape.get_size() > 0 && shape.find_contiguous_start() == Some(0) {
+        let buffer = Self::from_type_map(address, check_count("count", count)?, &*get_type_map(datatype)?);
+        if address.0 == 0 && buffer.get_size() > 0 && buffer.shape.find_contiguous_start() == Some(0) {
             return Err(Error::new(ErrorClass::Buffer, "the buffer address is null"));
         }
+        Ok(buffer)
+    }
+
+    pub fn from_type_map(address: Address, count: usize, map: &TypeMap) -> Self {
+        let shape = map.shape.repeat(count as u64, map.extent);
         // A type without a layout is refused in jobs that need one.
         let layout = map.layout.as_ref().ok().filter(|layout| layout.get_size() > 0);
-        Ok(Self { address, shape, layout: layout.map_or(Layout::BYTES, |layout| layout.get_period().clone()) })
+        Self { address, shape, layout: layout.map_or(Layout::BYTES, |layout| layout.get_period().clone()) }
     }
 
     /// Returns the packed size in bytes.

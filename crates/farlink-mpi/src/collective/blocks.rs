@@ -1,0 +1,60 @@
+//! The three ways in which MPI describes one block of a buffer for each peer.
+
+use crate::abi::{Address, Datatype, ErrorClass, Slot, get_abi};
+use crate::call::{Count, Counts};
+use crate::datatype::{Buffer, get_type_map};
+use crate::error::{Error, Result};
+
+/// The arguments that describe blocks. They are read only where they are significant.
+#[derive(Clone, Copy)]
+pub enum Blocks<'a> {
+    /// Consecutive blocks with one count.
+    Uniform(Address, Count, Datatype),
+    /// Counts, and displacements in elements: the `v` functions.
+    Varying(Address, Counts<'a>, Counts<'a>, Datatype),
+    /// Counts, displacements in bytes, and datatypes: the `w` functions.
+    Typed(Address, Counts<'a>, Counts<'a>, Slot<'a, Datatype>),
+}
+
+impl Blocks<'_> {
+    pub fn is_in_place(self) -> bool {
+        let (Self::Uniform(address, ..) | Self::Varying(address, ..) | Self::Typed(address, ..)) = self;
+        address == get_abi().in_place
+    }
+
+    pub fn list_buffers(self, block_count: usize) -> Result<Vec<Buffer>> {
+        (0..block_count).map(|index| self.create_buffer(index)).collect()
+    }
+
+    pub fn create_buffer(self, index: usize) -> Result<Buffer> {
+        if self.is_in_place() {
+            return Err(Error::new(ErrorClass::Buffer, "MPI_IN_PLACE is not valid for this buffer at this process"));
+        }
+        let count = match self {
+            Self::Uniform(_, count, _) => count.0,
+            Self::Varying(_, counts, ..) | Self::Typed(_, counts, ..) => counts.read_at(index)?,
+        };
+        if count == 0 {
+            // Programs pass MPI_DATATYPE_NULL for empty blocks.
+            return create_empty_buffer();
+        }
+        let scale =
+            |element_index: i64, datatype| Ok::<_, Error>(element_index.wrapping_mul(get_type_map(datatype)?.extent));
+        let (address, offset, datatype) = match self {
+            Self::Uniform(address, _, datatype) => {
+                (address, scale(count.wrapping_mul(index as i64), datatype)?, datatype)
+            }
+            Self::Varying(address, _, offsets, datatype) => {
+                (address, scale(offsets.read_at(index)?, datatype)?, datatype)
+            }
+            Self::Typed(address, _, offsets, datatypes) => {
+                (address, offsets.read_at(index)?, datatypes.read_at(index)?)
+            }
+        };
+        Buffer::new(Address(address.0.wrapping_add_signed(offset as isize)), count, datatype)
+    }
+}
+
+pub fn create_empty_buffer() -> Result<Buffer> {
+    Buffer::new(Address(0), 0, get_abi().byte)
+}

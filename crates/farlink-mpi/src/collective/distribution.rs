@@ -1,0 +1,240 @@
+//! The collectives that move data without combining it (MPI 4.0, sections 6.3 to 6.8).
+
+use farlink_collective::{Participant, Root};
+
+use super::blocks::Blocks::{self, Typed, Uniform, Varying};
+use super::blocks::create_empty_buffer;
+use super::{Collective, describe_block, is_root, pack_payload, resolve_root};
+use crate::abi::{Address, Datatype, Slot};
+use crate::call::{Count, Counts, Spanning};
+use crate::communicator::Communicator;
+use crate::datatype::Buffer;
+use crate::error::Result;
+
+pub fn enter_barrier(communicator: Spanning) -> Result<Collective> {
+    Ok(Collective::new(communicator, Vec::new(), Participant::plan_barrier))
+}
+
+pub fn broadcast_buffer(
+    address: Address,
+    count: Count,
+    datatype: Datatype,
+    root: i32,
+    communicator: Spanning,
+) -> Result<Collective> {
+    let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
+    let (buffer, is_root) = (Uniform(address, count, datatype).create_buffer(0)?, is_root(&communicator, root));
+    Ok(Collective::new(communicator, vec![buffer.clone()], move |participant| {
+        participant.plan_broadcast(root, is_root.then(|| pack_payload(&buffer)), describe_block(&buffer))
+    }))
+}
+
+pub fn gather_uniform(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    root: i32,
+    communicator: Spanning,
+) -> Result<Collective> {
+    gather_blocks(
+        Uniform(input, input_count, input_type),
+        Uniform(output, output_count, output_type),
+        root,
+        communicator,
+    )
+}
+
+pub fn gather_varying(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Counts,
+    output_type: Datatype,
+    root: i32,
+    communicator: Spanning,
+) -> Result<Collective> {
+    gather_blocks(
+        Uniform(input, input_count, input_type),
+        Varying(output, output_counts, output_offsets, output_type),
+        root,
+        communicator,
+    )
+}
+
+pub fn scatter_uniform(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    root: i32,
+    communicator: Spanning,
+) -> Result<Collective> {
+    scatter_blocks(
+        Uniform(input, input_count, input_type),
+        Uniform(output, output_count, output_type),
+        root,
+        communicator,
+    )
+}
+
+pub fn scatter_varying(
+    input: Address,
+    input_counts: Counts,
+    input_offsets: Counts,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    root: i32,
+    communicator: Spanning,
+) -> Result<Collective> {
+    scatter_blocks(
+        Varying(input, input_counts, input_offsets, input_type),
+        Uniform(output, output_count, output_type),
+        root,
+        communicator,
+    )
+}
+
+pub fn all_gather_uniform(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    all_gather_blocks(Uniform(input, input_count, input_type), Uniform(output, output_count, output_type), communicator)
+}
+
+pub fn all_gather_varying(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Counts,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    all_gather_blocks(
+        Uniform(input, input_count, input_type),
+        Varying(output, output_counts, output_offsets, output_type),
+        communicator,
+    )
+}
+
+pub fn exchange_uniform(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    exchange_blocks(Uniform(input, input_count, input_type), Uniform(output, output_count, output_type), communicator)
+}
+
+pub fn exchange_varying(
+    input: Address,
+    input_counts: Counts,
+    input_offsets: Counts,
+    input_type: Datatype,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Counts,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    let input = Varying(input, input_counts, input_offsets, input_type);
+    exchange_blocks(input, Varying(output, output_counts, output_offsets, output_type), communicator)
+}
+
+pub fn exchange_typed(
+    input: Address,
+    input_counts: Counts,
+    input_offsets: Counts,
+    input_types: Slot<Datatype>,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Counts,
+    output_types: Slot<Datatype>,
+    communicator: Spanning,
+) -> Result<Collective> {
+    let input = Typed(input, input_counts, input_offsets, input_types);
+    exchange_blocks(input, Typed(output, output_counts, output_offsets, output_types), communicator)
+}
+
+/// Returns whether `blocks` is `MPI_IN_PLACE`, which only an intracommunicator allows.
+fn is_in_place(communicator: &Communicator, blocks: Blocks) -> bool {
+    blocks.is_in_place() && communicator.remote_group.is_none()
+}
+
+/// Returns the buffer of a member and the buffers of the root, each where it is significant.
+fn list_rooted_buffers(
+    communicator: &Communicator,
+    root: Root,
+    member_block: Blocks,
+    root_blocks: Blocks,
+) -> Result<(Option<Buffer>, Vec<Buffer>)> {
+    if !is_root(communicator, root) {
+        return Ok((Some(member_block.create_buffer(0)?), Vec::new()));
+    }
+    let mut buffers = root_blocks.list_buffers(communicator.get_peers().get_size())?;
+    if is_in_place(communicator, member_block) {
+        buffers[communicator.rank] = create_empty_buffer()?;
+        return Ok((Some(create_empty_buffer()?), buffers));
+    }
+    Ok(((root != Root::ThisRank).then(|| member_block.create_buffer(0)).transpose()?, buffers))
+}
+
+fn gather_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spanning) -> Result<Collective> {
+    let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
+    let (input, outputs) = list_rooted_buffers(&communicator, root, input, output)?;
+    let blocks: Vec<_> = outputs.iter().map(describe_block).collect();
+    Ok(Collective::new(communicator, outputs, move |participant| {
+        participant.plan_gather(root, input.as_ref().map(pack_payload), blocks.clone())
+    }))
+}
+
+fn scatter_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spanning) -> Result<Collective> {
+    let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
+    let (output, inputs) = list_rooted_buffers(&communicator, root, output, input)?;
+    let block = output.as_ref().map(describe_block);
+    Ok(Collective::new(communicator, Vec::from_iter(output), move |participant| {
+        participant.plan_scatter(root, inputs.iter().map(pack_payload).collect(), block.clone())
+    }))
+}
+
+fn all_gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
+    let outputs = output.list_buffers(communicator.get_peers().get_size())?;
+    let input =
+        if is_in_place(&communicator, input) { outputs[communicator.rank].clone() } else { input.create_buffer(0)? };
+    let blocks: Vec<_> = outputs.iter().map(describe_block).collect();
+    Ok(Collective::new(communicator, outputs, move |participant| {
+        participant.plan_all_gather(pack_payload(&input), blocks.clone())
+    }))
+}
+
+fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
+    let outputs = output.list_buffers(communicator.get_peers().get_size())?;
+    let inputs = if is_in_place(&communicator, input) { outputs.clone() } else { input.list_buffers(outputs.len())? };
+    let (blocks, is_uniform) = (Vec::from_iter(outputs.iter().map(describe_block)), matches!(output, Uniform(..)));
+    Ok(Collective::new(communicator, outputs, move |participant| {
+        let payloads = inputs.iter().map(pack_payload).collect();
+        if is_uniform {
+            participant.plan_all_to_all(payloads, blocks[0].clone())
+        } else {
+            participant.plan_all_to_all_varying(payloads, blocks.clone())
+        }
+    }))
+}

@@ -1,0 +1,105 @@
+//! The collectives between the neighbors of a topology (MPI 4.0, section 8.6).
+
+use super::blocks::Blocks::{self, Typed, Uniform, Varying};
+use super::{Collective, describe_block, pack_payload, topology};
+use crate::abi::{Address, Datatype, Slot};
+use crate::call::{Count, Counts, Spanning};
+use crate::datatype::Buffer;
+use crate::error::Result;
+
+pub fn gather_uniform(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    gather_blocks(Uniform(input, input_count, input_type), Uniform(output, output_count, output_type), communicator)
+}
+
+pub fn gather_varying(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Counts,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    gather_blocks(
+        Uniform(input, input_count, input_type),
+        Varying(output, output_counts, output_offsets, output_type),
+        communicator,
+    )
+}
+
+pub fn exchange_uniform(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    exchange_blocks(Uniform(input, input_count, input_type), Uniform(output, output_count, output_type), communicator)
+}
+
+pub fn exchange_varying(
+    input: Address,
+    input_counts: Counts,
+    input_offsets: Counts,
+    input_type: Datatype,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Counts,
+    output_type: Datatype,
+    communicator: Spanning,
+) -> Result<Collective> {
+    let input = Varying(input, input_counts, input_offsets, input_type);
+    exchange_blocks(input, Varying(output, output_counts, output_offsets, output_type), communicator)
+}
+
+pub fn exchange_typed(
+    input: Address,
+    input_counts: Counts,
+    input_offsets: Slot<i64>,
+    input_types: Slot<Datatype>,
+    output: Address,
+    output_counts: Counts,
+    output_offsets: Slot<i64>,
+    output_types: Slot<Datatype>,
+    communicator: Spanning,
+) -> Result<Collective> {
+    let input = Typed(input, input_counts, Counts::Large(input_offsets), input_types);
+    exchange_blocks(input, Typed(output, output_counts, Counts::Large(output_offsets), output_types), communicator)
+}
+
+fn gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
+    exchange_with_neighbors(|_| input.create_buffer(0), output, communicator)
+}
+
+fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
+    exchange_with_neighbors(|block_index| input.create_buffer(block_index), output, communicator)
+}
+
+fn exchange_with_neighbors(
+    create_input: impl Fn(usize) -> Result<Buffer>,
+    output: Blocks,
+    communicator: Spanning,
+) -> Result<Collective> {
+    let (sources, destinations) = topology::get_topology(&communicator)?.list_neighbors(communicator.rank);
+    let inputs = destinations.iter().map(|neighbor| Ok((neighbor.rank, create_input(neighbor.block_index)?)));
+    let inputs = inputs.collect::<Result<Vec<_>>>()?;
+    let outputs =
+        sources.iter().map(|neighbor| output.create_buffer(neighbor.block_index)).collect::<Result<Vec<_>>>()?;
+    let receives: Vec<_> =
+        sources.iter().map(|neighbor| neighbor.rank).zip(outputs.iter().map(describe_block)).collect();
+    Ok(Collective::new(communicator, outputs, move |participant| {
+        let sends = inputs.iter().map(|(rank, input)| (*rank, pack_payload(input))).collect();
+        participant.plan_neighbor_exchange(sends, receives.clone())
+    }))
+}

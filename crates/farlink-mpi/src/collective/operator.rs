@@ -1,0 +1,154 @@
+//! Applies an `MPI_Op` to packed elements.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Weak};
+
+use farlink_proto::SendBuffer;
+
+use super::kernel::{Kernel, find_kernel};
+use crate::abi::{Address, Datatype, ErrorClass, Op, Slot, find_predefined_handle};
+use crate::call::Call;
+use crate::datatype::{Buffer, TypeMap, get_type_map};
+use crate::error::{Error, Result};
+use crate::handle_table::HandleTable;
+use crate::native::{self, Variable, declare_functions};
+
+declare_functions! {
+    fn reduce_local = Reduce_local(left: Address, right: Address, count: i32, datatype: Datatype, op: Op);
+    fn test_commutative = Op_commutative(op: Op) -> (flag: i32);
+    fn free_op = Op_free(op: &mut Variable<Op>);
+    fn get_true_extent = Type_get_true_extent_x(datatype: Datatype) -> (lower_bound: i64, extent: i64);
+    fn create_contiguous_type = Type_contiguous(count: i32, datatype: Datatype) -> (created: Datatype);
+}
+
+/// The most elements of one `MPI_Reduce_local` call, whose count is an `int`.
+const MAX_BATCH_COUNT: usize = 1 << 30;
+
+/// An operation on one datatype.
+pub enum Operator {
+    /// A predefined operation on a common type, which any thread can compute.
+    Kernel(Kernel),
+    /// Any other. It runs in the native library, on a thread of the program.
+    Native(NativeOperator),
+}
+
+pub struct NativeOperator {
+    op: Arc<RetainedOp>,
+    is_commutative: bool,
+    datatype: Datatype,
+    /// A type derived from `datatype`. It keeps that handle valid if the program frees it before the call completes.
+    derived_type: Datatype,
+    map: Arc<TypeMap>,
+    /// The displacement of an element's first byte, and the distance from there to the end of its last.
+    true_bounds: (i64, i64),
+}
+
+/// An operation that collectives use. If the program frees it meanwhile, the last of them frees it natively.
+struct RetainedOp {
+    handle: Op,
+    is_freed: AtomicBool,
+}
+
+static NULL_OP: LazyLock<Op> = LazyLock::new(|| {
+    Op(find_predefined_handle(c"ompi_mpi_op_null", 0x18000000).expect("both libraries define MPI_OP_NULL"))
+});
+static RETAINED_OPS: HandleTable<Op, Weak<RetainedOp>> = HandleTable::new();
+
+impl Operator {
+    pub fn new(op: Op, datatype: Datatype) -> Result<Self> {
+        if let Some(kernel) = find_kernel(op, datatype) {
+            return Ok(Self::Kernel(kernel));
+        }
+        if op == *NULL_OP {
+            return Err(Error::new(ErrorClass::Operation, "op is MPI_OP_NULL"));
+        }
+        // The native library checks that the operation is defined for the datatype.
+        let operands = [0u8; 2];
+        let [left, right] = operands.each_ref().map(|operand| Address(std::ptr::from_ref(operand) as usize));
+        reduce_local(left, right, 0, datatype, op)?;
+        Ok(Self::Native(NativeOperator {
+            is_commutative: test_commutative(op)? != 0,
+            map: get_type_map(datatype)?,
+            true_bounds: get_true_extent(datatype)?,
+            derived_type: create_contiguous_type(1, datatype)?,
+            op: retain_op(op),
+            datatype,
+        }))
+    }
+
+    pub fn get_kernel(&self) -> Option<Kernel> {
+        if let Self::Kernel(kernel) = self { Some(*kernel) } else { None }
+    }
+
+    pub fn is_commutative(&self) -> bool {
+        !matches!(self, Self::Native(NativeOperator { is_commutative: false, .. }))
+    }
+
+    /// Computes `right = left ⊕ right`.
+    pub fn combine_elements(&self, left: &[u8], right: &mut [u8]) {
+        match self {
+            Self::Kernel(kernel) => kernel(left, right),
+            Self::Native(operator) => {
+                let batch_length = (operator.map.shape.get_size() as usize).saturating_mul(MAX_BATCH_COUNT);
+                for (left, right) in left.chunks(batch_length).zip(right.chunks_mut(batch_length)) {
+                    operator.combine_batch(left, right);
+                }
+            }
+        }
+    }
+}
+
+impl NativeOperator {
+    /// The function expects the datatype's own memory layout, so the operands are unpacked to temporary storage.
+    fn combine_batch(&self, left: &[u8], right: &mut [u8]) {
+        const ALIGNMENT: i64 = align_of::<u128>() as i64;
+        let count = left.len() / self.map.shape.get_size() as usize;
+        let last_displacement = (count as i64 - 1) * self.map.extent;
+        let start = (self.true_bounds.0 + last_displacement.min(0)).div_euclid(ALIGNMENT) * ALIGNMENT;
+        // A function may assign whole C structs, with their trailing padding.
+        let end = self.true_bounds.0 + self.true_bounds.1 + last_displacement.max(0) + ALIGNMENT;
+        let mut storage = [(); 2].map(|()| vec![0u128; ((end - start) as usize).div_ceil(size_of::<u128>())]);
+        let addresses =
+            storage.each_mut().map(|words| Address((words.as_mut_ptr() as usize).wrapping_sub(start as usize)));
+        let [left_buffer, right_buffer] = addresses.map(|address| Buffer::from_type_map(address, count, &self.map));
+        left_buffer.unpack_bytes(left);
+        right_buffer.unpack_bytes(right);
+        reduce_local(addresses[0], addresses[1], count as i32, self.datatype, self.op.handle)
+            .expect("the constructor validated the operation and the datatype");
+        right_buffer.read_range(0, right);
+    }
+}
+
+impl Drop for NativeOperator {
+    fn drop(&mut self) {
+        // The native library has already passed any error to the error handler.
+        let _ = native::release_type(self.derived_type);
+    }
+}
+
+impl Drop for RetainedOp {
+    fn drop(&mut self) {
+        RETAINED_OPS.update(|entries| entries.retain(|_, retained| retained.strong_count() > 0));
+        if *self.is_freed.get_mut() {
+            let _ = free_op(&mut Variable::new(self.handle));
+        }
+    }
+}
+
+fn retain_op(handle: Op) -> Arc<RetainedOp> {
+    RETAINED_OPS.update(|entries| {
+        entries.get(&handle).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let retained = Arc::new(RetainedOp { handle, is_freed: false.into() });
+            entries.insert(handle, Arc::downgrade(&retained));
+            retained
+        })
+    })
+}
+
+pub fn free_operation(call: &Call, handle: Slot<Op>) -> Result<()> {
+    let Some(retained) = RETAINED_OPS.find(handle.read()?).and_then(|retained| retained.upgrade()) else {
+        return call.forward();
+    };
+    retained.is_freed.store(true, Ordering::Relaxed);
+    handle.write(*NULL_OP)
+}
