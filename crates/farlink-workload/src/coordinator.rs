@@ -33,7 +33,7 @@ pub enum WorkloadEvent {
     ExchangeScheduled { index: u32, start: Duration },
     /// Every awaited rank has completed all operations of the exchange `index`.
     ExchangeFinished { index: u32, record: ExchangeRecord },
-    /// Every awaited rank has exited. This is the last event.
+    /// Every rank has exited. This is the last event.
     Finished,
 }
 
@@ -202,9 +202,8 @@ impl Shared {
         let Some(mut callback) = state.callback.take() else { return };
         let mut awaited_ranks = state.ranks.iter().filter(|rank| !rank.is_ignored && !rank.has_exited).peekable();
         if awaited_ranks.peek().is_none() {
-            // While every rank is paused, the run is not over.
-            let is_paused = |rank: &RankState| rank.stream.is_some();
-            if !state.ranks.iter().all(is_paused) {
+            // While a rank is paused, the run is not over.
+            if state.ranks.iter().all(|rank| rank.stream.is_none()) {
                 return callback(WorkloadEvent::Finished);
             }
         } else if awaited_ranks.all(|rank| rank.is_waiting && rank.sent_command_count == state.commands.len()) {

@@ -93,7 +93,8 @@ define_scenario_tests! {
     random_faults;
     rank_kill;
     rank_pause;
-    rank_pause_past_timeout;
+    rank_pause_past_timeout: |report| assert!(report.faults[0].end.is_some());
+    rank_pause_permanent;
     relay_corruption: assert_resent;
     relay_kill: assert_resent;
     relay_pause: assert_resent;

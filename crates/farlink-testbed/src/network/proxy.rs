@@ -15,6 +15,7 @@ use rand::Rng;
 use socket2::SockRef;
 
 use super::topology::Topology;
+use crate::priority::request_link_priority;
 
 const READ_SIZE: usize = 64 * 1024;
 /// IPv4 and TCP headers with timestamps.
@@ -132,6 +133,7 @@ impl Path {
         let (sender, receiver) = mpsc::sync_channel::<(Vec<u8>, Instant, usize)>(MAX_READS_IN_FLIGHT);
         thread::scope(|scope| {
             scope.spawn(move || {
+                request_link_priority();
                 for (bytes, delivery, packet_count) in receiver {
                     direction.wait_for_delivery(delivery, packet_count);
                     destination.received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);

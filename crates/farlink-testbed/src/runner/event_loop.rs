@@ -49,7 +49,6 @@ struct EventLoop<'a, 'c> {
     ranks: Ranks<'c>,
     links: Links<'a>,
     has_joined: bool,
-    is_workload_finished: bool,
     /// The running exchange, and the gateways' received bytes before it.
     exchange: Option<(u32, u64)>,
     exchange_bytes: u64,
@@ -82,7 +81,6 @@ pub fn run_job(
         ranks: Ranks::new(deployment, coordinator.as_ref()),
         links: Links::new(deployment),
         has_joined: false,
-        is_workload_finished: false,
         exchange: None,
         exchange_bytes,
         last_step: Duration::ZERO,
@@ -94,7 +92,7 @@ pub fn run_job(
 
     // The processes must live until the coordinator has collected their pending operations.
     let EventLoop { schedule, mut gateways, ranks, .. } = event_loop;
-    let (_launches, rank_failures) = ranks.into_processes();
+    let (_launches, rank_failures) = ranks.release_processes();
     gateways.iter_mut().try_for_each(Gateway::poll_process)?;
     Ok(Observations {
         recording: coordinator.map(Coordinator::finish),
@@ -123,12 +121,10 @@ impl EventLoop<'_, '_> {
             if now >= next_poll {
                 next_poll = now + POLL_INTERVAL;
                 self.poll_processes(now)?;
-                // A paused rank of a program may still be resumed, and must then finish.
-                let is_pause_pending = self.deployment.options.program.is_some() && self.ranks.has_paused_ranks();
-                let is_waiting = is_pause_pending && self.schedule.get_next_deadline().is_some();
-                let has_ended =
-                    self.ranks.have_ended() && (self.is_workload_finished || self.deployment.options.program.is_some());
-                if (has_ended && !is_waiting) || self.gateways.iter().any(|gateway| gateway.crash.is_some()) {
+                let may_resume_ranks = self.schedule.get_next_deadline().is_some();
+                if self.ranks.have_ended(may_resume_ranks)
+                    || self.gateways.iter().any(|gateway| gateway.crash.is_some())
+                {
                     return Ok(true);
                 }
                 if self.get_deadline().is_some_and(|deadline| now > deadline) {
@@ -201,7 +197,7 @@ impl EventLoop<'_, '_> {
                 self.exchange = None;
                 self.schedule.handle_exchange_progress(index, 1.0, now);
             }
-            WorkloadEvent::Finished => self.is_workload_finished = true,
+            WorkloadEvent::Finished => {}
         }
         (self.report_progress)(Progress::Workload(event));
     }

@@ -179,19 +179,22 @@ impl<'a> Ranks<'a> {
         Ok(())
     }
 
-    pub fn has_paused_ranks(&self) -> bool {
-        self.states.contains(&RunState::Paused)
+    /// Returns whether every process has started and ended, apart from paused ranks that no fault step may resume.
+    pub fn have_ended(&self, may_resume_ranks: bool) -> bool {
+        let is_paused = |rank: u32| self.states[rank as usize] == RunState::Paused;
+        let is_stopped = |launch: &Launch| !may_resume_ranks && launch.ranks.clone().all(is_paused);
+        self.pending_sites.is_empty() && self.launches.iter().all(is_stopped)
     }
 
-    /// Returns the remaining processes, which are killed when dropped, and when and how others failed.
-    pub fn into_processes(self) -> (Vec<Launch>, Vec<(Duration, String)>) {
+    /// Returns the remaining processes, which are killed when dropped, and when and how others failed. Paused ranks of
+    /// the built-in workload resume, so that they can hand over their history.
+    pub fn release_processes(self) -> (Vec<Launch>, Vec<(Duration, String)>) {
+        if let Some(coordinator) = self.coordinator {
+            for launch in &self.launches {
+                launch.process.send_signal(RunState::Running.get_signal());
+                coordinator.set_rank_awaited(launch.ranks.start, true);
+            }
+        }
         (self.launches, self.failures)
-    }
-
-    /// Returns whether every process has started and ended, apart from those whose ranks are all paused.
-    pub fn have_ended(&self) -> bool {
-        let is_paused =
-            |launch: &Launch| launch.ranks.clone().all(|rank| self.states[rank as usize] == RunState::Paused);
-        self.pending_sites.is_empty() && self.launches.iter().all(is_paused)
     }
 }

@@ -59,6 +59,8 @@ pub fn create_report(deployment: &Deployment<'_>, observations: Observations) ->
         has_exact_completion_order: false,
         time_tolerance: TIME_TOLERANCE,
     };
+    // Ranks that were still running went on while their history was collected.
+    history.ranks.iter_mut().for_each(|events| events.retain(|event| event.time <= end));
     history.ranks.resize(scenario.get_world_size() as usize, Vec::new());
     if let Some(directory) = &deployment.options.log_directory {
         serde_json::to_writer(BufWriter::new(File::create(directory.join("history.json"))?), &history)?;
