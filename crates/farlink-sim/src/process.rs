@@ -3,11 +3,12 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use farlink_proto::{Action, CloseReason, ConnectionId, Engine, FrameDecoder, Network, Time};
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, describe_frame};
 use farlink_scenario::Scenario;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::{FxHashMap, FxHasher};
+use tracing::{debug, trace};
 
 use crate::event_queue::EventQueue;
 use crate::link::Host;
@@ -55,8 +56,10 @@ pub enum Trigger {
 
 struct Connection {
     socket: SocketId,
+    /// The other end, once the connection is established.
+    peer: Option<Host>,
+    has_input: bool,
     decoder: FrameDecoder,
-    is_established: bool,
     may_have_frame: bool,
 }
 
@@ -144,7 +147,8 @@ impl<E: Engine> Process<E> {
                     let network = if matches!(peer, Host::Relay(_)) { Network::Wan } else { Network::Lan };
                     id.inspect(|id| self.engine.handle_connected(now, *id, segment_size));
                     let id = id.unwrap_or_else(|| self.engine.handle_accepted(now, network, segment_size));
-                    self.add_connection(id, socket, true);
+                    debug!("{:.4?} {:?} {socket:?} is established with {peer:?}", environment.now, self.host);
+self.add_connection(id, socket, Some(peer));
                 }
                 (Input::Data(bytes), Some(id)) => {
                     (environment.now, socket).hash(&mut environment.trace);
@@ -152,6 +156,12 @@ impl<E: Engine> Process<E> {
                     let mut frames = Vec::new();
                     let connection = self.connections.get_mut(&id).expect("both maps have the connection");
                     let result = connection.decoder.decode_frames(&bytes, &mut frames);
+                    for frame in &frames {
+                        // The first frame is the handshake.
+                        if let (true, Some(peer)) = (std::mem::replace(&mut connection.has_input, true), connection.peer) {
+                            trace!("{:.4?} {:?} {socket:?} reads {}", environment.now, self.host, describe_input(frame, peer, self.host));
+                        }
+                    }
                     self.engine.handle_input(now, id, bytes.len(), frames);
                     if let Err(error) = result {
                         self.close_connection(environment, id);
@@ -177,7 +187,8 @@ impl<E: Engine> Process<E> {
                 Action::Connect { connection, relay, lane, .. } => {
                     let socket =
                         environment.transport.open_connection(environment.now, self.host, Host::Relay(relay), lane);
-                    self.add_connection(connection, socket, false);
+                    debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
+self.add_connection(connection, socket, None);
                 }
                 Action::Wake(id) => {
                     self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
@@ -196,14 +207,15 @@ impl<E: Engine> Process<E> {
         }
     }
 
-    fn add_connection(&mut self, id: ConnectionId, socket: SocketId, is_established: bool) {
+    fn add_connection(&mut self, id: ConnectionId, socket: SocketId, peer: Option<Host>) {
         self.connection_ids.insert(socket, id);
         self.connections
-            .insert(id, Connection { socket, decoder: FrameDecoder::default(), is_established, may_have_frame: true });
+            .insert(id, Connection { socket, decoder: FrameDecoder::default(), peer, has_input: false, may_have_frame: true });
     }
 
     fn close_connection(&mut self, environment: &mut Environment, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(&id) {
+            debug!("{:.4?} {:?} {:?} is closed", environment.now, self.host, connection.socket);
             self.connection_ids.remove(&connection.socket);
             environment.transport.close_socket(environment.now, connection.socket);
         }
@@ -211,7 +223,7 @@ impl<E: Engine> Process<E> {
 
     fn write_frames(&mut self, environment: &mut Environment, id: ConnectionId) {
         let now = self.read_clock(environment);
-        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_established) else {
+        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.peer.is_some()) else {
             return;
         };
         let Environment { transport, random, .. } = environment;
@@ -235,6 +247,15 @@ impl<E: Engine> Process<E> {
             transport.flush_socket(environment.now, connection.socket);
         }
     }
+}
+
+fn describe_input(frame: &Frame, source: Host, destination: Host) -> String {
+    let hop = match (source, destination) {
+        (Host::Relay(_), Host::Relay(_)) => Hop::RelayToRelay,
+        (Host::Relay(_), _) => Hop::RelayToRank,
+        _ => Hop::RankToRelay,
+    };
+    format!("{} bytes from {source:?}: {}", frame.get_length(), describe_frame(frame, hop))
 }
 
 /// Concatenates a frame's header, metadata and payload, with one bit flipped in one of them.

@@ -68,6 +68,7 @@ impl Recorder {
     }
 
     fn record_event(&mut self, time: Duration, rank: u32, operation_id: u64, kind: EventKind) {
+        tracing::debug!("{time:.4?} Rank({rank}) operation {operation_id}: {kind:?}");
         self.last_activity = time;
         self.history.ranks[rank as usize].push(Event { time, operation_id, kind });
     }

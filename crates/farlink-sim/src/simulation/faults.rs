@@ -16,6 +16,7 @@ const TERMINATION_DEADLINE: Duration = Duration::from_secs(5);
 
 impl Simulation<'_> {
     pub(super) fn apply_fault_step(&mut self, step: &FaultStep) {
+        tracing::debug!("{:.4?} {step:?}", self.environment.now);
         self.recorder.last_activity = self.environment.now;
         let active = self.list_active_faults();
         // The links change first, so that the resets of a machine that loses power are dropped.

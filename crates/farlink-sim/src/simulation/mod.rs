@@ -156,6 +156,7 @@ impl<'a> Simulation<'a> {
                 process.handle_trigger(environment, trigger);
                 process.flush_output(environment);
                 while let Some(event) = process.engine.poll_event() {
+                    tracing::debug!("{:.4?} {host:?} {event:?}", environment.now);
                     if event == RelayEvent::DrainChanged(DrainState::Drained) {
                         self.recorder.add_count("relay.completed_drains", 1);
                         self.reconcile_time = Some(environment.now);
