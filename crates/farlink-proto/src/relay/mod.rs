@@ -215,8 +215,8 @@ impl RelayEngine {
         for site in self.list_remote_sites() {
             for relay in self.job.sites[site].relays.clone() {
                 self.run_peer_timers(now, relay);
-                self.send_probe(now, relay);
             }
+            self.send_probe(now, site);
             let link = &mut self.links[site];
             if link.next_heartbeat_time <= now {
                 link.next_heartbeat_time = now + link.get_heartbeat_interval(now);

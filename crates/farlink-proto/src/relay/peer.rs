@@ -70,12 +70,11 @@ pub(super) struct Peer {
     pub round_trip_time: Option<Duration>,
     /// Bulk bytes read from any process of the peer.
     pub read_bytes: u64,
+    /// When the last of them arrived.
+    pub bulk_input_time: Time,
     pub unconfirmed_bytes: u64,
     /// The number of streams that this relay needs. The peer may need more.
     pub stream_count: usize,
-    pub probe_time: Time,
-    pub bytes_since_probe: u64,
-    pub probe_cursor: usize,
     /// How often the stall timeout has doubled, and when it last did.
     pub stall_backoff: (u32, Time),
     pub logged_error: Option<ConnectError>,
@@ -94,11 +93,9 @@ impl Peer {
             live_since: None,
             round_trip_time: None,
             read_bytes: 0,
+            bulk_input_time: Time(0),
             unconfirmed_bytes: 0,
             stream_count: MIN_STREAM_COUNT,
-            probe_time: Time(0),
-            bytes_since_probe: 0,
-            probe_cursor: 0,
             stall_backoff: (0, Time(0)),
             logged_error: None,
         }

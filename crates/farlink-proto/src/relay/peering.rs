@@ -15,6 +15,9 @@ use crate::{ConnectError, ConnectionId, Frame, Lane, Time, WireError};
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A control connection is replaced after this silence plus three round trips.
 const DISCONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// Added while bulk bytes still arrive. The silence is then packet loss in a full queue, which TCP repairs, and a
+/// disconnection would discard the streams that make progress.
+const CONGESTION_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A stream is replaced after this long plus four round trips without progress, while heartbeats continue.
 const STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// The stall timeout doubles with each replacement, at most this many times, in case the link is merely slow.
@@ -94,6 +97,7 @@ impl RelayEngine {
                 .for_each(|control| control.input_time = now),
             Lane::Bulk => {
                 peer.read_bytes += byte_count;
+                peer.bulk_input_time = now;
                 let site = peer.site;
                 self.record_bulk_activity(now, site, byte_count);
             }
@@ -305,8 +309,11 @@ impl RelayEngine {
         if peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + round_trip_time) {
             self.suspect_peer(now, relay);
         }
-        let is_silent =
-            |control: &&ControlConnection| now - control.input_time > DISCONNECTION_TIMEOUT + 3 * round_trip_time;
+        let mut timeout = DISCONNECTION_TIMEOUT + 3 * round_trip_time;
+        if now - self.peers[relay].bulk_input_time < timeout {
+            timeout += CONGESTION_ALLOWANCE;
+        }
+        let is_silent = |control: &&ControlConnection| now - control.input_time > timeout;
         for connection in
             self.peers[relay].controls.iter().filter(is_silent).map(|control| control.id).collect::<Vec<_>>()
         {

@@ -16,6 +16,8 @@ const STARTUP_GAIN: f64 = 2.5;
 /// A longer queue is congestion. On a slow link the threshold grows to the duration of `BURST_LENGTH`.
 const CONGESTION_DELAY: Duration = Duration::from_millis(2);
 const BURST_LENGTH: f64 = 128e3;
+/// The limit of that growth. A bottleneck queue that is shorter than the threshold would overflow unnoticed.
+const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(10);
 /// The first relative increase beyond the last known capacity, its growth in each round, and its limit.
 const INITIAL_STEP: f64 = 0.002;
 const STEP_GROWTH: f64 = 1.5;
@@ -125,7 +127,8 @@ impl RateController {
             self.plateau = self.rate;
             self.start_round(now, feedback.round_duration);
         }
-        let threshold = CONGESTION_DELAY.max(Duration::from_secs_f64(BURST_LENGTH / feedback.site_rate.max(self.rate)));
+        let burst_duration = Duration::from_secs_f64(BURST_LENGTH / feedback.site_rate.max(self.rate));
+        let threshold = burst_duration.clamp(CONGESTION_DELAY, MAX_CONGESTION_DELAY);
         if feedback.queue_delay > threshold {
             self.last_queue_time = now;
         } else if now - self.last_queue_time > 16 * feedback.round_duration {

@@ -61,6 +61,9 @@ pub(super) struct SiteLink {
     pub delivery_rate: f64,
     /// A lower bound of the last time at which this site's bulk bytes were confirmed.
     pub progress_time: Option<Time>,
+    probe_time: Time,
+    probe_count: usize,
+    bytes_since_probe: u64,
     warm_up_start: Option<Time>,
     is_warmed_up: bool,
 }
@@ -221,7 +224,7 @@ impl RelayEngine {
         }
         stream.unconfirmed.add_frame(end_offset, length, route);
         peer.unconfirmed_bytes += length;
-        peer.bytes_since_probe += length;
+        self.links[peer.site].bytes_since_probe += length;
     }
 
     /// Moves queued frames to streams as the pacer permits, and then grants what that has freed.
@@ -266,23 +269,30 @@ impl RelayEngine {
         self.issue_grants(now, site);
     }
 
-    /// Sends a full-size probe on the next stream, unless other frames have served that purpose.
-    pub(super) fn send_probe(&mut self, now: Time, relay: usize) {
-        let peer = &mut self.peers[relay];
-        if now < peer.probe_time || peer.streams.is_empty() || !peer.is_live() {
+    /// Sends a full-size probe on the next stream of the next peer, unless other frames have served that purpose.
+    ///
+    /// One probe serves the whole site: a probe for each pair of relays would fill a slow link.
+    pub(super) fn send_probe(&mut self, now: Time, site: usize) {
+        let link = &mut self.links[site];
+        if now < link.probe_time {
             return;
         }
-        peer.probe_time = now + PROBE_INTERVAL;
-        if peer.bytes_since_probe < PROBE_LENGTH * MIN_STREAM_COUNT as u64 {
-            peer.probe_cursor += 1;
-            let streams =
-                peer.streams.iter().cycle().skip(peer.probe_cursor % peer.streams.len()).take(peer.streams.len());
-            let empty = streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| *id).next();
-            if let Some(connection) = empty {
-                self.send_stream_frame(now, (relay, connection), create_padding(PROBE_LENGTH), None);
-            }
+        let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + PROBE_INTERVAL)
+            || link.bytes_since_probe < PROBE_LENGTH;
+        let peers = &self.peers[self.job.sites[site].relays.clone()];
+        let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
+        let stream = rotation.find_map(|peer| {
+            let first_index = (link.probe_count / peers.len()).checked_rem(peer.streams.len()).filter(|_| peer.is_live())?;
+            let mut streams = peer.streams.iter().cycle().skip(first_index).take(peer.streams.len());
+            streams.find(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| (peer.relay, *id))
+        });
+        let Some(stream) = stream else { return };
+        link.probe_time = now + PROBE_INTERVAL;
+        if is_needed {
+            link.probe_count += 1;
+            self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH), None);
         }
-        self.peers[relay].bytes_since_probe = 0;
+        self.links[site].bytes_since_probe = 0;
     }
 }
 
