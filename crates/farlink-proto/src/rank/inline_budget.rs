@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::Time;
 
 /// A payload up to this length costs no more than its envelope and frame headers.
-const ALWAYS_INLINE_LENGTH: u64 = 128;
+pub(super) const ALWAYS_INLINE_LENGTH: u64 = 128;
 const MAX_INLINE_LENGTH: u64 = 8 << 10;
 /// Inline payloads of a site may use one part in this many of the link's capacity, before redundant copies.
 const CAPACITY_DIVISOR: u64 = 200;

@@ -7,6 +7,7 @@ use farlink_codec::{ByteOrder, compute_canonical_crc};
 use rangemap::RangeSet;
 
 use super::api::{Error, OperationId, RankEvent, RankStatistics, SendBuffer, SendMode, SendRequest};
+use super::inline_budget::ALWAYS_INLINE_LENGTH;
 use crate::wire::pool::PooledBuffer;
 use crate::wire::routed::{Chunk, MessageClass, Segment};
 
@@ -266,7 +267,9 @@ impl Outbound {
 
     /// Queues a piece of a lost transmission again, as far as it is not acknowledged.
     pub fn requeue_piece(&mut self, shared: &mut Shared, (sequence, range): &Piece) {
-        let Some(message) = self.messages.get(sequence) else { return };
+        let Some(message) = self.messages.get_mut(sequence) else { return };
+        // The control lane is not paced, so resent payload there would prolong the congestion that delayed it.
+        message.is_inline &= message.length <= ALWAYS_INLINE_LENGTH;
         if !message.is_inline && !range.is_empty() {
             self.update_message(shared, *sequence, |message, _| message.queue_unacknowledged(range));
         } else if !message.is_envelope_acknowledged {

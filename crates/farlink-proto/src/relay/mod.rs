@@ -217,6 +217,7 @@ impl RelayEngine {
                 self.run_peer_timers(now, relay);
             }
             self.send_probe(now, site);
+            self.detect_overflow(now, site);
             let link = &mut self.links[site];
             if link.next_heartbeat_time <= now {
                 link.next_heartbeat_time = now + link.get_heartbeat_interval(now);

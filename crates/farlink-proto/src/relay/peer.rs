@@ -72,6 +72,8 @@ pub(super) struct Peer {
     pub read_bytes: u64,
     /// When the last of them arrived.
     pub bulk_input_time: Time,
+    /// When the peer last confirmed bulk bytes.
+    pub confirmation_time: Time,
     pub unconfirmed_bytes: u64,
     /// The number of streams that this relay needs. The peer may need more.
     pub stream_count: usize,
@@ -94,6 +96,7 @@ impl Peer {
             round_trip_time: None,
             read_bytes: 0,
             bulk_input_time: Time(0),
+            confirmation_time: Time(0),
             unconfirmed_bytes: 0,
             stream_count: MIN_STREAM_COUNT,
             stall_backoff: (0, Time(0)),

@@ -176,6 +176,7 @@ impl RelayEngine {
             if count > stream.confirmed_bytes {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
+                peer.confirmation_time = now;
                 has_progress |= count >= PROBE_LENGTH;
             }
         }

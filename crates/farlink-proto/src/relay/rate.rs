@@ -152,6 +152,13 @@ impl RateController {
         }
     }
 
+    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau is kept, so the rate
+    /// returns quickly if the loss had another cause.
+    pub fn handle_overflow(&mut self) {
+        self.rate = (self.rate / 2.0).max(MIN_RATE);
+        self.capacity = self.rate * self.serving_count as f64;
+    }
+
     fn start_round(&mut self, now: Time, duration: Duration) {
         (self.round_start, self.round_end, self.round_sent_bytes) = (now, now + duration, 0);
     }

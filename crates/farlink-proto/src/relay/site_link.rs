@@ -61,6 +61,8 @@ pub(super) struct SiteLink {
     pub delivery_rate: f64,
     /// A lower bound of the last time at which this site's bulk bytes were confirmed.
     pub progress_time: Option<Time>,
+    /// Since when bulk bytes have passed while heartbeats have not, or when the rate was last halved for that.
+    overflow_since: Option<Time>,
     probe_time: Time,
     probe_count: usize,
     bytes_since_probe: u64,
@@ -184,6 +186,29 @@ impl RelayEngine {
         }
     }
 
+    /// Halves the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
+    pub(super) fn detect_overflow(&mut self, now: Time, site: usize) {
+        let own_index = self.relay - self.job.sites[self.site].relays.start;
+        let round_duration = self.links[site].get_round_duration();
+        let is_recent = |time: Time| now - time < round_duration;
+        let is_overflowing = self.get_site_peers(site).iter().any(|peer| {
+            let own_report = peer.session.heartbeat.as_ref().and_then(|heartbeat| heartbeat.sources.get(own_index));
+            let is_suspected = own_report.is_some_and(|report| !report.is_serving) && !self.drain.is_requested();
+            peer.unconfirmed_bytes > 2 * PROBE_LENGTH
+                && match peer.is_live() {
+                    true => is_suspected && is_recent(peer.confirmation_time),
+                    false => is_recent(peer.bulk_input_time),
+                }
+        });
+        let link = &mut self.links[site];
+        link.overflow_since = is_overflowing.then(|| link.overflow_since.unwrap_or(now));
+        // The wait exceeds `is_recent`, so the last bytes before a cut or a pause are not taken for an overflow.
+        if link.overflow_since.is_some_and(|since| now - since > round_duration) {
+            (link.overflow_since, link.is_warmed_up) = (Some(now), true);
+            link.controller.handle_overflow();
+        }
+    }
+
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
     fn select_stream(&self, site: usize, destination: Option<u32>) -> Result<(usize, ConnectionId), Blockage> {
         let rate_peer = |peer: &Peer| destination.map_or(peer.rate_peer(), |destination| peer.rate_route(destination));
@@ -282,7 +307,8 @@ impl RelayEngine {
         let peers = &self.peers[self.job.sites[site].relays.clone()];
         let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
         let stream = rotation.find_map(|peer| {
-            let first_index = (link.probe_count / peers.len()).checked_rem(peer.streams.len()).filter(|_| peer.is_live())?;
+            let first_index =
+                (link.probe_count / peers.len()).checked_rem(peer.streams.len()).filter(|_| peer.is_live())?;
             let mut streams = peer.streams.iter().cycle().skip(first_index).take(peer.streams.len());
             streams.find(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| (peer.relay, *id))
         });
