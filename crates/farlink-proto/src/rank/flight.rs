@@ -36,6 +36,8 @@ struct LaneState {
     /// Consecutive timeouts without a receipt. Transmissions that were in flight together count once.
     timeout_count: u32,
     last_timeout_time: Time,
+    /// Like `timeout_count`, but only a receipt resets it. Otherwise a flapping route would hide a failure forever.
+    failure_count: u32,
     /// The send time of the first of these transmissions.
     unacknowledged_since: Option<Time>,
 }
@@ -88,7 +90,8 @@ impl Flight {
 
     /// Returns since when a lane's transmissions have been timing out repeatedly.
     pub fn get_failing_since(&self) -> Option<Time> {
-        let failing = self.lanes.iter().filter(|state| state.timeout_count >= FAILING_TIMEOUT_COUNT);
+        let failing =
+            self.lanes.iter().filter(|state| state.failure_count >= FAILING_TIMEOUT_COUNT && state.timeout_count > 0);
         failing.filter_map(|state| state.unacknowledged_since).min()
     }
 
@@ -117,7 +120,7 @@ impl Flight {
             None => self.expired.remove(&number)?,
         };
         let state = &mut self.lanes[transmission.lane as usize];
-        (state.timeout_count, state.unacknowledged_since) = (0, None);
+        (state.timeout_count, state.failure_count, state.unacknowledged_since) = (0, 0, None);
         self.window = (self.window + transmission.length / 4).min(MAX_WINDOW);
         Some(transmission)
     }
@@ -143,7 +146,7 @@ impl Flight {
         }
     }
 
-    /// Forgets the timeouts of an outage that has ended, and advances the timers that have backed off.
+    /// Forgets the backoff of an outage that has ended, and advances the timers that have backed off.
     pub fn reset_backoff(&mut self, now: Time) {
         for transmission in self.pending.values_mut() {
             if self.lanes[transmission.lane as usize].timeout_count > 0 {
@@ -151,7 +154,7 @@ impl Flight {
             }
         }
         for state in &mut self.lanes {
-            (state.timeout_count, state.unacknowledged_since, state.last_timeout_time) = (0, None, now);
+            (state.timeout_count, state.last_timeout_time) = (0, now);
         }
     }
 
@@ -162,6 +165,7 @@ impl Flight {
             state.bytes -= transmission.length;
             if transmission.send_time >= state.last_timeout_time {
                 state.timeout_count += 1;
+                state.failure_count += 1;
                 state.last_timeout_time = now;
                 state.unacknowledged_since.get_or_insert(transmission.send_time);
             }
