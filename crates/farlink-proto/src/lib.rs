@@ -23,4 +23,7 @@ pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
 pub use time::Time;
-pub use wire::{Frame, FrameDecoder, HEADER_LENGTH, Hop, WireError, describe_frame, decode_operator_response, encode_operator_request};
+pub use wire::{
+    Frame, FrameDecoder, HEADER_LENGTH, Hop, WireError, decode_operator_response, describe_frame,
+    encode_operator_request,
+};

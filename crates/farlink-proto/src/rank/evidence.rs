@@ -47,6 +47,12 @@ impl Evidence {
         }
     }
 
+    /// Returns the last time at which any of `ranks` was heard.
+    pub fn find_last_heard_time(&self, ranks: &RankSet) -> Option<Time> {
+        let find_latest = |range| self.rank_times.overlapping(range).map(|(_, time)| *time).max();
+        ranks.iter_ranges().filter_map(find_latest).max()
+    }
+
     /// Returns the verdict that is due, or else the time at which one may be due.
     pub fn find_verdict(
         &self,

@@ -16,6 +16,8 @@ const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// The time for which a rank that was itself paused collects evidence before it makes a verdict.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
+/// The longest wait of a finalizing rank for a relay to echo its ledger. It fits between a verdict and its deadline.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(super) struct Joining {
     start_time: Time,
@@ -38,7 +40,7 @@ pub(super) enum Phase {
         contacts: Vec<Vec<u8>>,
     },
     Running,
-    /// Once this rank is confirmed, `outcome` has the end of its lingering and the error that it will report.
+    /// Once this rank is confirmed, `outcome` has the start of its lingering and the error that it will report.
     Finalizing {
         outcome: Option<(Time, Option<Error>)>,
     },
@@ -358,15 +360,21 @@ impl RankEngine {
                 self.send_heartbeats(now);
                 let verdict =
                     self.check_verdicts(|verdict| verdict.first.contains(rank) || verdict.second.contains(rank));
-                let outcome = (now + self.job.failure_timeout, verdict.err().or(self.shared.late_error.take()));
+                let outcome = (now, verdict.err().or(self.shared.late_error.take()));
                 self.phase = Phase::Finalizing { outcome: Some(outcome.clone()) };
                 outcome
             }
         };
         // Lingering lets this rank repeat what it knows to relays that restart, until no other rank can need it.
-        let (linger_deadline, error) = outcome;
-        if now < linger_deadline && !self.ledger.confirmed.contains_all(&peers) {
-            return self.schedule_timeout(linger_deadline);
+        // A rank that has been silent for the length of a verdict is dead, or has given up on this one.
+        let (linger_start, error) = outcome;
+        peers.remove_all(&self.ledger.confirmed);
+        let heard_time = self.run.as_ref().and_then(|run| run.evidence.find_last_heard_time(&peers));
+        let linger_end = heard_time.map(|time| time.min(linger_start) + self.job.failure_timeout + VERDICT_SLACK);
+        // Without the confirmation, a relay would take the exit of this process for a failure.
+        let publication_end = (!self.is_ledger_published()).then_some(linger_start + PUBLICATION_TIMEOUT);
+        if let Some(end) = linger_end.max(publication_end).filter(|end| now < *end) {
+            return self.schedule_timeout(end);
         }
         self.phase = Phase::Finalized;
         let report = FinalizeReport { error, unreceived_message_count: self.unreceived_message_count };
