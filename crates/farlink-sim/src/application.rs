@@ -56,6 +56,10 @@ pub struct Application {
     payload_seed: u64,
     threads: Vec<Thread>,
     pending: FxHashMap<OperationId, Pending>,
+    pending_receive_count: usize,
+    /// Whether a wildcard receive has failed, which leaves messages of live peers unmatched. Two such ranks that waited
+    /// for their sends would deadlock, so the rank finalizes without waiting, which rejects those messages.
+    has_lost_wildcard: bool,
     /// When the current round started, once that is known.
     round_start: Option<Duration>,
     wake_time: Option<Duration>,
@@ -88,6 +92,8 @@ impl Application {
             payload_seed: environment.random.random(),
             threads: vec![Thread::default(); program.ranks[rank as usize].len()],
             pending: FxHashMap::default(),
+            pending_receive_count: 0,
+            has_lost_wildcard: false,
             round_start: None,
             wake_time: None,
         }
@@ -128,7 +134,7 @@ impl Application {
                     if let JoinError::Timeout { .. } = error { FailureCause::JoinTimeout } else { FailureCause::Other };
                 (operation, Outcome::Failed { cause, message: error.to_string() })
             }
-            (RankEvent::SendCompleted { operation, result, .. }, Stage::Running { .. }) => {
+            (RankEvent::SendCompleted { operation, result, .. }, Stage::Running { .. } | Stage::Finalizing { .. }) => {
                 let pending = self.pending.remove(&operation).expect("a send completes once");
                 (
                     pending.operation,
@@ -139,6 +145,8 @@ impl Application {
                 let pending = self.pending.remove(&operation).expect("a receive completes once");
                 let buffer =
                     (buffer as Box<dyn Any>).downcast::<DigestBuffer>().expect("the engine returns the posted buffer");
+                self.pending_receive_count -= 1;
+                self.has_lost_wildcard |= result.is_err() && pending.peer.is_none();
                 if let Ok(envelope) = &result {
                     recorder.record_metric(now, round, pending.metric, envelope.length);
                 }
@@ -184,7 +192,8 @@ impl Application {
                 has_progressed = true;
             }
         }
-        if is_finished && self.pending.is_empty() && now >= round_start {
+        let awaited_count = if self.has_lost_wildcard { self.pending_receive_count } else { self.pending.len() };
+        if is_finished && awaited_count == 0 && now >= round_start {
             self.stage = Stage::Running { round: round + 1 };
             self.threads.fill(Thread::default());
             self.round_start = None;
@@ -235,6 +244,7 @@ impl Application {
             }
             Call::Receive { pattern: pattern @ Pattern { source, context, tag }, metric } => {
                 let operation = recorder.record_post(now, rank, Operation::Receive { source, context, tag });
+                self.pending_receive_count += 1;
                 let buffer = Box::new(DigestBuffer::new(typing, byte_order));
                 let request = ReceiveRequest { pattern, group: get_group(pattern), gate: None, buffer };
                 self.pending.insert(engine.post_receive(clock, request), Pending { operation, peer: source, metric });

@@ -3,7 +3,9 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, describe_frame};
+use farlink_proto::{
+    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, describe_frame,
+};
 use farlink_scenario::Scenario;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -148,7 +150,7 @@ impl<E: Engine> Process<E> {
                     id.inspect(|id| self.engine.handle_connected(now, *id, segment_size));
                     let id = id.unwrap_or_else(|| self.engine.handle_accepted(now, network, segment_size));
                     debug!("{:.4?} {:?} {socket:?} is established with {peer:?}", environment.now, self.host);
-self.add_connection(id, socket, Some(peer));
+                    self.add_connection(id, socket, Some(peer));
                 }
                 (Input::Data(bytes), Some(id)) => {
                     (environment.now, socket).hash(&mut environment.trace);
@@ -158,8 +160,15 @@ self.add_connection(id, socket, Some(peer));
                     let result = connection.decoder.decode_frames(&bytes, &mut frames);
                     for frame in &frames {
                         // The first frame is the handshake.
-                        if let (true, Some(peer)) = (std::mem::replace(&mut connection.has_input, true), connection.peer) {
-                            trace!("{:.4?} {:?} {socket:?} reads {}", environment.now, self.host, describe_input(frame, peer, self.host));
+                        if let (true, Some(peer)) =
+                            (std::mem::replace(&mut connection.has_input, true), connection.peer)
+                        {
+                            trace!(
+                                "{:.4?} {:?} {socket:?} reads {}",
+                                environment.now,
+                                self.host,
+                                describe_input(frame, peer, self.host)
+                            );
                         }
                     }
                     self.engine.handle_input(now, id, bytes.len(), frames);
@@ -188,7 +197,7 @@ self.add_connection(id, socket, Some(peer));
                     let socket =
                         environment.transport.open_connection(environment.now, self.host, Host::Relay(relay), lane);
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
-self.add_connection(connection, socket, None);
+                    self.add_connection(connection, socket, None);
                 }
                 Action::Wake(id) => {
                     self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
@@ -209,8 +218,10 @@ self.add_connection(connection, socket, None);
 
     fn add_connection(&mut self, id: ConnectionId, socket: SocketId, peer: Option<Host>) {
         self.connection_ids.insert(socket, id);
-        self.connections
-            .insert(id, Connection { socket, decoder: FrameDecoder::default(), peer, has_input: false, may_have_frame: true });
+        self.connections.insert(
+            id,
+            Connection { socket, decoder: FrameDecoder::default(), peer, has_input: false, may_have_frame: true },
+        );
     }
 
     fn close_connection(&mut self, environment: &mut Environment, id: ConnectionId) {

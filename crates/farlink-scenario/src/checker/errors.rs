@@ -59,6 +59,14 @@ impl Checker<'_> {
         match (cause, record.get_named_peer()) {
             (FailureCause::Other | FailureCause::JoinTimeout, _) => false,
             (FailureCause::Revoked, _) => !is_local && self.first_revoke <= time,
+            // After a revoke the job may end before the news has crossed the link. The peer then sees only the exit.
+            (FailureCause::Rank(peer), _)
+                if !is_local
+                    && self.first_revoke <= time
+                    && self.finalizes[peer as usize].is_some_and(|finalize| finalize.get_end() <= time) =>
+            {
+                true
+            }
             (FailureCause::Finalized(peer), _) => self.is_rejection_justified(record, peer),
             (FailureCause::Rank(_) | FailureCause::Link(..), Some(peer)) => {
                 names_pair(self.outages, cause, record.rank, peer)

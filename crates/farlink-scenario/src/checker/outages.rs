@@ -42,6 +42,8 @@ pub struct RankFaults {
     pub death: Option<Duration>,
     /// When its process was first killed, even if another process then joined as this rank.
     pub first_kill: Option<Duration>,
+    /// The outages of any ranks and links before this rank joined. Any of them can delay its join.
+    join_outages: Intervals,
 }
 
 /// The outages of a pair of ranks.
@@ -77,13 +79,20 @@ impl Outages {
             let derive = |level, gap| derive_link_outages(scenario, history, pair, level, gap);
             (derive(Blockage::Possible, max_gap), derive(Blockage::Certain, Duration::ZERO))
         };
-        let links =
+        let links: Vec<Vec<_>> =
             sites.clone().map(|first| sites.clone().map(|second| derive_link((first, second))).collect()).collect();
+
+        let rank_outages = history.faults.iter().filter_map(|record| match &record.fault {
+            Fault::Kill(target) | Fault::Pause(target) if target.get_relay().is_none() => Some(get_interval(record)),
+            _ => None,
+        });
+        let link_outages = links.iter().flatten().flat_map(|(possible, _)| possible.iter_ranges());
+        let all_outages = Intervals::merge(link_outages.chain(rank_outages), max_gap);
 
         let mut classes: Vec<(RankFaults, u32)> = Vec::new();
         let mut rank_classes = Vec::new();
         for (rank, site) in (0..).zip(scenario.list_rank_sites()) {
-            let faults = derive_rank_faults(history, records, rank, site);
+            let faults = derive_rank_faults(history, records, rank, site, &all_outages);
             rank_classes.push(classes.iter().position(|(known, _)| *known == faults).unwrap_or_else(|| {
                 classes.push((faults, rank));
                 classes.len() - 1
@@ -115,7 +124,8 @@ impl Outages {
         let key = (self.rank_classes[rank as usize], self.rank_classes[peer as usize]);
         let derive_pair = || {
             let ranks = [rank, peer].map(|rank| self.get_rank_faults(rank));
-            let pauses = ranks.iter().flat_map(|faults| faults.pauses.iter_ranges());
+            let pauses =
+                ranks.iter().flat_map(|faults| faults.pauses.iter_ranges().chain(faults.join_outages.iter_ranges()));
             let kill = ranks.iter().flat_map(|faults| [faults.first_kill, faults.death]).flatten().min();
             let link = self.links[ranks[0].site][ranks[1].site].0.iter_ranges();
             let possible = Intervals::merge(link.chain(pauses).chain(kill.map(|time| time..NEVER)), self.max_gap);
@@ -144,7 +154,13 @@ fn get_interval(record: &FaultRecord) -> Range<Duration> {
     record.begin..record.end.unwrap_or(NEVER)
 }
 
-fn derive_rank_faults(history: &History, records: &Records, rank: u32, site: usize) -> RankFaults {
+fn derive_rank_faults(
+    history: &History,
+    records: &Records,
+    rank: u32,
+    site: usize,
+    all_outages: &Intervals,
+) -> RankFaults {
     let pauses = history
         .faults
         .iter()
@@ -160,8 +176,10 @@ fn derive_rank_faults(history: &History, records: &Records, rank: u32, site: usi
         last_join.is_some_and(|join| join.has_succeeded() && kill.end.is_some_and(|restart| restart <= join.begin))
     };
     let failed_join = last_join.filter(|join| join.get_cause().is_some()).map(|join| join.get_end());
+    let join_end = last_join.map_or(NEVER, |join| join.get_end());
     RankFaults {
         site,
+        join_outages: all_outages.intersect_with(&Intervals::merge([Duration::ZERO..join_end], Duration::ZERO)),
         pauses: Intervals::merge(pauses.map(get_interval), Duration::ZERO),
         death: kills.clone().filter(|kill| !was_replaced(kill)).map(|kill| kill.begin).chain(failed_join).min(),
         first_kill: kills.map(|kill| kill.begin).min(),
