@@ -25,9 +25,9 @@ pub struct Session {
     /// The world ranks of this site. The native `MPI_COMM_WORLD` has them in order.
     pub site_ranks: Range<u32>,
     pub site_group: GroupHandle,
-    /// Duplicates of the native `MPI_COMM_WORLD` and `MPI_COMM_SELF`, whose errors are always fatal.
+    /// A duplicate of the native `MPI_COMM_WORLD`, whose errors are always fatal.
     pub private_world: Comm,
-    pub private_self: Comm,
+    
     pub contexts: ContextAllocator,
     agreement: OnceLock<Agreement>,
 }
@@ -106,13 +106,14 @@ fn join_job() -> Result<()> {
         )));
     }
     error_handler::install_fatal_handler()?;
-    let session = Session {
+    let private_world = native::duplicate_comm(world)?;
+let session = Session {
         rank,
         site,
         site_ranks,
-        site_group: native::get_comm_group(world)?,
-        private_world: native::duplicate_comm(world)?,
-        private_self: native::duplicate_comm(get_abi().comm_self)?,
+        // MPICH 4.0 crashes in MPI_Comm_create_group unless the parent's group has been requested.
+site_group: native::get_comm_group(private_world)?,
+private_world,
         contexts: ContextAllocator::new(rank),
         agreement: OnceLock::new(),
         endpoint: Endpoint::join(options).map_err(|error| create_error(error.to_string()))?,

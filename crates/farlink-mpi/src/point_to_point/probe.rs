@@ -29,10 +29,11 @@ static MESSAGES: HandleTable<Message, Entry> = HandleTable::new();
 /// Returns a new handle for a claimed message: that of an empty native message from this process to itself.
 fn create_placeholder() -> Result<Message> {
     const TAG: i32 = 1;
-    let (comm, empty) = (get_session().private_self, Data { address: Address(0), count: 0, datatype: get_abi().byte });
-    native::free_request(&mut Variable::new(native_calls::start_send(STANDARD, empty, 0, TAG, comm)?))?;
+    let (session, empty) = (get_session(), Data { address: Address(0), count: 0, datatype: get_abi().byte });
+let (comm, rank) = (session.private_world, (session.rank - session.site_ranks.start) as i32);
+    native::free_request(&mut Variable::new(native_calls::start_send(STANDARD, empty, rank, TAG, comm)?))?;
     loop {
-        if let (1.., message, _) = native::claim_message(0, TAG, comm)? {
+        if let (1.., message, _) = native::claim_message(rank, TAG, comm)? {
             return Ok(message);
         }
     }

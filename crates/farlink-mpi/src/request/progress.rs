@@ -64,8 +64,8 @@ pub fn advance_background_work() {
 /// Lets the native library and Farlink's local path advance their transfers.
 pub fn advance_paths() {
     let session = get_session();
-    // No message has this tag. An error on the private communicator is fatal.
-    let _ = native::probe_message(get_abi().any_source, 0, session.private_self);
+    // Any probe that finds nothing drives the native library. An error on the private communicator is fatal.
+    let _ = native::probe_message(get_abi().any_source, 0, session.private_world);
     session.endpoint.poll_progress();
 }
 
