@@ -117,7 +117,11 @@ int main(void) {
     start_test(MPI_THREAD_SINGLE);
     peer = (rank + size / 2) % size;
     test_constructors();
+    test_padded_struct(peer, peer);
+#ifdef OPEN_MPI
+    /* Within a site, MPICH 4.0 with UCX reports a truncation for these messages, also without Farlink. */
     test_padded_struct((rank + 1) % size, (rank + size - 1) % size);
+#endif
     test_bottom_and_partial_element();
     return finish_test();
 }

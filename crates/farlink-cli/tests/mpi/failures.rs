@@ -1,0 +1,89 @@
+//! Aborts, deaths and cuts. Without a cut, `failure_timeout` is longer than the test, so no test waits for it.
+
+use crate::fixture::{Fixture, Mpi, Outcome, SITES};
+
+const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
+const CUT: &str = "failure_timeout = '3s'\n[[fault]]\naction = 'cut'\nsites = ['ocean', 'atmosphere']\nat = '5s'";
+
+fn create_fixture() -> Fixture {
+    Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "failures.c", &[])
+}
+
+/// Checks that each site failed, and explained it in exactly one line, which contains its entry of `reasons`.
+#[track_caller]
+fn expect_failure(outcome: &Outcome, reasons: [&str; 2]) {
+    for (site, reason) in SITES.iter().zip(reasons) {
+        let lines: Vec<_> = outcome.output.lines().filter(|line| line.contains(&format!("farlink: site {site:?}"))).collect();
+        assert!(lines.len() == 1 && lines[0].contains(reason), "{}", outcome.output);
+        assert_ne!(outcome.get_exit_status(site), 0, "{}", outcome.output);
+    }
+}
+
+fn count_checkpoints(fixture: &Fixture) -> usize {
+    (0..4).filter(|rank| std::fs::remove_file(fixture.directory.path().join(format!("checkpoint-{rank}"))).is_ok()).count()
+}
+
+#[test]
+fn abort_on_a_site_local_communicator_ends_both_sites() {
+    let fixture = create_fixture();
+    for (code, expected_status) in [("7", 7), ("0", 1)] {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &["abort", code]);
+        let reasons = [format!("rank 1: MPI_Abort was called with code {code}"), format!("rank 1 aborted the job with code {code}")];
+        expect_failure(&outcome, [&reasons[0], &reasons[1]]);
+        assert_eq!(outcome.get_exit_status("ocean"), expected_status);
+    }
+}
+
+#[test]
+fn fatal_native_error_ends_both_sites() {
+    expect_failure(&create_fixture().run_program(LONG_TIMEOUT, &["native-error"]), ["MPI_ERR_RANK", "rank 1 aborted"]);
+}
+
+#[test]
+fn unsupported_call_is_named() {
+    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["refusal"]);
+    assert_ne!(outcome.count_lines("MPI_Win_create failed: not supported on a communicator that spans sites"), 0, "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
+}
+
+#[test]
+fn exit_without_finalize_ends_the_other_site() {
+    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["exit"]);
+    assert_eq!(outcome.count_lines("ended without finalizing"), 1, "{}", outcome.output);
+    assert_eq!(outcome.get_exit_status("ocean"), 3);
+    assert_ne!(outcome.get_exit_status("atmosphere"), 0);
+}
+
+#[test]
+fn cut_ends_both_sites_with_one_line_each() {
+    expect_failure(&create_fixture().run_program(CUT, &["exchange"]), ["failure_timeout"; 2]);
+}
+
+#[test]
+fn errors_return_lets_each_model_write_a_checkpoint() {
+    let fixture = create_fixture();
+    let outcome = fixture.run_program(CUT, &["survive"]);
+    assert_eq!(count_checkpoints(&fixture), 4, "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) == 0), "{}", outcome.output);
+}
+
+#[test]
+fn abort_signal_triggers_a_checkpoint_before_the_abort() {
+    let mut fixture = create_fixture();
+    fixture.prologue = r#"job=$PWD/job-$$.toml
+        { echo 'abort_signal = "SIGUSR1"'; echo 'abort_grace_period = "6s"'; grep -v ^abort_ "$FARLINK_CONFIG"; } > "$job"
+        export FARLINK_CONFIG="$job""#;
+    let outcome = fixture.run_program(CUT, &["signal"]);
+    expect_failure(&outcome, ["failure_timeout"; 2]);
+    assert_eq!(count_checkpoints(&fixture), 4, "{}", outcome.output);
+}
+
+#[test]
+fn survivors_return_from_a_constructor_in_which_a_rank_dies() {
+    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "failures.c", &[]);
+    fixture.launcher_options = "--enable-recovery";
+    for constructor in ["dup", "split", "intercommunicator"] {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &["constructor", constructor]);
+        assert_eq!(count_checkpoints(&fixture), 3, "{constructor}: {}", outcome.output);
+    }
+}
