@@ -3,17 +3,17 @@
 //! A handler of Farlink's stands in for `MPI_ERRORS_ARE_FATAL`, so that a native error also ends the other sites.
 #![allow(unsafe_code)]
 
-use std::ffi::CString;
 use std::sync::OnceLock;
+
+use parking_lot::Mutex;
 
 use crate::abi::{Comm, ErrorClass, ErrorHandler, Slot, get_abi};
 use crate::abort;
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::handle_table::HandleTable;
 use crate::native::{self, Variable};
 
-/// The most error codes with a text of their own. MPICH has room for 8,192, which the program shares.
+/// The most error codes with a text of their own. The native library has a limit, which the program shares.
 const MAX_CODE_COUNT: usize = 256;
 /// The length limit of an error string in Open MPI, which is the lower one.
 const MAX_TEXT_LENGTH: usize = 255;
@@ -25,7 +25,7 @@ struct FatalHandler {
 }
 
 static FATAL_HANDLER: OnceLock<FatalHandler> = OnceLock::new();
-static ERROR_CODES: HandleTable<String, i32> = HandleTable::new();
+static ERROR_TEXTS: Mutex<Vec<(i32, String)>> = Mutex::new(Vec::new());
 
 unsafe extern "C-unwind" fn handle_fatal_error(_comm: *const u8, code: *const i32) {
     // SAFETY: the native library passes a pointer to the error code.
@@ -56,15 +56,20 @@ pub fn get_error_code(function: &str, error: &Error) -> i32 {
     };
     let mut text = format!("farlink: {function}: {cause}");
     text.truncate(text.floor_char_boundary(MAX_TEXT_LENGTH));
-    if let Some(code) = ERROR_CODES.find(text.clone()) {
-        return code;
+    let mut texts = ERROR_TEXTS.lock();
+    if let Some((code, _)) = texts.iter().find(|(_, known)| *known == text) {
+        return *code;
     }
-    let add_code = || {
-        let code = native::add_error_code(class).ok()?;
-        native::add_error_string(code, &CString::new(&*text).ok()?).ok().map(|()| code)
-    };
-    let code = (ERROR_CODES.update(|codes| codes.len()) < MAX_CODE_COUNT).then(add_code).flatten();
-    code.inspect(|code| ERROR_CODES.insert(text, *code)).unwrap_or(class)
+    let code = (texts.len() < MAX_CODE_COUNT).then(|| native::add_error_code(class).ok()).flatten();
+    code.inspect(|code| texts.push((*code, text))).unwrap_or(class)
+}
+
+/// MPICH ignores `MPI_Add_error_string` for a code of a predefined class, so the texts are kept here.
+pub fn get_error_string(call: &Call, code: i32, output: Slot<u8>, length: Slot<i32>) -> Result<()> {
+    let text = ERROR_TEXTS.lock().iter().find(|(known, _)| *known == code).map(|(_, text)| text.clone());
+    let Some(text) = text else { return call.forward() };
+    text.bytes().chain([0]).enumerate().try_for_each(|(index, byte)| output.write_at(index, byte))?;
+    length.write(text.len() as i32)
 }
 
 /// Invokes the error handler of `comm` unless that has happened, and returns the error code.

@@ -4,8 +4,6 @@
 //! relies on the program to keep them valid.
 #![allow(unsafe_code)]
 
-use std::ffi::CStr;
-
 use crate::abi::*;
 use crate::error::{Error, Result, check_code};
 
@@ -30,7 +28,7 @@ define_words! {
     i32 = |value| value;
     i64 = |value| value;
     Address = |value| value.0;
-    &CStr = |value| value.as_ptr();
+
     AttributeCallback = |value| value;
     CopyCallback = |value| value;
     ErrorCallback = |value| value;
@@ -151,7 +149,7 @@ declare_functions! {
     pub fn free_error_handler = Errhandler_free(handler: &mut Variable<ErrorHandler>);
     pub fn call_error_handler = Comm_call_errhandler(comm: Comm, code: i32);
     pub fn add_error_code = Add_error_code(class: i32) -> (code: i32);
-    pub fn add_error_string = Add_error_string(code: i32, text: &CStr);
+
     fn read_error_string = Error_string(code: i32, text: Address) -> (length: i32);
 
     pub fn probe_message = Iprobe(source: i32, tag: i32, comm: Comm) -> (flag: i32, status: Status);

@@ -27,7 +27,7 @@ pub struct Session {
     pub site_group: GroupHandle,
     /// A duplicate of the native `MPI_COMM_WORLD`, whose errors are always fatal.
     pub private_world: Comm,
-    
+
     pub contexts: ContextAllocator,
     agreement: OnceLock<Agreement>,
 }
@@ -107,13 +107,13 @@ fn join_job() -> Result<()> {
     }
     error_handler::install_fatal_handler()?;
     let private_world = native::duplicate_comm(world)?;
-let session = Session {
+    let session = Session {
         rank,
         site,
         site_ranks,
         // MPICH 4.0 crashes in MPI_Comm_create_group unless the parent's group has been requested.
-site_group: native::get_comm_group(private_world)?,
-private_world,
+        site_group: native::get_comm_group(private_world)?,
+        private_world,
         contexts: ContextAllocator::new(rank),
         agreement: OnceLock::new(),
         endpoint: Endpoint::join(options).map_err(|error| create_error(error.to_string()))?,

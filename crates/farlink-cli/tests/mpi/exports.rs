@@ -17,8 +17,15 @@ fn list_prototypes(implementation: Mpi) -> Vec<(String, Vec<String>)> {
     let header = run_tool(command.args(["-x", "c", "/dev/null"])).split_whitespace().collect::<Vec<_>>().join(" ");
     let parse_prototype = |statement: &str| {
         let (head, tail) = statement[statement.find(" MPI")?..].split_once(')')?.0.rsplit_once('(')?;
-        let name = head.split_whitespace().last().filter(|name| name.starts_with("MPI") && !statement.contains("typedef"))?;
-        Some((name.to_owned(), tail.split(',').map(|parameter| parameter.trim().to_owned()).filter(|parameter| parameter != "void").collect()))
+        let name =
+            head.split_whitespace().last().filter(|name| name.starts_with("MPI") && !statement.contains("typedef"))?;
+        Some((
+            name.to_owned(),
+            tail.split(',')
+                .map(|parameter| parameter.trim().to_owned())
+                .filter(|parameter| parameter != "void")
+                .collect(),
+        ))
     };
     header.split(';').filter_map(parse_prototype).collect()
 }
@@ -26,24 +33,33 @@ fn list_prototypes(implementation: Mpi) -> Vec<(String, Vec<String>)> {
 /// A function that is missing from the table would act on one site only.
 #[test]
 fn table_covers_every_function_that_takes_a_translated_handle() {
-    let rows = TABLE.lines().filter(|line| line.starts_with("MPI")).map(|line| line.split_whitespace().collect::<Vec<_>>());
+    let rows =
+        TABLE.lines().filter(|line| line.starts_with("MPI")).map(|line| line.split_whitespace().collect::<Vec<_>>());
     let rows: HashMap<&str, Vec<&str>> = rows.map(|fields| (fields[0], fields)).collect();
     for implementation in [Mpi::OpenMpi, Mpi::Mpich] {
         let prototypes = list_prototypes(implementation);
         assert!(prototypes.len() > 400, "{implementation:?} has {} prototypes", prototypes.len());
         for (name, parameters) in prototypes {
             let takes_handle = |parameter: &String| {
-                let is_value = ["Comm", "Group", "Request", "Message"].iter().any(|kind| parameter.starts_with(&format!("MPI_{kind} ")));
+                let is_value = ["Comm", "Group", "Request", "Message"]
+                    .iter()
+                    .any(|kind| parameter.starts_with(&format!("MPI_{kind} ")));
                 is_value && !parameter.contains('*')
             };
             let Some(row) = rows.get(name.strip_suffix("_c").unwrap_or(&name)) else {
-                assert!(!parameters.iter().any(takes_handle), "{name} of {implementation:?} is missing from functions.txt");
+                assert!(
+                    !parameters.iter().any(takes_handle),
+                    "{name} of {implementation:?} is missing from functions.txt"
+                );
                 continue;
             };
             assert_eq!(row[1], parameters.len().to_string(), "the argument count of {name}");
             assert!(row[2] == "_c" || !name.ends_with("_c"), "{name} is missing from functions.txt");
             if row[3] == "refuse_comm" {
-                assert!(parameters[row[4].parse::<usize>().unwrap()].starts_with("MPI_Comm "), "the communicator of {name}");
+                assert!(
+                    parameters[row[4].parse::<usize>().unwrap()].starts_with("MPI_Comm "),
+                    "the communicator of {name}"
+                );
             }
         }
     }

@@ -13,14 +13,17 @@ fn create_fixture() -> Fixture {
 #[track_caller]
 fn expect_failure(outcome: &Outcome, reasons: [&str; 2]) {
     for (site, reason) in SITES.iter().zip(reasons) {
-        let lines: Vec<_> = outcome.output.lines().filter(|line| line.contains(&format!("farlink: site {site:?}"))).collect();
+        let lines: Vec<_> =
+            outcome.output.lines().filter(|line| line.contains(&format!("farlink: site {site:?}"))).collect();
         assert!(lines.len() == 1 && lines[0].contains(reason), "{}", outcome.output);
         assert_ne!(outcome.get_exit_status(site), 0, "{}", outcome.output);
     }
 }
 
 fn count_checkpoints(fixture: &Fixture) -> usize {
-    (0..4).filter(|rank| std::fs::remove_file(fixture.directory.path().join(format!("checkpoint-{rank}"))).is_ok()).count()
+    (0..4)
+        .filter(|rank| std::fs::remove_file(fixture.directory.path().join(format!("checkpoint-{rank}"))).is_ok())
+        .count()
 }
 
 #[test]
@@ -28,7 +31,10 @@ fn abort_on_a_site_local_communicator_ends_both_sites() {
     let fixture = create_fixture();
     for (code, expected_status) in [("7", 7), ("0", 1)] {
         let outcome = fixture.run_program(LONG_TIMEOUT, &["abort", code]);
-        let reasons = [format!("rank 1: MPI_Abort was called with code {code}"), format!("rank 1 aborted the job with code {code}")];
+        let reasons = [
+            format!("rank 1: MPI_Abort was called with code {code}"),
+            format!("rank 1 aborted the job with code {code}"),
+        ];
         expect_failure(&outcome, [&reasons[0], &reasons[1]]);
         assert_eq!(outcome.get_exit_status("ocean"), expected_status);
     }
@@ -42,7 +48,12 @@ fn fatal_native_error_ends_both_sites() {
 #[test]
 fn unsupported_call_is_named() {
     let outcome = create_fixture().run_program(LONG_TIMEOUT, &["refusal"]);
-    assert_ne!(outcome.count_lines("MPI_Win_create failed: not supported on a communicator that spans sites"), 0, "{}", outcome.output);
+    assert_ne!(
+        outcome.count_lines("MPI_Win_create failed: not supported on a communicator that spans sites"),
+        0,
+        "{}",
+        outcome.output
+    );
     assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
 }
 

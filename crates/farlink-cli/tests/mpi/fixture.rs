@@ -23,7 +23,9 @@ impl Mpi {
 
     fn get_launcher(self) -> &'static str {
         match self {
-            Self::OpenMpi => "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1",
+            Self::OpenMpi => {
+                "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
+            }
             Self::Mpich => "mpirun.mpich",
         }
     }
@@ -56,7 +58,8 @@ impl Fixture {
     pub fn new(implementations: [Mpi; 2], source: &str, flags: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/mpi/programs").join(source);
-        let (compiler, option) = if source.ends_with(".c") { ("mpicc", "-pthread") } else { ("mpifort", "-fallow-argument-mismatch") };
+        let (compiler, option) =
+            if source.ends_with(".c") { ("mpicc", "-pthread") } else { ("mpifort", "-fallow-argument-mismatch") };
         for (site, implementation) in SITES.iter().zip(implementations) {
             let mut command = Command::new(implementation.get_tool(compiler));
             run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).args(flags).arg(&source_path));

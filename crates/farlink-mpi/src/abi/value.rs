@@ -33,6 +33,7 @@ pub trait Value: Copy {
     }
 }
 
+impl Value for u8 {}
 impl Value for i32 {}
 impl Value for i64 {}
 impl Value for isize {}

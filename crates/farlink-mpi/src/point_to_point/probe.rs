@@ -30,7 +30,7 @@ static MESSAGES: HandleTable<Message, Entry> = HandleTable::new();
 fn create_placeholder() -> Result<Message> {
     const TAG: i32 = 1;
     let (session, empty) = (get_session(), Data { address: Address(0), count: 0, datatype: get_abi().byte });
-let (comm, rank) = (session.private_world, (session.rank - session.site_ranks.start) as i32);
+    let (comm, rank) = (session.private_world, (session.rank - session.site_ranks.start) as i32);
     native::free_request(&mut Variable::new(native_calls::start_send(STANDARD, empty, rank, TAG, comm)?))?;
     loop {
         if let (1.., message, _) = native::claim_message(rank, TAG, comm)? {
