@@ -16,7 +16,9 @@ use crate::native;
 use crate::session::{Session, find_session, get_session};
 
 /// The time that the other ranks of a site give the one that explains a verdict: their exit would end it.
-const REPORT_DELAY: Duration = Duration::from_millis(600);
+const REPORT_DELAY: Duration = Duration::from_secs(1);
+/// The time that a launcher gets to pass on a line. MPICH's discards unread output when a rank aborts.
+const OUTPUT_DELAY: Duration = Duration::from_millis(200);
 /// When many ranks make the same mistake, each doubling of the site rank waits this much longer to report it.
 const STAGGER_DELAY: Duration = Duration::from_millis(50);
 
@@ -64,7 +66,7 @@ fn announce_verdict(session: &Session, cause: &Cause) -> Instant {
             return Instant::now() + grace_period + REPORT_DELAY;
         }
         print_line(&cause.to_string());
-        Instant::now() + grace_period
+        Instant::now() + grace_period + OUTPUT_DELAY
     });
     if let (true, Some(signal), Some(thread)) = (is_first, job.abort_signal, MAIN_THREAD.get()) {
         // SAFETY: the thread that initialized MPI lives until it has finalized, which stops the watcher.
@@ -129,6 +131,7 @@ fn abort_everywhere(reason: &str, code: i32) -> ! {
     let Some(session) = find_session() else {
         thread::sleep(stagger.max(REPORT_DELAY * u32::from(site_rank > 0)));
         print_line(reason);
+        thread::sleep(OUTPUT_DELAY);
         exit_process(convert_code(code))
     };
     thread::sleep(stagger);
@@ -141,7 +144,7 @@ fn abort_everywhere(reason: &str, code: i32) -> ! {
     session.endpoint.abort_job(code);
     // The other ranks of this site have been sent `abort_signal` too.
     let job = session.endpoint.get_job();
-    thread::sleep(job.abort_signal.map_or(Duration::ZERO, |_| job.abort_grace_period));
+    thread::sleep(job.abort_signal.map_or(Duration::ZERO, |_| job.abort_grace_period) + OUTPUT_DELAY);
     abort_site(code)
 }
 

@@ -17,8 +17,10 @@ fn list_prototypes(implementation: Mpi) -> Vec<(String, Vec<String>)> {
     let header = run_tool(command.args(["-x", "c", "/dev/null"])).split_whitespace().collect::<Vec<_>>().join(" ");
     let parse_prototype = |statement: &str| {
         let (head, tail) = statement[statement.find(" MPI")?..].split_once(')')?.0.rsplit_once('(')?;
-        let name =
-            head.split_whitespace().last().filter(|name| name.starts_with("MPI") && !statement.contains("typedef"))?;
+        let name = head
+            .split_whitespace()
+            .last()
+            .filter(|name| (name.starts_with("MPI_") || name.starts_with("MPIX_")) && !statement.contains("typedef"))?;
         Some((
             name.to_owned(),
             tail.split(',')

@@ -105,7 +105,7 @@ static void test_attributes(void) {
 }
 
 static void test_native_features(void) {
-    int value = rank, received = -1;
+    int value = rank, received = -1, *exposed;
     MPI_Comm comm, site;
     MPI_Win window;
     MPI_File file;
@@ -115,7 +115,8 @@ static void test_native_features(void) {
     CHECK(get_error_class(code) == MPI_ERR_UNSUPPORTED_OPERATION && has_error_text(code, "MPI_Win_create"));
     CHECK(has_error_text(MPI_File_open(comm, "unused", MPI_MODE_RDONLY, MPI_INFO_NULL, &file), "MPI_File_open"));
     MPI_Comm_split(comm, rank / 2, 0, &site);
-    CHECK(MPI_Win_create(&value, sizeof value, 1, MPI_INFO_NULL, site, &window) == MPI_SUCCESS);
+    CHECK(MPI_Win_allocate(64, 1, MPI_INFO_NULL, site, &exposed, &window) == MPI_SUCCESS);
+    *exposed = rank;
     MPI_Win_fence(0, window), MPI_Get(&received, 1, MPI_INT, 1 - rank % 2, 0, 1, MPI_INT, window), MPI_Win_fence(0, window);
     CHECK(received == (rank ^ 1)), MPI_Win_free(&window);
     CHECK(MPI_File_open(site, rank < 2 ? "first" : "second", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file) == MPI_SUCCESS);
