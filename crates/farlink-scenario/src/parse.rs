@@ -51,7 +51,12 @@ impl KeyError {
 impl Scenario {
     /// Reads and validates a scenario file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&read_text(path)?).map_err(|error| error.with_path(path))
+        let mut scenario = Self::parse(&read_text(path)?).map_err(|error| error.with_path(path))?;
+        // Each entry begins with a path, which is relative to the scenario file.
+        for entry in &mut scenario.workload.fields {
+            *entry = path.with_file_name("").join(&entry).display().to_string();
+        }
+        Ok(scenario)
     }
 
     /// Parses and validates the text of a scenario file.

@@ -111,6 +111,8 @@ pub struct Measurements {
     pub relays: Vec<RelayTimeline>,
     /// Resent bytes over time.
     pub resends: Vec<ResendSample>,
+    /// The 99th percentile of how late ranks posted their control messages. It grows when they are short of CPU.
+    pub send_lateness_p99: Option<Duration>,
     /// The fraction of packets that the emulator delivered more than 2 ms late.
     pub emulator_late_fraction: Option<f64>,
     /// The 99th percentile of how late the emulator delivered packets.

@@ -92,7 +92,10 @@ impl Exchange<'_> {
 
     fn post_operation(&self, slot: usize, requests: &mut RequestSet<usize, Vec<u64>>) {
         let message = &self.messages[slot];
-        let buffer = self.recorder.lock().record_post(self.clock.read_time(), self.index, slot);
+        let (now, mut recorder) = (self.clock.read_time(), self.recorder.lock());
+        recorder.record_lateness(slot, now - self.get_post_time(slot));
+        let buffer = recorder.record_post(now, self.index, slot);
+        drop(recorder);
         let request = if self.is_send(slot) {
             self.world.start_send(message.destination, message.tag, buffer)
         } else {

@@ -57,6 +57,8 @@ pub(crate) enum Update {
 pub(crate) struct Log {
     pub events: Vec<Event>,
     pub control_latencies: Vec<LatencySample>,
+    /// How long after its scheduled time each control message was posted.
+    pub send_lateness: Vec<Duration>,
     /// Each sample holds the bytes that this rank resent since its previous sample.
     pub resend_increments: Vec<ResendSample>,
     pub peak_memory: ProcessMemory,

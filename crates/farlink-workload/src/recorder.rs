@@ -104,6 +104,13 @@ impl Recorder {
         self.record_event(time, compute_message_id(exchange, &self.messages[slot]), EventKind::Complete(outcome));
     }
 
+    /// Records how late the operation of `slot` is posted, if it sends a control message.
+    pub(crate) fn record_lateness(&mut self, slot: usize, lateness: Duration) {
+        if self.messages[slot].kind == MessageKind::Control && self.messages[slot].source == self.rank {
+            self.log.send_lateness.push(lateness);
+        }
+    }
+
     /// Records the latency of the receive of `slot`, if it is a control message.
     pub(crate) fn record_latency(&mut self, now: Duration, exchange_start: Duration, slot: usize) {
         let Message { kind, send_offset, shares_bulk_pair, .. } = self.messages[slot];

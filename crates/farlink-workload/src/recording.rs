@@ -22,6 +22,7 @@ pub struct Recording {
 pub(crate) struct RecordingBuilder {
     recording: Recording,
     rank_counters: Vec<BTreeMap<String, u64>>,
+    send_lateness: Vec<Duration>,
     /// The number of bulk sends and receives in one exchange.
     bulk_operation_count: u64,
     /// For each exchange, the count of successful bulk operations and the time of the last.
@@ -36,7 +37,7 @@ impl RecordingBuilder {
             measurements: Measurements::default(),
         };
         let rank_counters = vec![BTreeMap::new(); rank_count];
-        Self { recording, rank_counters, bulk_operation_count, bulk_progress: Vec::new() }
+        Self { recording, rank_counters, send_lateness: Vec::new(), bulk_operation_count, bulk_progress: Vec::new() }
     }
 
     pub(crate) fn add_exchange(&mut self, start: Duration, floor: Duration) {
@@ -63,12 +64,15 @@ impl RecordingBuilder {
         self.recording.rank_memory[rank] = log.peak_memory;
         self.recording.measurements.control_latencies.extend(log.control_latencies);
         self.recording.measurements.resends.extend(log.resend_increments);
+        self.send_lateness.extend(log.send_lateness);
         self.rank_counters[rank].extend(log.counters);
     }
 
     pub(crate) fn build_recording(mut self) -> Recording {
         let measurements = &mut self.recording.measurements;
         measurements.control_latencies.sort_by_key(|sample| sample.time);
+        self.send_lateness.sort_unstable();
+        measurements.send_lateness_p99 = self.send_lateness.get(self.send_lateness.len() * 99 / 100).copied();
         measurements.resends.sort_by_key(|sample| sample.time);
         let mut resent_bytes = 0;
         for sample in &mut measurements.resends {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use farlink_scenario::Report;
+use farlink_scenario::{RelaySample, RelayTimeline, Report};
 use plotters::prelude::*;
 
 use super::summary::Latencies;
@@ -13,6 +13,8 @@ const SIZE: (u32, u32) = (1120, 170);
 const BUCKET_COUNT: usize = 400;
 /// Throughput is averaged over at least this time, because relay samples are irregular.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(90);
+/// Samples that are further apart than this multiple of the median interval are not joined.
+const GAP_FACTOR: u32 = 6;
 /// The Okabe-Ito palette, which remains distinct with color-vision deficiencies.
 const PALETTE: [RGBColor; 6] = [
     RGBColor(0, 114, 178),
@@ -30,8 +32,8 @@ type Point = (f64, f64);
 pub struct Series {
     pub name: String,
     pub color: RGBColor,
-    /// Seconds and values, in time order.
-    points: Vec<Point>,
+    /// Unbroken lines of seconds and values, in time order.
+    segments: Vec<Vec<Point>>,
 }
 
 pub struct Chart {
@@ -39,6 +41,12 @@ pub struct Chart {
     pub series: Vec<Series>,
     /// Whether the points are drawn as dots rather than joined.
     is_scatter: bool,
+}
+
+impl Chart {
+    fn find_peak(&self) -> Option<f64> {
+        self.series.iter().flat_map(|series| &series.segments).flatten().map(|point| point.1).reduce(f64::max)
+    }
 }
 
 /// Returns the plotted seconds. The start of the processes is left out unless a fault occurs during it.
@@ -71,7 +79,19 @@ fn reduce_points(mut points: Vec<Point>, range: Range<f64>) -> Vec<Point> {
     reduced
 }
 
-fn compute_throughput(samples: &[farlink_scenario::RelaySample]) -> Vec<Point> {
+/// Splits a relay's samples where it did not run, so that no line suggests that it did.
+fn split_at_gaps(samples: &[RelaySample]) -> impl Iterator<Item = &[RelaySample]> {
+    let mut intervals: Vec<_> = samples.windows(2).map(|pair| pair[1].time.saturating_sub(pair[0].time)).collect();
+    intervals.sort_unstable();
+    let max_interval = GAP_FACTOR * intervals.get(intervals.len() / 2).copied().unwrap_or_default();
+    samples.chunk_by(move |earlier, later| later.time.saturating_sub(earlier.time) <= max_interval)
+}
+
+fn compute_memory(samples: &[RelaySample]) -> Vec<Point> {
+    samples.iter().map(|sample| (sample.time.as_secs_f64(), sample.memory_bytes as f64 / 1_048_576.0)).collect()
+}
+
+fn compute_throughput(samples: &[RelaySample]) -> Vec<Point> {
     let mut points = Vec::new();
     let Some(mut previous) = samples.first() else { return points };
     for sample in samples {
@@ -79,12 +99,7 @@ fn compute_throughput(samples: &[farlink_scenario::RelaySample]) -> Vec<Point> {
         if interval >= MIN_RATE_INTERVAL {
             let rate =
                 sample.forwarded_bytes.saturating_sub(previous.forwarded_bytes) as f64 * 8e-9 / interval.as_secs_f64();
-            // A long interval is a relay that did not run; a sloped line would suggest that it forwarded data.
-            if interval > 3 * MIN_RATE_INTERVAL {
-                points.extend([previous.time, sample.time].map(|time| (time.as_secs_f64(), rate)));
-            } else {
-                points.push(((previous.time + interval / 2).as_secs_f64(), rate));
-            }
+            points.push(((previous.time + interval / 2).as_secs_f64(), rate));
             previous = sample;
         }
     }
@@ -94,19 +109,16 @@ fn compute_throughput(samples: &[farlink_scenario::RelaySample]) -> Vec<Point> {
 /// Lists the charts for which the run has samples.
 pub fn list_charts(report: &Report) -> Vec<Chart> {
     let (measurements, range) = (&report.measurements, get_time_range(report));
-    let create_series = |color_index: usize, name: &str, points| Series {
+    let create_series = |color_index: usize, name: &str, segments: Vec<Vec<Point>>| Series {
         name: name.to_owned(),
         color: PALETTE[color_index % PALETTE.len()],
-        points: reduce_points(points, range.clone()),
+        segments: segments.into_iter().map(|points| reduce_points(points, range.clone())).collect(),
     };
-    let relays = measurements.relays.iter().enumerate();
-    let throughput =
-        relays.clone().map(|(index, relay)| create_series(index, &relay.name, compute_throughput(&relay.samples)));
-    let memory = relays.map(|(index, relay)| {
-        let points =
-            relay.samples.iter().map(|sample| (sample.time.as_secs_f64(), sample.memory_bytes as f64 / 1_048_576.0));
-        create_series(index, &relay.name, points.collect())
-    });
+    let create_relay_series = |compute_points: fn(&[RelaySample]) -> Vec<Point>| {
+        let compute_segments = |relay: &RelayTimeline| split_at_gaps(&relay.samples).map(compute_points).collect();
+        let relays = measurements.relays.iter().enumerate();
+        relays.map(|(index, relay)| create_series(index, &relay.name, compute_segments(relay))).collect()
+    };
 
     let mut samples = measurements.control_latencies.clone();
     samples.sort_by_key(|sample| sample.time);
@@ -130,26 +142,29 @@ pub fn list_charts(report: &Report) -> Vec<Chart> {
         resends.clear();
     }
 
-    let latency = vec![create_series(2, "maximum", maximums), create_series(0, "median", medians)];
+    let latency = vec![create_series(2, "maximum", vec![maximums]), create_series(0, "median", vec![medians])];
     let mut charts = vec![
-        Chart { title: "Wide-area throughput by relay (Gbps)", series: throughput.collect(), is_scatter: false },
+        Chart {
+            title: "Wide-area throughput by relay (Gbps)",
+            series: create_relay_series(compute_throughput),
+            is_scatter: false,
+        },
         Chart { title: "Control latency, one way (ms)", series: latency, is_scatter: true },
-        Chart { title: "Relay memory (MiB)", series: memory.collect(), is_scatter: false },
+        Chart { title: "Relay memory (MiB)", series: create_relay_series(compute_memory), is_scatter: false },
         Chart {
             title: "Resent (MB)",
-            series: vec![create_series(4, "all ranks, cumulative", resends)],
+            series: vec![create_series(4, "all ranks, cumulative", vec![resends])],
             is_scatter: false,
         },
     ];
-    charts.retain(|chart| chart.series.iter().any(|series| !series.points.is_empty()));
+    charts.retain(|chart| chart.find_peak().is_some());
     charts
 }
 
 /// Draws a chart over gray bands for the exchanges and numbered red marks for the faults.
 pub fn draw_chart(report: &Report, chart: &Chart) -> anyhow::Result<String> {
     let range = get_time_range(report);
-    let peak = chart.series.iter().flat_map(|series| &series.points).map(|point| point.1).fold(0.0, f64::max);
-    let top = if peak > 0.0 { 1.2 * peak } else { 1.0 };
+    let top = chart.find_peak().filter(|&peak| peak > 0.0).map_or(1.0, |peak| 1.2 * peak);
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, SIZE).into_drawing_area();
@@ -190,11 +205,12 @@ pub fn draw_chart(report: &Report, chart: &Chart) -> anyhow::Result<String> {
             plot.draw_series([PathElement::new([(begin, 0.0), (begin, top)], FAULT_COLOR)])?;
             plot.draw_series([EmptyElement::at((begin, top)) + label])?;
         }
-        for Series { color, points, .. } in &chart.series {
+        for Series { color, segments, .. } in &chart.series {
             if chart.is_scatter {
-                plot.draw_series(points.iter().map(|&point| Circle::new(point, 2, color.filled())))?;
+                plot.draw_series(segments.iter().flatten().map(|&point| Circle::new(point, 2, color.filled())))?;
             } else {
-                plot.draw_series([PathElement::new(points.clone(), color.mix(0.9).stroke_width(2))])?;
+                let style = color.mix(0.9).stroke_width(2);
+                plot.draw_series(segments.iter().map(|points| PathElement::new(points.clone(), style)))?;
             }
         }
         area.present()?;

@@ -30,6 +30,7 @@ pub struct Summary {
     pub peak_relay_memory_bytes: Option<u64>,
     pub verified_message_count: Option<u64>,
     pub emulator_late_fraction: Option<f64>,
+    pub send_lateness_p99_milliseconds: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -116,6 +117,7 @@ impl Summary {
             peak_relay_memory_bytes: relay_samples.map(|sample| sample.memory_bytes).max(),
             verified_message_count: Some(report.check.verified_message_count),
             emulator_late_fraction: measurements.emulator_late_fraction,
+            send_lateness_p99_milliseconds: measurements.send_lateness_p99.map(|time| time.as_secs_f64() * 1e3),
             ..times
         }
     }

@@ -83,15 +83,23 @@ fn violations_incomplete_exchanges_and_limits_of_the_testbed_are_shown() {
     assert!(render_both(&report).iter().all(|output| output.contains("PASSED") && !output.contains("PROXY")));
     report.link_kind = LinkKind::Proxy;
     report.measurements.emulator_late_fraction = Some(0.02);
+    report.measurements.send_lateness_p99 = Some(Duration::from_millis(6));
     report.measurements.exchanges[1].duration = None;
     report.pending_faults = vec!["kill relay ocean-1".into()];
     report.check.verdicts[1].checked_count = 0;
     report.check.verdicts[0].violation_count = 1;
     report.check.verdicts[0].violations = vec![Violation { time: Duration::ZERO, message: "rank 3 hangs".into() }];
     for output in render_both(&report) {
-        for expected in
-            ["FAILED", "rank 3 hangs", "incomplete", "PROXY", "limited the run", "never occurred", "not exercised"]
-        {
+        for expected in [
+            "FAILED",
+            "rank 3 hangs",
+            "incomplete",
+            "PROXY",
+            "limited the run",
+            "short of CPU",
+            "never occurred",
+            "not exercised",
+        ] {
             assert!(output.contains(expected), "{expected:?} is missing from {output}");
         }
     }

@@ -10,6 +10,9 @@ use super::summary::{LATE_FRACTION_LIMIT, Summary};
 /// A longer run lists only its slowest exchanges; the JSON report has all.
 const MAX_EXCHANGE_ROW_COUNT: usize = 100;
 
+/// The report mentions the lateness of control sends only above this.
+const SEND_LATENESS_LIMIT_MILLISECONDS: f64 = 5.0;
+
 /// Replaces control characters, so that text from a scenario cannot act on a terminal.
 pub fn escape_controls(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
@@ -37,6 +40,7 @@ pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind) -> [String; 2] {
         }
     };
     let loss = if link.loss > 0.0 { format!(", {}% loss", (link.loss * 1e8).round() / 1e6) } else { String::new() };
+    let round_trip = link.round_trip.as_micros() as f64 / 1e3;
     let carrier = match link_kind {
         LinkKind::Emulator => "packet emulator",
         LinkKind::Proxy => "TCP PROXY, which hides congestion control and loss",
@@ -48,7 +52,7 @@ pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind) -> [String; 2] {
             join_sites(|site| site.ranks as usize),
             join_sites(|site| site.relays)
         ),
-        format!("{}, {:?} round trip, MTU {}{loss}; {carrier}", link.rate, link.round_trip, link.mtu),
+        format!("{}, {round_trip} ms round trip, MTU {}{loss}; {carrier}", link.rate, link.mtu),
     ]
 }
 
@@ -135,6 +139,12 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
         let warning = if fraction > LATE_FRACTION_LIMIT { ": this machine limited the run" } else { "" };
         let detail = format!("of packets more than 2 ms late{warning}");
         add_figure("Emulator lateness", format!("{:.2}%", 100.0 * fraction), detail);
+    }
+    if let Some(lateness) =
+        summary.send_lateness_p99_milliseconds.filter(|&time| time > SEND_LATENESS_LIMIT_MILLISECONDS)
+    {
+        let detail = "p99 of control sends: the ranks were short of CPU".into();
+        add_figure("Rank lateness", format!("{lateness:.1} ms"), detail);
     }
     figures
 }

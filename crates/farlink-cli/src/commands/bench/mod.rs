@@ -15,7 +15,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use farlink_config::ConfigError;
 use farlink_scenario::workload::Plan;
-use farlink_scenario::{Scenario, Site};
+use farlink_scenario::{Event, LatencySample, Scenario, Site};
 use farlink_testbed::isolate;
 use sysinfo::System;
 
@@ -25,6 +25,8 @@ use crate::report::run_with_progress;
 const MAIN_JOB_RANK_COUNT: u32 = 480;
 /// An estimate of the memory of a rank process, without its message buffers.
 const BYTES_PER_RANK: u64 = 2 << 20;
+/// Each message leaves four events in the history, and a latency sample.
+const HISTORY_BYTES_PER_MESSAGE: u64 = (4 * size_of::<Event>() + size_of::<LatencySample>()) as u64;
 
 /// Returns the coupled exchange at full size on the reference link, without faults.
 pub(super) fn create_main_job(name: &str) -> Scenario {
@@ -48,13 +50,15 @@ pub(super) fn check_scenario(scenario: &Scenario) -> Result<Plan, ConfigError> {
     scenario.validate()?;
     let plan = scenario.create_plan().map_err(ConfigError::new)?;
     let buffer_bytes: u64 = plan.get_messages().iter().map(|message| 2 * message.length).sum();
-    let required_memory = buffer_bytes + u64::from(scenario.get_world_size()) * BYTES_PER_RANK;
+    let history_bytes =
+        plan.get_messages().len() as u64 * u64::from(scenario.workload.exchanges) * HISTORY_BYTES_PER_MESSAGE;
+    let required_memory = buffer_bytes + history_bytes + u64::from(scenario.get_world_size()) * BYTES_PER_RANK;
     let available_memory = read_available_memory();
     if required_memory > available_memory {
         let [required, available] = [required_memory, available_memory].map(|bytes| ByteSize::b(bytes).display().si());
         return Err(ConfigError::new(format!(
-            "the ranks and their buffers need {required} of memory, but {available} is available; \
-             use fewer bytes or ranks, as `farlink demo` does"
+            "the ranks, their buffers and the history need {required} of memory, but {available} is available; \
+             use fewer bytes, ranks or exchanges"
         )));
     }
     Ok(plan)
