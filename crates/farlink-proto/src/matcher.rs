@@ -26,6 +26,16 @@ pub struct Pattern {
     pub tag: Option<u32>,
 }
 
+impl Pattern {
+    /// Returns whether a receive with this pattern matches the message.
+    #[inline]
+    pub fn selects_envelope(&self, envelope: &Envelope) -> bool {
+        self.context == envelope.context
+            && self.source.is_none_or(|source| source == envelope.source)
+            && self.tag.is_none_or(|tag| tag == envelope.tag)
+    }
+}
+
 impl Envelope {
     /// Returns the four patterns that select this message.
     fn list_patterns(&self) -> [Pattern; 4] {
@@ -72,7 +82,13 @@ impl<R, M> Matcher<R, M> {
     }
 
     /// Returns the earliest receive that selects `envelope`.
+    #[inline]
     pub fn find_receive(&self, envelope: &Envelope) -> Option<(u64, &R)> {
+        // With the receives in posting order, the first one usually matches.
+        let (id, (pattern, receive)) = self.receives.first_key_value()?;
+        if pattern.selects_envelope(envelope) {
+            return Some((*id, receive));
+        }
         let patterns = envelope.list_patterns().into_iter();
         let id = patterns.filter_map(|pattern| find_lowest_id(&self.receive_index, pattern)).min()?;
         Some((id, &self.receives[&id].1))
@@ -97,7 +113,11 @@ impl<R, M> Matcher<R, M> {
     }
 
     /// Returns the earliest message that `pattern` selects.
+    #[inline]
     pub fn find_message(&self, pattern: &Pattern) -> Option<(u64, Envelope, &M)> {
+        if self.messages.is_empty() {
+            return None;
+        }
         let id = find_lowest_id(&self.message_index, *pattern)?;
         let (envelope, message) = &self.messages[&id];
         Some((id, *envelope, message))
@@ -126,12 +146,6 @@ mod tests {
 
     use super::*;
 
-    fn is_selected(pattern: &Pattern, envelope: &Envelope) -> bool {
-        pattern.context == envelope.context
-            && pattern.source.is_none_or(|source| source == envelope.source)
-            && pattern.tag.is_none_or(|tag| tag == envelope.tag)
-    }
-
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
         #[test]
@@ -142,7 +156,7 @@ mod tests {
             for (id, (is_receive, source, context, tag)) in (0..).zip(operations) {
                 if is_receive {
                     let pattern = Pattern { source, context, tag };
-                    let expected = matcher.iter_messages().find(|entry| is_selected(&pattern, entry.1)).map(|entry| entry.0);
+                    let expected = matcher.iter_messages().find(|entry| pattern.selects_envelope(entry.1)).map(|entry| entry.0);
                     prop_assert_eq!(matcher.find_message(&pattern).map(|entry| entry.0), expected);
                     match expected {
                         Some(message_id) => prop_assert!(matcher.remove_message(message_id).is_some()),
@@ -150,7 +164,7 @@ mod tests {
                     }
                 } else {
                     let envelope = Envelope { source: source.unwrap_or(0), context, tag: tag.unwrap_or(0), length: 0 };
-                    let expected = matcher.iter_receives().find(|entry| is_selected(entry.1, &envelope)).map(|entry| entry.0);
+                    let expected = matcher.iter_receives().find(|entry| entry.1.selects_envelope(&envelope)).map(|entry| entry.0);
                     prop_assert_eq!(matcher.find_receive(&envelope).map(|entry| entry.0), expected);
                     match expected {
                         Some(receive_id) => prop_assert!(matcher.remove_receive(receive_id).is_some()),

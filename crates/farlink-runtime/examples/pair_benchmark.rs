@@ -4,8 +4,8 @@
 //! cargo run --release -p farlink-runtime --example pair_benchmark -- shared [CPU CPU]
 //! ```
 //!
-//! `shared` and `tcp` measure the local path, with each rank optionally bound to a processor. `relay` measures two
-//! sites on loopback, and `idle` the processor time of ranks that do nothing.
+//! `shared` and `tcp` measure the local path, with each rank optionally bound to a processor. `self` measures sends
+//! of a rank to itself, `relay` two sites on loopback, and `idle` the processor time of ranks that do nothing.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/common/mod.rs"]
@@ -41,9 +41,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let rank_counts: &[u32] = match mode {
         "shared" | "tcp" => &[2],
+        "self" => &[1],
         "relay" => &[1, 1],
         "idle" => &[2, 2],
-        _ => return Err(format!("mode {mode:?} is not shared, tcp, relay or idle").into()),
+        _ => return Err(format!("mode {mode:?} is not shared, tcp, self, relay or idle").into()),
     };
     let (deployment, directory) = (Deployment::start_relays(rank_counts, |_| {}), tempfile::tempdir()?);
     let config = directory.path().join("job.toml");
@@ -77,6 +78,7 @@ fn run_rank(mode: &str, arguments: &[String]) -> Result<(), Box<dyn Error>> {
     let pair = Pair(Endpoint::join(options)?);
     match mode {
         "idle" => measure_idle_time(pair.0.get_rank()),
+        "self" => pair.measure_self_send(),
         "relay" => pair.measure_exchange(),
         _ => LENGTHS.into_iter().for_each(|length| pair.measure_length(length)),
     }
@@ -103,13 +105,17 @@ fn create_buffers(count: usize, length: usize) -> Vec<Buffer> {
 struct Pair(Endpoint);
 
 impl Pair {
+    fn get_peer(&self) -> u32 {
+        self.0.get_job().get_world_size() - 1 - self.0.get_rank()
+    }
+
     fn post_send(&self, buffer: Buffer) -> Request {
-        let (destination, mode) = (1 - self.0.get_rank(), SendMode::Standard);
+        let (destination, mode) = (self.get_peer(), SendMode::Standard);
         self.0.post_send(SendRequest { destination, context: 0, tag: 0, layout: Layout::BYTES, mode, buffer })
     }
 
     fn post_receive(&self, buffer: Buffer) -> Request {
-        let pattern = Pattern { source: Some(1 - self.0.get_rank()), context: 0, tag: Some(0) };
+        let pattern = Pattern { source: Some(self.get_peer()), context: 0, tag: Some(0) };
         self.0.post_receive(ReceiveRequest { pattern, group: None, gate: None, buffer })
     }
 
@@ -119,10 +125,25 @@ impl Pair {
         completion.buffer.downcast().expect("the buffer has its posted type")
     }
 
+    /// A blocking send, as the Rust API makes it.
+    fn send_buffer(&self, buffer: Buffer) -> Buffer {
+        let fill = |payload: &mut [u8]| payload.copy_from_slice(&buffer);
+        let is_sent = self.0.try_send(self.get_peer(), 0, 0, buffer.len() as u64, fill);
+        if is_sent { buffer } else { self.wait_buffer(self.post_send(buffer)) }
+    }
+
+    /// A blocking receive, as the Rust API makes it.
+    fn receive_buffer(&self, mut buffer: Buffer) -> Buffer {
+        let pattern = Pattern { source: Some(self.get_peer()), context: 0, tag: Some(0) };
+        let envelope =
+            self.0.try_receive(&pattern, None, buffer.len() as u64, |payload| buffer.copy_from_slice(payload));
+        if envelope.is_some() { buffer } else { self.wait_buffer(self.post_receive(buffer)) }
+    }
+
     fn run_ping_pong(&self, mut buffer: Buffer, round_count: usize) -> Buffer {
         for step in 0..2 * round_count {
             let is_sender = step % 2 == self.0.get_rank() as usize;
-            buffer = self.wait_buffer(if is_sender { self.post_send(buffer) } else { self.post_receive(buffer) });
+            buffer = if is_sender { self.send_buffer(buffer) } else { self.receive_buffer(buffer) };
         }
         buffer
     }
@@ -149,6 +170,23 @@ impl Pair {
         if is_first {
             println!("{length:>9} bytes {:>10.3} us {:>8.3} GB/s", latency * 1e6, bandwidth / 1e9);
         }
+    }
+
+    /// Prints the processor time of one small send and its receive, without any transfer between caches.
+    fn measure_self_send(&self) {
+        let mut buffers = [Box::new(vec![1; 8]), Box::new(vec![0; 8])];
+        let mut best_time = Duration::MAX;
+        for _ in 0..300 {
+            let start = Instant::now();
+            for _ in 0..10_000 {
+                let [outgoing, incoming] = buffers;
+                buffers =
+                    [self.post_send(outgoing), self.post_receive(incoming)].map(|request| self.wait_buffer(request));
+            }
+            best_time = best_time.min(start.elapsed() / 10_000);
+        }
+        assert_eq!(*buffers[1], [1; 8]);
+        println!("{best_time:?} for each message, in the best of 300 batches");
     }
 
     /// Prints the rate and the processor time of exchanges of 1 GiB each way.

@@ -88,6 +88,7 @@ impl Endpoint {
     }
 
     /// Returns whether `rank` belongs to this rank's site.
+    #[inline]
     pub fn is_local(&self, rank: u32) -> bool {
         self.site_ranks.contains(&rank)
     }
@@ -121,6 +122,35 @@ impl Endpoint {
             self.wide_area.post_targeted_receive(wide_area.0, wide_area.1);
         }
         request
+    }
+
+    /// Sends a small site-local message of `length` bytes without a request, if that is possible at once. `fill` then
+    /// writes the packed message. After `false`, nothing has happened, and the caller posts the send.
+    #[inline]
+    pub fn try_send(
+        &self,
+        destination: u32,
+        context: u64,
+        tag: u32,
+        length: u64,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        let envelope = Envelope { source: self.rank, context, tag, length };
+        self.is_local(destination) && self.local.try_send(destination, &envelope, fill)
+    }
+
+    /// Receives a small site-local message without a request, if it arrives within microseconds. `write` then gets the
+    /// packed message, of at most `capacity` bytes. After `None`, nothing has matched, and the caller posts the receive.
+    #[inline]
+    pub fn try_receive(
+        &self,
+        pattern: &Pattern,
+        group: Option<&RankSet>,
+        capacity: u64,
+        write: impl FnOnce(&[u8]),
+    ) -> Option<Envelope> {
+        let is_local = self.select_paths(pattern, group) == (true, false);
+        if is_local { self.local.try_receive(pattern, group, capacity, write) } else { None }
     }
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.

@@ -33,7 +33,7 @@ mod wildcard;
 
 /// The primitives that `tests/loom.rs` replaces.
 mod sync {
-    pub(crate) use std::sync::atomic::{AtomicU32, Ordering, fence};
+    pub(crate) use std::sync::atomic::{AtomicU64, Ordering, fence};
     pub(crate) use std::sync::{Condvar, Mutex};
 }
 

@@ -5,12 +5,12 @@
 use std::sync::PoisonError;
 use std::time::Instant;
 
-use crate::sync::{AtomicU32, Condvar, Mutex, Ordering, fence};
+use crate::sync::{AtomicU64, Condvar, Mutex, Ordering, fence};
 
 /// An event count. The mutex guards only the counter, so no thread holds it during other work.
 #[derive(Default)]
 pub(crate) struct Notifier {
-    sleeper_count: AtomicU32,
+    sleeper_count: AtomicU64,
     epoch: Mutex<u64>,
     epoch_changed: Condvar,
 }

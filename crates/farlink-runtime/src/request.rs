@@ -48,6 +48,7 @@ struct Outcome {
 }
 
 impl Request {
+    #[inline]
     pub(crate) fn new() -> Self {
         let receive_ids = [NO_ID; 2].map(AtomicU64::new);
         Self(Arc::new(Shared { is_complete: AtomicBool::new(false), receive_ids, outcome: Mutex::default() }))
@@ -85,6 +86,7 @@ impl Request {
     }
 
     /// Stores the outcome. The caller then notifies the endpoint's waiters.
+    #[inline]
     pub(crate) fn set_completion(&self, result: Result<Envelope, Error>, buffer: Box<dyn Any + Send>) {
         let mut outcome = self.0.outcome.lock();
         outcome.completion = Some(Completion { result, buffer, time: Instant::now() });
@@ -96,6 +98,7 @@ impl Request {
         }
     }
 
+    #[inline]
     pub(crate) fn set_receive_id(&self, path: Path, id: u64) {
         self.0.receive_ids[path as usize].store(id, Ordering::Relaxed);
     }

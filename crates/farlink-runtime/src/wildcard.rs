@@ -107,6 +107,7 @@ pub(crate) enum Target {
 }
 
 impl Target {
+    #[inline]
     pub(crate) fn get_request(&self) -> &Request {
         match self {
             Target::Request(request) => request,
@@ -115,6 +116,7 @@ impl Target {
     }
 
     /// Completes the request, unless the other path owns it.
+    #[inline]
     pub(crate) fn complete_receive(self, result: Result<Envelope, Error>, buffer: Box<dyn ReceiveBuffer>) {
         match self {
             Target::Request(request) => request.set_completion(result, buffer),

@@ -16,6 +16,7 @@ use farlink_proto::{
     Cause, Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendMode, SendRequest,
 };
 use farlink_runtime::{Completion, Endpoint, JoinOptions, Request, StartError};
+use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -141,6 +142,40 @@ fn all_pairs_deliver_in_order_to_named_and_wildcard_receives() {
         });
         assert_eq!(finalize_ranks(&endpoints), [CLEAN_REPORT; 6]);
     }
+}
+
+#[test]
+fn direct_operations_keep_their_order_with_posted_ones() {
+    let deployment = Deployment::start_relays(&[2], |job| job.receive_buffer = 1 << 20);
+    let endpoints = deployment.join_ranks();
+    let (sender, receiver, mut random) = (&endpoints[0], &endpoints[1], ChaCha8Rng::seed_from_u64(1));
+    let (pattern, mut direct_counts) = (create_receive(Some(0), Some(0)).pattern, [0, 0]);
+    for round in 0..2000 {
+        let lengths = [(); 3].map(|()| *[0, 8, 3000, 16_000, 200_000].choose(&mut random).unwrap());
+        let payloads = [0, 1, 2].map(|index| create_payload(3 * round + index, lengths[index as usize]));
+        let posted_count = random.random_range(0..3);
+        let posted: Vec<_> = (0..posted_count).map(|_| post_receive(receiver, 0, 0)).collect();
+        // Polling keeps the progress thread from taking the records first.
+        receiver.poll_progress();
+        for payload in &payloads {
+            match sender.try_send(1, 0, 0, payload.len() as u64, |packed| packed.copy_from_slice(payload)) {
+                true => direct_counts[0] += 1,
+                false => drop(post_send(sender, 1, 0, payload.clone())),
+            }
+        }
+        for expected in &payloads[posted_count..] {
+            let mut actual = Vec::new();
+            match receiver.try_receive(&pattern, None, 4096, |packed| actual = packed.to_vec()) {
+                Some(_) => direct_counts[1] += 1,
+                None => actual = wait_payload(receiver, &post_receive(receiver, 0, 0)),
+            }
+            assert!(actual == *expected, "round {round} is out of order");
+            assert!(posted.iter().all(Request::is_complete), "round {round} completed out of order");
+        }
+        assert!(posted.iter().zip(&payloads).all(|(receive, expected)| wait_payload(receiver, receive) == *expected));
+    }
+    assert!(direct_counts.iter().all(|count| *count > 0), "direct sends and receives: {direct_counts:?}");
+    assert_eq!(finalize_ranks(&endpoints), [CLEAN_REPORT; 2]);
 }
 
 #[test]

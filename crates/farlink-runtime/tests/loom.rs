@@ -8,7 +8,7 @@ mod notifier;
 mod ring;
 
 mod sync {
-    pub(crate) use loom::sync::atomic::{AtomicU32, Ordering, fence};
+    pub(crate) use loom::sync::atomic::{AtomicU64, Ordering, fence};
     pub(crate) use loom::sync::{Condvar, Mutex};
 }
 
@@ -18,13 +18,13 @@ use loom::cell::UnsafeCell;
 use loom::thread;
 use notifier::Notifier;
 use ring::{CONTROL_SIZE, Consumer, LINE_SIZE, Memory, Producer};
-use sync::{AtomicU32, Condvar, Mutex, Ordering};
+use sync::{AtomicU64, Condvar, Mutex, Ordering};
 
 const CAPACITY: usize = 8 * LINE_SIZE;
 
 /// One cache line. `accesses` lets loom check that accesses to the content are ordered.
 struct Line {
-    word: AtomicU32,
+    word: AtomicU64,
     accesses: UnsafeCell<()>,
 }
 
@@ -39,7 +39,7 @@ impl ModelMemory {
     #[allow(clippy::arc_with_non_send_sync, reason = "loom runs its threads on one system thread")]
     fn new() -> Self {
         let size = CONTROL_SIZE + CAPACITY;
-        let create_line = |_| Line { word: AtomicU32::new(0), accesses: UnsafeCell::new(()) };
+        let create_line = |_| Line { word: AtomicU64::new(0), accesses: UnsafeCell::new(()) };
         Self { lines: (0..size / LINE_SIZE).map(create_line).collect(), bytes: Arc::new(vec![0; size].into()) }
     }
 }
@@ -49,7 +49,7 @@ impl Memory for ModelMemory {
         CONTROL_SIZE + CAPACITY
     }
 
-    fn get_word(&self, offset: usize) -> &AtomicU32 {
+    fn get_word(&self, offset: usize) -> &AtomicU64 {
         &self.lines[offset / LINE_SIZE].word
     }
 
@@ -57,8 +57,9 @@ impl Memory for ModelMemory {
         for index in offset / LINE_SIZE..(offset + length).div_ceil(LINE_SIZE) {
             self.lines[index].accesses.with_mut(|_| ());
             if index * LINE_SIZE >= offset {
-                // Content overwrites the word that is a header in another pass over the ring.
-                self.lines[index].word.store(0xdead, Ordering::Relaxed);
+                // The content equals the header of an empty record at this line in the next pass over the ring.
+                let position = (index * LINE_SIZE - CONTROL_SIZE + CAPACITY) as u64;
+                self.lines[index].word.store(((position | 1) << 32).to_le(), Ordering::Relaxed);
             }
         }
         write(&mut self.bytes.lock().unwrap()[offset..][..length]);
@@ -142,7 +143,7 @@ fn notifier_wakes_every_sleeper() {
     let mut builder = loom::model::Builder::new();
     builder.preemption_bound = Some(3);
     builder.check(|| {
-        let shared = Arc::new((Notifier::default(), AtomicU32::new(0)));
+        let shared = Arc::new((Notifier::default(), AtomicU64::new(0)));
         let sleepers = [shared.clone(), shared.clone()]
             .map(|shared| thread::spawn(move || shared.0.sleep_until(None, || shared.1.load(Ordering::Relaxed) == 1)));
         shared.1.store(1, Ordering::Relaxed);

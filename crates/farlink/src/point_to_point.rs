@@ -100,6 +100,12 @@ impl Communicator {
     /// A message that does not fit in the job's `send_buffer` and `receive_buffer` waits for the matching receive, so
     /// two ranks that exchange large messages should use [`start_send`](Self::start_send).
     pub fn send_message<T: Element>(&self, destination: u32, tag: u32, values: &[T]) -> Result<()> {
+        let (rank, length) = (self.resolve_rank("destination", destination)?, (values.len() * T::PACKED_SIZE) as u64);
+        // A type without a layout is refused on every path.
+        T::get_layout()?;
+        if self.get_endpoint().try_send(rank, self.0.context, tag, length, |packed| pack_range(values, 0, packed)) {
+            return Ok(());
+        }
         open_scope(|scope| {
             scope.post_send(self, destination, tag, values, SendMode::Blocking)?.wait_completion().result.map(drop)
         })
@@ -130,6 +136,12 @@ impl Communicator {
         tag: impl Into<Tag>,
         buffer: &mut [T],
     ) -> Result<Status> {
+        let (source, tag, capacity) = (source.into(), tag.into(), (buffer.len() * T::PACKED_SIZE) as u64);
+        let (pattern, group) = self.create_pattern(source, tag)?;
+        let write = |packed: &[u8]| unpack_range(buffer, 0, packed);
+        if let Some(envelope) = self.get_endpoint().try_receive(&pattern, group.map(Arc::as_ref), capacity, write) {
+            return self.convert_result(Ok(envelope));
+        }
         open_scope(|scope| scope.start_receive(self, source, tag, buffer)?.wait_completion().result)
     }
 

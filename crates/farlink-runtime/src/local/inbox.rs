@@ -23,14 +23,17 @@ pub(super) struct Receive {
 }
 
 impl Receive {
+    #[inline]
     pub(super) fn new(buffer: Box<dyn ReceiveBuffer>, group: Option<Arc<RankSet>>, target: Target) -> Self {
         Self { group, target, buffer }
     }
 
+    #[inline]
     pub(super) fn from_request(request: ReceiveRequest, target: Target) -> Self {
         Self::new(request.buffer, request.group, target)
     }
 
+    #[inline]
     pub(super) fn complete_receive(self, result: Result<Envelope, Error>) {
         self.target.complete_receive(result, self.buffer);
     }
@@ -51,6 +54,7 @@ impl Receive {
         }
     }
 
+    #[inline]
     fn write_payload(&mut self, offset: u64, payload: &[u8]) {
         if !payload.is_empty() {
             self.buffer.write_range(offset, payload);
@@ -103,6 +107,7 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
+    #[inline]
     pub(super) fn new(budget: u64) -> Self {
         Self { free_budget: budget, ..Self::default() }
     }
@@ -142,12 +147,19 @@ impl Inbox {
     }
 
     /// Returns the message that `pattern` would match, and removes it from matching if `is_claim` is true.
+    #[inline]
     pub(super) fn probe_message(&mut self, pattern: &Pattern, is_claim: bool) -> Option<(Envelope, u64)> {
         let (id, envelope, &sequence) = self.matcher.find_message(pattern)?;
         if is_claim {
             self.matcher.remove_message(id);
         }
         Some((envelope, sequence))
+    }
+
+    /// Returns whether no posted receive takes the message, and no earlier message must complete before it.
+    #[inline]
+    pub(super) fn can_bypass(&self, envelope: &Envelope) -> bool {
+        self.completion_order.is_empty() && self.matcher.find_receive(envelope).is_none()
     }
 
     /// Receives a claimed message. Returns `receive` if that message was discarded or already received.
@@ -278,6 +290,7 @@ impl Inbox {
         self.replies.push((source, Reply::Reject { sequence }));
     }
 
+    #[inline]
     fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id

@@ -89,6 +89,9 @@ impl Membership {
     /// Returns the error of every operation with `peer`, if it or this rank has failed.
     #[inline]
     pub(super) fn find_failure(&self, peer: u32) -> Option<Error> {
+        if self.own_failure.is_none() && self.causes.is_empty() {
+            return None;
+        }
         self.own_failure.clone().or_else(|| self.causes.get(&peer).cloned().map(Error::Failed))
     }
 
@@ -107,6 +110,9 @@ impl Membership {
     /// Returns the error of a new send to `peer`, or of a receive from it that no stored message matches.
     #[inline]
     pub(super) fn find_peer_error(&self, peer: u32) -> Option<Error> {
+        if self.own_failure.is_none() && self.notices.is_empty() {
+            return None;
+        }
         self.find_failure(peer).or_else(|| self.closed.contains(peer).then_some(Error::PeerFinalized { rank: peer }))
     }
 

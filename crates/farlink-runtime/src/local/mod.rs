@@ -6,6 +6,7 @@
 mod connection;
 mod connector;
 mod contact;
+mod direct;
 mod handshake;
 mod inbox;
 mod membership;

@@ -12,6 +12,7 @@ use crate::request::Request;
 /// The longest message that is sent without waiting for the receiver's request.
 pub(super) const PUSH_LIMIT: u64 = 128 * 1024;
 /// Returns the bytes that a stored message of `length` bytes costs its receiver, including the matching indexes.
+#[inline]
 pub(super) fn compute_charge(length: u64) -> u64 {
     length.saturating_add(512)
 }
@@ -32,12 +33,14 @@ struct OutgoingMessage {
 
 impl OutgoingMessage {
     /// Returns the length of the next fragment, which ends on a primitive boundary.
+    #[inline]
     fn get_next_length(&self, limit: usize) -> usize {
         let end = self.offset + limit as u64;
         let end = if end >= self.envelope.length { self.envelope.length } else { self.layout.align_down(end) };
         (end - self.offset) as usize
     }
 
+    #[inline]
     fn read_payload(&self, destination: &mut [u8], swaps_bytes: bool) {
         if !destination.is_empty() {
             self.buffer.read_range(self.offset, destination);
@@ -47,6 +50,7 @@ impl OutgoingMessage {
         }
     }
 
+    #[inline]
     fn complete_send(self, result: Result<(), Error>) {
         self.request.set_completion(result.map(|()| self.envelope), self.buffer);
     }
@@ -87,6 +91,7 @@ impl Outbox {
         }
     }
 
+    #[inline]
     pub(super) fn push_send(&mut self, send: SendRequest, envelope: Envelope, request: Request) {
         let SendRequest { layout, buffer, mode, .. } = send;
         let (is_synchronous, sequence) = (mode == SendMode::Synchronous, self.next_sequence);
@@ -107,10 +112,12 @@ impl Outbox {
         self.controls.push_back(control);
     }
 
+    #[inline]
     pub(super) fn count_sends(&self) -> usize {
         self.posted.len() + self.announced.len() + self.streaming.len()
     }
 
+    #[inline]
     pub(super) fn has_output(&self) -> bool {
         !(self.controls.is_empty() && self.posted.is_empty() && self.streaming.is_empty())
     }
@@ -151,6 +158,28 @@ impl Outbox {
         for message in self.streaming.drain(..).chain(announced).chain(self.posted.drain(..)) {
             message.complete_send(Err(error.clone()));
         }
+    }
+
+    /// Writes a whole message as one record, unless it needs a queue, a conversion or more credit.
+    #[inline]
+    pub(super) fn write_directly(
+        &mut self,
+        envelope: &Envelope,
+        writer: &mut impl RecordWriter,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        let charge = compute_charge(envelope.length);
+        let is_written = self.posted.is_empty()
+            && !self.swaps_bytes
+            && charge <= self.credit
+            && envelope.length <= writer.get_fragment_length() as u64
+            && writer.write_envelope(envelope, Transfer::Pushed, envelope.length as usize, fill);
+        if is_written {
+            self.credit -= charge;
+            self.next_sequence += 1;
+            self.record_count += 1;
+        }
+        is_written
     }
 
     /// Writes control records, then envelopes, then fragments. Returns whether it wrote anything.

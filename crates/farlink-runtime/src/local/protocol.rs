@@ -12,8 +12,8 @@ use farlink_proto::{
 use super::inbox::{Inbox, MessageKey, Receive, Reply};
 use super::membership::Membership;
 use super::monitor::Monitor;
-use super::outbox::Outbox;
-use super::record::{Control, Notice, Record, RecordWriter, decode_record};
+use super::outbox::{Outbox, compute_charge};
+use super::record::{Control, Notice, Record, RecordWriter, Transfer, decode_record};
 use crate::request::Request;
 use crate::wildcard::Target;
 
@@ -117,6 +117,51 @@ impl Protocol {
         self.queue_replies();
     }
 
+    /// Writes a whole message as one record, if that is possible now.
+    #[inline]
+    pub(super) fn send_directly(
+        &mut self,
+        destination: u32,
+        envelope: &Envelope,
+        writer: &mut impl RecordWriter,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        matches!(self.phase, Phase::Running)
+            && self.membership.find_peer_error(destination).is_none()
+            && self.get_peer(destination).outbox.write_directly(envelope, writer, fill)
+    }
+
+    /// Returns whether a receive would be posted and wait, and no output waits for this thread.
+    #[inline]
+    pub(super) fn can_receive_directly(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> bool {
+        self.backlog.is_empty() && matches!(self.probe_message(pattern, group, false), Ok(None))
+    }
+
+    /// Consumes a record if it is a whole message that would complete a newly posted receive at once.
+    #[inline]
+    pub(super) fn receive_directly(
+        &mut self,
+        source: u32,
+        bytes: &[u8],
+        pattern: &Pattern,
+        capacity: u64,
+        write: impl FnOnce(&[u8]),
+    ) -> Option<Envelope> {
+        let Ok(Record::Envelope { envelope, transfer: Transfer::Pushed, payload }) = decode_record(source, bytes)
+        else {
+            return None;
+        };
+        let is_match = pattern.selects_envelope(&envelope) && self.inbox.can_bypass(&envelope);
+        let is_whole = payload.len() as u64 == envelope.length && envelope.length <= capacity;
+        if !is_match || !is_whole || self.membership.find_failure(source).is_some() {
+            return None;
+        }
+        write(payload);
+        self.get_peer(source).next_incoming_sequence += 1;
+        self.release_credit(source, compute_charge(envelope.length));
+        Some(envelope)
+    }
+
     pub(super) fn post_claimed_receive(&mut self, key: MessageKey, receive: Receive) {
         if let Some(receive) = self.inbox.receive_claimed_message(key, receive) {
             receive.complete_receive(Err(self.membership.find_failure(key.0).unwrap_or(Error::NotRunning)));
@@ -129,6 +174,7 @@ impl Protocol {
     }
 
     /// Returns the envelope and the sequence number of the message that a receive would match now.
+    #[inline]
     pub(super) fn probe_message(
         &mut self,
         pattern: &Pattern,
@@ -380,13 +426,8 @@ impl Protocol {
                 Reply::Request { sequence } => Control::Request { sequence },
                 Reply::Reject { sequence } => Control::Reject { sequence },
                 Reply::Credit { byte_count } => {
-                    let threshold = self.credit_window / 4;
-                    let peer = self.get_peer(rank);
-                    peer.released_credit += byte_count;
-                    if peer.released_credit < threshold {
-                        continue;
-                    }
-                    Control::Credit { byte_count: std::mem::take(&mut peer.released_credit) }
+                    self.release_credit(rank, byte_count);
+                    continue;
                 }
             };
             self.schedule_peer(rank).outbox.push_control(control);
@@ -394,6 +435,19 @@ impl Protocol {
         self.inbox.replies.clear();
     }
 
+    /// Returns credit to `rank` in batches of a quarter of its window.
+    #[inline]
+    fn release_credit(&mut self, rank: u32, byte_count: u64) {
+        let threshold = self.credit_window / 4;
+        let peer = self.get_peer(rank);
+        peer.released_credit += byte_count;
+        if peer.released_credit >= threshold {
+            let byte_count = std::mem::take(&mut peer.released_credit);
+            self.schedule_peer(rank).outbox.push_control(Control::Credit { byte_count });
+        }
+    }
+
+    #[inline]
     fn find_phase_error(&self) -> Option<Error> {
         (!matches!(self.phase, Phase::Running)).then_some(Error::NotRunning)
     }

@@ -1,21 +1,21 @@
 //! A single-producer, single-consumer ring of variable-length records.
 //!
-//! Each record starts on a cache line with a header word that is zero until the record is complete, so the consumer
-//! polls the line that carries the data and a small message costs one cache miss. Either side can request a wake-up
-//! before it sleeps; this module decides when one is due, and the caller delivers it.
+//! Each record starts on a cache line with a header word, which holds the record's position once it is complete. So
+//! the consumer polls the line that carries the data, and a small message moves one line between the caches. Either
+//! side can request a wake-up before it sleeps; this module decides when one is due, and the caller delivers it.
 //!
 //! `tests/loom.rs` compiles this file against loom's atomics, so it depends on `crate::sync` only.
 
 use std::io;
 
-use crate::sync::{AtomicU32, Ordering, fence};
+use crate::sync::{AtomicU64, Ordering, fence};
 
 /// Records start at multiples of this many bytes.
 pub(crate) const LINE_SIZE: usize = 64;
 /// Bytes between the start of a record and its content.
 const HEADER_SIZE: usize = 8;
-/// The header of a record that only fills the rest of the ring.
-const PADDING_HEADER: u32 = u32::MAX;
+/// The length in the header of a record that only fills the rest of the ring.
+const PADDING_LENGTH: u32 = u32::MAX;
 
 /// Offset of the consumer's published position. The control words are two lines apart because of adjacent-line prefetch.
 const CONSUMED_OFFSET: usize = 0;
@@ -33,7 +33,7 @@ pub(crate) trait Memory {
     /// Returns the size in bytes.
     fn get_size(&self) -> usize;
     /// Returns the word at `offset`, a multiple of `LINE_SIZE`.
-    fn get_word(&self, offset: usize) -> &AtomicU32;
+    fn get_word(&self, offset: usize) -> &AtomicU64;
     /// Gives `write` access to bytes that the consumer has released.
     fn write_bytes(&mut self, offset: usize, length: usize, write: impl FnOnce(&mut [u8]));
     /// Gives `read` access to bytes that the producer has published.
@@ -41,22 +41,38 @@ pub(crate) trait Memory {
 }
 
 /// Returns the largest record length that a ring of `capacity` bytes accepts.
+#[inline]
 pub(crate) fn get_max_record_length(capacity: usize) -> usize {
     capacity / 4 - HEADER_SIZE
 }
 
+#[inline]
 fn compute_record_size(length: usize) -> usize {
     (HEADER_SIZE + length).next_multiple_of(LINE_SIZE)
 }
 
+/// Returns the header word of a record. Positions are even, so zeroed memory is no header.
+#[inline]
+fn encode_header(position: u32, length: u32) -> u64 {
+    (u64::from(position | 1) << 32 | u64::from(length)).to_le()
+}
+
+/// Returns the record's length, if `word` is the header of a record at `position`.
+#[inline]
+fn decode_header(position: u32, word: u64) -> Option<u32> {
+    let length = u64::from_le(word) as u32;
+    (word == encode_header(position, length)).then_some(length)
+}
+
 /// Clears the wake-up request in `word`, and returns whether there was one.
-fn take_wakeup_request(word: &AtomicU32) -> bool {
+#[inline]
+fn take_wakeup_request(word: &AtomicU64) -> bool {
     // Pairs with the fence in `set_wakeup_request`: either this side sees the request, or the other sees the update.
     fence(Ordering::SeqCst);
     word.load(Ordering::Relaxed) != 0 && word.swap(0, Ordering::Relaxed) != 0
 }
 
-fn set_wakeup_request(word: &AtomicU32) {
+fn set_wakeup_request(word: &AtomicU64) {
     if word.load(Ordering::Relaxed) == 0 {
         word.swap(1, Ordering::Relaxed);
     }
@@ -87,15 +103,15 @@ impl<M: Memory> Producer<M> {
         let size = compute_record_size(length);
         let contiguous_size = self.capacity - (self.position as usize & (self.capacity - 1));
         let padding_size = if size > contiguous_size { contiguous_size } else { 0 };
-        // The extra line holds the next record's zero header.
+        // The extra line holds the next record's header.
         if !self.has_space(padding_size + size + LINE_SIZE) {
             return false;
         }
         if padding_size > 0 {
-            self.publish_record(PADDING_HEADER, padding_size);
+            self.publish_record(PADDING_LENGTH, padding_size);
         }
         self.memory.write_bytes(self.get_offset() + HEADER_SIZE, length, fill);
-        self.publish_record(length as u32 + 1, size);
+        self.publish_record(length as u32, size);
         true
     }
 
@@ -117,18 +133,22 @@ impl<M: Memory> Producer<M> {
     fn has_space(&mut self, size: usize) -> bool {
         let fits = |consumed: u32| self.position.wrapping_sub(consumed) as usize + size <= self.capacity;
         if !fits(self.consumed_position) {
-            self.consumed_position = u32::from_le(self.memory.get_word(CONSUMED_OFFSET).load(Ordering::Acquire));
+            self.consumed_position = u64::from_le(self.memory.get_word(CONSUMED_OFFSET).load(Ordering::Acquire)) as u32;
         }
         fits(self.consumed_position)
     }
 
     #[inline]
-    fn publish_record(&mut self, header: u32, size: usize) {
-        let offset = self.get_offset();
+    fn publish_record(&mut self, length: u32, size: usize) {
+        let (offset, header) = (self.get_offset(), encode_header(self.position, length));
         self.position = self.position.wrapping_add(size as u32);
-        // The next header's bytes may hold content from the previous pass over the ring.
-        self.memory.get_word(self.get_offset()).store(0, Ordering::Relaxed);
-        self.memory.get_word(offset).store(header.to_le(), Ordering::Release);
+        // Content from an earlier pass over the ring may equal the next header. Clearing it unconditionally would
+        // take a second line from the consumer's cache.
+        let next_word = self.memory.get_word(self.get_offset());
+        if decode_header(self.position, next_word.load(Ordering::Relaxed)).is_some() {
+            next_word.store(0, Ordering::Relaxed);
+        }
+        self.memory.get_word(offset).store(header, Ordering::Release);
         self.has_new_records = true;
     }
 }
@@ -152,18 +172,18 @@ impl<M: Memory> Consumer<M> {
     /// Returns false if `read_record` would find nothing.
     #[inline]
     pub(crate) fn has_record(&self) -> bool {
-        self.memory.get_word(self.get_offset()).load(Ordering::Relaxed) != 0
+        self.load_length().is_some()
     }
 
     /// Passes the next record, if there is one, to `read` and removes it.
     #[inline]
     pub(crate) fn read_record<R>(&mut self, read: impl FnOnce(&[u8]) -> R) -> io::Result<Option<R>> {
-        let mut header = self.load_header();
-        if header == PADDING_HEADER {
+        let mut length = self.load_length();
+        if length == Some(PADDING_LENGTH) {
             self.release_space(self.memory.get_size() - self.get_offset());
-            header = self.load_header();
+            length = self.load_length();
         }
-        let Some(length) = (header as usize).checked_sub(1) else { return Ok(None) };
+        let Some(length) = length.map(|length| length as usize) else { return Ok(None) };
         let offset = self.get_offset() + HEADER_SIZE;
         if length > self.memory.get_size() - offset {
             return Err(io::Error::other(format!("record length {length} exceeds the ring")));
@@ -189,8 +209,9 @@ impl<M: Memory> Consumer<M> {
         CONTROL_SIZE + (self.position as usize & (self.capacity - 1))
     }
 
-    fn load_header(&self) -> u32 {
-        u32::from_le(self.memory.get_word(self.get_offset()).load(Ordering::Acquire))
+    #[inline]
+    fn load_length(&self) -> Option<u32> {
+        decode_header(self.position, self.memory.get_word(self.get_offset()).load(Ordering::Acquire))
     }
 
     /// Publishes the position once per eighth of the ring. A record and its padding take at most half of the ring, so
@@ -199,7 +220,7 @@ impl<M: Memory> Consumer<M> {
         self.position = self.position.wrapping_add(size as u32);
         if self.position.wrapping_sub(self.published_position) as usize >= self.capacity / 8 {
             self.published_position = self.position;
-            self.memory.get_word(CONSUMED_OFFSET).store(self.position.to_le(), Ordering::Release);
+            self.memory.get_word(CONSUMED_OFFSET).store(u64::from(self.position).to_le(), Ordering::Release);
             self.has_released_space = true;
         }
     }

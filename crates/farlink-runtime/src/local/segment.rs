@@ -10,7 +10,7 @@ use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 
 use super::ring::{CONTROL_SIZE, Consumer, LINE_SIZE, Memory, Producer};
-use crate::sync::AtomicU32;
+use crate::sync::AtomicU64;
 
 /// Creates the memory for two rings of `ring_capacity` bytes. Pages are allocated on first access.
 pub(super) fn create_segment(ring_capacity: usize) -> io::Result<OwnedFd> {
@@ -49,6 +49,7 @@ pub(super) struct SharedMemory {
 unsafe impl Send for SharedMemory {}
 
 impl SharedMemory {
+    #[inline]
     fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
         assert!(offset <= self.size && length <= self.size - offset, "range is outside the shared memory");
         self.start.wrapping_add(offset)
@@ -56,22 +57,26 @@ impl SharedMemory {
 }
 
 impl Memory for SharedMemory {
+    #[inline]
     fn get_size(&self) -> usize {
         self.size
     }
 
-    fn get_word(&self, offset: usize) -> &AtomicU32 {
+    #[inline]
+    fn get_word(&self, offset: usize) -> &AtomicU64 {
         assert!(offset.is_multiple_of(LINE_SIZE), "word offset is not aligned");
         // SAFETY: the word is in bounds and aligned, and both sides access it atomically while it is a header.
-        unsafe { AtomicU32::from_ptr(self.get_pointer(offset, 4).cast()) }
+        unsafe { AtomicU64::from_ptr(self.get_pointer(offset, 8).cast()) }
     }
 
+    #[inline]
     fn write_bytes(&mut self, offset: usize, length: usize, write: impl FnOnce(&mut [u8])) {
         // SAFETY: the range is in bounds, and the ring protocol gives the producer exclusive access to released bytes.
         // The other process is an authenticated member of the run, which follows that protocol.
         write(unsafe { std::slice::from_raw_parts_mut(self.get_pointer(offset, length), length) });
     }
 
+    #[inline]
     fn read_bytes<R>(&self, offset: usize, length: usize, read: impl FnOnce(&[u8]) -> R) -> R {
         // SAFETY: the range is in bounds, and the producer does not modify published bytes until they are released.
         read(unsafe { std::slice::from_raw_parts(self.get_pointer(offset, length), length) })

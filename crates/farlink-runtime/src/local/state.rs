@@ -16,9 +16,9 @@ use super::protocol::Protocol;
 pub(super) struct State {
     pub protocol: Protocol,
     /// The keys are the sockets' tokens. Two ranks that dial each other at the same time have two connections.
-    connections: Slab<Connection>,
+    pub connections: Slab<Connection>,
     /// The key of each peer's first connection, which carries all output to it and so keeps its order.
-    routes: FxHashMap<u32, usize>,
+    pub routes: FxHashMap<u32, usize>,
     finalize_report: Option<FinalizeReport>,
     /// Whether a connection has an error, or a rank in the backlog has no connection.
     pub has_connection_work: bool,
