@@ -2,20 +2,24 @@
 
 use std::net::{AddrParseError, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farlink_config::{Job, Secret, parse_duration};
 use farlink_net::DriverOptions;
 use farlink_relay::{Relay, RelayOptions};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
+use rustix::process::{Pid, Signal};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
+
+const SUPERVISED_VARIABLE: &str = "FARLINK_RELAY_SUPERVISED";
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 const EXAMPLES: &str = "\
 Examples:
   farlink relay --config job.toml --name ocean-1
-  farlink relay --config job.toml --name ocean-1 --metrics 9740 --log-format json
+  farlink relay --config job.toml --name ocean-1 --supervise --metrics 9740 --log-format json
 
 SIGTERM or SIGINT drains the relay, which then exits with status 0.";
 
@@ -29,6 +33,9 @@ pub struct Arguments {
     /// The relay's name in the job file
     #[arg(long, value_name = "RELAY")]
     name: String,
+    /// Run the relay as a child process, and restart it whenever it crashes
+    #[arg(long)]
+    supervise: bool,
     /// The longest drain after SIGTERM or SIGINT; senders resend whatever the relay still holds then
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_interval)]
     drain_timeout: Duration,
@@ -65,6 +72,13 @@ fn parse_metrics_address(text: &str) -> Result<SocketAddr, AddrParseError> {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if arguments.supervise {
+        return supervise_relay();
+    }
+    if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+        // Without its supervisor, the relay drains and exits.
+        rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
+    }
     let mut signals =
         Signals::new([SIGTERM, SIGINT].into_iter().chain(arguments.corrupt_on_sigusr1.then_some(SIGUSR1)))?;
     let job = Job::load(&arguments.config)?;
@@ -84,4 +98,29 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         tracing::warn!("relay stopped at --drain-timeout; senders resend what it still held");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Repeats this command without `--supervise` until it exits by itself or a signal asks for a stop.
+fn supervise_relay() -> anyhow::Result<ExitCode> {
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGCHLD])?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1).filter(|word| word != "--supervise")).env(SUPERVISED_VARIABLE, "1");
+    loop {
+        let (mut child, start_time, mut is_stopping) = (command.spawn()?, Instant::now(), false);
+        let status = loop {
+            if signals.wait().any(|signal| signal != SIGCHLD) {
+                is_stopping = true;
+                rustix::process::kill_process(Pid::from_child(&child), Signal::TERM)?;
+            }
+            if let Some(status) = child.try_wait()? {
+                break status;
+            }
+        };
+        match status.code() {
+            Some(code @ 0..=2) => return Ok(ExitCode::from(code as u8)),
+            _ if is_stopping => return Ok(ExitCode::SUCCESS),
+            _ => tracing::warn!(%status, "the relay crashed; restarting it"),
+        }
+        std::thread::sleep(MIN_RESTART_INTERVAL.saturating_sub(start_time.elapsed()));
+    }
 }

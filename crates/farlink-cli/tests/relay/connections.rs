@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use farlink_config::{Address, Secret};
-use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 
 use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
@@ -152,4 +152,19 @@ fn relay_without_free_descriptors_keeps_forwarding_and_recovers() {
     let error_count = relays[0].fetch_metric("farlink_accept_errors_total");
     // Each of the two listeners retries ten times a second.
     assert!(error_count <= 2.0 + 20.0 * start_time.elapsed().as_secs_f64(), "{error_count} failed calls of accept");
+}
+
+#[test]
+fn supervisor_restarts_a_crashed_relay_and_never_leaves_one_behind() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    for (signal, expected_code) in [(Signal::TERM, Some(0)), (Signal::KILL, None)] {
+        let mut supervisor = deployment.start_relay_with(&deployment.job, 0, &["--supervise"]);
+        let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", supervisor.get_pid())).unwrap();
+        kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        wait_until(|| supervisor.read_log().matches("relay is listening").count() == 2);
+        assert_eq!(deployment.get_status(0).relay, 0);
+        assert_eq!(supervisor.stop_with_signal(signal).code(), expected_code);
+        wait_until(|| supervisor.read_log().contains("relay stopped after a complete drain"));
+    }
+    assert_contains(&deployment.run_command(&["relay", "--supervise", "--name", "ocean-9"], 2), "unknown relay");
 }
