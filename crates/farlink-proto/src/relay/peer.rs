@@ -24,6 +24,8 @@ pub(super) struct Stream {
     /// The same at both ends.
     pub id: u64,
     pub is_inbound: bool,
+    /// Whether a heartbeat of the peer has listed it.
+    pub is_listed: bool,
     pub unconfirmed: Unconfirmed,
     /// The peer's last count of the bytes that it read.
     pub confirmed_bytes: u64,

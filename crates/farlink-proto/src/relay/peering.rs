@@ -72,8 +72,15 @@ impl RelayEngine {
             }
             Lane::Bulk => {
                 let unconfirmed = Unconfirmed::default();
-                let stream =
-                    Stream { id, is_inbound, unconfirmed, confirmed_bytes: 0, progress_time: now, reported_bytes: 0 };
+                let stream = Stream {
+                    id,
+                    is_inbound,
+                    is_listed: false,
+                    unconfirmed,
+                    confirmed_bytes: 0,
+                    progress_time: now,
+                    reported_bytes: 0,
+                };
                 peer.streams.insert(connection, stream);
             }
         }
@@ -171,8 +178,14 @@ impl RelayEngine {
 
         let peer = &mut self.peers[relay];
         let mut has_progress = false;
-        for stream in peer.streams.values_mut() {
-            let count = heartbeat.stream_counts.iter().find(|(id, _)| *id == stream.id).map_or(0, |(_, count)| *count);
+        let mut half_open = Vec::new();
+        for (connection, stream) in &mut peer.streams {
+            let Some(&(_, count)) = heartbeat.stream_counts.iter().find(|(id, _)| *id == stream.id) else {
+                // The peer has closed it, and the reset was lost.
+                half_open.extend((heartbeat.is_complete && stream.is_listed).then_some(*connection));
+                continue;
+            };
+            stream.is_listed = true;
             if count > stream.confirmed_bytes {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
@@ -183,6 +196,10 @@ impl RelayEngine {
         peer.session.heartbeat = Some(heartbeat);
         if peer.rate_peer() != old_rating {
             self.invalidate_routes(now);
+        }
+        for connection in half_open {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
         if let Some(send_time) = send_time {
             if has_progress {
@@ -254,6 +271,7 @@ impl RelayEngine {
                 has_acknowledged_drain: peer.is_draining() && !has_payload(),
                 queue_delay: peer.session.delay.get_queue_delay(),
                 stream_counts,
+                is_complete,
                 window,
                 stream_count: peer.stream_count,
                 capacity: self.links[site].controller.get_capacity() as u64,

@@ -117,6 +117,8 @@ pub(crate) struct PeerHeartbeat {
     pub queue_delay: Duration,
     /// Bytes read from the bulk streams that changed, by stream id.
     pub stream_counts: Vec<(u64, u64)>,
+    /// Whether `stream_counts` has every stream of the sender, changed or not.
+    pub is_complete: bool,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
     /// The number of bulk streams that the sender needs.
