@@ -5,6 +5,7 @@
 //! implement [`Engine`], through which the socket driver and the simulator run them.
 
 mod connection;
+mod defect;
 mod engine;
 mod ledger;
 mod matcher;
@@ -14,6 +15,8 @@ mod relay;
 mod time;
 mod wire;
 
+#[cfg(feature = "seeded-defects")]
+pub use defect::{Defect, set_defect};
 pub use engine::{Action, CloseReason, ConnectionId, Engine, Lane, Network};
 pub use ledger::{Cause, Ledger, Verdict};
 pub use matcher::{Envelope, Matcher, Pattern};

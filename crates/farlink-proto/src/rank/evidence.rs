@@ -5,6 +5,7 @@ use std::time::Duration;
 use farlink_config::Job;
 use rangemap::RangeMap;
 
+use crate::defect::Defect;
 use crate::wire::hop::Status;
 use crate::{Cause, Ledger, RankSet, Time, Verdict};
 
@@ -81,8 +82,13 @@ impl Evidence {
             }
         }
         let (time, index) = oldest.ok_or(None)?;
-        if now < time + timeout + VERDICT_SLACK {
-            return Err(Some(time + timeout + VERDICT_SLACK));
+        let slack = match () {
+            () if Defect::JudgeEarly.is_active() => Duration::ZERO,
+            () if Defect::JudgeLate.is_active() => VERDICT_SLACK + Duration::from_secs(1),
+            () => VERDICT_SLACK,
+        };
+        if now < time + timeout + slack {
+            return Err(Some(time + timeout + slack));
         }
 
         let site = &job.sites[index];

@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use super::api::{Error, OperationId, RankEvent, ReceiveBuffer};
 use super::outbound::{Shared, fits_budget};
 use crate::Envelope;
+use crate::defect::Defect;
 use crate::wire::routed::{Notice, Segment};
 
 /// The receive budget allows one unmatched envelope for this many bytes.
@@ -93,7 +94,9 @@ impl Inbound {
         let length = message.envelope.length;
         if let Destination::Undecided = message.destination {
             message.destination =
-                if fits_budget(shared.receive_budget, shared.statistics.buffered_receive_bytes, length) {
+                if fits_budget(shared.receive_budget, shared.statistics.buffered_receive_bytes, length)
+                    || Defect::IgnoreReceiveBudget.is_active()
+                {
                     shared.statistics.buffered_receive_bytes += length;
                     Destination::Stored(Vec::new())
                 } else {
@@ -108,6 +111,9 @@ impl Inbound {
             return true;
         }
         let range = offset..offset + data.len() as u64;
+        if Defect::SkipDeduplication.is_active() {
+            message.missing.insert(range.clone());
+        }
         let mut duplicate_length = data.len();
         for missing in message.missing.overlapping(&range) {
             let start = missing.start.max(range.start);
@@ -168,7 +174,7 @@ impl Inbound {
             let Envelope { context, tag, .. } = message.envelope;
             let mut channel = self.completion_order.range((context, tag, 0)..=(context, tag, u64::MAX));
             let (first, second) = (channel.next().map(|key| key.2), channel.next().map(|key| key.2));
-            if is_ordered && first != Some(sequence) {
+            if is_ordered && first != Some(sequence) && !Defect::CompleteOutOfOrder.is_active() {
                 return;
             }
             shared.statistics.received_messages += 1;

@@ -8,6 +8,7 @@ use super::RankEngine;
 use super::api::{Error, FinalizeReport, JoinError, RankEvent};
 use super::evidence::{Evidence, VERDICT_SLACK};
 use super::join::{JoinOutcome, JoinOutput};
+use crate::defect::Defect;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
 use crate::{Cause, ConnectError, Lane, RankSet, Refusal, Time, Verdict};
 
@@ -377,6 +378,7 @@ impl RankEngine {
             return self.schedule_timeout(end);
         }
         self.phase = Phase::Finalized;
+        let error = error.filter(|_| !Defect::HideFinalizeError.is_active());
         let report = FinalizeReport { error, unreceived_message_count: self.unreceived_message_count };
         self.shared.events.push_back(RankEvent::Finalized(report));
     }

@@ -2,6 +2,7 @@
 
 use super::RankEngine;
 use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT};
+use crate::defect::Defect;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{RankMessage, RelayMessage, Status, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, RankSet, Time};
@@ -103,7 +104,10 @@ impl RankEngine {
         let link = &mut self.links[index];
         let Some(connection) = link.get_connection(Lane::Control) else { return };
         let is_known = link.status.as_ref().is_some_and(|status| status.ledger.includes_ledger(&self.ledger));
-        let ledger = (!is_known).then(|| self.ledger.clone());
+        let mut ledger = (!is_known).then(|| self.ledger.clone());
+        if Defect::WithholdVerdicts.is_active() {
+            ledger.iter_mut().for_each(|ledger| ledger.verdicts.clear());
+        }
         let heartbeat = RankMessage::Heartbeat { timestamp: link.clock.create_timestamp(now), run_id, ledger };
         self.table.send_frame(connection, encode_hop_message(&heartbeat));
         link.record_heartbeat(now);

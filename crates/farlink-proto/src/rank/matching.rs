@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::api::{Claim, Error, OperationId, RankEvent, ReceiveBuffer, ReceiveRequest};
+use crate::defect::Defect;
 use crate::{Envelope, Matcher, Pattern};
 
 enum Step {
@@ -60,7 +61,8 @@ impl Matching {
     pub fn add_message(&mut self, envelope: Envelope, sequence: u64) -> bool {
         self.next_message_id += 1;
         self.message_count += 1;
-        self.push_step(envelope.context, Step::Message { id: self.next_message_id, envelope, sequence })
+        let id = if Defect::MatchOutOfOrder.is_active() { !self.next_message_id } else { self.next_message_id };
+        self.push_step(envelope.context, Step::Message { id, envelope, sequence })
     }
 
     fn push_step(&mut self, context: u64, step: Step) -> bool {

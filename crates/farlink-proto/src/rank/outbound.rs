@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::api::{Error, OperationId, RankEvent, RankStatistics, SendBuffer, SendMode, SendRequest};
 use super::inline_budget::ALWAYS_INLINE_LENGTH;
+use crate::defect::Defect;
 use crate::wire::pool::PooledBuffer;
 use crate::wire::routed::{Chunk, MessageClass, Segment};
 
@@ -158,7 +159,7 @@ impl Outbound {
     pub fn add_message(&mut self, shared: &mut Shared, operation: OperationId, request: SendRequest, is_inline: bool) {
         let SendRequest { context, tag, layout, mode, buffer, .. } = request;
         let length = buffer.get_length();
-        let is_synchronous = mode == SendMode::Synchronous;
+        let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
         let message = Message {
             class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous },
             tag,
@@ -267,7 +268,7 @@ impl Outbound {
 
     /// Queues a piece of a lost transmission again, as far as it is not acknowledged.
     pub fn requeue_piece(&mut self, shared: &mut Shared, (sequence, range): &Piece) {
-        let Some(message) = self.messages.get_mut(sequence) else { return };
+        let Some(message) = self.messages.get_mut(sequence).filter(|_| !Defect::SkipResend.is_active()) else { return };
         // The control lane is not paced, so resent payload there would prolong the congestion that delayed it.
         message.is_inline &= message.length <= ALWAYS_INLINE_LENGTH;
         if !message.is_inline && !range.is_empty() {

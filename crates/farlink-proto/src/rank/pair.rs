@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::flight::{Flight, Transmission};
 use super::inbound::{Inbound, get_guaranteed_credit};
 use super::outbound::{Outbound, Piece, SEGMENT_OVERHEAD, Shared};
+use crate::defect::Defect;
 use crate::wire::routed::{Body, Notice, Receipt, Route, Transfer, encode_routed_frame};
 use crate::{Error, Frame, Lane, Time};
 
@@ -143,6 +144,9 @@ impl Pair {
     ) -> (Frame, Route, Option<Time>) {
         let (segments, payload) = self.outbound.encode_pieces(shared, &pieces);
         transfer.segments = segments;
+        if Defect::FreeEarly.is_active() {
+            pieces.iter().for_each(|piece| self.outbound.acknowledge_piece(shared, piece.clone(), false));
+        }
         let item_count = pieces.len() + transfer.notices.len();
         let deadline = (item_count > 0).then(|| now + self.flight.compute_timeout(route.lane, expected_delay));
         route.transmission = deadline.map(|deadline| {

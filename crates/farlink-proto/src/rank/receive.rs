@@ -10,6 +10,7 @@ use super::lifecycle::Phase;
 use super::matching::Match;
 use super::outbound::Shared;
 use super::pair::Pair;
+use crate::defect::Defect;
 use crate::wire::routed::{Body, Receipt, Route, Transfer, locate_chunks};
 use crate::{Frame, Time, WireError};
 
@@ -50,6 +51,7 @@ impl RankEngine {
         for (segment, data) in segments() {
             if let Some(chunk) = &segment.chunk
                 && chunk.crc != compute_canonical_crc(&segment.class.layout, chunk.offset, data, self.shared.byte_order)
+                && !(Defect::SkipChecksum.is_active() || Defect::ConvertTwice.is_active())
             {
                 return Err(WireError("a chunk fails its CRC"));
             }

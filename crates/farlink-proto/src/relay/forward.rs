@@ -4,8 +4,9 @@ use bytes::Bytes;
 use farlink_codec::ByteOrder;
 
 use super::RelayEngine;
+use crate::defect::Defect;
 use crate::wire::pool::PooledBuffer;
-use crate::wire::routed::{Body, Route, encode_routed_frame, locate_chunks};
+use crate::wire::routed::{Body, Receipt, Route, Transfer, encode_routed_frame, locate_chunks};
 use crate::{Frame, Lane, Time, WireError};
 
 /// Control frames for a rank that has this many bytes unwritten are dropped.
@@ -32,6 +33,12 @@ impl RelayEngine {
             return self.deliver_frame(now, route, frame);
         }
         let length = frame.get_length() as u64;
+        if Defect::AcknowledgeAtRelay.is_active() {
+            self.answer_source(now, route, |transmission| {
+                let receipts = vec![Receipt { transmission, deferred: Vec::new() }];
+                Body::Transfer(Transfer { receipts, ..Transfer::default() })
+            });
+        }
         match route.lane {
             Lane::Control => self.forward_control_frame(site, route, frame),
             // Only frames of expired grants can exceed the budget.
@@ -103,11 +110,15 @@ impl RelayEngine {
 
     /// Tells the source of a bulk frame that it need not wait for its timer.
     pub(super) fn report_drop(&mut self, now: Time, route: Route, is_overflow: bool) {
+        self.answer_source(now, route, |transmission| Body::Dropped { transmission, is_overflow });
+    }
+
+    fn answer_source(&mut self, now: Time, route: Route, create_body: impl Fn(u64) -> Body) {
         let Some(transmission) = route.transmission.filter(|_| route.lane == Lane::Bulk) else { return };
         let (source, destination) = (route.destination, route.source);
         let reverse =
             Route { source, destination, transmission: None, lane: Lane::Control, is_redundant: true, ..route };
-        let frame = encode_routed_frame(reverse, &Body::Dropped { transmission, is_overflow }, Bytes::new());
+        let frame = encode_routed_frame(reverse, &create_body(transmission), Bytes::new());
         self.route_frame(now, reverse, frame).expect("a frame without payload needs no conversion");
     }
 
@@ -136,7 +147,9 @@ fn convert_byte_order(frame: &mut Frame, byte_order: ByteOrder) -> Result<u64, W
     for (segment, range) in transfer.segments.iter().zip(ranges) {
         if let Some(chunk) = segment.chunk.as_ref().filter(|_| segment.class.layout.get_uniform_width() != Some(1)) {
             converted_length += range.len() as u64;
-            segment.class.layout.swap_bytes(chunk.offset, &mut payload.as_mut()[range]);
+            for _ in 0..=u8::from(Defect::ConvertTwice.is_active()) {
+                segment.class.layout.swap_bytes(chunk.offset, &mut payload.as_mut()[range.clone()]);
+            }
         }
     }
     (frame.payload, frame.byte_order) = (payload.into_bytes(), byte_order);
