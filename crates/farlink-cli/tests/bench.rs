@@ -4,11 +4,15 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
+use bytesize::ByteSize;
+use farlink_scenario::workload::{Shape, Workload};
+use farlink_scenario::{Report, Scenario, Site};
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
 use serde_json::Value;
 
 const FARLINK: &str = env!("CARGO_BIN_EXE_farlink");
+const BENCHMARK_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/benchmark");
 
 /// 16 pairs of 3 bulk messages and 50 control messages, each way.
 const SMALL_JOB: &str = "bench --ranks 4 --bytes 8MB --rate 200Mbps --control-messages 50 --exchanges 2";
@@ -77,14 +81,14 @@ fn the_json_report_counts_every_message_and_honors_the_idle_time() {
     assert_physical_times(&report["summary"]);
     assert_eq!(report["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT + 2 * 2 * 10);
     assert_eq!(report["summary"]["control"]["count"], 2 * 2 * 50);
-    let report: farlink_scenario::Report = serde_json::from_value(report).unwrap();
+    let report: Report = serde_json::from_value(report).unwrap();
     let [first, second] = report.measurements.exchanges[..] else { panic!("expected two exchanges") };
     assert!((second.start - first.start - first.duration.unwrap()).as_secs_f64() >= 1.0);
 }
 
 #[test]
 fn every_shape_delivers_all_of_its_bytes() {
-    for shape in farlink_scenario::workload::Shape::ALL.map(|shape| shape.get_name()) {
+    for shape in Shape::ALL.map(|shape| shape.get_name()) {
         let report = run_small_job(Path::new("."), &format!("--shape {shape} --delay 200ms"));
         let bulk_bytes = if shape == "asymmetric" { 8_800_000 } else { 16_000_000 };
         assert_eq!(report["check"]["verified_bytes"], 2 * (bulk_bytes + 2 * 50 * 64), "{shape}");
@@ -140,13 +144,50 @@ fn plain_open_mpi_crosses_the_emulated_link_and_is_refused_on_the_proxy() {
 }
 
 #[test]
+fn the_c_program_sends_the_same_values_as_the_rust_ranks() {
+    const PRINT_PAYLOADS: &str = r#"
+        #define main run_benchmark
+        #include "exchange.c"
+        #undef main
+        int main(void) {
+            rank_count = 2;
+            read_plan("plan.txt");
+            prepare_buffers(1);
+            for (struct operation *send = plan.operations; send < plan.operations + plan.operation_count; send++)
+                if (send->is_send) fwrite(send->values, 8, send->value_count, stdout);
+        }"#;
+    let directory = tempfile::tempdir().unwrap();
+    write_field_file(directory.path());
+    let sites = vec![Site::new("first", 1, 1), Site::new("second", 1, 1)];
+    let fields = vec![format!("{}/model.f64:3x20x30:2,0", directory.path().display())];
+    let workload =
+        Workload { exchanges: 2, bytes: ByteSize::kb(50), control_messages: 5, fields, ..Workload::default() };
+    let scenario = Scenario { sites, workload, ..Scenario::default() };
+    let plan = scenario.create_plan().unwrap();
+    plan.write_text(&scenario, &mut fs::File::create(directory.path().join("plan.txt")).unwrap()).unwrap();
+    fs::write(directory.path().join("print.c"), PRINT_PAYLOADS).unwrap();
+    let mut compiler = Command::new("mpicc");
+    compiler.args(["-O2", "-I", BENCHMARK_DIRECTORY, "-o", "print", "print.c"]).current_dir(&directory);
+    get_stdout(&compiler.output().unwrap());
+
+    let mut expected = Vec::new();
+    for message in plan.get_messages().iter().filter(|message| message.source == 0) {
+        let mut values = vec![0; message.get_value_count()];
+        plan.fill_payload(1, message, &mut values);
+        expected.extend(values.into_iter().flat_map(u64::to_ne_bytes));
+    }
+    let actual = Command::new(directory.path().join("print")).current_dir(&directory).output().unwrap().stdout;
+    assert!(expected.len() == 50_320 && actual == expected);
+}
+
+#[test]
 fn the_c_program_detects_a_wrong_payload() {
     let directory = tempfile::tempdir().unwrap();
     get_stdout(&run_farlink(directory.path(), "bench --ranks 1 --bytes 1MB --exchanges 1 --save-plan plan.txt"));
     let plan = fs::read_to_string(directory.path().join("plan.txt")).unwrap();
     let key_line = plan.lines().find(|line| line.starts_with("key ")).unwrap();
     fs::write(directory.path().join("other.txt"), plan.replace(key_line, "key 1")).unwrap();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/benchmark/exchange.c");
+    let source = &format!("{BENCHMARK_DIRECTORY}/exchange.c");
     let run_command = |program, arguments: &[&str]| {
         let mut command = Command::new(program);
         command.args(arguments).current_dir(&directory).env("TMPDIR", directory.path()).output().unwrap()

@@ -17,6 +17,7 @@ use nix::unistd::{mkfifo, sethostname};
 use serde::Deserialize;
 
 use super::comparison::{Measurement, start_direct_network};
+use super::faults::adapt_faults_to_program;
 use super::save_plan;
 use crate::report::{Latencies, Summary, run_with_progress};
 
@@ -113,7 +114,9 @@ impl<'a> MpiProgram<'a> {
             Program { arguments: self.list_arguments(), launcher, redirects_output: true, ..Program::default() };
         let options =
             RunOptions { program: Some(program), timeout: Some(self.compute_timeout()), ..self.options.clone() };
-        let mut measurement = Measurement::from_report(&run_with_progress(self.sandbox, self.scenario, &options)?);
+        let mut scenario = self.scenario.clone();
+        adapt_faults_to_program(&mut scenario);
+        let mut measurement = Measurement::from_report(&run_with_progress(self.sandbox, &scenario, &options)?);
         let Summary { has_passed, peak_relay_memory_bytes, emulator_late_fraction, .. } = measurement.summary;
         match self.take_result() {
             Ok(result) => {
