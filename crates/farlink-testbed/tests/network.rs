@@ -2,13 +2,15 @@
 //! `/dev/net/tun`.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farlink_testbed::{
     Backend, CompetingTraffic, Host, LinkSettings, Network, NetworkOptions, StripedTcpOptions, run_striped_tcp,
 };
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::UdpGsoSegment;
 
 /// How long a connection must stay silent to count as blocked.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -163,4 +165,25 @@ fn competing_traffic_uses_the_link() {
         std::thread::sleep(Duration::from_millis(10));
     }
     assert!(network.get_statistics().wire_bytes >= 2_000_000);
+}
+
+#[test]
+fn offloaded_udp_datagrams_are_lost_one_by_one() {
+    const DATAGRAM_SIZE: usize = 1200;
+    let network = start_network(false, LinkSettings { loss: 0.2, ..create_link() });
+    let bind_socket = |host| network.run_on_host(host, || UdpSocket::bind((network.get_wan_address(host), 0))).unwrap();
+    let [sender, receiver] = [Host::Site(0), Host::Site(1)].map(bind_socket);
+    setsockopt(&sender, UdpGsoSegment, &(DATAGRAM_SIZE as i32)).unwrap();
+    let batch: Vec<u8> = (0..40).flat_map(|index| [index; DATAGRAM_SIZE]).collect();
+    sender.send_to(&batch, receiver.local_addr().unwrap()).unwrap();
+
+    receiver.set_read_timeout(Some(DELIVERY_TIMEOUT)).unwrap();
+    let mut indexes = Vec::new();
+    while indexes.len() as u64 + network.get_statistics().lost_packets < 40 {
+        let mut datagram = [0; 2 * DATAGRAM_SIZE];
+        let length = receiver.recv(&mut datagram).unwrap();
+        assert_eq!(datagram[..length], [datagram[0]; DATAGRAM_SIZE]);
+        indexes.push(datagram[0]);
+    }
+    assert!((20..40).contains(&indexes.len()) && indexes.is_sorted_by(|first, second| first < second), "{indexes:?}");
 }

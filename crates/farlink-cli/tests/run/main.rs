@@ -5,6 +5,7 @@ mod cleanup;
 mod privileges;
 mod programs;
 mod scenarios;
+mod wall_clock;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};

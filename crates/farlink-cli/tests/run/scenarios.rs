@@ -95,7 +95,7 @@ define_scenario_tests! {
     rank_pause;
     rank_pause_past_timeout: |report| assert!(report.faults[0].end.is_some());
     rank_pause_permanent;
-    relay_corruption: assert_resent;
+    relay_corruption: |report| assert!(report.measurements.counters["corrupt_frames"] > 0);
     relay_kill: assert_resent;
     relay_pause: assert_resent;
     relay_restart: |report| assert_relay_returned(report, 0);
@@ -106,7 +106,7 @@ define_scenario_tests! {
         assert!(slow < fast / 2, "the slow relay forwarded {slow} bytes, the other {fast}");
     };
     slow_link;
-    slow_receiver;
+    slow_receiver: |report| assert!(report.measurements.counters["deferred_messages"] > 0);
     terminate_under_load: assert_nothing_resent;
     terminate_with_paused_rank;
     two_relays_killed: assert_resent;

@@ -107,7 +107,7 @@ fn get_port_name(host_index: usize) -> String {
 
 fn create_tun_device(mtu: usize) -> io::Result<tun_rs::SyncDevice> {
     let device = tun_rs::DeviceBuilder::new().name(WAN_INTERFACE).mtu(mtu as u16).offload(true).build_sync()?;
-    device.set_tx_queue_len(TUN_QUEUE_LENGTH)?;
+    netlink::set_queue_length(WAN_INTERFACE, TUN_QUEUE_LENGTH)?;
     Ok(device)
 }
 

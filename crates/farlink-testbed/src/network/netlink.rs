@@ -70,6 +70,11 @@ pub fn set_link_up(name: &str, is_up: bool) -> io::Result<()> {
     send_request(RouteNetlinkMessage::SetLink(link), 0)
 }
 
+/// Unlike `SIOCSIFTXQLEN`, this request is available to the owner of a user namespace.
+pub fn set_queue_length(name: &str, packet_count: u32) -> io::Result<()> {
+    send_request(RouteNetlinkMessage::SetLink(describe_link(name, [LinkAttribute::TxQueueLen(packet_count)])), 0)
+}
+
 pub fn delete_link(name: &str) -> io::Result<()> {
     send_request(RouteNetlinkMessage::DelLink(describe_link(name, [])), 0)
 }

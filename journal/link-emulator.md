@@ -1,0 +1,65 @@
+# The link emulator and the testbed's isolation
+
+## Problem
+
+The exchange must be measured on one machine over 10 Gbps and 45 ms with a finite queue, while 960 ranks compete for the
+cores. The kernel here has no `netem`. A gateway must be able to die without a reset, and a run must leave nothing behind
+and need no root.
+
+All figures: 32-core AMD EPYC virtual machine shared with builds (load average 10 to 12), bare striped TCP, 3 GB each way,
+three exchanges (`examples/striped_tcp.rs`). "Late" is the fraction of packets delivered more than 2 ms after schedule.
+
+## Packets or streams
+
+Both are built, over one model of queue and rate.
+
+| Link | 32 streams, MTU 9000 | 64 streams, 0.1% loss |
+| --- | --- | --- |
+| TCP proxy | 2.464, 2.455, 2.459 s | 2.523, 2.473, 2.520 s, no packet lost |
+| TUN emulator | 2.745, 2.492, 2.522 s | 2.978, 2.572, 2.616 s |
+
+The proxy is within 1% of the 2.447 s floor even in the first exchange, because it has no slow start. That flatters any
+transport, so it only stands in where the emulator is not permitted, and every report names it.
+
+## Writer threads
+
+The first version had four real-time writer threads a direction, and slept at least 50 µs. Under loss the writers were 60 to
+90% busy. The first guess was the copy into the kernel, but `perf` showed 7% there. The largest item, 24%, was
+`_raw_spin_unlock_irqrestore`, mostly under `sock_def_readable`: waking the receiving thread, which is expensive in a
+virtual machine. That cost belongs to the receiver's TCP stack, so it can be spread and batched but not removed.
+
+| Setting | Four writers, 50 µs | Eight writers, 200 µs |
+| --- | --- | --- |
+| Paced, MTU 9000 | 5.9% late; 2.786, 2.567, 2.543 s | 0.6% late; 2.752, 2.529, 2.523 s |
+| Paced, MTU 1500 | 16.9% late; 3.597, 3.024, 2.735 s | 0.5% late; 2.976, 2.642, 2.644 s |
+| 0.1% loss, 64 streams | 33% late; 2.978, 2.572, 2.616 s | 2.3% late; 2.965, 2.627, 2.555 s |
+
+The two changes were made together, and were not measured apart. The longer sleep adds at most 0.2 ms to a packet.
+
+Each writer's queue is a FIFO, because one direction never reorders. A fault on one gateway would break that, since its
+packets are due later than their neighbors'. A heap would wake a writer for every insertion, so such a gateway gets a second
+link in series instead, with writers that start on first use.
+
+## Silent death
+
+- SIGSTOP is not silent: the kernel keeps acknowledging.
+- Removing the gateway's address from a namespace that it shares with the ranks would silence it, but its sockets would
+  survive and resume after the "restart". Not built.
+- Chosen: one namespace for each gateway, on a bridge. Power loss deletes its interfaces, and a restart creates a new
+  namespace with the same IP and MAC addresses. Only nodes that a fault targets get a namespace, because 960 of them would
+  fill the kernel's neighbor table.
+
+## Cleanup
+
+Signal handlers cannot cover SIGKILL, and a parent-death signal reaches only direct children, not those of `mpirun`. So the
+program forks a supervisor before it starts any thread. It is a subreaper everywhere, and process 1 of a PID namespace where
+that is permitted. Nothing has a name: namespaces are held by descriptors, and `/dev/shm` is a private mount.
+
+## Mistakes
+
+- A TUN queue length of 65,536 is out of range, and the first "emulator" figures were silently the proxy's. The label in the
+  output showed it; the tests now assert the backend.
+- `SIOCSIFTXQLEN` needs real root, so ordinary users always got the proxy. A test that runs as an unprivileged user found
+  it. The netlink request for the same setting works in a user namespace.
+- The runner ended once every rank that was not paused had exited. A rank paused past the timeout then never handed over its
+  history, and the checker reported messages that nobody had sent.
