@@ -19,6 +19,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::prctl;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::statvfs::{FsFlags, statvfs};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork, getegid, geteuid};
 
@@ -72,7 +73,10 @@ pub fn isolate() -> io::Result<Sandbox> {
     if has_namespaces {
         mount_private_files()?;
     }
-    let directory = tempfile::Builder::new().prefix("farlink-").tempdir_in(SHARED_MEMORY_DIRECTORY)?.keep();
+    // The directory will hold the MPI library, and containers mount their shared-memory directory with `noexec`.
+    let is_executable = !statvfs(SHARED_MEMORY_DIRECTORY)?.flags().contains(FsFlags::ST_NOEXEC);
+    let parent_directory = if is_executable { SHARED_MEMORY_DIRECTORY.into() } else { std::env::temp_dir() };
+    let directory = tempfile::Builder::new().prefix("farlink-").tempdir_in(parent_directory)?.keep();
 
     match fork_single_thread()? {
         ForkResult::Child => {
