@@ -1,0 +1,167 @@
+"""Real applications, whose results across two sites must equal those of a native run."""
+
+from __future__ import annotations
+
+import gzip
+import re
+import shutil
+import statistics
+from pathlib import Path
+
+from launch import SITES, Launcher, Outcome, require, run_tool
+
+OASIS_SOURCE = Path("/usr/share/doc/liboasis3-doc/examples/tutorial")
+OASIS_OUTPUTS = {"ocean": "FRECVOCN_model1_03.nc", "atmosphere": "FRECVATM_model2_01.nc"}
+OASIS_WEIGHTS = "rmp_lmdz_to_torc_BILINEAR.nc"
+# The tutorial is lengthened by this factor, so that a relay can die in mid-run.
+OASIS_LENGTH_FACTOR = 100
+RELAY_KILL = "[[fault]]\naction = 'kill'\nrelay = 'ocean-1'\nat = '8s'\n"
+
+
+def create_directory(path: Path) -> Path:
+    shutil.rmtree(path, ignore_errors=True)
+    path.mkdir(parents=True)
+    return path
+
+
+def require_success(outcome: Outcome) -> Outcome:
+    require(outcome.has_succeeded, f"the run {'timed out' if outcome.has_timed_out else 'failed'}:\n{outcome.output}")
+    return outcome
+
+
+def require_kill_in_traffic(outcome: Outcome) -> None:
+    """Checks that the killed relay forwarded data in its last second, and the other one after that."""
+
+    def get_seconds(sample: dict[str, dict[str, int]]) -> float:
+        return sample["time"]["secs"] + sample["time"]["nanos"] / 1e9
+
+    samples = {relay["name"]: relay["samples"] for relay in outcome.report["measurements"]["relays"]}
+    kill_time = get_seconds(samples["ocean-1"][-1])
+    for name, start in (("ocean-1", kill_time - 1), ("ocean-2", kill_time + 0.5)):
+        counts = [sample["forwarded_bytes"] for sample in samples[name] if get_seconds(sample) >= start]
+        require(counts and counts[-1] - counts[0] > 10_000, f"relay {name} forwarded no data around the kill")
+
+
+def build_oasis(directory: Path) -> None:
+    for path in [*OASIS_SOURCE.glob("*.F90*"), *OASIS_SOURCE.glob("data_oasis3/*")]:
+        data = path.read_bytes()
+        (directory / path.name.removesuffix(".gz")).write_bytes(gzip.decompress(data) if path.suffix == ".gz" else data)
+
+    def lengthen_run(source: str, target: str, prefix: str) -> None:
+        text = (directory / source).read_text(encoding="latin-1")
+        text, count = re.subn(
+            rf"({prefix})(\d+)", lambda match: f"{match[1]}{int(match[2]) * OASIS_LENGTH_FACTOR}", text
+        )
+        require(count == 1, f"{source} has {count} matches of {prefix}")
+        (directory / target).write_text(text, encoding="latin-1")
+
+    lengthen_run("namcouple_TP", "namcouple", r"\n \$RUNTIME\n(?:#.*\n)* *")
+    for site, model in zip(SITES, ("model1", "model2"), strict=True):
+        lengthen_run(f"{model}.F90_TP", f"{model}.F90", "il_nb_time_steps = ")
+        command = f"""mpifort.openmpi -O2 -ffree-line-length-none -DDECOMP_APPLE -DUSE_DOUBLE_PRECISION -o {site}
+            -I/usr/include -I/usr/include/psmile.MPI1 -I/usr/include/mct
+            routine_hdlerr.F90 read_dimgrid.F90 read_grid.F90 decomp_def.F90 function_sent.F90 {model}.F90
+            -l:libpsmile.MPI1.a -lmct -lmpeu -l:libscrip.a -lnetcdff -lnetcdf"""
+        run_tool(command.split(), directory)
+
+
+def check_oasis(launcher: Launcher, directory: Path) -> str:
+    template = create_directory(directory / "oasis") / "template"
+    build_oasis(create_directory(template))
+    native = shutil.copytree(template, template.with_name("native"))
+    require_success(launcher.run_natively([(2, [f"./{site}"]) for site in SITES], native, 600))
+    # The atmosphere would compute these weights from grid files that both models write.
+    shutil.copy(native / OASIS_WEIGHTS, template)
+    for name, faults in (("plain", ""), ("relay-kill", RELAY_KILL)):
+        run = template.with_name(name)
+        for site in SITES:
+            shutil.copytree(template, run / site)
+        outcome = launcher.run_across_sites(
+            (2, 2), ["./{site}"], run, 600, site_directory="{site}", round_trip="45ms", faults=faults
+        )
+        require_success(outcome)
+        for number, (site, output) in enumerate(OASIS_OUTPUTS.items(), 1):
+            # OASIS aborts with exit status 0.
+            require("SUCCESSFUL RUN" in (run / site / f"debug.0{number}.000000").read_text(), f"{name}: {site} aborted")
+            require((run / site / output).read_bytes() == (native / output).read_bytes(), f"{name}: {output} differs")
+        if faults:
+            require_kill_in_traffic(outcome)
+    return "the received fields equal the native run's, also across a relay kill"
+
+
+def check_yac(launcher: Launcher, directory: Path, python: Path) -> str:
+    def read_hashes(run: Path) -> dict[str, str]:
+        return {path.name: path.read_text() for path in run.rglob("*.hash")}
+
+    program = [str(python), str(Path(__file__).resolve().with_name("yac_pair.py"))]
+    native = create_directory(directory / "yac/native")
+    require_success(launcher.run_natively([(2, [*program, site]) for site in SITES], native, 600))
+    require(len(read_hashes(native)) == 4, "the native run did not write four hashes")
+    for name, faults in (("plain", ""), ("relay-kill", RELAY_KILL)):
+        run = native.with_name(name)
+        for site in SITES:
+            create_directory(run / site)
+        outcome = launcher.run_across_sites(
+            (2, 2), [*program, "{site}"], run, 600, site_directory="{site}", round_trip="20ms", faults=faults
+        )
+        require_success(outcome)
+        require(read_hashes(run) == read_hashes(native), f"{name}: the received fields differ")
+        if faults:
+            require_kill_in_traffic(outcome)
+    return "the received fields equal the native run's, also across a relay kill"
+
+
+def check_hpcc(launcher: Launcher, directory: Path) -> str:
+    run = create_directory(directory / "hpcc")
+    shutil.copy("/usr/share/doc/hpcc/examples/_hpccinf.txt", run / "hpccinf.txt")
+    require_success(launcher.run_across_sites((2, 2), ["hpcc"], run, 900))
+    lines = (run / "hpccoutf.txt").read_text().splitlines()
+    require(
+        {"Success=1", "CommWorldProcs=4"} <= set(lines), f"{run / 'hpccoutf.txt'} does not report success on 4 ranks"
+    )
+    return "Success=1"
+
+
+def check_lammps(launcher: Launcher, directory: Path) -> str:
+    def read_rows(outcome: Outcome) -> list[list[float]]:
+        rows = re.findall(r"^ *\d+(?: +-?[\d.]+){5} *$", require_success(outcome).output, re.MULTILINE)
+        return [[float(value) for value in row.split()] for row in rows]
+
+    run, program = (
+        create_directory(directory / "lammps"),
+        ["lmp", "-log", "none", "-in", "/usr/share/lammps/examples/melt/in.melt"],
+    )
+    expected = read_rows(launcher.run_natively([(4, program)], run, 600))
+    actual = read_rows(launcher.run_across_sites((2, 2), program, run, 600))
+    require(len(expected) == 6 and actual == expected, f"expected the rows {expected}, got {actual}")
+    return "all 6 thermodynamic rows equal the native run's"
+
+
+def measure_netpipe(launcher: Launcher, directory: Path) -> str:
+    """Times ranks 0 and 1 of one site, on a world that spans sites and on a site-local communicator."""
+    run = create_directory(directory / "netpipe")
+    shim = Path(__file__).resolve().with_name("netpipe_shim.c")
+    for name, flags in (("world.so", []), ("local.so", ["-DSITE_LOCAL"])):
+        run_tool([f"mpicc.{launcher.implementation}", "-O2", "-shared", "-fPIC", *flags, "-o", name, shim], run)
+    executable = {"openmpi": "NPopenmpi", "mpich": "NPmpich2"}[launcher.implementation]
+    sizes = (8, 1024, 65536, 1048576)
+    lines = []
+    for library in ("world.so", "local.so"):
+        times: dict[tuple[bool, int], list[float]] = {}
+        script = f'LD_PRELOAD="$PWD/{library} $LD_PRELOAD" exec {executable} -p 0 -n 3000 -u {sizes[-1]} -o times'
+        for is_native in (True, False) * 5:
+            if is_native:
+                require_success(launcher.run_natively([(3, ["sh", "-c", script])], run, 600))
+            else:
+                require_success(launcher.run_across_sites((2, 1), ["sh", "-c", script], run, 600))
+            for size, megabits, _ in map(str.split, (run / "times").read_text().splitlines()):
+                times.setdefault((is_native, int(size)), []).append(int(size) * 8e9 / 2**20 / float(megabits))
+        for size in sizes:
+            native, farlink = (
+                f"{statistics.median(values):.0f} ({min(values):.0f}-{max(values):.0f})"
+                for values in (times[True, size], times[False, size])
+            )
+            lines.append(
+                f"\n  {library.removesuffix('.so'):5} {size:7} bytes: native {native} ns, Farlink {farlink} ns"
+            )
+    return "one-way time, median (range) of 5 alternating runs" + "".join(lines)

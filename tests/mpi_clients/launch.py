@@ -1,0 +1,111 @@
+"""Runs an MPI program natively, or split over two sites by `farlink run`."""
+
+from __future__ import annotations
+
+import json
+import os
+import shlex
+import signal
+import subprocess
+import tempfile
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+SITES = ("ocean", "atmosphere")
+LAUNCHERS = {
+    "openmpi": "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1",
+    "mpich": "mpirun.mpich",
+}
+
+
+class CheckError(Exception):
+    """A client did not produce the expected result."""
+
+
+def require(condition: object, message: str) -> None:
+    if not condition:
+        raise CheckError(message)
+
+
+def run_tool(command: Sequence[str | Path], directory: Path) -> str:
+    """Runs a build or installation command, and returns its output."""
+    process = subprocess.run(command, cwd=directory, text=True, capture_output=True, check=False)
+    require(process.returncode == 0, f"{shlex.join(map(str, command))} failed:\n{process.stdout}{process.stderr}")
+    return process.stdout
+
+
+@dataclass
+class Outcome:
+    has_succeeded: bool
+    has_timed_out: bool
+    output: str
+    report: dict[str, Any] = field(default_factory=dict)
+
+
+@dataclass
+class Launcher:
+    farlink: Path
+    implementation: str
+    environment: Mapping[str, str] = field(default_factory=dict)
+
+    def run_process(self, command: Sequence[str], directory: Path, timeout: float) -> tuple[int | None, str, str]:
+        """Returns the exit status, which is None after a timeout, and the standard output and error."""
+        with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
+            process = subprocess.Popen(
+                command,
+                cwd=directory,
+                env={**os.environ, **self.environment},
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=errors,
+                start_new_session=True,
+            )
+            try:
+                status = process.wait(timeout)
+            except subprocess.TimeoutExpired:
+                status = None
+            finally:
+                if process.poll() is None:
+                    # A launcher ends its ranks on SIGTERM.
+                    process.terminate()
+                    try:
+                        process.wait(5)
+                    except subprocess.TimeoutExpired:
+                        os.killpg(process.pid, signal.SIGKILL)
+            output.seek(0)
+            errors.seek(0)
+            return status, output.read().decode(errors="replace"), errors.read().decode(errors="replace")
+
+    def run_natively(self, programs: Sequence[tuple[int, Sequence[str]]], directory: Path, timeout: float) -> Outcome:
+        """Runs one job of several programs, each with its rank count."""
+        parts = " : ".join(f"-np {rank_count} {shlex.join(program)}" for rank_count, program in programs)
+        status, output, errors = self.run_process(
+            shlex.split(f"{LAUNCHERS[self.implementation]} {parts}"), directory, timeout
+        )
+        return Outcome(status == 0, status is None, output + errors)
+
+    def run_across_sites(
+        self,
+        rank_counts: tuple[int, int],
+        program: Sequence[str],
+        directory: Path,
+        timeout: float,
+        *,
+        site_directory: str = ".",
+        round_trip: str = "200us",
+        faults: str = "",
+    ) -> Outcome:
+        """`{site}` in `program` and `site_directory` stands for the site's name."""
+        sites = "".join(
+            f"[[site]]\nname = '{name}'\nranks = {count}\n" for name, count in zip(SITES, rank_counts, strict=True)
+        )
+        with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario:
+            scenario.write(f"{sites}[link]\nrate = '2 Gbps'\nround_trip = '{round_trip}'\nqueue = '20ms'\n{faults}")
+            scenario.flush()
+            launcher = f"{LAUNCHERS[self.implementation]} -np {{ranks}}"
+            command = [str(self.farlink), "run", scenario.name, "--json", "--launcher", launcher]
+            command += ["--directory", site_directory, "--", *program]
+            status, report, output = self.run_process(command, directory, timeout)
+        return Outcome(status == 0, status is None, output, json.loads(report or "{}"))
