@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RelayEngine;
+use super::grants::Demand;
 use super::unconfirmed::Unconfirmed;
 use crate::time::PeerClock;
 use crate::wire::handshake::RankIdentity;
@@ -115,7 +116,7 @@ impl RelayEngine {
             attachment.control = None;
         } else if let Some(bulk) = attachment.bulk.take() {
             self.delivery_bytes -= bulk.unconfirmed.get_bytes();
-            self.links.iter_mut().for_each(|link| link.scheduler.set_demand(rank, 0));
+            self.links.iter_mut().for_each(|link| link.scheduler.set_demand(rank, Demand::default()));
             bulk.grants.iter().for_each(|grant| self.links[grant.site].scheduler.granted_bytes -= grant.length);
             bulk.unconfirmed.iter_routes().for_each(|route| self.report_drop(now, route, false));
         }
@@ -169,8 +170,8 @@ impl RelayEngine {
                 return;
             };
             let granted: u64 = bulk.grants.iter().filter(|grant| grant.site == site).map(|grant| grant.length).sum();
-            let demand = if bulk.expired_grant_count == 0 { bulk.backlogs[site].saturating_sub(granted) } else { 0 };
-            self.links[site].scheduler.set_demand(rank, demand);
+            let backlog = if bulk.expired_grant_count == 0 { bulk.backlogs[site] } else { 0 };
+            self.links[site].scheduler.set_demand(rank, Demand { backlog, granted });
             self.issue_grants(now, site);
         }
     }
@@ -187,7 +188,7 @@ impl RelayEngine {
         let expected_delay = convert_to_duration(target)
             + convert_to_duration(unconfirmed_bytes).max(link.round_trip_time + link.queue_delay);
         while link.queued_bytes + link.scheduler.granted_bytes < target
-            && let Some(rank) = link.scheduler.select_rank(length)
+            && let Some(rank) = link.scheduler.select_rank(length, target)
         {
             let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
             let bulk = bulk.expect("a rank with demand has a bulk connection");

@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// together: otherwise the last ranks would each have to fill the link alone.
 #[derive(Default)]
 pub(super) struct GrantScheduler {
-    /// The backlog that no grant covers yet, by rank. Ranks without any are absent.
-    demands: BTreeMap<u32, u64>,
+    /// The ranks with a backlog.
+    demands: BTreeMap<u32, Demand>,
+    /// The ranks with a backlog that no grant covers yet, by that backlog.
     by_size: BTreeSet<(u64, u32)>,
     cursor: u32,
     prefers_largest: bool,
@@ -15,36 +16,57 @@ pub(super) struct GrantScheduler {
     pub granted_bytes: u64,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    pub backlog: u64,
+    /// The part that grants cover.
+    pub granted: u64,
+}
+
+impl Demand {
+    fn get_remainder(self) -> u64 {
+        self.backlog.saturating_sub(self.granted)
+    }
+}
+
 impl GrantScheduler {
-    pub fn set_demand(&mut self, rank: u32, demand: u64) {
+    pub fn set_demand(&mut self, rank: u32, demand: Demand) {
         if let Some(previous) = self.demands.remove(&rank) {
-            self.by_size.remove(&(previous, rank));
+            self.by_size.remove(&(previous.get_remainder(), rank));
         }
-        if demand > 0 {
+        if demand.backlog > 0 {
             self.demands.insert(rank, demand);
-            self.by_size.insert((demand, rank));
+        }
+        if demand.get_remainder() > 0 {
+            self.by_size.insert((demand.get_remainder(), rank));
         }
     }
 
     pub fn has_demand(&self) -> bool {
-        !self.demands.is_empty()
+        !self.by_size.is_empty()
     }
 
     pub fn sum_demands(&self) -> u64 {
-        self.demands.values().fold(0, |sum, demand| sum.saturating_add(*demand))
+        self.demands.values().fold(0, |sum, demand| sum.saturating_add(demand.backlog))
     }
 
     /// Returns the rank that gets the next grant of `length` bytes.
-    pub fn select_rank(&mut self, length: u64) -> Option<u32> {
-        let (demand, rank) = if self.prefers_largest {
-            *self.by_size.last()?
+    ///
+    /// A rank holds at most an equal part of `target`, or two grants, so one that is descheduled delays no other.
+    pub fn select_rank(&mut self, length: u64, target: u64) -> Option<u32> {
+        let limit = (target / self.demands.len().max(1) as u64).max(2 * length);
+        let is_eligible = |demand: &Demand| demand.get_remainder() > 0 && demand.granted < limit;
+        let rank = if self.prefers_largest {
+            self.by_size.iter().rev().map(|(_, rank)| *rank).find(|rank| is_eligible(&self.demands[rank]))?
         } else {
-            let (rank, demand) = self.demands.range(self.cursor..).next().or(self.demands.first_key_value())?;
+            let mut rotation = self.demands.range(self.cursor..).chain(self.demands.range(..self.cursor));
+            let (rank, _) = rotation.find(|(_, demand)| is_eligible(demand))?;
             self.cursor = rank + 1;
-            (*demand, *rank)
+            *rank
         };
         self.prefers_largest = !self.prefers_largest;
-        self.set_demand(rank, demand.saturating_sub(length));
+        let demand = self.demands[&rank];
+        self.set_demand(rank, Demand { granted: demand.granted + length, ..demand });
         self.granted_bytes += length;
         Some(rank)
     }
@@ -54,14 +76,21 @@ impl GrantScheduler {
 mod tests {
     use super::*;
 
+    fn list_grants(target: u64) -> Vec<u32> {
+        let mut scheduler = GrantScheduler::default();
+        for (rank, backlog) in [(0, 2), (1, 100), (2, 1)] {
+            scheduler.set_demand(rank, Demand { backlog, granted: 0 });
+        }
+        (0..8).filter_map(|_| scheduler.select_rank(1, target)).collect()
+    }
+
     #[test]
     fn largest_backlog_gets_half_of_the_grants_and_no_rank_starves() {
-        let mut scheduler = GrantScheduler::default();
-        for (rank, demand) in [(0, 2), (1, 100), (2, 1)] {
-            scheduler.set_demand(rank, demand);
-        }
-        let order: Vec<_> = (0..8).filter_map(|_| scheduler.select_rank(1)).collect();
-        assert_eq!(order, [0, 1, 1, 1, 2, 1, 0, 1]);
-        assert_eq!((scheduler.sum_demands(), scheduler.granted_bytes), (95, 8));
+        assert_eq!(list_grants(1000), [0, 1, 1, 1, 2, 1, 0, 1]);
+    }
+
+    #[test]
+    fn rank_that_finishes_no_grant_holds_only_its_part() {
+        assert_eq!(list_grants(9), [0, 1, 1, 1, 2, 0]);
     }
 }

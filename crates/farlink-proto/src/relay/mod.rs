@@ -125,7 +125,7 @@ impl RelayEngine {
             incarnation,
             start_time: now,
             budget: Budget {
-                grants: 3 * unit / 2 / link_count,
+                grants: 2 * unit / link_count,
                 wide_area_window: 10 * unit / link_count,
                 delivery: 5 * unit,
                 control: unit,

@@ -49,6 +49,7 @@ pub(super) struct Session {
     pub delay: DelayFilter,
     pub delivery: DeliveryFilter,
     pub highest_hop_sequence: u64,
+    pub min_round_trip_time: Option<Duration>,
     pub heartbeat: Option<PeerHeartbeat>,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.

@@ -165,6 +165,8 @@ impl RelayEngine {
         let window = self.links[site].get_measurement_window();
         peer.session.delivery.add_sample(timestamp.sender_time, [own_count, site_count], window);
         if let Some(sample) = send_time.map(|send_time| now - send_time) {
+            peer.session.min_round_trip_time =
+                Some(peer.session.min_round_trip_time.map_or(sample, |min| min.min(sample)));
             // The limit keeps the heartbeats that an outage delayed from inflating the estimate.
             let smooth = |old: Duration| (7 * old + sample.min(2 * old + SUSPICION_TIMEOUT / 10)) / 8;
             peer.round_trip_time = Some(peer.round_trip_time.map_or(sample.min(SUSPICION_TIMEOUT * 3), smooth));

@@ -24,6 +24,12 @@ const STEP_GROWTH: f64 = 1.5;
 const MAX_STEP: f64 = 0.25;
 /// A queue that survives this many reductions belongs to other traffic.
 const FOREIGN_QUEUE_ROUND_COUNT: u32 = 3;
+/// The largest first reduction, apart from undoing the last two steps. Most short queues are scheduling noise.
+const FIRST_REDUCTION: f64 = 0.012;
+/// Startup also ends when the delivery rate has not grown by a quarter in this many rounds.
+const STARTUP_PLATEAU_ROUND_COUNT: u32 = 4;
+/// The capacity is known after this many congestion episodes.
+const CONVERGENCE_EPISODE_COUNT: u32 = 3;
 
 /// What the other site's relays have measured.
 pub(super) struct Feedback {
@@ -45,7 +51,14 @@ pub(super) struct RateController {
     plateau: f64,
     /// The capacity for all relays of this site. Zero until it is measured.
     capacity: f64,
+    /// This relay's recent part of the site's delivery rate.
+    share: f64,
     step: f64,
+    /// The last two relative increases. Feedback arrives too late to prevent them.
+    last_steps: [f64; 2],
+    episode_count: u32,
+    /// The delivery rate at its last substantial growth in startup, and the number of rounds since.
+    startup_growth: (f64, u32),
     serving_count: usize,
     round_end: Time,
     round_start: Time,
@@ -67,7 +80,11 @@ impl Default for RateController {
             rate: INITIAL_RATE,
             plateau: 0.0,
             capacity: 0.0,
+            share: 1.0,
             step: INITIAL_STEP,
+            last_steps: [0.0; 2],
+            episode_count: 0,
+            startup_growth: (0.0, 0),
             serving_count: 1,
             round_end: Time(0),
             round_start: Time(0),
@@ -102,6 +119,19 @@ impl RateController {
         self.capacity == 0.0
     }
 
+    pub fn has_converged(&self) -> bool {
+        self.episode_count >= CONVERGENCE_EPISODE_COUNT
+    }
+
+    /// Takes an equal share of the capacity, which the other relays of the site do at the same events.
+    pub fn take_equal_share(&mut self) {
+        self.share = 1.0 / self.serving_count as f64;
+        if !self.is_in_startup() {
+            self.rate = self.capacity * self.share;
+            (self.plateau, self.step, self.drain_factor) = (self.rate, INITIAL_STEP, 1.0);
+        }
+    }
+
     pub fn record_transmission(&mut self, length: u64) {
         self.round_sent_bytes += length;
     }
@@ -118,13 +148,10 @@ impl RateController {
         let serving_count = feedback.serving_count.max(1);
         let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
         if adopts_capacity {
-            self.capacity = feedback.sibling_capacity;
+            (self.capacity, self.episode_count) = (feedback.sibling_capacity, 1);
         }
-        if std::mem::replace(&mut self.serving_count, serving_count) != serving_count && !self.is_in_startup()
-            || adopts_capacity
-        {
-            self.rate = self.capacity / serving_count as f64;
-            self.plateau = self.rate;
+        if std::mem::replace(&mut self.serving_count, serving_count) != serving_count || adopts_capacity {
+            self.take_equal_share();
             self.start_round(now, feedback.round_duration);
         }
         let burst_duration = Duration::from_secs_f64(BURST_LENGTH / feedback.site_rate.max(self.rate));
@@ -136,20 +163,48 @@ impl RateController {
         }
 
         let is_recent = |time: Option<Time>| time.is_some_and(|time| now - time < feedback.round_duration);
+        let (is_backlogged, is_paced) = (is_recent(self.last_backlog_time), is_recent(self.last_paced_time));
         let excess = feedback.queue_delay.saturating_sub(self.tolerated_delay);
         let is_reducing = self.congested_round_count > 0;
-        if excess > threshold && is_recent(self.last_backlog_time) && (now >= self.round_end || !is_reducing) {
-            self.reduce_rate(now, feedback, excess);
-        } else if self.is_in_startup() {
-            self.rate = self.rate.max(feedback.own_rate * STARTUP_GAIN);
-        } else if now >= self.round_end {
-            let is_delivered = feedback.own_rate > 0.8 * self.rate;
-            if excess < threshold / 2 && is_recent(self.last_paced_time) && is_delivered && !is_reducing {
-                self.raise_rate(feedback);
-            }
-            (self.congested_round_count, self.drain_factor) = (0, 1.0);
-            self.start_round(now, feedback.round_duration);
+        if excess > threshold && is_backlogged && (now >= self.round_end || !is_reducing) {
+            return self.reduce_rate(now, feedback, excess);
         }
+        if self.is_in_startup() {
+            self.rate = self.rate.max(feedback.own_rate * STARTUP_GAIN);
+        }
+        if now < self.round_end {
+            return;
+        }
+        let is_delivered = feedback.own_rate > 0.8 * self.rate;
+        if is_backlogged && feedback.own_rate > 0.0 {
+            self.share += (feedback.own_rate / feedback.site_rate.max(feedback.own_rate) - self.share) / 4.0;
+        }
+        if self.is_in_startup() {
+            self.detect_startup_plateau(feedback, is_backlogged);
+        } else if excess < threshold / 2 && is_paced && is_delivered && !is_reducing {
+            self.raise_rate(feedback);
+        }
+        (self.congested_round_count, self.drain_factor) = (0, 1.0);
+        self.start_round(now, feedback.round_duration);
+    }
+
+    /// Ends startup where something other than a queue limits the rate: a policer, packet loss or a processor.
+    fn detect_startup_plateau(&mut self, feedback: &Feedback, is_backlogged: bool) {
+        let (rate, round_count) = self.startup_growth;
+        self.startup_growth = match feedback.own_rate > 1.25 * rate {
+            true => (feedback.own_rate, 0),
+            false => (rate, round_count + u32::from(is_backlogged && rate > 0.0)),
+        };
+        if self.startup_growth.1 >= STARTUP_PLATEAU_ROUND_COUNT {
+            self.end_startup(feedback);
+        }
+    }
+
+    /// The first queue can be a burst, so probing continues with large steps until the next one.
+    fn end_startup(&mut self, feedback: &Feedback) {
+        self.rate = feedback.own_rate.max(self.rate / STARTUP_GAIN).max(MIN_RATE);
+        (self.plateau, self.step) = (self.rate, MAX_STEP);
+        self.capacity = self.rate.max(feedback.site_rate);
     }
 
     /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau is kept, so the rate
@@ -165,13 +220,13 @@ impl RateController {
 
     /// Returns quickly to the plateau, in case the congestion was transient, and then probes ever faster beyond it.
     fn raise_rate(&mut self, feedback: &Feedback) {
-        let recovery = (self.plateau - self.rate) / 2.0;
-        if recovery > self.rate * self.step {
-            self.rate += recovery.min(self.rate * MAX_STEP);
-        } else {
-            self.rate *= 1.0 + self.step;
+        let recovery = ((self.plateau / self.rate - 1.0) / 2.0).min(MAX_STEP);
+        let step = recovery.max(self.step);
+        if recovery <= self.step {
             self.step = (self.step * STEP_GROWTH).min(MAX_STEP);
         }
+        self.rate *= 1.0 + step;
+        self.last_steps = [step, self.last_steps[0]];
         self.capacity = self.capacity.max(feedback.site_rate.min(self.rate * self.serving_count as f64));
     }
 
@@ -183,25 +238,25 @@ impl RateController {
             (self.rate, self.drain_factor, self.congested_round_count) = (self.plateau.max(self.rate), 1.0, 0);
             return self.start_round(now, feedback.round_duration);
         }
-        // A little of the fair share is mixed in, so that the relays' shares converge.
-        let measured = 0.95 * feedback.own_rate + 0.05 * feedback.site_rate / self.serving_count as f64;
+        let queued_fraction = excess.as_secs_f64() / feedback.round_duration.as_secs_f64();
         if self.is_in_startup() {
-            self.rate = measured.max(self.rate / STARTUP_GAIN).max(MIN_RATE);
-            self.plateau = self.rate;
+            self.end_startup(feedback);
+        } else if self.congested_round_count == 0 {
+            // The delivery rate is measured over a period that began before the queue did, so it is too low.
+            let old_rate = self.rate;
+            let floor = old_rate / (1.0 + FIRST_REDUCTION + self.last_steps.iter().sum::<f64>());
+            self.rate = feedback.own_rate.clamp(floor, old_rate * (1.0 - INITIAL_STEP)).max(MIN_RATE);
+            self.plateau = (self.rate + old_rate) / 2.0;
+            self.capacity = self.rate / self.share.max(0.01);
+            self.step = if self.has_converged() { INITIAL_STEP } else { (self.step / 8.0).max(INITIAL_STEP) };
         } else {
-            if self.congested_round_count == 0 {
-                self.plateau = self.rate.min(self.plateau.max(measured));
-            }
-            // The first measurement can include idle time or a stall of a relay.
-            let floor = self.rate * 0.9 / f64::from(1 << self.congested_round_count.min(8));
-            self.rate = if self.congested_round_count == 0 { measured.min(self.rate) } else { measured }
-                .max(floor)
-                .max(MIN_RATE);
+            let floor = self.rate * (1.0 - queued_fraction).clamp(0.1, 0.9) / f64::from(self.congested_round_count);
+            self.rate = feedback.own_rate.clamp(floor, self.rate).max(MIN_RATE);
+            self.capacity = self.rate / self.share.max(0.01);
         }
-        self.capacity =
-            (self.rate * feedback.site_rate.max(1.0) / measured.max(1.0)).clamp(self.rate, self.rate * 64.0);
-        self.drain_factor = (1.0 - excess.as_secs_f64() / feedback.round_duration.as_secs_f64()).max(0.5);
-        self.step = INITIAL_STEP;
+        self.drain_factor = (1.0 - queued_fraction).max(0.5);
+        self.last_steps = [0.0; 2];
+        self.episode_count = self.episode_count.saturating_add(u32::from(self.congested_round_count == 0));
         self.congested_round_count += 1;
         self.start_round(now, feedback.round_duration + excess.min(feedback.round_duration));
     }

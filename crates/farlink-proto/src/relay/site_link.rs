@@ -21,7 +21,7 @@ const CHUNK_DURATION: Duration = Duration::from_micros(500);
 /// The pacer makes up for a late timer by at most this much.
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
-const GRANT_HORIZON: Duration = Duration::from_millis(20);
+const GRANT_HORIZON: Duration = Duration::from_millis(25);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
 const WINDOW_GAIN: f64 = 3.0;
 const MIN_WINDOW: u64 = 128 << 10;
@@ -33,9 +33,9 @@ const HEARTBEAT_SPACING: f64 = 4e5;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
-/// After its first connection to a site, a relay sends padding for this many rounds, unless real traffic begins.
-/// That measures the link and opens the streams' congestion windows before the first exchange.
-const WARM_UP_ROUND_COUNT: u32 = 16;
+/// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
+/// many rounds. That also opens the streams' congestion windows before the first exchange.
+const MAX_WARM_UP_ROUND_COUNT: u32 = 40;
 /// Packet headers and Ethernet framing for each TCP segment, with timestamps, over IPv4.
 const PACKET_OVERHEAD: f64 = 90.0;
 /// The share of TLS records and frame headers that is payload, less a margin for the control lane.
@@ -110,9 +110,17 @@ impl SiteLink {
         (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time).max(Duration::from_millis(30))
     }
 
-    fn is_warming_up(&self, now: Time) -> bool {
-        !self.is_warmed_up
-            && self.warm_up_start.is_some_and(|start| now - start < WARM_UP_ROUND_COUNT * self.get_round_duration())
+    fn is_warming_up(&self) -> bool {
+        !self.is_warmed_up && self.warm_up_start.is_some()
+    }
+
+    fn update_warm_up(&mut self, now: Time) {
+        let is_overdue =
+            self.warm_up_start.is_some_and(|start| now - start > MAX_WARM_UP_ROUND_COUNT * self.get_round_duration());
+        if self.is_warming_up() && (is_overdue || self.controller.has_converged()) {
+            self.is_warmed_up = true;
+            self.controller.take_equal_share();
+        }
     }
 }
 
@@ -173,13 +181,16 @@ impl RelayEngine {
             sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
         };
         let round_trip_time = live_peers().map(Peer::get_round_trip_time).min().unwrap_or_default();
+        let base_round_trip_time =
+            live_peers().filter_map(|peer| peer.session.min_round_trip_time).min().unwrap_or_default();
 
         let link = &mut self.links[site];
         (link.round_trip_time, link.queue_delay, link.delivery_rate) =
             (round_trip_time, feedback.queue_delay, site_rate);
         link.controller.handle_feedback(now, &feedback);
+        link.update_warm_up(now);
         // Any one pair of relays can carry the whole link, in case the others fail.
-        let needed = link.controller.estimate_capacity() * round_trip_time.as_secs_f64() / STREAM_WINDOW;
+        let needed = link.controller.estimate_capacity() * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
         let stream_count = (needed as usize).next_multiple_of(8).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT);
         for peer in &mut self.peers[self.job.sites[site].relays.clone()] {
             peer.stream_count = peer.stream_count.max(stream_count);
@@ -257,7 +268,7 @@ impl RelayEngine {
         loop {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
-            if route.is_none() && !link.is_warming_up(now) {
+            if route.is_none() && !link.is_warming_up() {
                 break;
             }
             if link.send_time > now {
@@ -278,7 +289,6 @@ impl RelayEngine {
             let length = frame.get_length() as u64;
             if route.is_some() {
                 link.queued_bytes -= length;
-                link.is_warmed_up |= !link.controller.is_in_startup();
             }
             let Ok(stream) = selection else {
                 route.into_iter().for_each(|route| self.drop_frame(now, route, false));
