@@ -40,6 +40,7 @@ pub(crate) enum Command {
     Adopt(ConnectionId, Box<Connection>),
     Classify(ConnectionId, Lane),
     Wake(ConnectionId),
+    RestartCongestionControl(ConnectionId),
     Close(ConnectionId),
     /// Write what the engine has queued, until this time at the latest, and exit.
     Stop(Instant),
@@ -113,6 +114,9 @@ impl<E: Engine> State<E> {
             }
             Action::Classify { connection, lane } => self.send_command(connection, Command::Classify(connection, lane)),
             Action::Wake(connection) => self.send_command(connection, Command::Wake(connection)),
+            Action::RestartCongestionControl(connection) => {
+                self.send_command(connection, Command::RestartCongestionControl(connection))
+            }
             Action::Close(connection) => {
                 self.send_command(connection, Command::Close(connection));
                 self.owners.remove(&connection);

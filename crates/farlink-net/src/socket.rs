@@ -42,7 +42,7 @@ impl Listener {
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     let _ = socket.set_tcp_nodelay(true);
-    // BBR would pace small frames, and hold them back during its ProbeRTT phase.
+    // On the LAN, BBR would only delay frames: by pacing them, and during its ProbeRTT phase.
     let _ = socket.set_tcp_congestion(b"reno");
     Ok(socket)
 }
@@ -63,19 +63,27 @@ pub(crate) fn tune_for_lane(stream: &TcpStream, network: Network, lane: Lane) {
         Lane::Control => drop(socket.set_tcp_thin_linear_timeouts(true)),
         Lane::Bulk => drop(socket.set_tcp_notsent_lowat(BULK_UNSENT_LIMIT)),
     }
-    if (network, lane) == (Network::Wan, Lane::Bulk) {
-        set_bulk_congestion_control(&socket);
+    if network == Network::Wan {
+        set_wide_area_congestion_control(&socket);
+    }
+}
+
+/// Selecting another algorithm and then BBR again returns BBR to its startup phase, with the current window.
+pub(crate) fn restart_congestion_control(stream: &TcpStream) {
+    let socket = SockRef::from(stream);
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        let _ = socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr"));
     }
 }
 
 /// Where BBR is not allowed, CUBIC regains its window after a loss far sooner than Reno.
-fn set_bulk_congestion_control(socket: &Socket) -> Option<&'static str> {
+fn set_wide_area_congestion_control(socket: &Socket) -> Option<&'static str> {
     ["bbr", "cubic"].into_iter().find(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok())
 }
 
-/// Returns the congestion control that wide-area bulk connections get on this machine, or `None` for Reno.
+/// Returns the congestion control that wide-area connections get on this machine, or `None` for Reno.
 pub fn probe_congestion_control() -> Option<&'static str> {
-    set_bulk_congestion_control(&Socket::new(Domain::IPV4, Type::STREAM, None).ok()?)
+    set_wide_area_congestion_control(&Socket::new(Domain::IPV4, Type::STREAM, None).ok()?)
 }
 
 pub(crate) fn get_segment_size(stream: &TcpStream) -> Option<u32> {

@@ -111,6 +111,9 @@ impl<E: Engine + Send + 'static> Worker<E> {
             Command::Adopt(id, connection) => self.adopt_connection(id, connection),
             Command::Classify(id, lane) => self.classify_connection(id, lane),
             Command::Wake(id) => self.update_connection(id, |connection| connection.may_have_frame = true),
+            Command::RestartCongestionControl(id) => {
+                self.update_connection(id, |connection| socket::restart_congestion_control(&connection.stream.socket))
+            }
             Command::Close(id) => {
                 if let Some(connection) = self.remove_connection(id) {
                     socket::reset_on_close(&connection.stream.socket);

@@ -60,6 +60,11 @@ pub enum Action {
     },
     /// `poll_frame` has a frame for a connection on which it last returned `None`.
     Wake(ConnectionId),
+    /// Restart the congestion control of a wide-area connection, keeping its window. A driver may ignore this.
+    ///
+    /// The relay paces the link itself. Left alone, BBR stalls every connection for 200 ms every 10 s to measure the
+    /// round trip, and settles on a rate for each that is too low to take over from a failed relay.
+    RestartCongestionControl(ConnectionId),
     /// Reset the connection or abandon the attempt, discarding unsent bytes. No `handle_closed` is expected.
     Close(ConnectionId),
 }

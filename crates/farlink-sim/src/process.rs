@@ -199,7 +199,8 @@ impl<E: Engine> Process<E> {
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }
-                Action::Wake(id) => {
+                Action::RestartCongestionControl(_) => {}
+ Action::Wake(id) => {
                     self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
                     self.write_frames(environment, id);
                 }

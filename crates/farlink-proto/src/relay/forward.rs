@@ -40,7 +40,7 @@ impl RelayEngine {
             });
         }
         match route.lane {
-            Lane::Control => self.forward_control_frame(site, route, frame),
+            Lane::Control => self.forward_control_frame(now, site, route, frame),
             // Only frames of expired grants can exceed the budget.
             Lane::Bulk if self.links[site].queued_bytes > 2 * self.budget.grants => self.drop_frame(now, route, false),
             Lane::Bulk => {
@@ -54,7 +54,7 @@ impl RelayEngine {
     }
 
     /// Each relay of a site prefers another peer, so the two copies of a frame share no relay.
-    fn forward_control_frame(&mut self, site: usize, route: Route, frame: Frame) {
+    fn forward_control_frame(&mut self, now: Time, site: usize, route: Route, frame: Frame) {
         let peers = self.get_site_peers(site);
         let own_index = self.relay - self.job.sites[self.site].relays.start;
         let rotated = peers.iter().cycle().skip(own_index % peers.len()).take(peers.len());
@@ -62,7 +62,7 @@ impl RelayEngine {
         match rated.min_by_key(|(rating, _)| *rating) {
             Some((_, relay)) => {
                 self.statistics.control_frames += 1;
-                self.send_peer_control(relay, frame, route.is_redundant);
+                self.batch_peer_control(now, relay, frame, route.is_redundant);
             }
             None => self.statistics.dropped_frames += 1,
         }

@@ -80,7 +80,7 @@ pub struct RelayEngine {
     handshake_deadlines: VecDeque<(Time, ConnectionId)>,
     /// When the periodic work is due.
     tick_time: Time,
-    /// When a pacer permits its next frame.
+    /// When a pacer permits its next frame, or a batch of control frames is due.
     pacer_time: Option<Time>,
 
     attachments: BTreeMap<u32, Attachment>,
@@ -282,6 +282,7 @@ impl Engine for RelayEngine {
             self.run_periodic_work(now);
         }
         self.pacer_time = None;
+        (0..self.peers.len()).for_each(|relay| self.flush_control_batch(now, relay));
         self.list_remote_sites().for_each(|site| self.dispatch_frames(now, site));
     }
 

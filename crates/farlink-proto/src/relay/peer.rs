@@ -9,7 +9,7 @@ use super::unconfirmed::Unconfirmed;
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
 use crate::wire::hop::{PeerHeartbeat, RunReport};
-use crate::{ConnectError, ConnectionId, Lane, Network, RankSet, Time};
+use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, RankSet, Time};
 
 pub(super) const MIN_STREAM_COUNT: usize = 16;
 pub(super) const MAX_STREAM_COUNT: usize = 64;
@@ -18,6 +18,9 @@ const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
 const SLOW_DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer that has not dialed for this long after it was heard cannot dial.
 const INBOUND_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The interval at which each connection gets [`Action::RestartCongestionControl`].
+const RESTART_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A bulk connection. It carries frames in both directions, whichever side dialed it.
 pub(super) struct Stream {
@@ -83,6 +86,11 @@ pub(super) struct Peer {
     /// How often the stall timeout has doubled, and when it last did.
     pub stall_backoff: (u32, Time),
     pub logged_error: Option<ConnectError>,
+    /// Control frames that wait for `control_flush_time`, each with whether it is redundant.
+    pub control_batch: Vec<(Frame, bool)>,
+    pub control_flush_time: Time,
+    /// The connection whose congestion control was last restarted, and when the next one is due.
+    restart_cursor: (ConnectionId, Time),
 }
 
 impl Peer {
@@ -104,6 +112,9 @@ impl Peer {
             stream_count: MIN_STREAM_COUNT,
             stall_backoff: (0, Time(0)),
             logged_error: None,
+            control_batch: Vec::new(),
+            control_flush_time: Time(0),
+            restart_cursor: (ConnectionId(0), Time(0)),
         }
     }
 
@@ -135,6 +146,19 @@ impl Peer {
 
     pub fn get_error(&self) -> Option<&ConnectError> {
         self.dialers[Lane::Control as usize].first()?.last_error.as_ref()
+    }
+
+    /// Restarts the congestion control of the connections in rotation.
+    pub fn restart_congestion_control(&mut self, now: Time, table: &mut ConnectionTable<Role>) {
+        let connections = || self.controls.iter().map(|control| control.id).chain(self.streams.keys().copied());
+        while self.restart_cursor.1 <= now
+            && let Some(connection) =
+                connections().filter(|id| *id > self.restart_cursor.0).min().or(connections().min())
+        {
+            table.push_action(Action::RestartCongestionControl(connection));
+            let interval = RESTART_INTERVAL / (self.controls.len() + self.streams.len()) as u32;
+            self.restart_cursor = (connection, self.restart_cursor.1.max(now - RESTART_INTERVAL / 16) + interval);
+        }
     }
 
     /// Dials this relay's half of the connections, or all of them if the peer cannot dial.

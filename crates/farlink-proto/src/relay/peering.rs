@@ -27,6 +27,8 @@ const STALL_BACKOFF_LIFETIME: Duration = Duration::from_secs(30);
 pub(super) const PROBE_LENGTH: u64 = 9216;
 /// Control frames for a connection that has this many bytes unwritten are dropped.
 const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
+/// TCP counts its window in packets, so a packet for each small frame would exhaust it.
+const CONTROL_BATCH_INTERVAL: Duration = Duration::from_micros(750);
 
 impl RelayEngine {
     /// Returns a stream id that the peer cannot also choose.
@@ -231,6 +233,26 @@ impl RelayEngine {
         }
     }
 
+    /// Forwards a control frame: at once on an idle lane, and otherwise with the next batch.
+    pub(super) fn batch_peer_control(&mut self, now: Time, relay: usize, frame: Frame, is_redundant: bool) {
+        self.peers[relay].control_batch.push((frame, is_redundant));
+        self.flush_control_batch(now, relay);
+    }
+
+    pub(super) fn flush_control_batch(&mut self, now: Time, relay: usize) {
+        let peer = &mut self.peers[relay];
+        if peer.control_batch.is_empty() {
+            return;
+        }
+        if now < peer.control_flush_time {
+            return self.schedule_pacer(self.peers[relay].control_flush_time);
+        }
+        peer.control_flush_time = now + CONTROL_BATCH_INTERVAL;
+        for (frame, is_redundant) in std::mem::take(&mut peer.control_batch) {
+            self.send_peer_control(relay, frame, is_redundant);
+        }
+    }
+
     /// Queues a frame on each control connection of the peer, or with `is_redundant` false on the least busy one.
     pub(super) fn send_peer_control(&mut self, relay: usize, mut frame: Frame, is_redundant: bool) {
         let connections = self.peers[relay].controls.iter().map(|control| control.id);
@@ -343,6 +365,7 @@ impl RelayEngine {
         }
 
         let peer = &mut self.peers[relay];
+        peer.restart_congestion_control(now, &mut self.table);
         let dial_time = peer.run_dialers(now, &mut self.table);
         if peer.get_error() != peer.logged_error.as_ref() {
             peer.logged_error = peer.get_error().cloned();

@@ -12,7 +12,7 @@ use crate::Time;
 const INITIAL_RATE: f64 = 1.25e6;
 const MIN_RATE: f64 = 2e4;
 /// The ratio of the rate to the delivery rate, until the first queue appears.
-const STARTUP_GAIN: f64 = 2.5;
+const STARTUP_GAIN: f64 = 2.1;
 /// A longer queue is congestion. On a slow link the threshold grows to the duration of `BURST_LENGTH`.
 const CONGESTION_DELAY: Duration = Duration::from_millis(2);
 const BURST_LENGTH: f64 = 128e3;
@@ -233,7 +233,9 @@ impl RateController {
     fn reduce_rate(&mut self, now: Time, feedback: &Feedback, excess: Duration) {
         let sent_rate = self.round_sent_bytes as f64 / (now - self.round_start).as_secs_f64().max(1e-3);
         // While a queue of this relay's own drains, more is delivered than sent.
-        if self.congested_round_count >= FOREIGN_QUEUE_ROUND_COUNT && feedback.own_rate < 1.2 * sent_rate {
+        if self.congested_round_count >= FOREIGN_QUEUE_ROUND_COUNT
+            && feedback.own_rate < (1.2 * sent_rate).min(0.7 * self.plateau)
+        {
             self.tolerated_delay = 2 * feedback.queue_delay;
             (self.rate, self.drain_factor, self.congested_round_count) = (self.plateau.max(self.rate), 1.0, 0);
             return self.start_round(now, feedback.round_duration);

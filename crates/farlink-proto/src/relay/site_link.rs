@@ -17,7 +17,7 @@ use crate::{ConnectionId, Frame, Time};
 
 const MIN_CHUNK_LENGTH: u64 = 8 << 10;
 /// A chunk takes this long at the pacing rate, within the limits of its length.
-const CHUNK_DURATION: Duration = Duration::from_micros(500);
+const CHUNK_DURATION: Duration = Duration::from_micros(800);
 /// The pacer makes up for a late timer by at most this much.
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
