@@ -27,6 +27,8 @@ pub struct Job {
     pub receive_buffer: u64,
     /// Whether ranks compress large wide-area messages.
     pub compression: bool,
+    /// The bytes of earlier messages that one rank may keep for compression. See [`Job::get_compression_history`].
+    pub compression_history: Option<u64>,
     /// The number of a signal that an MPI rank raises before a fatal wide-area error, to trigger a checkpoint.
     pub abort_signal: Option<i32>,
     /// The time between `abort_signal` and the abort.
@@ -96,6 +98,14 @@ impl Job {
     /// The most relays in one job.
     pub const MAX_RELAY_COUNT: usize = 64;
 
+    /// Returns the bytes of earlier messages that one rank of `site` may keep, half for each direction.
+    ///
+    /// By default the site's ranks share 128 GiB, since a larger job divides the same boundary among more ranks.
+    pub fn get_compression_history(&self, site: usize) -> u64 {
+        let share = (128 << 30) / self.sites[site].ranks.len().max(1) as u64;
+        self.compression_history.unwrap_or(share.clamp(8 << 20, 1 << 30))
+    }
+
     /// Creates a job with default settings and no sites.
     pub fn new(name: impl Into<String>, secret_file: impl Into<PathBuf>) -> Self {
         Self {
@@ -107,6 +117,7 @@ impl Job {
             send_buffer: 64 << 20,
             receive_buffer: 128 << 20,
             compression: true,
+            compression_history: None,
             abort_signal: None,
             abort_grace_period: Duration::from_mins(1),
             sites: Vec::new(),

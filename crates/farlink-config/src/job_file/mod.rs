@@ -36,6 +36,7 @@ struct JobTable {
     send_buffer: Option<Spanned<Size>>,
     receive_buffer: Option<Spanned<Size>>,
     compression: Option<bool>,
+    compression_history: Option<Spanned<Size>>,
     abort_signal: Option<Spanned<String>>,
     abort_grace_period: Option<Spanned<Timeout>>,
     site: Vec<SiteTable>,
@@ -105,6 +106,11 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         }
     }
     job.compression = table.compression.unwrap_or(job.compression);
+    if let Some(value) = &table.compression_history {
+        let size =
+            validator.check_range("compression_history", value, value.get_ref().0, RANK_BUFFER_RANGE, format_size)?;
+        job.compression_history = Some(size);
+    }
     job.abort_signal = table.abort_signal.as_ref().map(|name| validator.find_signal(name)).transpose()?;
     if let (None, Some(period)) = (job.abort_signal, &table.abort_grace_period) {
         return validator.reject(period, "abort_grace_period has no effect without abort_signal");
@@ -259,6 +265,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         send_buffer: Some(add_span(Size(job.send_buffer))),
         receive_buffer: Some(add_span(Size(job.receive_buffer))),
         compression: Some(job.compression),
+        compression_history: job.compression_history.map(|size| add_span(Size(size))),
         abort_signal: abort_signal.map(|(name, _)| add_span((*name).to_owned())),
         abort_grace_period: abort_signal.map(|_| add_span(Timeout(job.abort_grace_period))),
         site: sites.collect(),

@@ -262,4 +262,6 @@ pub struct RankStatistics {
     pub buffered_send_bytes: u64,
     /// Gauge: bytes of the receive budget in use.
     pub buffered_receive_bytes: u64,
+    /// Gauge: bytes of `compression_history` in use.
+    pub history_bytes: u64,
 }

@@ -6,6 +6,8 @@
 pub(crate) mod api;
 mod evidence;
 mod flight;
+mod history;
+mod history_pool;
 mod inbound;
 mod inline_budget;
 mod join;
@@ -17,10 +19,11 @@ mod outbound;
 mod pair;
 mod receive;
 mod relay_link;
+mod shared;
 mod transmit;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,9 +34,9 @@ use self::inline_budget::InlineBudget;
 use self::join::Join;
 use self::lifecycle::{Joining, Phase, Run};
 use self::matching::Matching;
-use self::outbound::Shared;
 use self::pair::Pair;
 use self::relay_link::{LinkRole, RelayLink};
+use self::shared::Shared;
 use crate::connection::ConnectionTable;
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Ledger, Network, RankSet, Time};
 
@@ -71,6 +74,7 @@ pub struct RankEngine {
     /// The peer that was last served on the bulk lane.
     bulk_cursor: u32,
     inline_budget: InlineBudget,
+    next_history_check_time: Time,
 
     matching: Matching,
     next_operation: u64,
@@ -94,15 +98,7 @@ impl RankEngine {
         let relays = job.sites[site].relays.clone().enumerate();
         Self {
             site,
-            shared: Shared {
-                byte_order: options.byte_order,
-                send_budget: job.send_buffer,
-                receive_budget: job.receive_buffer,
-                outstanding_send_count: 0,
-                late_error: None,
-                events: VecDeque::new(),
-                statistics: RankStatistics::default(),
-            },
+            shared: Shared::new(&job, site, options.byte_order),
             table: ConnectionTable::default(),
             links: relays.map(|(link, relay)| RelayLink::new(relay, link, options.incarnation)).collect(),
             reachable: RankSet::default(),
@@ -118,6 +114,7 @@ impl RankEngine {
             bulk_queue: BTreeSet::new(),
             bulk_cursor: 0,
             inline_budget: InlineBudget::default(),
+            next_history_check_time: now,
             matching: Matching::default(),
             next_operation: 0,
             blocked_peers: BTreeMap::new(),
@@ -136,7 +133,8 @@ impl RankEngine {
 
     /// Returns the counters and gauges.
     pub fn get_statistics(&self) -> RankStatistics {
-        self.shared.statistics.clone()
+        let history_bytes = self.shared.sent_history.get_used_bytes() + self.shared.received_history.get_used_bytes();
+        RankStatistics { history_bytes, ..self.shared.statistics.clone() }
     }
 
     fn get_run_id(&self) -> Option<u64> {
@@ -195,6 +193,7 @@ impl Engine for RankEngine {
         self.run_join_timers(now);
         self.run_pair_timers(now);
         self.run_credit_timer(now);
+        self.run_history_timer(now);
         self.run_verdict_timer(now);
         self.advance_finalize(now);
     }

@@ -28,7 +28,7 @@ impl RankEngine {
         let channel = (request.context, request.tag);
         let is_inline = self.inline_budget.try_consume(now, channel, request.buffer.get_length(), rank_capacity);
         let pair = self.pairs.entry(peer).or_insert_with(|| Pair::new(&self.shared));
-        pair.outbound.add_message(&mut self.shared, operation, request, is_inline);
+        pair.outbound.add_message(now, &mut self.shared, operation, request, is_inline);
         self.schedule_pair(peer);
         operation
     }

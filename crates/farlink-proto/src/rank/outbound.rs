@@ -1,19 +1,21 @@
 //! The messages that a rank sends to one peer: what to transmit next, and what is acknowledged.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use farlink_codec::{ByteOrder, compute_canonical_crc};
+use farlink_codec::compression::ChunkFormat;
+use farlink_codec::compute_canonical_crc;
 use rangemap::RangeSet;
 
-use super::api::{Error, OperationId, RankEvent, RankStatistics, SendBuffer, SendMode, SendRequest};
+use super::api::{Error, OperationId, RankEvent, SendBuffer, SendMode, SendRequest};
+use super::history::{History, Plan};
 use super::inline_budget::ALWAYS_INLINE_LENGTH;
+use super::shared::{SMALL_MESSAGE_LENGTH, Shared, fits_budget};
+use crate::Time;
 use crate::defect::Defect;
 use crate::wire::pool::PooledBuffer;
-use crate::wire::routed::{Chunk, MessageClass, Segment};
+use crate::wire::routed::{Chunk, Encoding, MAX_DECODED_LENGTH, MessageClass, Segment};
 
-/// A non-blocking send is copied at once up to this length. It also has priority over longer messages.
-const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
 /// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
 /// the send half a round trip before the acknowledgment could.
 const COPIED_TAIL_LENGTH: u64 = 16 << 20;
@@ -24,23 +26,8 @@ pub(super) const SEGMENT_OVERHEAD: u64 = 16;
 const MAX_SEGMENT_COUNT: usize = 512;
 /// A message is not cut into a shorter chunk than this to fill a frame.
 const MIN_CHUNK_LENGTH: u64 = 512;
-
-/// The state that all pairs of a rank share.
-pub(super) struct Shared {
-    pub byte_order: ByteOrder,
-    pub send_budget: u64,
-    pub receive_budget: u64,
-    pub outstanding_send_count: usize,
-    /// The first failure of a send that had already completed.
-    pub late_error: Option<Error>,
-    pub events: VecDeque<RankEvent>,
-    pub statistics: RankStatistics,
-}
-
-/// Returns whether `length` more bytes fit a budget. Its last eighth is reserved for small messages.
-pub(super) fn fits_budget(budget: u64, used: u64, length: u64) -> bool {
-    used.saturating_add(length) <= if length <= SMALL_MESSAGE_LENGTH { budget } else { budget - budget / 8 }
-}
+/// Keeps the values in untyped bytes whole, for the sake of compression.
+const CHUNK_ALIGNMENT: u64 = 16;
 
 enum Source {
     /// The caller's buffer. The send completes when it is returned.
@@ -55,6 +42,8 @@ struct Message {
     length: u64,
     mode: SendMode,
     source: Source,
+    /// Present if the data looks compressible.
+    plan: Option<Plan>,
     /// Whether the data travels with the envelope on the control lane.
     is_inline: bool,
     is_envelope_acknowledged: bool,
@@ -118,7 +107,17 @@ fn release_source(source: Source, shared: &mut Shared, result: Result<(), Error>
 /// A segment of a transmission: a sequence number and a range of data, which is empty for an envelope alone.
 pub(super) type Piece = (u64, Range<u64>);
 
+/// The messages' part of one frame.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub pieces: Vec<Piece>,
+    pub segments: Vec<Segment>,
+    pub payload: PooledBuffer,
+    payload_length: usize,
+}
+
 pub(super) struct Outbound {
+    pub history: History,
     messages: BTreeMap<u64, Message>,
     next_sequence: u64,
     /// Messages from this sequence number on wait for credit.
@@ -134,6 +133,7 @@ pub(super) struct Outbound {
 impl Outbound {
     pub fn new(credit: u64) -> Self {
         Self {
+            history: History::default(),
             messages: BTreeMap::new(),
             next_sequence: 0,
             credit,
@@ -156,12 +156,25 @@ impl Outbound {
         self.unacknowledged_envelope_count > 0
     }
 
-    pub fn add_message(&mut self, shared: &mut Shared, operation: OperationId, request: SendRequest, is_inline: bool) {
+    pub fn add_message(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        operation: OperationId,
+        request: SendRequest,
+        is_inline: bool,
+    ) {
+        let history = (&mut shared.sent_history, shared.byte_order);
+        let is_candidate = shared.encoder.is_some() && !is_inline;
+        let plan =
+            is_candidate.then(|| self.history.plan_message(now, history, self.next_sequence, &request)).flatten();
+        let is_retained = plan.as_ref().is_some_and(|plan| plan.is_retained);
         let SendRequest { context, tag, layout, mode, buffer, .. } = request;
         let length = buffer.get_length();
         let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
         let message = Message {
-            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous },
+            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous, is_retained },
+            plan,
             tag,
             length,
             mode,
@@ -237,6 +250,7 @@ impl Outbound {
         self.envelope_queue.remove(&sequence);
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
         shared.outstanding_send_count -= 1;
+        message.plan.inspect(|plan| self.history.finish_message(&mut shared.sent_history, plan));
         release_source(message.source, shared, result);
     }
 
@@ -244,6 +258,7 @@ impl Outbound {
         while let Some(&sequence) = self.messages.keys().next() {
             self.remove_message(shared, sequence, Err(error.clone()));
         }
+        self.history.release_all_entries(&mut shared.sent_history);
     }
 
     pub fn acknowledge_piece(&mut self, shared: &mut Shared, (sequence, range): Piece, is_deferred: bool) {
@@ -279,72 +294,91 @@ impl Outbound {
     }
 
     /// Removes envelopes, with their inline data, from the queue until they fill `capacity`.
-    pub fn take_envelopes(&mut self, capacity: u64) -> Vec<Piece> {
-        let (mut pieces, mut used) = (Vec::new(), 0);
-        while used < capacity
+    pub fn take_envelopes(&mut self, shared: &mut Shared, capacity: u64) -> Batch {
+        let (mut pieces, mut payload_length) = (Vec::new(), 0);
+        while payload_length + pieces.len() as u64 * SEGMENT_OVERHEAD < capacity
             && pieces.len() < MAX_SEGMENT_COUNT
             && let Some(sequence) = self.envelope_queue.pop_first()
         {
             let message = &self.messages[&sequence];
             let length = if message.is_inline { message.length } else { 0 };
-            used += length + SEGMENT_OVERHEAD;
+            payload_length += length;
             pieces.push((sequence, 0..length));
         }
-        pieces
+        let mut batch = Batch { payload: PooledBuffer::allocate(payload_length as usize), ..Batch::default() };
+        pieces.into_iter().for_each(|piece| self.append_piece(shared, &mut batch, piece, false));
+        batch
     }
 
-    /// Removes at most `capacity` bytes of data from the backlog.
-    pub fn take_chunks(&mut self, shared: &mut Shared, mut capacity: u64) -> Vec<Piece> {
-        let mut pieces = Vec::new();
-        while capacity >= MIN_CHUNK_LENGTH
-            && pieces.len() < MAX_SEGMENT_COUNT
+    /// Removes data from the backlog until it fills most of `capacity`.
+    pub fn take_chunks(&mut self, shared: &mut Shared, capacity: u64, may_compress: bool) -> Batch {
+        let mut batch =
+            Batch { payload: PooledBuffer::allocate(capacity.min(self.backlog) as usize), ..Batch::default() };
+        let (mut room, mut decoded_length) = (capacity, 0);
+        while room >= MIN_CHUNK_LENGTH.max(capacity / 8)
+            && decoded_length + room <= MAX_DECODED_LENGTH
+            && batch.pieces.len() < MAX_SEGMENT_COUNT
             && let Some(&(_, sequence)) = self.bulk_queue.first()
         {
+            let mut range = 0..0;
             self.update_message(shared, sequence, |message, _| {
-                let mut range = message.unsent.first().expect("a queued message has unsent data").clone();
-                if range.end - range.start > capacity {
-                    range.end = message.class.layout.align_down(range.start + capacity);
+                range = message.unsent.first().expect("a queued message has unsent data").clone();
+                if range.end - range.start > room {
+                    range.end =
+                        message.class.layout.align_down((range.start + room) / CHUNK_ALIGNMENT * CHUNK_ALIGNMENT);
                 }
-                capacity = capacity.saturating_sub(range.end - range.start + SEGMENT_OVERHEAD);
                 message.unsent.remove(range.clone());
-                pieces.push((sequence, range));
             });
+            decoded_length += range.end - range.start;
+            self.append_piece(shared, &mut batch, (sequence, range), may_compress);
+            room = capacity.saturating_sub(batch.payload_length as u64 + batch.pieces.len() as u64 * SEGMENT_OVERHEAD);
         }
-        pieces
+        batch.payload.truncate(batch.payload_length);
+        batch
     }
 
-    /// Reads and checksums the data of `pieces`.
-    pub fn encode_pieces(&mut self, shared: &mut Shared, pieces: &[Piece]) -> (Vec<Segment>, PooledBuffer) {
-        let payload_length: u64 = pieces.iter().map(|(_, range)| range.end - range.start).sum();
-        let mut payload = PooledBuffer::allocate(payload_length as usize);
-        let mut remainder = payload.as_mut();
-        let mut segments = Vec::with_capacity(pieces.len());
-        for (sequence, range) in pieces {
-            let message = self.messages.get_mut(sequence).expect("a piece belongs to an outstanding message");
-            if range.is_empty() {
-                segments.push(message.create_segment(*sequence, None));
-                continue;
-            }
-            let length = range.end - range.start;
-            let data = remainder.split_off_mut(..length as usize).expect("the payload holds every piece");
-            match &message.source {
-                Source::Caller { buffer, .. } => buffer.read_range(range.start, data),
-                Source::Copy { offset, bytes } => {
-                    data.copy_from_slice(&bytes.as_ref()[(range.start - offset) as usize..][..data.len()]);
-                }
-            }
-            let crc = compute_canonical_crc(&message.class.layout, range.start, data, shared.byte_order);
-            let chunk = Chunk { offset: range.start, length: length as u32, crc };
-            segments.push(message.create_segment(*sequence, Some(chunk)));
-
-            let resent_length = message.transmitted_end.clamp(range.start, range.end) - range.start;
-            shared.statistics.resent_bytes += resent_length;
-            shared.statistics.sent_bytes += length - resent_length;
-            message.transmitted_end = message.transmitted_end.max(range.end);
-            if range.end == message.length {
-                message.try_buffer(shared, COPIED_TAIL_LENGTH);
+    /// Reads and checksums a piece, and compresses it unless it is a resend: a resend depends on nothing.
+    fn append_piece(&mut self, shared: &mut Shared, batch: &mut Batch, (sequence, range): Piece, may_compress: bool) {
+        let message = self.messages.get_mut(&sequence).expect("a piece belongs to an outstanding message");
+        batch.pieces.push((sequence, range.clone()));
+        if range.is_empty() {
+            return batch.segments.push(message.create_segment(sequence, None));
+        }
+        let length = range.end - range.start;
+        let data = &mut batch.payload.as_mut()[batch.payload_length..][..length as usize];
+        match &message.source {
+            Source::Caller { buffer, .. } => buffer.read_range(range.start, data),
+            Source::Copy { offset, bytes } => {
+                data.copy_from_slice(&bytes.as_ref()[(range.start - offset) as usize..][..data.len()]);
             }
         }
-        (segments, payload)
+        let format = ChunkFormat { layout: &message.class.layout, offset: range.start, byte_order: shared.byte_order };
+        let crc = compute_canonical_crc(format.layout, format.offset, data, format.byte_order);
+        let resent_length = message.transmitted_end.clamp(range.start, range.end) - range.start;
+        let mut encoding = None;
+        if let (Some(plan), Some(encoder)) = (&message.plan, &mut shared.encoder) {
+            self.history.store_chunk(sequence, range.start, data);
+            let references = self.history.select_references(plan, range.start, data.len());
+            shared.encoded.clear();
+            if may_compress
+                && resent_length == 0
+                && encoder.encode_chunk(format, data, &references, &mut shared.encoded)
+            {
+                data[..shared.encoded.len()].copy_from_slice(&shared.encoded);
+                shared.statistics.saved_bytes += length - shared.encoded.len() as u64;
+                encoding = Some(Encoding { length: shared.encoded.len() as u32, references: plan.references.clone() });
+            }
+        }
+        batch.payload_length += encoding.as_ref().map_or(data.len(), |encoding| encoding.length as usize);
+        batch.segments.push(
+            message.create_segment(sequence, Some(Chunk { offset: range.start, length: length as u32, crc, encoding })),
+        );
+
+        shared.statistics.resent_bytes += resent_length;
+        shared.statistics.sent_bytes += length - resent_length;
+        message.transmitted_end = message.transmitted_end.max(range.end);
+        if range.end == message.length {
+            message.try_buffer(shared, COPIED_TAIL_LENGTH);
+        }
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use super::flight::{Flight, Transmission};
 use super::inbound::{Inbound, get_guaranteed_credit};
-use super::outbound::{Outbound, Piece, SEGMENT_OVERHEAD, Shared};
+use super::outbound::{Batch, Outbound, SEGMENT_OVERHEAD};
+use super::shared::Shared;
 use crate::defect::Defect;
 use crate::wire::routed::{Body, Notice, Receipt, Route, Transfer, encode_routed_frame};
 use crate::{Error, Frame, Lane, Time};
@@ -55,7 +56,9 @@ impl Pair {
     }
 
     fn has_reliable_output(&self) -> bool {
-        self.outbound.has_queued_envelopes() || !self.inbound.notices.is_empty()
+        self.outbound.has_queued_envelopes()
+            || !self.inbound.notices.is_empty()
+            || !self.outbound.history.releases.is_empty()
     }
 
     pub fn has_control_output(&self) -> bool {
@@ -94,6 +97,10 @@ impl Pair {
                 self.outbound.remove_message(shared, sequence, Err(Error::PeerFinalized { rank: peer }));
             }
             Notice::Credit(credit) => self.outbound.raise_credit(shared, credit),
+            Notice::Retained(sequence, is_retained) => {
+                self.outbound.history.handle_answer(&mut shared.sent_history, sequence, is_retained)
+            }
+            Notice::Released(sequence) => self.inbound.release_copy(shared, sequence),
         }
     }
 
@@ -113,14 +120,15 @@ impl Pair {
         mut departure: Departure,
     ) -> (Frame, Route, Option<Time>) {
         let mut transfer = Transfer { receipts: std::mem::take(&mut self.receipts), ..Transfer::default() };
-        let mut pieces = Vec::new();
+        let mut batch = Batch::default();
         if self.flight.get_allowance(Lane::Control) > 0 {
             let notices = &mut self.inbound.notices;
+            notices.extend(self.outbound.history.releases.drain(..).map(Notice::Released));
             transfer.notices = notices.split_off(notices.len().saturating_sub(MAX_NOTICE_COUNT));
-            pieces = self.outbound.take_envelopes(CONTROL_FRAME_LENGTH);
+            batch = self.outbound.take_envelopes(shared, CONTROL_FRAME_LENGTH);
         }
-        departure.route.is_redundant = pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
-        self.build_frame(shared, departure, transfer, pieces)
+        departure.route.is_redundant = batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
+        self.build_frame(shared, departure, transfer, batch)
     }
 
     /// Builds a frame with at most `capacity` bytes of the backlog.
@@ -129,9 +137,10 @@ impl Pair {
         shared: &mut Shared,
         departure: Departure,
         capacity: u64,
+        may_compress: bool,
     ) -> (Frame, Option<Time>) {
-        let pieces = self.outbound.take_chunks(shared, capacity);
-        let (frame, _, deadline) = self.build_frame(shared, departure, Transfer::default(), pieces);
+        let batch = self.outbound.take_chunks(shared, capacity, may_compress);
+        let (frame, _, deadline) = self.build_frame(shared, departure, Transfer::default(), batch);
         (frame, deadline)
     }
 
@@ -140,9 +149,8 @@ impl Pair {
         shared: &mut Shared,
         Departure { now, mut route, link, expected_delay }: Departure,
         mut transfer: Transfer,
-        pieces: Vec<Piece>,
+        Batch { pieces, segments, payload, .. }: Batch,
     ) -> (Frame, Route, Option<Time>) {
-        let (segments, payload) = self.outbound.encode_pieces(shared, &pieces);
         transfer.segments = segments;
         if Defect::FreeEarly.is_active() {
             pieces.iter().for_each(|piece| self.outbound.acknowledge_piece(shared, piece.clone(), false));

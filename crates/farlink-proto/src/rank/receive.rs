@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use farlink_codec::compute_canonical_crc;
-
 use super::RankEngine;
 use super::inbound::{Inbound, get_envelope_limit, get_guaranteed_credit};
 use super::lifecycle::Phase;
 use super::matching::Match;
-use super::outbound::Shared;
 use super::pair::Pair;
-use crate::defect::Defect;
+use super::shared::Shared;
 use crate::wire::routed::{Body, Receipt, Route, Transfer, locate_chunks};
 use crate::{Frame, Time, WireError};
 
@@ -48,14 +45,8 @@ impl RankEngine {
         let ranges =
             locate_chunks(&transfer.segments, frame.payload.len()).ok_or(WireError("a chunk is out of bounds"))?;
         let segments = || transfer.segments.iter().zip(ranges.iter().map(|range| &frame.payload[range.clone()]));
-        for (segment, data) in segments() {
-            if let Some(chunk) = &segment.chunk
-                && chunk.crc != compute_canonical_crc(&segment.class.layout, chunk.offset, data, self.shared.byte_order)
-                && !(Defect::SkipChecksum.is_active() || Defect::ConvertTwice.is_active())
-            {
-                return Err(WireError("a chunk fails its CRC"));
-            }
-        }
+        let decoded = segments().map(|(segment, data)| pair.inbound.verify_chunk(&mut self.shared, segment, data));
+        let decoded = decoded.collect::<Result<Vec<_>, _>>()?;
 
         for receipt in &transfer.receipts {
             pair.handle_receipt(now, &mut self.shared, receipt);
@@ -64,13 +55,14 @@ impl RankEngine {
             pair.handle_notice(&mut self.shared, peer, *notice);
         }
         for segment in &transfer.segments {
-            pair.inbound.add_envelope(peer, segment);
+            pair.inbound.add_envelope(&mut self.shared, peer, segment);
         }
         self.offer_envelopes(peer);
 
         let pair = self.pairs.get_mut(&peer).expect("the pair was created above");
         let mut deferred = Vec::new();
-        for (segment, data) in segments() {
+        for ((segment, data), decoded) in segments().zip(&decoded) {
+            let data = decoded.as_ref().map_or(data, AsRef::as_ref);
             let offset = segment.chunk.as_ref().map_or(0, |chunk| chunk.offset);
             if !pair.inbound.accept_data(&mut self.shared, segment.sequence, offset, data) {
                 deferred.push(segment.sequence);

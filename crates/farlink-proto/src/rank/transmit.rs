@@ -14,6 +14,7 @@ use crate::{Cause, ConnectionId, Lane, Time, Verdict};
 const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
 /// The remainder of a grant below this length is not used.
 const MIN_GRANT_LENGTH: u32 = 1024;
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// An unreachable peer is reported after the verdicts that name a cause have had their turn.
 const UNREACHABLE_SLACK: Duration = VERDICT_SLACK.saturating_add(Duration::from_millis(500));
 
@@ -113,9 +114,10 @@ impl RankEngine {
     pub(super) fn fill_bulk_connection(&mut self, now: Time, link: usize, connection: ConnectionId) {
         while let Some(mut grant) = self.links[link].bulk.grants.pop_front() {
             let length = self.send_bulk_frame(now, link, connection, grant);
+            let min_remainder = MIN_GRANT_LENGTH.max(grant.length / 4);
             grant.length = length.map_or(0, |length| grant.length.saturating_sub(length));
             let bulk = &mut self.links[link].bulk;
-            if grant.length >= MIN_GRANT_LENGTH {
+            if grant.length >= min_remainder {
                 bulk.grants.push_front(grant);
                 return;
             }
@@ -139,7 +141,7 @@ impl RankEngine {
         let departure = self.create_departure(now, link, Lane::Bulk, peer, grant.expected_delay);
         let pair = self.pairs.get_mut(&peer)?;
         let capacity = grant.length.clamp(MIN_GRANT_LENGTH, MAX_PAYLOAD_LENGTH as u32);
-        let (frame, deadline) = pair.build_bulk_frame(&mut self.shared, departure, capacity.into());
+        let (frame, deadline) = pair.build_bulk_frame(&mut self.shared, departure, capacity.into(), grant.is_link_busy);
         let length = frame.get_length() as u32;
         self.table.send_frame(connection, frame);
         self.schedule_timeout(deadline);
@@ -165,6 +167,18 @@ impl RankEngine {
             };
             bulk.backlogs = demands;
             self.table.send_frame(connection, encode_hop_message(&report));
+        }
+    }
+
+    pub(super) fn run_history_timer(&mut self, now: Time) {
+        if now >= self.next_history_check_time {
+            self.next_history_check_time = now + HISTORY_CHECK_INTERVAL;
+            for peer in self.pairs.keys().copied().collect::<Vec<_>>() {
+                self.pairs
+                    .entry(peer)
+                    .and_modify(|pair| pair.outbound.history.release_stale_entries(now, &mut self.shared.sent_history));
+                self.schedule_pair(peer);
+            }
         }
     }
 

@@ -194,7 +194,8 @@ impl RelayEngine {
             let bulk = bulk.expect("a rank with demand has a bulk connection");
             bulk.grants.push_back(OpenGrant { site, length, deadline: now + GRANT_LIFETIME });
             self.grant_deadlines.push_back((now + GRANT_LIFETIME, rank));
-            let grant = Grant { site, length: length as u32, expected_delay };
+            let grant =
+                Grant { site, length: length as u32, expected_delay, is_link_busy: link.queued_bytes >= target / 8 };
             self.table.send_frame(bulk.connection, encode_hop_message(&RelayMessage::Grant(grant)));
         }
     }

@@ -145,7 +145,10 @@ fn convert_byte_order(frame: &mut Frame, byte_order: ByteOrder) -> Result<u64, W
     payload.as_mut().copy_from_slice(&frame.payload);
     let mut converted_length = 0;
     for (segment, range) in transfer.segments.iter().zip(ranges) {
-        if let Some(chunk) = segment.chunk.as_ref().filter(|_| segment.class.layout.get_uniform_width() != Some(1)) {
+        if let Some(chunk) = &segment.chunk
+            && chunk.encoding.is_none()
+            && segment.class.layout.get_uniform_width() != Some(1)
+        {
             converted_length += range.len() as u64;
             for _ in 0..=u8::from(Defect::ConvertTwice.is_active()) {
                 segment.class.layout.swap_bytes(chunk.offset, &mut payload.as_mut()[range.clone()]);

@@ -44,6 +44,8 @@ pub(crate) struct Grant {
     pub length: u32,
     /// The expected time from transmission to acknowledgment, with the relay's current queues.
     pub expected_delay: Duration,
+    /// Whether frames wait for the link. Otherwise the ranks are the bottleneck, and compression would cost time.
+    pub is_link_busy: bool,
 }
 
 /// The byte counts of one end of a connection.

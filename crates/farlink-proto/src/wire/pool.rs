@@ -32,6 +32,10 @@ impl PooledBuffer {
         Self { storage, length }
     }
 
+    pub fn truncate(&mut self, length: usize) {
+        self.length = self.length.min(length);
+    }
+
     pub fn into_bytes(self) -> Bytes {
         if self.length == 0 { Bytes::new() } else { Bytes::from_owner(self) }
     }

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Frame, Lane};
 
+/// The most message data in one frame, before compression.
+pub(crate) const MAX_DECODED_LENGTH: u64 = 2 << 20;
+
 /// The prefix of a routed frame's metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Route {
@@ -54,7 +57,7 @@ pub(crate) struct Receipt {
     pub deferred: Vec<u64>,
 }
 
-/// A statement of the receiver of messages, resent until it is acknowledged.
+/// A statement about messages, resent until it is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Notice {
     /// The deferred or synchronous message with this sequence number has matched a receive.
@@ -63,6 +66,10 @@ pub(crate) enum Notice {
     Rejected(u64),
     /// Envelopes below this sequence number may be sent.
     Credit(u64),
+    /// Whether the receiver holds a copy of this complete message, as its class asked.
+    Retained(u64, bool),
+    /// From the sender: the copy of this message is no longer needed.
+    Released(u64),
 }
 
 /// The envelope fields that consecutive messages usually have in common.
@@ -71,6 +78,8 @@ pub(crate) struct MessageClass {
     pub context: u64,
     pub layout: Layout,
     pub is_synchronous: bool,
+    /// Asks the receiver to keep a copy, from which later messages can be predicted.
+    pub is_retained: bool,
 }
 
 /// An envelope, with or without a range of the message's data. Any segment can be the first to arrive.
@@ -90,6 +99,15 @@ pub(crate) struct Chunk {
     /// Covers the little-endian form of the values.
     #[serde(with = "postcard::fixint::le")]
     pub crc: u32,
+    /// Present if the data is compressed. That form has no byte order, and the CRC covers the decoded values.
+    pub encoding: Option<Encoding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Encoding {
+    pub length: u32,
+    /// The sequence numbers of the retained messages that predict the chunk, newest first.
+    pub references: Vec<u64>,
 }
 
 impl Chunk {
@@ -100,7 +118,7 @@ impl Chunk {
 
 /// Returns the range of the payload that each segment has, or `None` if the segments and the payload disagree.
 pub(crate) fn locate_chunks(segments: &[Segment], payload_length: usize) -> Option<Vec<Range<usize>>> {
-    let mut end = 0;
+    let (mut end, mut decoded_length) = (0, 0);
     let mut ranges = Vec::with_capacity(segments.len());
     for segment in segments {
         let start = end;
@@ -108,11 +126,12 @@ pub(crate) fn locate_chunks(segments: &[Segment], payload_length: usize) -> Opti
             if chunk.length == 0 || chunk.get_range().end > segment.message_length {
                 return None;
             }
-            end += chunk.length as usize;
+            decoded_length += u64::from(chunk.length);
+            end += chunk.encoding.as_ref().map_or(chunk.length, |encoding| encoding.length) as usize;
         }
         ranges.push(start..end);
     }
-    (end == payload_length).then_some(ranges)
+    (end == payload_length && decoded_length <= MAX_DECODED_LENGTH).then_some(ranges)
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -170,6 +189,7 @@ mod tests {
                 context: u64::MAX - index / 500,
                 layout: Layout::primitive(8),
                 is_synchronous: false,
+                is_retained: false,
             },
             tag: 300,
             message_length: 8000,

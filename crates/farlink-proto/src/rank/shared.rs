@@ -1,0 +1,55 @@
+//! The state that all pairs of a rank share: budgets, scratch memory and output.
+
+use std::collections::VecDeque;
+
+use farlink_codec::ByteOrder;
+use farlink_codec::compression::{Decoder, Encoder};
+use farlink_config::Job;
+
+use super::api::{Error, RankEvent, RankStatistics};
+use super::history_pool::HistoryPool;
+
+/// A non-blocking send is copied at once up to this length. It also has priority over longer messages.
+pub(super) const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
+
+pub(super) struct Shared {
+    pub byte_order: ByteOrder,
+    pub send_budget: u64,
+    pub receive_budget: u64,
+    pub outstanding_send_count: usize,
+    /// The first failure of a send that had already completed.
+    pub late_error: Option<Error>,
+    pub events: VecDeque<RankEvent>,
+    pub statistics: RankStatistics,
+    /// Absent if compression is off.
+    pub encoder: Option<Encoder>,
+    pub encoded: Vec<u8>,
+    pub decoder: Decoder,
+    pub sent_history: HistoryPool,
+    pub received_history: HistoryPool,
+}
+
+impl Shared {
+    pub fn new(job: &Job, site: usize, byte_order: ByteOrder) -> Self {
+        let history_budget = job.get_compression_history(site) / 2;
+        Self {
+            byte_order,
+            send_budget: job.send_buffer,
+            receive_budget: job.receive_buffer,
+            outstanding_send_count: 0,
+            late_error: None,
+            events: VecDeque::new(),
+            statistics: RankStatistics::default(),
+            encoder: job.compression.then(Encoder::default),
+            encoded: Vec::new(),
+            decoder: Decoder::default(),
+            sent_history: HistoryPool::new(history_budget),
+            received_history: HistoryPool::new(history_budget),
+        }
+    }
+}
+
+/// Returns whether `length` more bytes fit a budget. Its last eighth is reserved for small messages.
+pub(super) fn fits_budget(budget: u64, used: u64, length: u64) -> bool {
+    used.saturating_add(length) <= if length <= SMALL_MESSAGE_LENGTH { budget } else { budget - budget / 8 }
+}
