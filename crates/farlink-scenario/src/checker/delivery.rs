@@ -3,6 +3,7 @@
 //! The `n`th successful receive of a channel, in posting order, must return the channel's `n`th message.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -12,6 +13,9 @@ use super::outages::Outages;
 use crate::history::{History, Operation, Outcome};
 use crate::report::Promise;
 use crate::scenario::Scenario;
+
+/// A message within a site that takes longer than this, while both ranks run, has waited for something else.
+const MAX_LOCAL_DELAY: Duration = Duration::from_secs(3);
 
 /// The messages of each channel, and which of them were received.
 #[derive(Default)]
@@ -145,6 +149,14 @@ impl<'a> Checker<'a, '_> {
             return;
         };
         self.check_contents(record, message, send);
+        if self.outages.get_site(source) == self.outages.get_site(record.rank) {
+            let pauses = &self.outages.get_pair(source, record.rank).possible;
+            let ready_time = send.begin.max(record.begin);
+            let deadline = pauses.find_gap_end(ready_time, MAX_LOCAL_DELAY + self.history.time_tolerance);
+            self.findings.check(Promise::LocalTraffic, time <= deadline, time, || {
+                format!("{record}, although both ranks were ready at {:.3} s", ready_time.as_secs_f64())
+            });
+        }
         if let Operation::Send { is_synchronous: true, .. } = send.operation {
             let holds = !send.has_succeeded() || record.begin <= send.get_end() + self.history.time_tolerance;
             self.findings

@@ -1,0 +1,207 @@
+//! The checker, on small written histories. Each rule has a history on both of its sides.
+//!
+//! Ranks 0 to 3 are at the first site, with relays 0 and 1. `failure_timeout` is 10 s.
+
+use std::time::Duration;
+
+use farlink_scenario::{
+    Event, EventKind, ExpectedOutcome, FailureCause, Fault, FaultRecord, History, LinkEffect, LinkKind, LinkScope,
+    Measurements, Operation, Outcome, Promise, Report, Scenario, Target, check_history,
+};
+
+const CUT: Fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::Cut };
+const LINK: FailureCause = FailureCause::Link(0, 1);
+
+struct Recording(History);
+
+impl Recording {
+    /// Creates a history in which every rank has joined.
+    fn new() -> Self {
+        let end = Duration::from_secs(100);
+        let mut recording =
+            Self(History { ranks: vec![Vec::new(); 8], end, has_exact_completion_order: true, ..History::default() });
+        for rank in 0..8 {
+            recording = recording.add_operation(rank, Operation::Join, 0.0, Some((0.0, Outcome::Done)));
+        }
+        recording
+    }
+
+    fn add_operation(
+        mut self,
+        rank: usize,
+        operation: Operation,
+        begin: f64,
+        completion: Option<(f64, Outcome)>,
+    ) -> Self {
+        let events = &mut self.0.ranks[rank];
+        let operation_id = events.len() as u64;
+        let create_event = |time, kind| Event { time: Duration::from_secs_f64(time), operation_id, kind };
+        events.push(create_event(begin, EventKind::Post(operation)));
+        events.extend(completion.map(|(end, outcome)| create_event(end, EventKind::Complete(outcome))));
+        events.sort_by_key(|event| event.time);
+        self
+    }
+
+    /// Adds a buffered send from rank 0 to rank 4 at 1 s.
+    fn add_send(self, tag: u32, digest: u64) -> Self {
+        let send = Operation::Send { destination: 4, context: 0, tag, length: 8, digest, is_synchronous: false };
+        self.add_operation(0, send, 1.0, Some((1.0, Outcome::Done)))
+    }
+
+    /// Adds a receive of rank 4 from rank 0, with any tag, at 1 s.
+    fn add_receive(self, tag: u32, digest: u64, end: f64) -> Self {
+        let receive = Operation::Receive { source: Some(0), context: 0, tag: None };
+        self.add_operation(4, receive, 1.0, Some((end, Outcome::Received { source: 0, tag, length: 8, digest })))
+    }
+
+    /// Adds a receive of rank 4, posted at 1 s, that fails.
+    fn add_failure(self, source: u32, cause: FailureCause, end: f64) -> Self {
+        let receive = Operation::Receive { source: Some(source), context: 0, tag: None };
+        self.add_operation(4, receive, 1.0, Some((end, Outcome::Failed { cause, message: String::new() })))
+    }
+
+    fn add_fault(mut self, fault: Fault, begin: f64, end: Option<f64>) -> Self {
+        let (begin, end) = (Duration::from_secs_f64(begin), end.map(Duration::from_secs_f64));
+        self.0.faults.push(FaultRecord { fault, label: String::new(), begin, end, hit_traffic: None });
+        self
+    }
+
+    #[track_caller]
+    fn assert_violations(self, expected: &[Promise]) {
+        let result = check_history(&Scenario { expect: ExpectedOutcome::Either, ..Scenario::default() }, &self.0);
+        let violated = result.verdicts.iter().filter(|verdict| verdict.violation_count > 0);
+        assert_eq!(violated.map(|verdict| verdict.promise).collect::<Vec<_>>(), expected, "{result:#?}");
+    }
+}
+
+#[test]
+fn messages_must_arrive_once_intact_and_in_order() {
+    let send_two = || Recording::new().add_send(0, 11).add_send(0, 12);
+    send_two().add_receive(0, 11, 2.0).add_receive(0, 12, 3.0).assert_violations(&[]);
+    send_two().add_receive(0, 11, 2.0).add_receive(0, 11, 3.0).assert_violations(&[Promise::Delivery]);
+    send_two().add_receive(0, 99, 2.0).assert_violations(&[Promise::Delivery]);
+    send_two().add_receive(0, 12, 2.0).assert_violations(&[Promise::Order]);
+    send_two().add_receive(0, 11, 3.0).add_receive(0, 12, 2.0).assert_violations(&[Promise::Order]);
+    Recording::new().add_receive(0, 11, 2.0).assert_violations(&[Promise::Delivery]);
+}
+
+#[test]
+fn another_tag_may_complete_first_but_not_match_first() {
+    let send_two = || Recording::new().add_send(0, 11).add_send(1, 12);
+    send_two().add_receive(0, 11, 3.0).add_receive(1, 12, 2.0).assert_violations(&[]);
+    send_two().add_receive(1, 12, 2.0).add_receive(0, 11, 3.0).assert_violations(&[Promise::Order]);
+}
+
+#[test]
+fn pending_operation_is_a_violation_unless_its_rank_is_dead() {
+    let receive = Operation::Receive { source: Some(0), context: 0, tag: None };
+    let add_hang = || Recording::new().add_send(0, 11).add_operation(4, receive.clone(), 1.0, None);
+    add_hang().assert_violations(&[Promise::Delivery]);
+    add_hang().add_fault(CUT, 1.0, None).assert_violations(&[Promise::ErrorsNeverHangs]);
+    add_hang().add_fault(Fault::Kill(Target::Rank(4)), 1.0, None).assert_violations(&[]);
+}
+
+#[test]
+fn error_requires_an_outage_longer_than_the_timeout() {
+    let fail_after_cut = |end| Recording::new().add_fault(CUT, 1.0, Some(end)).add_failure(0, LINK, 12.0);
+    fail_after_cut(11.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_after_cut(11.001).assert_violations(&[]);
+    Recording::new()
+        .add_fault(CUT, 1.0, None)
+        .add_failure(0, LINK, 10.9)
+        .assert_violations(&[Promise::NoSpuriousErrors]);
+}
+
+#[test]
+fn error_is_due_three_seconds_after_the_timeout() {
+    let cut = |end| Recording::new().add_fault(CUT, 1.0, end);
+    cut(None).add_failure(0, LINK, 14.0).assert_violations(&[]);
+    cut(None).add_failure(0, LINK, 14.001).assert_violations(&[Promise::ErrorsNeverHangs]);
+    cut(Some(14.0)).add_send(0, 11).add_receive(0, 11, 15.0).assert_violations(&[]);
+    cut(Some(14.001)).add_send(0, 11).add_receive(0, 11, 15.0).assert_violations(&[Promise::ErrorsNeverHangs]);
+}
+
+#[test]
+fn adjoining_outages_count_as_one() {
+    let fail_after_pause_and_cut = |cut_begin: f64| {
+        let recording = Recording::new().add_fault(Fault::Pause(Target::Rank(0)), 1.0, Some(7.0));
+        recording.add_fault(CUT, cut_begin, Some(cut_begin + 6.0)).add_failure(0, LINK, 13.0)
+    };
+    fail_after_pause_and_cut(7.1).assert_violations(&[]);
+    fail_after_pause_and_cut(9.0).assert_violations(&[Promise::NoSpuriousErrors]);
+}
+
+#[test]
+fn only_the_loss_of_every_gateway_is_a_cut() {
+    let kill_one = || Recording::new().add_fault(Fault::Kill(Target::Gateway(0)), 1.0, None).add_failure(0, LINK, 13.0);
+    kill_one().assert_violations(&[Promise::NoSpuriousErrors]);
+    kill_one().add_fault(Fault::Kill(Target::Relay(1)), 1.0, None).assert_violations(&[]);
+}
+
+#[test]
+fn error_must_name_the_failed_rank() {
+    let kill_rank = || Recording::new().add_fault(Fault::Kill(Target::Rank(0)), 1.0, None);
+    kill_rank().add_failure(0, FailureCause::Rank(0), 2.0).assert_violations(&[]);
+    kill_rank().add_failure(0, FailureCause::Rank(1), 2.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    kill_rank().add_failure(1, FailureCause::Rank(0), 2.0).assert_violations(&[Promise::NoSpuriousErrors]);
+}
+
+#[test]
+fn error_on_one_side_requires_an_error_on_the_other() {
+    let finalize_peer = |outcome| {
+        let recording = Recording::new().add_fault(CUT, 1.0, Some(13.0)).add_failure(0, LINK, 13.0);
+        recording.add_operation(0, Operation::Finalize, 1.0, Some((14.0, outcome)))
+    };
+    finalize_peer(Outcome::Failed { cause: LINK, message: String::new() }).assert_violations(&[]);
+    finalize_peer(Outcome::Done).assert_violations(&[Promise::ErrorsNeverHangs]);
+}
+
+#[test]
+fn cut_must_neither_fail_nor_delay_local_traffic() {
+    let cut = || Recording::new().add_fault(CUT, 1.0, None);
+    cut().add_failure(5, LINK, 13.0).assert_violations(&[Promise::LocalTraffic]);
+    let receive_locally = |end| {
+        let send = Operation::Send { destination: 4, context: 0, tag: 0, length: 8, digest: 1, is_synchronous: false };
+        let receive = Operation::Receive { source: Some(5), context: 0, tag: None };
+        let outcome = Outcome::Received { source: 5, tag: 0, length: 8, digest: 1 };
+        cut().add_operation(5, send, 2.0, Some((2.0, Outcome::Done))).add_operation(
+            4,
+            receive,
+            1.0,
+            Some((end, outcome)),
+        )
+    };
+    receive_locally(2.1).assert_violations(&[]);
+    receive_locally(13.0).assert_violations(&[Promise::LocalTraffic]);
+}
+
+#[test]
+fn relay_memory_is_bounded_by_its_budget_and_the_rank_count() {
+    let use_memory = |bytes| Recording(History { relay_memory: vec![bytes], ..Recording::new().0 });
+    use_memory((256 << 20) + 8 * (32 << 10)).assert_violations(&[]);
+    use_memory((256 << 20) + 8 * (32 << 10) + 1).assert_violations(&[Promise::BoundedMemory]);
+}
+
+#[test]
+fn outcome_must_be_the_expected_one() {
+    let has_passed = |expect, recording: Recording| {
+        check_history(&Scenario { expect, ..Scenario::default() }, &recording.0).has_passed()
+    };
+    let fail_rightly = || Recording::new().add_fault(CUT, 1.0, None).add_failure(0, LINK, 13.0);
+    assert!(
+        has_passed(ExpectedOutcome::Survives, Recording::new()) && has_passed(ExpectedOutcome::Fails, fail_rightly())
+    );
+    assert!(
+        !has_passed(ExpectedOutcome::Fails, Recording::new()) && !has_passed(ExpectedOutcome::Survives, fail_rightly())
+    );
+}
+
+#[test]
+fn fault_hits_traffic_only_while_a_message_is_in_flight() {
+    let mut recording = Recording::new().add_send(0, 11).add_receive(0, 11, 2.0);
+    for begin in [0.5, 1.5, 2.5] {
+        recording = recording.add_fault(CUT, begin, Some(begin + 0.1));
+    }
+    let report = Report::new(&Scenario::default(), LinkKind::Simulated, &recording.0, Measurements::default());
+    assert_eq!(report.faults.iter().map(|fault| fault.hit_traffic).collect::<Vec<_>>(), [false, true, false].map(Some));
+}

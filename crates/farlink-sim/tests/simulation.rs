@@ -1,0 +1,115 @@
+//! The production engines in virtual time.
+
+use std::path::Path;
+
+use farlink_scenario::{Promise, Report, Scenario};
+use farlink_sim::{generate_scenario, run_campaign, shrink_scenario, simulate_scenario};
+
+const SEED_COUNT: u64 = 2000;
+/// Counters of recovery paths. Each must be nonzero in some seed.
+const RECOVERY_COUNTERS: [&str; 19] = [
+    "network.half_open_segments",
+    "network.retransmission_timeouts",
+    "rank.corrupt_frames",
+    "rank.credit_waits",
+    "rank.deferred_messages",
+    "rank.dropped_frames",
+    "rank.duplicate_bytes",
+    "rank.lost_connections",
+    "rank.resent_bytes",
+    "relay.completed_drains",
+    "relay.converted_bytes",
+    "relay.corrupt_frames",
+    "relay.expired_grants",
+    "relay.replaced_connections",
+    "verdict.exited",
+    "verdict.isolated",
+    "verdict.link_down",
+    "verdict.revoked",
+    "verdict.silent",
+];
+
+#[track_caller]
+fn assert_passes(scenario: &Scenario) -> Report {
+    let report = simulate_scenario(scenario).unwrap();
+    assert_eq!(report.check.find_first_violation(), None, "{}", scenario.to_toml().unwrap());
+    report
+}
+
+/// Returns a scenario in which `fault` begins while messages are in flight, and some are sent after it has ended.
+fn create_outage(timeout_milliseconds: u64, fault: &str, duration_milliseconds: u64, expect: &str) -> Scenario {
+    let text = format!(
+        r#"failure_timeout = "{timeout_milliseconds}ms"
+        expect = "{expect}"
+        link = {{ rate = "100 Mbps" }}
+        operations = {{ messages = 200, duration = "{}ms" }}
+        fault = [{{ {fault}, at = "500ms", random_delay = "1s", duration = "{duration_milliseconds}ms" }}]"#,
+        timeout_milliseconds + 6000
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+#[test]
+fn generated_seeds_keep_every_promise_and_reach_every_recovery_path() {
+    let campaign = run_campaign(0..SEED_COUNT, generate_scenario, |_| {}).unwrap();
+    assert_eq!((campaign.seed_count, campaign.failures), (SEED_COUNT, Vec::new()));
+    for name in RECOVERY_COUNTERS {
+        assert!(campaign.coverage.get(name).is_some_and(|seed_count| *seed_count > 0), "no seed reached {name}");
+    }
+}
+
+#[test]
+fn outage_survives_below_the_timeout_and_fails_beyond_its_slack() {
+    let faults = [
+        r#"action = "cut""#,
+        r#"action = "cut", from = "ocean", to = "atmosphere""#,
+        r#"action = "kill", gateway = "ocean""#,
+        r#"action = "pause", relay = "all""#,
+        r#"action = "pause", rank = 0"#,
+        r#"action = "pause", node = 5"#,
+    ];
+    for (fault, seed) in faults.into_iter().flat_map(|fault| (0..3).map(move |seed| (fault, seed))) {
+        assert_passes(&Scenario { seed, ..create_outage(3000, fault, 2999, "survives") });
+        assert_passes(&Scenario { seed, ..create_outage(3000, fault, 6001, "fails") });
+    }
+}
+
+#[test]
+fn cut_has_the_same_thresholds_at_the_default_timeout_of_ten_minutes() {
+    assert_passes(&create_outage(600_000, r#"action = "cut""#, 599_999, "survives"));
+    assert_passes(&create_outage(600_000, r#"action = "cut""#, 603_001, "fails"));
+}
+
+#[test]
+fn scenario_files_pass_in_virtual_time() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
+    assert!(!paths.is_empty());
+    for path in paths {
+        assert_passes(&Scenario::load(&path).unwrap());
+    }
+}
+
+#[test]
+fn saved_scenario_replays_the_same_trace_and_other_seeds_do_not() {
+    let mut hashes = std::collections::BTreeSet::new();
+    for seed in 0..20 {
+        let scenario = generate_scenario(seed);
+        let report = simulate_scenario(&scenario).unwrap();
+        assert_eq!(simulate_scenario(&Scenario::parse(&scenario.to_toml().unwrap()).unwrap()).unwrap(), report);
+        assert!(hashes.insert(report.trace_hash.unwrap()));
+    }
+}
+
+#[test]
+fn shrinking_keeps_only_the_fault_that_causes_the_failure() {
+    let text = r#"failure_timeout = "1s"
+        link = { rate = "100 Mbps" }
+        operations = { messages = 64, wildcard = 0.5 }
+        fault = [{ action = "pause", relay = "ocean-1" }, { action = "cut" }, { action = "loss", probability = 0.01 }]"#;
+    let scenario = Scenario::parse(text).unwrap();
+    let shrunk = shrink_scenario(&scenario, Promise::ExpectedOutcome);
+    assert!(!simulate_scenario(&shrunk).unwrap().check.has_passed());
+    assert_eq!((&shrunk.faults[..], shrunk.get_world_size()), (&scenario.faults[1..2], 2));
+}
