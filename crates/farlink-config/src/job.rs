@@ -29,6 +29,8 @@ pub struct Job {
     pub compression: bool,
     /// The bytes of earlier messages that one rank may keep for compression. See [`Job::get_compression_history`].
     pub compression_history: Option<u64>,
+    /// The protocol of the bulk connections between relays.
+    pub bulk_transport: BulkTransport,
     /// The number of a signal that an MPI rank raises before a fatal wide-area error, to trigger a checkpoint.
     pub abort_signal: Option<i32>,
     /// The time between `abort_signal` and the abort.
@@ -41,6 +43,17 @@ pub struct Job {
     pub links: Vec<Link>,
     /// The sensors whose alarms drain relays.
     pub sensors: Vec<Sensor>,
+}
+
+/// The protocol of the bulk connections between relays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum BulkTransport {
+    /// The kernel's TCP, with TLS.
+    #[default]
+    Tcp,
+    /// QUIC on the UDP port of `wan_address`.
+    Udp,
 }
 
 /// One cluster.
@@ -118,6 +131,7 @@ impl Job {
             receive_buffer: 128 << 20,
             compression: true,
             compression_history: None,
+            bulk_transport: BulkTransport::default(),
             abort_signal: None,
             abort_grace_period: Duration::from_mins(1),
             sites: Vec::new(),
@@ -199,10 +213,10 @@ impl Job {
         self.links.iter().find(|link| link.sites == [site, other_site] || link.sites == [other_site, site])?.max_rate
     }
 
-    /// Returns a hash of what all processes must agree on: the name, `failure_timeout`, the sites with their rank
-    /// counts, and the relay names. Addresses and paths may differ between the sites' copies of the file.
+    /// Returns a hash of what all processes must agree on: the name, `failure_timeout`, `bulk_transport`, the sites
+    /// with their rank counts, and the relay names. Addresses and paths may differ between the copies of the file.
     pub fn compute_digest(&self) -> u64 {
-        let mut text = format!("{}\n{}", self.name, self.failure_timeout.as_nanos());
+        let mut text = format!("{}\n{} {:?}", self.name, self.failure_timeout.as_nanos(), self.bulk_transport);
         for site in &self.sites {
             text += &format!("\n{} {}", site.name, site.ranks.len());
             text.extend(self.relays[site.relays.clone()].iter().flat_map(|relay| [" ", &relay.name]));

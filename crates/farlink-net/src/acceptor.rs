@@ -10,13 +10,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farlink_proto::Engine;
-use mio::net::TcpStream;
+use mio::event::Source;
 use mio::{Events, Interest, Poll, Token, Waker};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Transport};
 use crate::shared::{Command, Shared, WAKER_TOKEN};
+use crate::socket::ListenSocket;
 use crate::stream::{FrameStream, Input, Scratch};
-use crate::{ConnectionError, Listener, socket};
+use crate::tcp::TcpTransport;
+use crate::{ConnectionError, Listener};
 
 /// The most unauthenticated connections of one listener. Further ones wait in the kernel's backlog.
 pub const MAX_HANDSHAKE_COUNT: usize = 256;
@@ -67,7 +69,11 @@ impl<E: Engine> Acceptor<E> {
         let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
         let mut ports = Vec::new();
         for mut listener in listeners {
-            poll.registry().register(&mut listener.socket, Token(ports.len()), Interest::READABLE)?;
+            let source: &mut dyn Source = match &mut listener.socket {
+                ListenSocket::Tcp(listener) => listener,
+                ListenSocket::Udp(listener) => &mut listener.socket,
+            };
+            poll.registry().register(source, Token(ports.len()), Interest::READABLE)?;
             ports.push(Port { listener, accept_time: None, handshakes: BTreeMap::new() });
         }
         Ok((Self { shared, poll, next_token: ports.len(), ports, scratch: Scratch::default() }, waker))
@@ -105,9 +111,27 @@ impl<E: Engine> Acceptor<E> {
             if port.accept_time.is_none_or(|time| time > now) || port.handshakes.len() >= MAX_HANDSHAKE_COUNT {
                 return;
             }
-            match port.listener.socket.accept() {
-                Ok((socket, peer)) => {
-                    if let Err(error) = self.start_handshake(port_index, socket, peer) {
+            let credentials = &self.shared.credentials;
+            let result = match &port.listener.socket {
+                ListenSocket::Tcp(listener) => listener.accept().map(|(socket, peer)| {
+                    let stream = FrameStream::start_server(socket, credentials);
+                    Some((peer, stream.map(|stream| Box::new(TcpTransport::new(stream)) as Box<dyn Transport>)))
+                }),
+                ListenSocket::Udp(listener) => listener.receive_initial(&mut self.scratch).map(|initial| {
+                    let is_new = |peer| port.handshakes.values().all(|handshake| handshake.peer != peer);
+                    let initial = initial.filter(|initial| is_new(initial.peer))?;
+                    Some((
+                        initial.peer,
+                        initial.accept_connection(credentials).map(|transport| Box::new(transport) as _),
+                    ))
+                }),
+            };
+            match result {
+                Ok(None) => {}
+                Ok(Some((peer, transport))) => {
+                    if let Err(error) =
+                        transport.and_then(|transport| self.start_handshake(port_index, transport, peer))
+                    {
                         self.report_failure(peer, &error);
                     }
                 }
@@ -125,15 +149,14 @@ impl<E: Engine> Acceptor<E> {
     fn start_handshake(
         &mut self,
         port_index: usize,
-        mut socket: TcpStream,
+        mut transport: Box<dyn Transport>,
         peer: SocketAddr,
     ) -> Result<(), ConnectionError> {
         let token = Token(self.next_token);
         self.next_token += 1;
-        self.poll.registry().register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        transport.register_sources(self.poll.registry(), token)?;
         let port = &mut self.ports[port_index];
-        let stream = FrameStream::start_server(socket, &self.shared.credentials)?;
-        let connection = Box::new(Connection::new(stream, port.listener.network));
+        let connection = Box::new(Connection::new(transport, port.listener.network));
         port.handshakes.insert(token, Handshake { connection, peer, start_time: Instant::now() });
         Ok(())
     }
@@ -141,19 +164,19 @@ impl<E: Engine> Acceptor<E> {
     fn continue_handshake(&mut self, port_index: usize, event: &mio::event::Event) {
         let Some(mut handshake) = self.ports[port_index].handshakes.remove(&event.token()) else { return };
         let connection = &mut handshake.connection;
-        connection.record_event(event);
+        connection.transport.record_event(event);
         let mut input = Input::default();
-        while connection.is_ready() && !connection.stream.is_authenticated() {
-            if let Err(error) = connection.transfer_records(&mut self.scratch, &mut input) {
+        while connection.is_ready() && !connection.transport.is_authenticated() {
+            if let Err(error) = connection.transport.transfer_records(&mut self.scratch, &mut input) {
                 return self.report_failure(handshake.peer, &error);
             }
         }
-        if !connection.stream.is_authenticated() {
+        if !connection.transport.is_authenticated() {
             self.ports[port_index].handshakes.insert(event.token(), handshake);
             return;
         }
-        let _ = self.poll.registry().deregister(&mut connection.stream.socket);
-        let (network, segment_size) = (connection.network, socket::get_segment_size(&connection.stream.socket));
+        connection.transport.deregister_sources(self.poll.registry());
+        let (network, segment_size) = (connection.network, connection.transport.get_segment_size());
         self.shared.access_state(None, |state, now| {
             let id = state.engine.handle_accepted(now, network, segment_size);
             state.assign_worker(id, network, None);

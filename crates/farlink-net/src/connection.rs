@@ -1,17 +1,55 @@
-//! One non-blocking connection and its readiness.
+//! One non-blocking connection, over TCP or QUIC.
 
+use std::io;
 use std::net::SocketAddr;
 
 use farlink_config::Address;
 use farlink_proto::{Frame, Lane, Network};
 use mio::event::Event;
-use mio::net::TcpStream;
+use mio::{Registry, Token};
 
-use crate::stream::{FrameStream, Input, Scratch};
-use crate::{ConnectionError, socket};
+use crate::ConnectionError;
+use crate::stream::{Input, Scratch};
+
+/// An authenticated, ordered and reliable stream of frames, with its readiness.
+pub(crate) trait Transport: Send {
+    /// Subscribes to edge-triggered events.
+    fn register_sources(&mut self, registry: &Registry, token: Token) -> io::Result<()>;
+
+    fn deregister_sources(&mut self, registry: &Registry);
+
+    fn record_event(&mut self, event: &Event);
+
+    fn tune_for_lane(&mut self, _network: Network, _lane: Lane) {}
+
+    /// Discards the transport's own estimate of the rate, if it has one.
+    fn restart_congestion_control(&mut self) {}
+
+    fn is_authenticated(&self) -> bool;
+
+    /// Returns the stream bytes in one full packet.
+    fn get_segment_size(&self) -> Option<u32>;
+
+    /// Whether `transfer_records` can make progress without another event.
+    fn can_transfer(&self) -> bool;
+
+    /// Whether `write_frames` would start to transmit at once.
+    fn can_write(&self) -> bool;
+
+    /// Whether closing now would lose frames that were written.
+    fn has_unsent_records(&self) -> bool;
+
+    /// Reads a bounded amount into `input`, then writes records that were kept.
+    fn transfer_records(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError>;
+
+    fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError>;
+
+    /// Makes the close discard unsent bytes, where it would not by itself.
+    fn reset_on_close(&mut self) {}
+}
 
 pub(crate) struct Connection {
-    pub stream: FrameStream<TcpStream>,
+    pub transport: Box<dyn Transport>,
     pub network: Network,
     /// Unknown for an accepted connection until the engine classifies it.
     pub lane: Option<Lane>,
@@ -21,83 +59,28 @@ pub(crate) struct Connection {
     pub may_have_frame: bool,
     /// Whether the connection is in its worker's ready queue.
     pub is_queued: bool,
-    is_readable: bool,
-    is_writable: bool,
-    /// Whether the end of the stream is pending. It raises no further event, so a short read must not stop reading.
-    is_ending: bool,
 }
 
 impl Connection {
-    pub fn new(stream: FrameStream<TcpStream>, network: Network) -> Self {
-        Self {
-            stream,
-            network,
-            lane: None,
-            dial: None,
-            may_have_frame: true,
-            is_queued: false,
-            is_readable: false,
-            is_writable: false,
-            is_ending: false,
-        }
+    pub fn new(transport: Box<dyn Transport>, network: Network) -> Self {
+        Self { transport, network, lane: None, dial: None, may_have_frame: true, is_queued: false }
     }
 
     pub fn set_lane(&mut self, lane: Lane) {
         self.lane = Some(lane);
-        socket::tune_for_lane(&self.stream.socket, self.network, lane);
-    }
-
-    pub fn record_event(&mut self, event: &Event) {
-        self.is_ending |= event.is_read_closed() || event.is_error();
-        self.is_readable |= event.is_readable() || self.is_ending;
-        self.is_writable |= event.is_writable();
+        self.transport.tune_for_lane(self.network, lane);
     }
 
     /// Whether the connection can make progress without another event.
     pub fn is_ready(&self) -> bool {
-        self.is_readable || (self.is_writable && self.stream.has_unsent_records()) || self.can_send_frame()
+        self.transport.can_transfer() || self.can_send_frame()
     }
 
     pub fn can_send_frame(&self) -> bool {
-        self.may_have_frame && self.is_writable && self.stream.is_authenticated() && !self.stream.has_unsent_records()
+        self.may_have_frame && self.transport.is_authenticated() && self.transport.can_write()
     }
 
     pub fn has_pending_output(&self) -> bool {
-        self.stream.is_authenticated() && (self.may_have_frame || self.stream.has_unsent_records())
-    }
-
-    /// Reads once if the socket is readable, then writes records that were kept.
-    pub fn transfer_records(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError> {
-        if self.is_readable {
-            // On Linux, a short read from a stream socket shows that it is empty (epoll(7)).
-            self.is_readable = self.stream.read_frames(scratch, input)? || self.is_ending;
-        }
-        if self.is_writable && self.stream.has_unsent_records() {
-            let result = self.stream.flush_records();
-            self.finish_write(result.map_err(Into::into))?;
-        }
-        Ok(())
-    }
-
-    pub fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
-        let result = self.stream.write_frames(scratch, frames);
-        self.finish_write(result)
-    }
-
-    fn finish_write(&mut self, result: Result<(), ConnectionError>) -> Result<(), ConnectionError> {
-        use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
-        match result {
-            // The peer's last frames may still be unread, so the end of input closes the connection.
-            Err(ConnectionError::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
-                (self.is_writable, self.is_readable, self.is_ending) = (false, true, true);
-                Ok(())
-            }
-            result => {
-                // A complete write does not show that a bulk socket is below its limit of unsent bytes.
-                self.is_writable = !self.stream.has_unsent_records()
-                    && (self.lane != Some(Lane::Bulk) || socket::is_writable(&self.stream.socket));
-                result
-            }
-        }
+        self.transport.is_authenticated() && (self.may_have_frame || self.transport.has_unsent_records())
     }
 }

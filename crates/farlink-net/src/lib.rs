@@ -17,10 +17,12 @@ mod connection;
 mod credentials;
 mod driver;
 mod operator;
+mod quic;
 mod resolver;
 mod shared;
 mod socket;
 mod stream;
+mod tcp;
 mod tls;
 mod worker;
 

@@ -128,7 +128,7 @@ impl<E: Engine> State<E> {
 pub(crate) struct Shared<E> {
     pub credentials: Credentials,
     pub resolver: Resolver,
-    job: Arc<Job>,
+    pub job: Arc<Job>,
     state: Mutex<State<E>>,
     wakers: Vec<Waker>,
     /// A `timerfd`, because pacing needs a finer resolution than the milliseconds of `epoll_wait`, and because any

@@ -8,6 +8,8 @@ use mio::net::{TcpListener, TcpStream};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::quic::QuicListener;
+
 /// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
 /// most one chunk and a half.
 const BULK_UNSENT_LIMIT: u32 = 256 << 10;
@@ -18,8 +20,14 @@ const LISTEN_BACKLOG: i32 = 65535;
 /// A bound socket on which a driver accepts connections.
 #[derive(Debug)]
 pub struct Listener {
-    pub(crate) socket: TcpListener,
+    pub(crate) socket: ListenSocket,
     pub(crate) network: Network,
+}
+
+#[derive(Debug)]
+pub(crate) enum ListenSocket {
+    Tcp(TcpListener),
+    Udp(QuicListener),
 }
 
 impl Listener {
@@ -29,12 +37,20 @@ impl Listener {
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
-        Ok(Self { socket: TcpListener::from_std(socket.into()), network })
+        Ok(Self { socket: ListenSocket::Tcp(TcpListener::from_std(socket.into())), network })
+    }
+
+    /// Binds the UDP port of `address`, for QUIC connections.
+    pub fn bind_udp_address(address: SocketAddr, network: Network) -> io::Result<Self> {
+        Ok(Self { socket: ListenSocket::Udp(QuicListener::bind_address(address)?), network })
     }
 
     /// Returns the bound address.
     pub fn get_address(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        match &self.socket {
+            ListenSocket::Tcp(listener) => listener.local_addr(),
+            ListenSocket::Udp(listener) => listener.socket.local_addr(),
+        }
     }
 }
 

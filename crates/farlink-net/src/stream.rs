@@ -13,7 +13,9 @@ const READ_SIZE: usize = 288 << 10;
 
 /// The buffers that all streams of one thread share.
 pub(crate) struct Scratch {
-    input: Box<[u8]>,
+    pub input: Box<[u8]>,
+    /// One batch of QUIC datagrams.
+    pub datagrams: Vec<u8>,
     /// Short pieces of plaintext, collected into common records.
     plaintext: Vec<u8>,
     output: RecordBuffer,
@@ -21,7 +23,12 @@ pub(crate) struct Scratch {
 
 impl Default for Scratch {
     fn default() -> Self {
-        Self { input: vec![0; READ_SIZE].into(), plaintext: Vec::new(), output: RecordBuffer::default() }
+        Self {
+            input: vec![0; READ_SIZE].into(),
+            datagrams: Vec::new(),
+            plaintext: Vec::new(),
+            output: RecordBuffer::default(),
+        }
     }
 }
 

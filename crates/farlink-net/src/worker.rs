@@ -5,14 +5,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use farlink_proto::{CloseReason, ConnectionId, Engine, Frame, Lane, Time};
-use mio::{Events, Interest, Poll, Token};
+use farlink_config::BulkTransport;
+use farlink_proto::{CloseReason, ConnectionId, Engine, Frame, Lane, Network, Time};
+use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Transport};
 use crate::shared::{Command, Shared, State, TIMER_TOKEN, Target};
 use crate::stream::{FrameStream, Input, Scratch};
-use crate::{ConnectionError, socket};
+use crate::tcp::TcpTransport;
+use crate::{ConnectionError, quic, socket};
 
 /// Frames are collected into one write until they reach this size.
 const WRITE_BATCH_SIZE: usize = 64 << 10;
@@ -63,7 +65,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
             }
             for event in &events {
                 self.update_connection(ConnectionId(event.token().0 as u64), |connection| {
-                    connection.record_event(event)
+                    connection.transport.record_event(event)
                 });
             }
             std::mem::swap(&mut round, &mut self.ready_queue);
@@ -112,11 +114,11 @@ impl<E: Engine + Send + 'static> Worker<E> {
             Command::Classify(id, lane) => self.classify_connection(id, lane),
             Command::Wake(id) => self.update_connection(id, |connection| connection.may_have_frame = true),
             Command::RestartCongestionControl(id) => {
-                self.update_connection(id, |connection| socket::restart_congestion_control(&connection.stream.socket))
+                self.update_connection(id, |connection| connection.transport.restart_congestion_control())
             }
             Command::Close(id) => {
-                if let Some(connection) = self.remove_connection(id) {
-                    socket::reset_on_close(&connection.stream.socket);
+                if let Some(mut connection) = self.remove_connection(id) {
+                    connection.transport.reset_on_close();
                 }
             }
             Command::Stop(deadline) => self.stop_deadline = Some(deadline),
@@ -124,17 +126,19 @@ impl<E: Engine + Send + 'static> Worker<E> {
     }
 
     fn dial_address(&self, target: &Target, address: SocketAddr) -> Result<Box<Connection>, ConnectionError> {
-        let stream = FrameStream::start_client(socket::start_connect(address)?, &self.shared.credentials)?;
-        let mut connection = Box::new(Connection::new(stream, target.network));
+        let credentials = &self.shared.credentials;
+        let transport: Box<dyn Transport> = match (target.network, target.lane, self.shared.job.bulk_transport) {
+            (Network::Wan, Lane::Bulk, BulkTransport::Udp) => Box::new(quic::dial_address(address, credentials)?),
+            _ => Box::new(TcpTransport::new(FrameStream::start_client(socket::start_connect(address)?, credentials)?)),
+        };
+        let mut connection = Box::new(Connection::new(transport, target.network));
         connection.set_lane(target.lane);
         connection.dial = Some((target.name.clone(), address));
         Ok(connection)
     }
 
     fn adopt_connection(&mut self, id: ConnectionId, mut connection: Box<Connection>) {
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        if let Err(error) = self.poll.registry().register(&mut connection.stream.socket, Token(id.0 as usize), interest)
-        {
+        if let Err(error) = connection.transport.register_sources(self.poll.registry(), Token(id.0 as usize)) {
             return self.close_connection(id, error.into());
         }
         self.connections.insert(id, connection);
@@ -159,7 +163,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         let mut connection = self.connections.remove(&id)?;
         // Closing would not deregister a descriptor that a forked child still holds.
-        let _ = self.poll.registry().deregister(&mut connection.stream.socket);
+        connection.transport.deregister_sources(self.poll.registry());
         if let Some((name, address)) = &connection.dial {
             self.shared.resolver.report_failure(name, *address);
         }
@@ -182,9 +186,9 @@ impl<E: Engine + Send + 'static> Worker<E> {
     fn transfer_frames(&mut self, id: ConnectionId) -> Result<(), ConnectionError> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         let mut input = Input::default();
-        let result = connection.transfer_records(&mut self.scratch, &mut input);
-        let is_new = connection.stream.is_authenticated() && connection.dial.take().is_some();
-        let segment_size = is_new.then(|| socket::get_segment_size(&connection.stream.socket));
+        let result = connection.transport.transfer_records(&mut self.scratch, &mut input);
+        let is_new = connection.transport.is_authenticated() && connection.dial.take().is_some();
+        let segment_size = is_new.then(|| connection.transport.get_segment_size());
         let can_send = result.is_ok() && connection.can_send_frame();
         if is_new || input.byte_count > 0 || can_send {
             self.shared.access_state(Some(self.index), |state, now| {
@@ -202,7 +206,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
         if self.outgoing_frames.is_empty() {
             return result;
         }
-        let result = connection.write_frames(&mut self.scratch, &self.outgoing_frames);
+        let result = connection.transport.write_frames(&mut self.scratch, &self.outgoing_frames);
         self.outgoing_frames.clear();
         result
     }

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use farlink_config::{Address, Job, Secret};
+use farlink_config::{Address, BulkTransport, Job, Secret};
 use farlink_net::{Driver, DriverOptions, Listener, MAX_HANDSHAKE_COUNT};
 use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, Lane, Network, OperatorRequest, Time};
 
@@ -290,4 +290,67 @@ fn port_can_be_bound_again_while_old_connections_linger() {
     wait_for_engine(&server, |engine| engine.established.len() == 1);
     drop(server);
     Listener::bind_address(address, Network::Wan).unwrap();
+}
+
+mod quic {
+    use super::*;
+
+    fn start_udp_server(address: &str) -> (Driver<ScriptedEngine>, SocketAddr) {
+        let listener = Listener::bind_udp_address(address.parse().unwrap(), Network::Wan).unwrap();
+        let address = listener.get_address().unwrap();
+        let options =
+            DriverOptions { bulk_worker_count: 2, listeners: vec![listener], ..create_options(address.into(), 1) };
+        let engine = ScriptedEngine { is_echoing: true, ..Default::default() };
+        (Driver::start(engine, options, |_, _| ()).unwrap(), address)
+    }
+
+    fn start_udp_client(address: SocketAddr, secret: u8) -> Driver<ScriptedEngine> {
+        let mut options = create_options(address.into(), secret);
+        Arc::make_mut(&mut options.job).bulk_transport = BulkTransport::Udp;
+        let mut engine = ScriptedEngine::default();
+        engine.dial_relay(ConnectionId(0), Lane::Bulk);
+        Driver::start(engine, options, |_, _| ()).unwrap()
+    }
+
+    /// No engine paces these frames, so the receive buffers overflow and QUIC retransmits.
+    #[test]
+    fn frames_return_intact_and_in_order_on_every_connection() {
+        let (_server, address) = start_udp_server("127.0.0.1:0");
+        let client = start_udp_client(address, 1);
+        let expected: BTreeMap<_, _> = (0..4).map(|id| (ConnectionId(id), create_frames(id as usize, 60))).collect();
+        client.with_engine(|engine, _| {
+            (1..4).for_each(|id| engine.dial_relay(ConnectionId(id), Lane::Bulk));
+            expected.iter().for_each(|(id, frames)| engine.send_frames(*id, frames.clone()));
+        });
+        wait_for_engine(&client, |engine| engine.count_received_frames() == 4 * 60 || !engine.closed.is_empty());
+        client.with_engine(|engine, _| {
+            assert_eq!(engine.closed, []);
+            assert!(engine.received == expected);
+            assert_eq!(engine.received_byte_count, expected.values().flatten().map(Frame::get_length).sum::<usize>());
+        });
+    }
+
+    #[test]
+    fn wildcard_listener_answers_from_the_dialed_address_and_reports_a_close() {
+        let (server, address) = start_udp_server("0.0.0.0:0");
+        let client = start_udp_client(([127, 0, 0, 2], address.port()).into(), 1);
+        wait_for_engine(&server, |engine| engine.established.len() == 1);
+        server.with_engine(|engine, _| engine.actions.push_back(Action::Close(ConnectionId(0))));
+        wait_for_engine(&client, |engine| matches!(engine.closed[..], [(ConnectionId(0), CloseReason::Transport(_))]));
+    }
+
+    #[test]
+    fn neither_garbage_nor_a_wrong_secret_reaches_the_engine() {
+        let (server, address) = start_udp_server("127.0.0.1:0");
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for datagram in [&[][..], &[0xc0; 10], &[0x40; 1200], &[0xc0; 1200]] {
+            socket.send_to(datagram, address).unwrap();
+        }
+        let client = start_udp_client(address, 2);
+        wait_for_engine(&client, |engine| engine.closed == [(ConnectionId(0), CloseReason::Authentication)]);
+        wait_until(|| server.get_accept_statistics().authentication_failures >= 1);
+        assert_eq!(server.with_engine(|engine, _| engine.established.len()), 0);
+        socket.set_nonblocking(true).unwrap();
+        assert_eq!(socket.recv(&mut [0; 1500]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    }
 }

@@ -1,6 +1,6 @@
 //! The limit on open files.
 
-use farlink_config::Job;
+use farlink_config::{BulkTransport, Job};
 use rustix::process::{Resource, Rlimit};
 
 /// A control and a bulk connection.
@@ -14,9 +14,14 @@ const FIXED_DESCRIPTOR_COUNT: u64 = 64;
 pub fn count_required_descriptors(job: &Job, relay: usize) -> u64 {
     let site = &job.sites[job.relays[relay].site];
     let peer_count = (job.relays.len() - site.relays.len()) as u64;
+    // A QUIC connection has a socket and a timer, and its handshakes have a listener of their own.
+    let (peer_factor, handshake_factor) = match job.bulk_transport {
+        BulkTransport::Tcp => (1, 2),
+        BulkTransport::Udp => (2, 4),
+    };
     DESCRIPTORS_PER_RANK * site.ranks.len() as u64
-        + DESCRIPTORS_PER_PEER * peer_count
-        + 2 * farlink_net::MAX_HANDSHAKE_COUNT as u64
+        + peer_factor * DESCRIPTORS_PER_PEER * peer_count
+        + handshake_factor * farlink_net::MAX_HANDSHAKE_COUNT as u64
         + FIXED_DESCRIPTOR_COUNT
 }
 

@@ -15,7 +15,7 @@ const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Binds the relay's address on `network`: every address of a host name that belongs to this machine.
-pub(crate) fn bind_listeners(relay: &Relay, network: Network) -> Result<Vec<Listener>, StartError> {
+pub(crate) fn bind_listeners(relay: &Relay, network: Network, binds_udp: bool) -> Result<Vec<Listener>, StartError> {
     let (side, name, is_explicit) = match network {
         Network::Lan => ("lan", relay.get_lan_listen_address(), relay.lan_listen.is_some()),
         Network::Wan => ("wan", relay.get_wan_listen_address(), relay.wan_listen.is_some()),
@@ -43,7 +43,13 @@ pub(crate) fn bind_listeners(relay: &Relay, network: Network) -> Result<Vec<List
         }
         result => result,
     };
-    result.map_err(create_error)
+    let mut listeners = result.map_err(create_error)?;
+    if binds_udp {
+        let udp_listeners: io::Result<Vec<_>> =
+            listeners.iter().map(|listener| Listener::bind_udp_address(listener.get_address()?, network)).collect();
+        listeners.extend(udp_listeners.map_err(create_error)?);
+    }
+    Ok(listeners)
 }
 
 fn is_foreign_address(error: &io::Error) -> bool {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
-use farlink_config::{Address, Job, Secret};
+use farlink_config::{Address, BulkTransport, Job, Secret};
 use farlink_net::{Driver, DriverOptions};
 use farlink_proto::{DrainState, Network, RelayEngine};
 use parking_lot::Mutex;
@@ -72,8 +72,8 @@ impl Relay {
     pub fn start(job: Arc<Job>, index: usize, secret: &Secret, options: RelayOptions) -> Result<Arc<Self>, StartError> {
         DescriptorLimit::raise_limit(&job, index)?;
         let settings = &job.relays[index];
-        let mut listeners = bind_listeners(settings, Network::Lan)?;
-        listeners.extend(bind_listeners(settings, Network::Wan)?);
+        let mut listeners = bind_listeners(settings, Network::Lan, false)?;
+        listeners.extend(bind_listeners(settings, Network::Wan, job.bulk_transport == BulkTransport::Udp)?);
         let metrics_listener = (options.metrics_address)
             .map(|address| TcpListener::bind(address).map_err(|error| StartError::Metrics(address, error)))
             .transpose()?;

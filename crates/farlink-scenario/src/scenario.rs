@@ -51,6 +51,10 @@ pub struct Scenario {
     /// The job's `receive_buffer` in bytes.
     #[serde(with = "farlink_config::size")]
     pub receive_buffer: u64,
+    /// The job's `compression`.
+    pub compression: bool,
+    /// The job's `bulk_transport`. The simulator ignores it.
+    pub bulk_transport: farlink_config::BulkTransport,
     /// The sites, in world rank order.
     #[serde(rename = "site")]
     pub sites: Vec<Site>,
@@ -197,6 +201,8 @@ impl Scenario {
         (job.failure_timeout, job.join_timeout) = (self.failure_timeout, self.join_timeout);
         (job.relay_memory, job.send_buffer) = (self.relay_memory, self.send_buffer);
         job.receive_buffer = self.receive_buffer;
+        job.compression = self.compression;
+        job.bulk_transport = self.bulk_transport;
         let mut relay_names = self.list_relay_names().into_iter().enumerate();
         for (index, site) in self.sites.iter().enumerate() {
             job.add_site(&site.name, site.ranks);
@@ -291,6 +297,8 @@ impl Default for Scenario {
             relay_memory: 256 << 20,
             send_buffer: 64 << 20,
             receive_buffer: 128 << 20,
+            compression: true,
+            bulk_transport: farlink_config::BulkTransport::default(),
             sites: vec![Site::new("ocean", 4, 2), Site::new("atmosphere", 4, 2)],
             link: Link::default(),
             workload: Workload::default(),

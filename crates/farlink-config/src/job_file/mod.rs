@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use crate::{Address, BitRate, ConfigError, Job, Link, format_duration, format_size, parse_toml};
+use crate::{Address, BitRate, BulkTransport, ConfigError, Job, Link, format_duration, format_size, parse_toml};
 
 const MAX_NAME_LENGTH: usize = 63;
 const TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(30 * 24);
@@ -37,6 +37,7 @@ struct JobTable {
     receive_buffer: Option<Spanned<Size>>,
     compression: Option<bool>,
     compression_history: Option<Spanned<Size>>,
+    bulk_transport: Option<BulkTransport>,
     abort_signal: Option<Spanned<String>>,
     abort_grace_period: Option<Spanned<Timeout>>,
     site: Vec<SiteTable>,
@@ -111,6 +112,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
             validator.check_range("compression_history", value, value.get_ref().0, RANK_BUFFER_RANGE, format_size)?;
         job.compression_history = Some(size);
     }
+    job.bulk_transport = table.bulk_transport.unwrap_or(job.bulk_transport);
     job.abort_signal = table.abort_signal.as_ref().map(|name| validator.find_signal(name)).transpose()?;
     if let (None, Some(period)) = (job.abort_signal, &table.abort_grace_period) {
         return validator.reject(period, "abort_grace_period has no effect without abort_signal");
@@ -266,6 +268,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         receive_buffer: Some(add_span(Size(job.receive_buffer))),
         compression: Some(job.compression),
         compression_history: job.compression_history.map(|size| add_span(Size(size))),
+        bulk_transport: Some(job.bulk_transport),
         abort_signal: abort_signal.map(|(name, _)| add_span((*name).to_owned())),
         abort_grace_period: abort_signal.map(|_| add_span(Timeout(job.abort_grace_period))),
         site: sites.collect(),

@@ -9,14 +9,14 @@ use std::time::Duration;
 use std::{env, io};
 
 use anyhow::Context;
-use farlink_config::{Job, Secret};
+use farlink_config::{BulkTransport, Job, Secret};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network as RelaySide, OperatorRequest, RelayStatus};
 use farlink_scenario::{Endianness, Scenario};
 use tempfile::TempDir;
 
 use super::{RunOptions, create_network_options, sensors};
-use crate::{Host, Network, NetworkOptions, Sandbox};
+use crate::{Backend, Host, Network, NetworkOptions, Sandbox};
 
 /// Every gateway has an address of its own, under both backends, so the ports can be fixed.
 const LAN_PORT: u16 = 7400;
@@ -49,6 +49,8 @@ impl<'a> Deployment<'a> {
             ..create_network_options(scenario)
         })
         .context("cannot start the emulated network")?;
+        let is_supported = scenario.bulk_transport == BulkTransport::Tcp || network.get_backend() == Backend::Emulator;
+        anyhow::ensure!(is_supported, "the proxy forwards only TCP, so bulk_transport = \"udp\" needs the emulator");
 
         if let Some(path) = &options.log_directory {
             fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;

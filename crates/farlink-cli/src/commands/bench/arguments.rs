@@ -141,6 +141,9 @@ struct LinkArguments {
     /// Set max_rate in the job file; without it the relays estimate the rate
     #[arg(long, value_name = "RATE")]
     max_rate: Option<BitRate>,
+    /// Set bulk_transport = "udp" in the job file
+    #[arg(long)]
+    udp: bool,
     /// The TCP congestion control of the emulated hosts, such as reno
     #[arg(long, value_name = "NAME", conflicts_with = "proxy")]
     congestion_control: Option<String>,
@@ -206,6 +209,9 @@ impl Arguments {
         }
         let LinkArguments { rate, round_trip, queue, mtu, loss, jitter, max_rate, .. } = self.link;
         scenario.link = Link { rate, round_trip, queue, mtu, loss, jitter, max_rate };
+        if self.link.udp {
+            scenario.bulk_transport = farlink_config::BulkTransport::Udp;
+        }
         let workload = &self.workload;
         scenario.workload = Workload {
             exchanges: workload.exchanges,

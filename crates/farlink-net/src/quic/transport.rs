@@ -1,0 +1,250 @@
+//! One QUIC connection, which carries frames on one stream in each direction.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use farlink_proto::{Frame, FrameDecoder};
+use mio::event::Event;
+use mio::net::UdpSocket;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Dir, Endpoint, ReadError, StreamId, WriteError};
+use quinn_udp::{Transmit, UdpSocketState};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use crate::ConnectionError;
+use crate::connection::Transport;
+use crate::stream::{Input, Scratch};
+
+/// One call reads until it has this many bytes, and then acknowledges them together.
+const READ_SIZE: usize = 256 << 10;
+/// Segmentation offload takes at most one IP packet's worth.
+const MAX_BATCH_SIZE: usize = 65_000;
+/// The packet header, the stream frame's header and the authentication tag.
+const PACKET_OVERHEAD: u32 = 30;
+
+pub(crate) struct QuicTransport {
+    socket: UdpSocket,
+    socket_state: UdpSocketState,
+    /// It has the socket's token, so QUIC's timers need no support from the event loop.
+    timer: OwnedFd,
+    timer_deadline: Option<Instant>,
+    endpoint: Endpoint,
+    handle: ConnectionHandle,
+    connection: Connection,
+    /// Present once the peer is authenticated.
+    send_stream: Option<StreamId>,
+    receive_stream: Option<StreamId>,
+    decoder: FrameDecoder,
+    /// Sections of frames that flow control has not admitted yet.
+    unsent_sections: Vec<Bytes>,
+    /// A batch of datagrams that the socket has not accepted yet, and their size.
+    blocked_batch: Option<(Vec<u8>, Option<usize>)>,
+    has_event: bool,
+}
+
+impl QuicTransport {
+    pub(super) fn new(
+        socket: socket2::Socket,
+        endpoint: Endpoint,
+        handle: ConnectionHandle,
+        connection: Connection,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            socket_state: UdpSocketState::new((&socket).into())?,
+            socket: UdpSocket::from_std(socket.into()),
+            timer: rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
+            timer_deadline: None,
+            endpoint,
+            handle,
+            connection,
+            send_stream: None,
+            receive_stream: None,
+            decoder: FrameDecoder::default(),
+            unsent_sections: Vec::new(),
+            blocked_batch: None,
+            has_event: true,
+        })
+    }
+
+    /// Returns whether the socket may hold more.
+    fn read_datagrams(&mut self, scratch: &mut Scratch) -> io::Result<bool> {
+        let mut remaining_size = READ_SIZE;
+        while remaining_size > 0 {
+            let metadata = match super::receive_datagrams(&self.socket, &self.socket_state, &mut scratch.input) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                result => result?,
+            };
+            remaining_size = remaining_size.saturating_sub(metadata.len.max(super::MIN_DATAGRAM_SIZE.into()));
+            let (now, mut batch) = (Instant::now(), BytesMut::from(&scratch.input[..metadata.len]));
+            while !batch.is_empty() {
+                let datagram = batch.split_to(metadata.stride.min(batch.len()));
+                let event = self.endpoint.handle(now, metadata.addr, None, None, datagram, &mut scratch.datagrams);
+                if let Some(DatagramEvent::ConnectionEvent(_, event)) = event {
+                    self.connection.handle_event(event);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn read_stream(&mut self, input: &mut Input) -> Result<(), ConnectionError> {
+        self.receive_stream = self.receive_stream.or_else(|| self.connection.streams().accept(Dir::Uni));
+        let Some(stream_id) = self.receive_stream else { return Ok(()) };
+        let mut stream = self.connection.recv_stream(stream_id);
+        let mut chunks = stream.read(true).map_err(|_| ConnectionError::Closed)?;
+        loop {
+            let bytes = match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) => chunk.bytes,
+                Err(ReadError::Blocked) => return Ok(()),
+                Ok(None) | Err(ReadError::Reset(_)) => return Err(ConnectionError::Closed),
+            };
+            input.byte_count += bytes.len();
+            let result = self.decoder.decode_frames(&bytes, &mut input.frames);
+            result.map_err(|error| ConnectionError::Protocol(error.to_string()))?;
+        }
+    }
+
+    fn handle_events(&mut self) -> Result<(), ConnectionError> {
+        while let Some(event) = self.connection.poll_endpoint_events() {
+            if let Some(answer) = self.endpoint.handle_event(self.handle, event) {
+                self.connection.handle_event(answer);
+            }
+        }
+        while let Some(event) = self.connection.poll() {
+            match event {
+                quinn_proto::Event::Connected => self.send_stream = self.connection.streams().open(Dir::Uni),
+                quinn_proto::Event::ConnectionLost { reason } => return Err(reason.into()),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands the unsent sections to QUIC, which keeps references to them until they are acknowledged.
+    fn write_stream(&mut self) -> Result<(), ConnectionError> {
+        let Some(stream_id) = self.send_stream.filter(|_| !self.unsent_sections.is_empty()) else { return Ok(()) };
+        match self.connection.send_stream(stream_id).write_chunks(&mut self.unsent_sections) {
+            Ok(_) | Err(WriteError::Blocked) => self.unsent_sections.retain(|section| !section.is_empty()),
+            Err(WriteError::Stopped(_) | WriteError::ClosedStream) => return Err(ConnectionError::Closed),
+        }
+        Ok(())
+    }
+
+    /// Sends until QUIC has nothing more or the socket would block.
+    fn write_datagrams(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        if let Some((batch, segment_size)) = self.blocked_batch.take() {
+            self.send_batch(&batch, segment_size)?;
+        }
+        while self.blocked_batch.is_none() {
+            buffer.clear();
+            let max_count = MAX_BATCH_SIZE / usize::from(self.connection.current_mtu());
+            let max_count = max_count.min(self.socket_state.max_gso_segments());
+            let Some(transmit) = self.connection.poll_transmit(Instant::now(), max_count, buffer) else { break };
+            self.send_batch(&buffer[..transmit.size], transmit.segment_size)?;
+        }
+        Ok(())
+    }
+
+    fn send_batch(&mut self, contents: &[u8], segment_size: Option<usize>) -> io::Result<()> {
+        let transmit =
+            Transmit { destination: self.connection.remote_address(), ecn: None, contents, segment_size, src_ip: None };
+        match self.socket_state.try_send((&self.socket).into(), &transmit) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.blocked_batch = Some((contents.to_vec(), segment_size))
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Err(error),
+            // Any other failure, such as an oversized probe or a missing route, is packet loss.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Transmits, and arms the timer unless it already expires early enough.
+    fn flush_output(&mut self, scratch: &mut Scratch) -> Result<(), ConnectionError> {
+        self.write_stream()?;
+        self.write_datagrams(&mut scratch.datagrams)?;
+        let deadline = self.connection.poll_timeout();
+        if let Some(deadline) = deadline.filter(|deadline| self.timer_deadline.is_none_or(|armed| *deadline < armed)) {
+            self.timer_deadline = Some(deadline);
+            // A zero value would disarm the timer. Arming resets the expiration count, so the timer is never read.
+            let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+            let setting =
+                Itimerspec { it_value: delay.try_into().map_err(io::Error::other)?, it_interval: Timespec::default() };
+            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
+                .map_err(io::Error::from)?;
+        }
+        Ok(())
+    }
+}
+
+impl Transport for QuicTransport {
+    fn register_sources(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        registry.register(&mut SourceFd(&self.timer.as_raw_fd()), token, Interest::READABLE)
+    }
+
+    fn deregister_sources(&mut self, registry: &Registry) {
+        let _ = registry.deregister(&mut self.socket);
+        let _ = registry.deregister(&mut SourceFd(&self.timer.as_raw_fd()));
+    }
+
+    /// A UDP socket reports that it is writable after every datagram, which matters only if it was full.
+    fn record_event(&mut self, event: &Event) {
+        self.has_event |= event.is_readable() || event.is_error() || self.blocked_batch.is_some();
+    }
+
+    fn is_authenticated(&self) -> bool {
+        self.send_stream.is_some()
+    }
+
+    fn get_segment_size(&self) -> Option<u32> {
+        Some(u32::from(self.connection.current_mtu()) - PACKET_OVERHEAD)
+    }
+
+    fn can_transfer(&self) -> bool {
+        self.has_event
+    }
+
+    fn can_write(&self) -> bool {
+        !self.has_unsent_records()
+    }
+
+    fn has_unsent_records(&self) -> bool {
+        !self.unsent_sections.is_empty() || self.blocked_batch.is_some()
+    }
+
+    fn transfer_records(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError> {
+        if !self.has_event {
+            return Ok(());
+        }
+        let result = self.read_datagrams(scratch);
+        self.read_stream(input)?;
+        self.has_event = result?;
+        let now = Instant::now();
+        if self.timer_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.connection.handle_timeout(now);
+        }
+        self.handle_events()?;
+        self.flush_output(scratch)
+    }
+
+    fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
+        for frame in frames {
+            let head = [&frame.encode_header()[..], &frame.metadata].concat();
+            self.unsent_sections.push(head.into());
+            self.unsent_sections.extend((!frame.payload.is_empty()).then(|| frame.payload.clone()));
+        }
+        self.flush_output(scratch)
+    }
+}
+
+impl Drop for QuicTransport {
+    /// Tells the peer, once. If that packet is lost, the peer's engine learns of the close from heartbeats.
+    fn drop(&mut self) {
+        self.connection.close(Instant::now(), 0_u32.into(), Bytes::new());
+        let _ = self.write_datagrams(&mut Vec::new());
+    }
+}

@@ -1,0 +1,110 @@
+//! The TCP transport and its readiness.
+
+use std::io;
+
+use farlink_proto::{Frame, Lane, Network};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use crate::connection::Transport;
+use crate::stream::{FrameStream, Input, Scratch};
+use crate::{ConnectionError, socket};
+
+pub(crate) struct TcpTransport {
+    stream: FrameStream<TcpStream>,
+    is_bulk: bool,
+    is_readable: bool,
+    is_writable: bool,
+    /// Whether the end of the stream is pending. It raises no further event, so a short read must not stop reading.
+    is_ending: bool,
+}
+
+impl TcpTransport {
+    pub fn new(stream: FrameStream<TcpStream>) -> Self {
+        Self { stream, is_bulk: false, is_readable: false, is_writable: false, is_ending: false }
+    }
+
+    fn finish_write(&mut self, result: Result<(), ConnectionError>) -> Result<(), ConnectionError> {
+        use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
+        match result {
+            // The peer's last frames may still be unread, so the end of input closes the connection.
+            Err(ConnectionError::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+                (self.is_writable, self.is_readable, self.is_ending) = (false, true, true);
+                Ok(())
+            }
+            result => {
+                // A complete write does not show that a bulk socket is below its limit of unsent bytes.
+                self.is_writable =
+                    !self.stream.has_unsent_records() && (!self.is_bulk || socket::is_writable(&self.stream.socket));
+                result
+            }
+        }
+    }
+}
+
+impl Transport for TcpTransport {
+    fn register_sources(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.stream.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    fn deregister_sources(&mut self, registry: &Registry) {
+        let _ = registry.deregister(&mut self.stream.socket);
+    }
+
+    fn record_event(&mut self, event: &Event) {
+        self.is_ending |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_ending;
+        self.is_writable |= event.is_writable();
+    }
+
+    fn tune_for_lane(&mut self, network: Network, lane: Lane) {
+        self.is_bulk = lane == Lane::Bulk;
+        socket::tune_for_lane(&self.stream.socket, network, lane);
+    }
+
+    fn restart_congestion_control(&mut self) {
+        socket::restart_congestion_control(&self.stream.socket);
+    }
+
+    fn is_authenticated(&self) -> bool {
+        self.stream.is_authenticated()
+    }
+
+    fn get_segment_size(&self) -> Option<u32> {
+        socket::get_segment_size(&self.stream.socket)
+    }
+
+    fn can_transfer(&self) -> bool {
+        self.is_readable || (self.is_writable && self.stream.has_unsent_records())
+    }
+
+    fn can_write(&self) -> bool {
+        self.is_writable && !self.stream.has_unsent_records()
+    }
+
+    fn has_unsent_records(&self) -> bool {
+        self.stream.has_unsent_records()
+    }
+
+    fn transfer_records(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError> {
+        if self.is_readable {
+            // On Linux, a short read from a stream socket shows that it is empty (epoll(7)).
+            self.is_readable = self.stream.read_frames(scratch, input)? || self.is_ending;
+        }
+        if self.is_writable && self.stream.has_unsent_records() {
+            let result = self.stream.flush_records();
+            self.finish_write(result.map_err(Into::into))?;
+        }
+        Ok(())
+    }
+
+    fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
+        let result = self.stream.write_frames(scratch, frames);
+        self.finish_write(result)
+    }
+
+    fn reset_on_close(&mut self) {
+        socket::reset_on_close(&self.stream.socket);
+    }
+}
