@@ -145,7 +145,7 @@ pub fn list_charts(report: &Report) -> Vec<Chart> {
     let latency = vec![create_series(2, "maximum", vec![maximums]), create_series(0, "median", vec![medians])];
     let mut charts = vec![
         Chart {
-            title: "Wide-area throughput by relay (Gbps)",
+            title: "Bulk data sent to other sites, by relay (Gbps)",
             series: create_relay_series(compute_throughput),
             is_scatter: false,
         },

@@ -24,12 +24,13 @@ pub fn render_page(report: &Report, summary: &Summary) -> anyhow::Result<String>
                     span.result.violated[!summary.has_passed] { (text::describe_result(summary)) }
                 }
                 @if !scenario.description.is_empty() { p { (scenario.description) } }
-                p.detail { (text::describe_setup(scenario, report.link_kind).join(" · ")) }
+                p.detail { (text::describe_run(report).join(" · ")) }
                 section.figures {
                     @for figure in text::list_figures(report, summary) {
                         div { div.detail { (figure.label) } strong { (figure.value) } div.detail { (figure.detail) } }
                     }
                 }
+                @if let Some(error) = &report.check.first_error { p { strong { "First error: " } (error) } }
                 @for chart in list_charts(report) { (render_chart(report, &chart)?) }
                 p.detail { "Time is measured from the launch. Gray bands are exchanges; red lines are the numbered faults." }
                 section.tables {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use farlink_scenario::{Report, Scenario};
 use farlink_testbed::{Backend, Progress, RunOptions, Sandbox, run_scenario};
 use farlink_workload::WorkloadEvent;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
 
 use super::text::{escape_controls, format_seconds};
 
@@ -14,6 +14,10 @@ const BAR_LENGTH: u64 = 1000;
 /// Calls [`run_scenario`] and shows its progress.
 pub fn run_with_progress(sandbox: &Sandbox, scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Report> {
     let mut display = ProgressDisplay::new(scenario);
+    if options.program.is_some() {
+        // The program writes to the same terminal.
+        display.bar.set_draw_target(ProgressDrawTarget::hidden());
+    }
     run_scenario(sandbox, scenario, options, &mut |progress| display.handle_progress(progress))
 }
 
@@ -44,6 +48,7 @@ impl ProgressDisplay {
                     self.print_line(&format!("A TCP proxy replaces the packet emulator: {reason}"));
                 }
                 self.print_line(&format!("Starting {} ranks and {} relays", self.rank_count, self.relay_count));
+                self.bar.set_message("Joining");
             }
             Progress::Workload(WorkloadEvent::Joined { time }) => {
                 self.print_line(&format!("Joined after {}", format_seconds(time)));

@@ -10,7 +10,7 @@ use super::text::{self, Status, escape_controls};
 pub fn render_report(report: &Report, summary: &Summary) -> String {
     let title = format!("{} (seed {})", escape_controls(&report.scenario.name), report.scenario.seed);
     let mut heading = vec![style(title).bold().to_string()];
-    heading.extend(text::describe_setup(&report.scenario, report.link_kind).map(|line| format!("  {line}")));
+    heading.extend(text::describe_run(report).map(|line| format!("  {line}")));
     heading.extend(report.trace_hash.iter().map(|hash| format!("  trace_hash {hash}")));
     let describe_figure = |figure: text::Figure| {
         format!("  {:<21}{:>10}  {}", figure.label, figure.value, escape_controls(&figure.detail))
@@ -21,6 +21,7 @@ pub fn render_report(report: &Report, summary: &Summary) -> String {
         render_exchanges(report),
         list_faults(report).iter().map(|fault| format!("  Fault: {fault}")).collect(),
         text::list_figures(report, summary).into_iter().map(describe_figure).collect(),
+        report.check.first_error.iter().map(|error| format!("  First error: {}", escape_controls(error))).collect(),
         render_verdicts(report),
         vec![if summary.has_passed { result.green() } else { result.red() }.to_string()],
     ];

@@ -26,17 +26,23 @@ pub fn format_seconds(time: Duration) -> String {
     format!("{:.3} s", time.as_secs_f64())
 }
 
-/// Describes the topology and the workload in one line, and the link in another.
-pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind) -> [String; 2] {
+/// Calls [`describe_setup`]. A report without exchanges may be that of a user's program, so it omits the workload.
+pub fn describe_run(report: &Report) -> [String; 2] {
+    describe_setup(&report.scenario, report.link_kind, !report.measurements.exchanges.is_empty())
+}
+
+/// Describes the topology and the traffic in one line, and the link in another.
+pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind, has_exchanges: bool) -> [String; 2] {
     let join_sites = |get_count: fn(&farlink_scenario::Site) -> usize| {
         scenario.sites.iter().map(|site| get_count(site).to_string()).collect::<Vec<_>>().join(" + ")
     };
     let (workload, link) = (&scenario.workload, &scenario.link);
     let traffic = match &scenario.operations {
-        Some(operations) => format!("{} random messages", operations.messages),
+        Some(operations) => format!(", {} random messages", operations.messages),
+        None if !has_exchanges => String::new(),
         None => {
             let payload = if workload.fields.is_empty() { "incompressible data" } else { "model fields" };
-            format!("{} each way ({}, {payload})", format_bytes(workload.bytes.as_u64()), workload.shape.get_name())
+            format!(", {} each way ({}, {payload})", format_bytes(workload.bytes.as_u64()), workload.shape.get_name())
         }
     };
     let loss = if link.loss > 0.0 { format!(", {}% loss", (link.loss * 1e8).round() / 1e6) } else { String::new() };
@@ -47,11 +53,7 @@ pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind) -> [String; 2] {
         LinkKind::Simulated => "SIMULATED in virtual time",
     };
     [
-        format!(
-            "{} ranks, {} relays, {traffic}",
-            join_sites(|site| site.ranks as usize),
-            join_sites(|site| site.relays)
-        ),
+        format!("{} ranks, {} relays{traffic}", join_sites(|site| site.ranks as usize), join_sites(|site| site.relays)),
         format!("{}, {round_trip} ms round trip, MTU {}{loss}; {carrier}", link.rate, link.mtu),
     ]
 }
@@ -132,8 +134,8 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
     if let Some(count) = summary.verified_message_count.filter(|&count| count > 0 || summary.control.is_some()) {
         add_figure("Messages verified", count.to_string(), format!("{}, every byte", format_bytes(verified_bytes)));
     }
-    if let Some(error) = &report.check.first_error {
-        add_figure("Failed operations", report.check.failed_operation_count.to_string(), format!("first: {error}"));
+    if report.check.failed_operation_count > 0 {
+        add_figure("Failed operations", report.check.failed_operation_count.to_string(), String::new());
     }
     if let Some(fraction) = summary.emulator_late_fraction {
         let warning = if fraction > LATE_FRACTION_LIMIT { ": this machine limited the run" } else { "" };

@@ -153,7 +153,9 @@ impl Comparison<'_> {
         };
         let first_run = &self.runs[0];
         let mut lines = vec![format!("{} (seed {})", self.scenario.name, self.scenario.seed)];
-        lines.extend(describe_setup(self.scenario, first_run.measurement.link_kind).map(|line| format!("  {line}")));
+        lines.extend(
+            describe_setup(self.scenario, first_run.measurement.link_kind, true).map(|line| format!("  {line}")),
+        );
         lines.push(format!("  Link floor {:.3} s\n", self.scenario.get_link_floor().as_secs_f64()));
         let titles = ["Mean (s)", "× floor", "p50 (ms)", "p99 (ms)", "Relay MiB", "Verified", "Late (%)"];
         lines.push(format_row("", titles.map(String::from), "Exchanges (s)"));
