@@ -36,7 +36,8 @@ fn expect_report(command: &mut Command, expected_code: i32) -> Report {
     let Output { status, stdout, stderr } = command.output().unwrap();
     let stderr = String::from_utf8_lossy(&stderr);
     let report: Report = serde_json::from_slice(&stdout).unwrap_or_else(|error| panic!("{status}: {error}\n{stderr}"));
-    assert_eq!(status.code(), Some(expected_code), "{:#?}\n{:#?}\n{stderr}", report.check, report.faults);
+    let violations: Vec<_> = report.check.verdicts.iter().flat_map(|verdict| &verdict.violations).collect();
+    assert_eq!(status.code(), Some(expected_code), "{}: {violations:#?}\n{stderr}", report.scenario.name);
     report
 }
 

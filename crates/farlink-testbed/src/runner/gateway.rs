@@ -64,13 +64,12 @@ impl<'a> Gateway<'a> {
 
         self.machine_state.update_host(machine_state, &deployment.network, Host::Gateway(index))?;
         self.poll_process()?;
-        if state == RunState::Dead {
-            self.incarnation = None;
-        } else if self.incarnation.is_none() && state == RunState::Running && !is_terminated && self.crash.is_none() {
+        if self.incarnation.is_none() && state == RunState::Running && !is_terminated && self.crash.is_none() {
             self.incarnation = Some(self.start_relay()?);
         }
         let Some(relay) = &mut self.incarnation else { return Ok(()) };
-        if relay.state != state {
+        // A killed relay is replaced only after it has exited, and has so released its ports.
+        if relay.state != state && relay.state != RunState::Dead {
             relay.state = state;
             relay.process.send_signal(state.get_signal());
         }
@@ -145,7 +144,7 @@ impl<'a> Gateway<'a> {
             relay.is_ready = true;
         }
         if let Some(status) = exit_status {
-            if !(relay.is_terminated && status.success()) {
+            if relay.state != RunState::Dead && !(relay.is_terminated && status.success()) {
                 let name = format!("relay {}", self.deployment.job.relays[self.index].name);
                 self.crash = Some(relay.process.describe_exit(&name, status));
             }
