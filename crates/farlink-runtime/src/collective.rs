@@ -64,19 +64,10 @@ impl CollectiveCall {
             } else if let Some((id, request)) = self.sends.pop_completed() {
                 let completion = request.take_completion().expect("the request has completed");
                 self.executor.handle_sent(id, completion.result.map(drop));
-            } else {
-                break;
+            } else if !self.abandon_failed_operations(endpoint) {
+                return self.executor.is_finished();
             }
         }
-        // A member that knows of a failure receives no more, so a send to it must not be waited for.
-        if self.sends.count_requests() > 0
-            && let Err(error) = endpoint.check_group(&self.members)
-        {
-            for (id, _) in std::mem::take(&mut self.sends).iter_values() {
-                self.executor.handle_sent(*id, Err(error.clone()));
-            }
-        }
-        self.executor.is_finished()
     }
 
     /// Returns the schedule's outputs, once [`poll_completion`](Self::poll_completion) has returned true.
@@ -96,6 +87,26 @@ impl CollectiveCall {
     ) -> Result<Vec<Bytes>, CollectiveError<Error>> {
         endpoint.wait_until(None, || self.poll_completion(endpoint, reducer.as_deref_mut()));
         self.take_outputs(endpoint)
+    }
+
+    /// Fails the pending operations after a failure among the members, and returns whether there were any.
+    ///
+    /// A member that knows of the failure may never enter the call, whichever path leads to it.
+    fn abandon_failed_operations(&mut self, endpoint: &Endpoint) -> bool {
+        // The local path fails receives by itself, so waiting for them usually takes no lock.
+        let has_verdict = endpoint.get_wide_area().get_verdict_count() > 0;
+        if self.sends.count_requests() == 0 && (self.receives.count_requests() == 0 || !has_verdict) {
+            return false;
+        }
+        let Err(error) = endpoint.check_group(&self.members) else { return false };
+        for (id, _) in std::mem::take(&mut self.sends).iter_values() {
+            self.executor.handle_sent(*id, Err(error.clone()));
+        }
+        for (id, request) in std::mem::take(&mut self.receives).iter_values() {
+            endpoint.cancel_receive(request);
+            self.executor.handle_received(*id, Err(error.clone()));
+        }
+        true
     }
 
     fn post_action(&mut self, endpoint: &Endpoint, action: Action) {

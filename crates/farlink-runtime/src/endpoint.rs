@@ -246,8 +246,10 @@ impl Endpoint {
     pub fn get_finalize_report(&self) -> Option<FinalizeReport> {
         let wide_area = self.wide_area.get_finalize_report()?;
         let local = self.local.get_finalize_report()?;
+        // A failure is the cause of the rejections that follow it.
+        let errors = local.error.into_iter().chain(wide_area.error);
         Some(FinalizeReport {
-            error: local.error.or(wide_area.error),
+            error: errors.min_by_key(|error| !matches!(error, Error::Failed(_))),
             unreceived_message_count: local.unreceived_message_count + wide_area.unreceived_message_count,
         })
     }

@@ -72,7 +72,7 @@ impl Session {
     ///
     /// # Errors
     ///
-    /// A failure that concerns this rank, a completed send that was never received, or
+    /// A failure that concerns this rank, a completed send that its destination rejected, or
     /// [`Error::UnreceivedMessages`]. The session is finalized in each case.
     pub fn finalize_job(self) -> Result<()> {
         let report = self.world.get_endpoint().finalize();

@@ -37,6 +37,8 @@ test_program! {
     point_to_point: "point_to_point.c",
     datatypes: "datatypes.c",
     communicators: "communicators.c",
+    collectives: "collectives.c",
+    topologies: "topologies.c",
     threads: "threads.c",
     fortran_include: "bindings.F90",
     fortran_module: "bindings.F90" with "-DUSE_MPI",
@@ -45,7 +47,7 @@ test_program! {
 
 #[test]
 fn sites_may_use_different_implementations() {
-    for source in ["point_to_point.c", "communicators.c", "bindings.F90"] {
+    for source in ["point_to_point.c", "communicators.c", "collectives.c", "topologies.c", "bindings.F90"] {
         expect_success([Mpi::OpenMpi, Mpi::Mpich], source, &[]);
     }
 }
