@@ -23,6 +23,7 @@ use farlink_config::RankEnvironment;
 use farlink_proto::{Pattern, ReceiveRequest, SendMode, SendRequest};
 use farlink_runtime::{Endpoint, JoinOptions, Request};
 use rand::RngCore;
+use rustix::process::{Signal, set_parent_process_death_signal};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -67,6 +68,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn run_rank(mode: &str, arguments: &[String]) -> Result<(), Box<dyn Error>> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
     let mut options = JoinOptions::from_environment()?;
     if let Some(processor) = arguments.get(1 + options.rank as usize) {
         let mut processors = CpuSet::new();

@@ -37,7 +37,7 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    /// Takes over the socket of a completed handshake, whose events then have `token`.
+    /// Takes over the socket of a completed handshake, and registers it in `registry` with `token`.
     pub(super) fn new(
         handshake: Handshake,
         ring_capacity: usize,
@@ -59,8 +59,12 @@ impl Connection {
             socket.set_tcp_nodelay(true)?;
             (Transport::Tcp(RecordStream::new()), Interest::READABLE | Interest::WRITABLE)
         };
-        registry.reregister(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
         Ok(Self { peer, socket, transport, error: None })
+    }
+
+    pub(super) fn is_tcp(&self) -> bool {
+        matches!(self.transport, Transport::Tcp(_))
     }
 
     /// Handles a readiness event of the socket.

@@ -173,7 +173,11 @@ impl Connector {
         let next_state = loop {
             match handshake.advance_handshake(&self.directory) {
                 Ok(Progress::Pending) => return drop(self.handshakes.insert(token, handshake)),
-                Ok(Progress::Established) => return self.outcomes.push(Outcome::Established(handshake)),
+                Ok(Progress::Established) => {
+                    let result = self.registry.deregister(&mut SourceFd(&handshake.socket.as_raw_fd()));
+                    result.expect("the socket is registered");
+                    return self.outcomes.push(Outcome::Established(handshake));
+                }
                 Ok(Progress::Verified) => {
                     // Without a dial, another connection to the rank was established meanwhile.
                     let Some(attempts) = self.dials.get_mut(&handshake.peer) else { return };

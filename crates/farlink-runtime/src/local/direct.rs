@@ -40,7 +40,9 @@ impl LocalEndpoint {
     ) -> Option<Envelope> {
         let mut guard = self.shared.lock_state();
         let state = &mut *guard;
-        if capacity > CAPACITY_LIMIT || !state.protocol.can_receive_directly(pattern, group) {
+        let route = pattern.source.and_then(|source| state.routes.get(&source));
+        let is_tcp = route.is_some_and(|key| state.connections[*key].is_tcp());
+        if capacity > CAPACITY_LIMIT || is_tcp || !state.protocol.can_receive_directly(pattern, group) {
             return None;
         }
         state.has_polled = true;

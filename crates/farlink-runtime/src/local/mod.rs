@@ -52,8 +52,9 @@ use crate::wildcard::Target;
 /// How long a waiting thread spins without progress. It exceeds the time that a sleeping peer needs to wake up and
 /// answer; otherwise two ranks that have slept once keep sleeping in turn.
 const SPIN_DURATION: Duration = Duration::from_micros(300);
-/// The same on a host with more ranks than processors, where spinning delays the rank that is awaited.
-const OVERSUBSCRIBED_SPIN_DURATION: Duration = Duration::from_micros(2);
+/// The same where spinning delays what is awaited: on a host with more ranks than processors, and while the local
+/// path is unused, because the wide-area thread may share this thread's processor.
+const SHORT_SPIN_DURATION: Duration = Duration::from_micros(2);
 /// The clock is read once per this many idle passes.
 const PASSES_PER_CLOCK_READ: u32 = 16;
 
@@ -123,7 +124,7 @@ impl LocalEndpoint {
         let swapped_ranks = contacts.iter().map(|contact| contact.is_big_endian != own_contact.is_big_endian).collect();
         let poll = Poll::new()?;
         let shared = Arc::new(Shared {
-            state: Mutex::new(State::new(Protocol::new(job, rank, swapped_ranks, Instant::now()))),
+            state: Mutex::new(State::new(Protocol::new(job, rank, swapped_ranks, Instant::now()), Poll::new()?)),
             contender_count: AtomicUsize::new(0),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             notifier,
@@ -132,12 +133,19 @@ impl LocalEndpoint {
         let directory = Directory { secret: options.secret.clone(), rank, first_rank, contacts, ring_capacity };
         let connector = Connector::new(directory, listeners, poll.registry().try_clone()?)?;
         let failure_timeout = job.failure_timeout;
-        let progress = ProgressThread { shared: shared.clone(), poll, connector, ring_capacity, failure_timeout };
+        let progress = ProgressThread {
+            shared: shared.clone(),
+            poll,
+            connector,
+            ring_capacity,
+            failure_timeout,
+            watches_tcp: false,
+        };
         // Without the thread, the other ranks would wait for `failure_timeout`, and this one forever.
         let run = || catch_unwind(AssertUnwindSafe(|| progress.run_event_loop())).unwrap_or_else(|_| process::abort());
         let thread = spawn_with_blocked_signals(|| thread::Builder::new().name("farlink-local".into()).spawn(run))?;
         let is_oversubscribed = host_rank_count > count_host_processors();
-        let spin_duration = if is_oversubscribed { OVERSUBSCRIBED_SPIN_DURATION } else { SPIN_DURATION };
+        let spin_duration = if is_oversubscribed { SHORT_SPIN_DURATION } else { SPIN_DURATION };
         Ok(Self { shared, thread: Mutex::new(Some(thread)), spin_duration })
     }
 
@@ -174,7 +182,9 @@ impl LocalEndpoint {
         is_claim: bool,
     ) -> Result<Option<(Envelope, u64)>, Error> {
         self.poll_progress();
-        self.shared.lock_state().protocol.probe_message(pattern, group, is_claim)
+        let mut state = self.shared.lock_state();
+        state.is_in_use = true;
+        state.protocol.probe_message(pattern, group, is_claim)
     }
 
     pub(crate) fn check_group(&self, group: &RankSet) -> Result<(), Error> {
@@ -195,8 +205,7 @@ impl LocalEndpoint {
     pub(crate) fn poll_progress(&self) -> bool {
         let is_uncontended = self.shared.contender_count.load(Ordering::Relaxed) == 0;
         let Some(mut state) = is_uncontended.then(|| self.shared.state.try_lock()).flatten() else { return false };
-        state.has_polled = true;
-        let has_progress = state.run_pass();
+        let has_progress = state.run_polling_pass();
         self.shared.release_state(state, has_progress);
         has_progress
     }
@@ -208,7 +217,8 @@ impl LocalEndpoint {
             return true;
         }
         let mut state = self.shared.lock_state();
-        (state.sleeper_count, state.has_polled) = (state.sleeper_count + 1, false);
+        state.sleeper_count += 1;
+        (state.has_polled, state.is_in_use) = (false, false);
         let wakes_thread = !state.is_thread_idle;
         drop(state);
         let _guard = SleeperGuard(&self.shared);
@@ -227,7 +237,7 @@ impl LocalEndpoint {
         }
     }
 
-    /// Returns false once nothing has moved for `spin_duration`, or `deadline` has passed.
+    /// Returns false once nothing has moved for the spin duration, or `deadline` has passed.
     #[inline]
     fn spin_until(&self, deadline: Option<Instant>, mut condition: impl FnMut() -> bool) -> bool {
         let mut spin_end = None;
@@ -242,7 +252,10 @@ impl LocalEndpoint {
                 hint::spin_loop();
             }
             let now = Instant::now();
-            if now >= *spin_end.get_or_insert(now + self.spin_duration) || deadline.is_some_and(|time| now >= time) {
+            let get_duration =
+                || if self.shared.lock_state().is_in_use { self.spin_duration } else { SHORT_SPIN_DURATION };
+            if now >= *spin_end.get_or_insert_with(|| now + get_duration()) || deadline.is_some_and(|time| now >= time)
+            {
                 return false;
             }
         }
@@ -251,6 +264,7 @@ impl LocalEndpoint {
     #[inline]
     fn update_protocol(&self, update: impl FnOnce(&mut Protocol)) {
         let mut state = self.shared.lock_state();
+        state.is_in_use = true;
         update(&mut state.protocol);
         state.write_output();
         self.shared.release_state(state, true);

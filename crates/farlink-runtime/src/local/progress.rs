@@ -1,10 +1,12 @@
 //! The local path's thread: it establishes connections, runs timers, and moves data while the application computes.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mio::{Events, Poll, Token};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
 
 use super::Shared;
 use super::connector::{Connector, LISTENER_TOKEN, Outcome};
@@ -12,6 +14,8 @@ use super::state::State;
 
 /// The token of [`Shared::waker`], which no connection has.
 pub(super) const WAKER_TOKEN: Token = Token(LISTENER_TOKEN.0 - 1);
+/// The token of [`State::tcp_poll`].
+const TCP_TOKEN: Token = Token(WAKER_TOKEN.0 - 1);
 /// While the application polls, peers send no wake-ups, which cost them a system call. The thread then checks at this
 /// interval whether the application has stopped polling.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
@@ -24,6 +28,8 @@ pub(super) struct ProgressThread {
     pub connector: Connector,
     pub ring_capacity: usize,
     pub failure_timeout: Duration,
+    /// Whether TCP events wake this thread. They do not while the application polls.
+    pub watches_tcp: bool,
 }
 
 impl ProgressThread {
@@ -37,10 +43,7 @@ impl ProgressThread {
             }
             let mut state = shared.lock_state();
             state.is_thread_idle = false;
-            events
-                .iter()
-                .filter(|event| event.token() < WAKER_TOKEN)
-                .for_each(|event| state.handle_event(event.token()));
+            events.iter().filter(|event| event.token() < TCP_TOKEN).for_each(|event| state.handle_event(event.token()));
             let now = Instant::now();
             let deadline = self.run_timers(&mut state, now);
             let mut has_changed = state.protocol.update_operations();
@@ -93,7 +96,15 @@ impl ProgressThread {
         for _ in 0..PASS_LIMIT {
             let mut state = self.shared.lock_state();
             let is_polled = std::mem::take(&mut state.has_polled) && state.sleeper_count == 0;
-            let mut has_progress = state.run_pass();
+            if std::mem::replace(&mut self.watches_tcp, !is_polled) == is_polled {
+                let (registry, source) = (self.poll.registry(), &mut SourceFd(&state.tcp_poll.as_raw_fd()));
+                let result = match is_polled {
+                    true => registry.deregister(source),
+                    false => registry.register(source, TCP_TOKEN, Interest::READABLE),
+                };
+                result.expect("epoll_ctl has valid arguments");
+            }
+            let mut has_progress = state.poll_tcp_events() | state.run_pass();
             if !has_progress && !is_polled {
                 state.request_wakeups();
                 has_progress = state.run_pass();

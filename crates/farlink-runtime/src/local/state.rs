@@ -4,13 +4,16 @@ use std::io;
 use std::time::Duration;
 
 use farlink_proto::FinalizeReport;
-use mio::{Registry, Token};
+use mio::{Events, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::connection::Connection;
 use super::handshake::Handshake;
 use super::protocol::Protocol;
+
+/// A system call in every pass would delay shared-memory messages.
+const PASSES_PER_TCP_POLL: u8 = 8;
 
 /// Everything behind the local path's lock.
 pub(super) struct State {
@@ -19,29 +22,68 @@ pub(super) struct State {
     pub connections: Slab<Connection>,
     /// The key of each peer's first connection, which carries all output to it and so keeps its order.
     pub routes: FxHashMap<u32, usize>,
+    /// Holds the TCP connections, so that a polling application thread finds their input without the progress thread.
+    pub tcp_poll: Poll,
+    tcp_events: Events,
+    has_tcp_connections: bool,
+    /// The number of application threads' passes, modulo 256.
+    pass_count: u8,
     finalize_report: Option<FinalizeReport>,
-    /// Whether a connection has an error, or a rank in the backlog has no connection.
+    /// Whether the progress thread must attend to a connection, such as one that failed or has yet to be dialed.
     pub has_connection_work: bool,
     /// Whether the progress thread sleeps until a socket event or a slow timer.
     pub is_thread_idle: bool,
     /// Whether an application thread has polled since the progress thread last checked.
     pub has_polled: bool,
+    /// Whether the application has used the local path since a waiting thread last went to sleep.
+    pub is_in_use: bool,
     /// The number of application threads that sleep, and so depend on the progress thread.
     pub sleeper_count: usize,
 }
 
 impl State {
-    pub(super) fn new(protocol: Protocol) -> Self {
+    pub(super) fn new(protocol: Protocol, tcp_poll: Poll) -> Self {
         Self {
             protocol,
+            tcp_poll,
+            tcp_events: Events::with_capacity(64),
+            has_tcp_connections: false,
+            pass_count: 0,
             connections: Slab::new(),
             routes: FxHashMap::default(),
             finalize_report: None,
             has_connection_work: false,
             is_thread_idle: false,
             has_polled: false,
+            is_in_use: false,
             sleeper_count: 0,
         }
+    }
+
+    /// Runs a pass for an application thread. Returns whether anything changed.
+    #[inline]
+    pub(super) fn run_polling_pass(&mut self) -> bool {
+        (self.has_polled, self.pass_count) = (true, self.pass_count.wrapping_add(1));
+        let has_tcp_events = self.pass_count.is_multiple_of(PASSES_PER_TCP_POLL) && self.poll_tcp_events();
+        // The progress thread will not see these events, so it must take over if this thread stops polling.
+        self.has_connection_work |= has_tcp_events && self.is_thread_idle;
+        self.run_pass() || has_tcp_events
+    }
+
+    /// Handles the readiness events of the TCP connections, and returns whether there were any.
+    pub(super) fn poll_tcp_events(&mut self) -> bool {
+        if !self.has_tcp_connections {
+            return false;
+        }
+        // A call without a timeout is not interrupted by signals.
+        self.tcp_poll.poll(&mut self.tcp_events, Some(Duration::ZERO)).expect("epoll_wait has valid arguments");
+        for event in &self.tcp_events {
+            if let Some(connection) = self.connections.get_mut(event.token().0) {
+                connection.handle_event();
+                self.has_connection_work |= connection.error.is_some();
+            }
+        }
+        !self.tcp_events.is_empty()
     }
 
     /// Reads at most one record from each connection, and writes output. Returns whether anything changed.
@@ -117,6 +159,8 @@ impl State {
         registry: &Registry,
     ) -> io::Result<()> {
         let (peer, token) = (handshake.peer, Token(self.connections.vacant_key()));
+        self.has_tcp_connections |= !handshake.is_unix;
+        let registry = if handshake.is_unix { registry } else { self.tcp_poll.registry() };
         self.connections.insert(Connection::new(handshake, ring_capacity, failure_timeout, registry, token)?);
         self.routes.entry(peer).or_insert(token.0);
         self.protocol.handle_connected(peer);
