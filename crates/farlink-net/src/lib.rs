@@ -18,6 +18,7 @@ mod credentials;
 mod driver;
 mod operator;
 mod quic;
+mod record;
 mod resolver;
 mod shared;
 mod socket;
