@@ -18,7 +18,6 @@ mod credentials;
 mod driver;
 mod operator;
 mod quic;
-mod record;
 mod resolver;
 mod shared;
 mod socket;

@@ -10,7 +10,6 @@ use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 
 use crate::Credentials;
-use crate::record::RecordKey;
 
 /// The most plaintext in one TLS record (RFC 8446, section 5.1).
 pub(crate) const RECORD_SIZE: usize = 16 << 10;
@@ -59,7 +58,7 @@ impl From<ConnectionError> for CloseReason {
 #[derive(Default)]
 pub(crate) struct RecordBuffer {
     storage: Vec<u8>,
-    pub length: usize,
+    length: usize,
 }
 
 impl RecordBuffer {
@@ -71,7 +70,7 @@ impl RecordBuffer {
         self.length = 0;
     }
 
-    pub(crate) fn get_spare_capacity(&mut self, minimum_size: usize) -> &mut [u8] {
+    fn get_spare_capacity(&mut self, minimum_size: usize) -> &mut [u8] {
         if self.storage.len() < self.length + minimum_size {
             self.storage.resize(self.length + minimum_size, 0);
         }
@@ -82,8 +81,6 @@ impl RecordBuffer {
 enum Side {
     Client(UnbufferedClientConnection),
     Server(UnbufferedServerConnection),
-    Established { sealing_key: RecordKey, opening_key: RecordKey },
-    Failed,
 }
 
 /// What the session needs after one step.
@@ -119,8 +116,6 @@ impl TlsSession {
         match &self.side {
             Side::Client(connection) => !connection.is_handshaking(),
             Side::Server(connection) => !connection.is_handshaking(),
-            Side::Established { .. } => true,
-            Side::Failed => false,
         }
     }
 
@@ -154,18 +149,6 @@ impl TlsSession {
                 return Err(ConnectionError::Protocol(format!("TLS handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")));
             }
         }
-        if self.is_authenticated()
-            && !matches!(self.side, Side::Established { .. })
-            && std::env::var_os("FARLINK_DIRECT_RECORDS").is_some()
-        {
-            let secrets = match std::mem::replace(&mut self.side, Side::Failed) {
-                Side::Client(side) => side.dangerous_into_kernel_connection()?.0,
-                Side::Server(side) => side.dangerous_into_kernel_connection()?.0,
-                _ => unreachable!("the handshake has just completed"),
-            };
-            self.side =
-                Side::Established { sealing_key: RecordKey::new(secrets.tx), opening_key: RecordKey::new(secrets.rx) };
-        }
         Ok(is_full)
     }
 
@@ -197,11 +180,6 @@ impl TlsSession {
             let input = &mut input[offset..];
             let (discard_size, step) = match &mut self.side {
                 Side::Client(side) => run_step(side.process_tls_records(input), plaintext, output, handle_plaintext),
-                Side::Established { sealing_key, opening_key } => {
-                    sealing_key.seal_records(plaintext, output)?;
-                    return opening_key.open_records(input, handle_plaintext);
-                }
-                Side::Failed => return Err(ConnectionError::Closed),
                 Side::Server(side) => run_step(side.process_tls_records(input), plaintext, output, handle_plaintext),
             };
             offset += discard_size;
@@ -215,7 +193,6 @@ impl TlsSession {
             let has_output = match &self.side {
                 Side::Client(side) => side.wants_write(),
                 Side::Server(side) => side.wants_write(),
-                _ => false,
             };
             if let Some(error) = first_error.take_if(|_| !has_output) {
                 return Err(error);
