@@ -18,7 +18,7 @@ use farlink_scenario::Report;
 use serde::Serialize;
 
 pub use progress::run_with_progress;
-pub use summary::{LATE_FRACTION_LIMIT, Latencies, Summary, compute_mean};
+pub use summary::{LATE_FRACTION_LIMIT, Latencies, Summary, compute_mean, is_during_transfer};
 pub use terminal::list_faults;
 pub use text::describe_setup;
 

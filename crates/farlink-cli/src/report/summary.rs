@@ -64,6 +64,13 @@ pub fn compute_mean(values: impl IntoIterator<Item = f64>) -> Option<f64> {
     (count > 0).then(|| sum / f64::from(count))
 }
 
+/// Returns whether a control message sent at `send_offset` counts in the percentiles. Compression can end an exchange
+/// before its last control messages, whose latency on the idle link would improve the result. An exchange without bulk
+/// data has a duration of zero, and counts all of them.
+pub fn is_during_transfer(send_offset: Duration, exchange_duration: Option<Duration>) -> bool {
+    exchange_duration.is_none_or(|duration| duration.is_zero() || send_offset <= duration)
+}
+
 /// Returns how long a link was cut while the exchange ran. `faults` is in order of beginning.
 fn compute_cut_time(faults: &[FaultRecord], exchange: &ExchangeRecord) -> Duration {
     let exchange_end = exchange.start + exchange.duration.unwrap_or_default();
@@ -100,7 +107,11 @@ impl Summary {
         let completed_exchanges = measurements.exchanges.iter().filter(|exchange| exchange.duration.is_some());
         let mean_cut_seconds =
             compute_mean(completed_exchanges.map(|exchange| compute_cut_time(&report.faults, exchange).as_secs_f64()));
-        let samples = measurements.control_latencies.iter();
+        let samples = measurements.control_latencies.iter().filter(|sample| {
+            let started_count = measurements.exchanges.partition_point(|exchange| exchange.start <= sample.time);
+            let exchange = measurements.exchanges[..started_count].last();
+            exchange.is_none_or(|exchange| is_during_transfer(sample.time - exchange.start, exchange.duration))
+        });
         let relay_samples = measurements.relays.iter().flat_map(|relay| &relay.samples);
         let sampled_resent_bytes = measurements.resends.last().map(|sample| sample.resent_bytes);
         Self {

@@ -60,9 +60,9 @@ fn render_both(report: &Report) -> [String; 2] {
 }
 
 #[test]
-fn percentiles_use_the_nearest_rank() {
+fn percentiles_use_the_nearest_rank_of_the_messages_sent_during_exchanges() {
     let summary = Summary::from_report(&create_report(2));
-    let expected = Latencies { count: 200, p50_milliseconds: 50.0, p99_milliseconds: 99.0, max_milliseconds: 100.0 };
+    let expected = Latencies { count: 162, p50_milliseconds: 41.0, p99_milliseconds: 81.0, max_milliseconds: 81.0 };
     assert_eq!(summary.control, Some(expected));
     assert_eq!(summary.control_on_bulk_pairs.unwrap().max_milliseconds, 10.0);
     assert_eq!(Latencies::from_samples([]), None);

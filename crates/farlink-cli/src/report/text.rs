@@ -145,7 +145,7 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
     if let Some(lateness) =
         summary.send_lateness_p99_milliseconds.filter(|&time| time > SEND_LATENESS_LIMIT_MILLISECONDS)
     {
-        let detail = "p99 of control sends: the ranks were short of CPU".into();
+        let detail = "p99 of control sends: a sign of ranks short of CPU".into();
         add_figure("Rank lateness", format!("{lateness:.1} ms"), detail);
     }
     figures

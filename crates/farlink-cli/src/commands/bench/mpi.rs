@@ -19,7 +19,7 @@ use serde::Deserialize;
 use super::comparison::{Measurement, start_direct_network};
 use super::faults::adapt_faults_to_program;
 use super::save_plan;
-use crate::report::{Latencies, Summary, run_with_progress};
+use crate::report::{Latencies, Summary, is_during_transfer, run_with_progress};
 
 const SOURCE: &str = include_str!("../../../benchmark/exchange.c");
 
@@ -94,14 +94,16 @@ impl<'a> MpiProgram<'a> {
         let result: ProgramResult = serde_json::from_slice(&fs::read(&path).context("the program wrote no result")?)?;
         fs::remove_file(path)?;
         let durations = result.exchange_ns.into_iter().map(|nanoseconds| Some(Duration::from_nanos(nanoseconds)));
-        let latencies = result.control_latency_ns.into_iter().map(Duration::from_nanos);
-        let control_messages: Vec<_> =
-            self.plan.get_messages().iter().filter(|message| message.kind == MessageKind::Control).collect();
-        let on_bulk_pairs =
-            latencies.clone().zip(control_messages.iter().cycle()).filter(|(_, message)| message.shares_bulk_pair);
+        let control_messages = self.plan.get_messages().iter().filter(|message| message.kind == MessageKind::Control);
+        let samples = (durations.clone())
+            .flat_map(|duration| control_messages.clone().map(move |message| (message, duration)))
+            .zip(result.control_latency_ns)
+            .filter(|((message, duration), _)| is_during_transfer(message.send_offset, *duration))
+            .map(|((message, _), nanoseconds)| (message.shares_bulk_pair, Duration::from_nanos(nanoseconds)));
+        let on_bulk_pairs = samples.clone().filter(|(shares_bulk_pair, _)| *shares_bulk_pair);
         Ok(Summary {
-            control_on_bulk_pairs: Latencies::from_samples(on_bulk_pairs.map(|(latency, _)| latency)),
-            control: Latencies::from_samples(latencies),
+            control_on_bulk_pairs: Latencies::from_samples(on_bulk_pairs.map(|(_, latency)| latency)),
+            control: Latencies::from_samples(samples.map(|(_, latency)| latency)),
             verified_message_count: Some(result.verified_message_count),
             ..Summary::from_exchanges(self.scenario.get_link_floor(), durations)
         })
