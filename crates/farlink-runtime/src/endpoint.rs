@@ -117,9 +117,13 @@ impl Endpoint {
         }
         self.remove_decided_wildcards();
         let [local, wide_area] = split_receive(receive, &request, self.decided_wildcards.0.clone());
-        self.local.post_receive(local.0, local.1);
-        if !request.is_complete() {
-            self.wide_area.post_targeted_receive(wide_area.0, wide_area.1);
+        self.local.post_receive(local.0, Target::Wildcard(local.1.clone()));
+        if !local.1.is_decided() {
+            self.wide_area.post_targeted_receive(wide_area.0, Target::Wildcard(wide_area.1));
+            if local.1.is_decided() {
+                // Another thread may have drained `decided_wildcards` before the receive had its wide-area id.
+                self.wide_area.cancel_receive(&request);
+            }
         }
         request
     }

@@ -1,6 +1,5 @@
 //! Runs a rank engine on a progress thread, and turns its events into completed requests.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -18,7 +17,7 @@ use crate::notifier::Notifier;
 use crate::request::{Path, Request};
 use crate::signals::spawn_with_blocked_signals;
 use crate::wildcard::Target;
-use crate::{JoinOptions, StartError};
+use crate::{JoinOptions, StartError, print_diagnostic};
 
 /// The longest wait for a relay to confirm an abort, and for the last frames to be written.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -129,9 +128,7 @@ impl WideAreaEndpoint {
             result = outcomes.join_result.take();
             drop(outcomes);
             if let Some(obstacle) = obstacle.filter(|_| rank == site.ranks.start) {
-                // One write keeps the line whole among other ranks' output. A closed stderr must not fail the join.
-                let line = format!("farlink: site {:?} is waiting to join: {obstacle}\n", site.name);
-                std::io::stderr().write_all(line.as_bytes()).ok();
+                print_diagnostic(&format!("site {:?} is waiting to join: {obstacle}", site.name));
             }
             result.is_some()
         });

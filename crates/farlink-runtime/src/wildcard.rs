@@ -37,7 +37,7 @@ pub(crate) fn split_receive(
     receive: ReceiveRequest,
     request: &Request,
     decided_requests: Sender<Request>,
-) -> [(ReceiveRequest, Target); 2] {
+) -> [(ReceiveRequest, Branch); 2] {
     let wildcard = Arc::new(Wildcard {
         request: request.clone(),
         owner: AtomicU8::new(NO_OWNER),
@@ -54,11 +54,16 @@ pub(crate) fn split_receive(
             gate: Some(Arc::new(branch.clone())),
             buffer: Box::new(branch.clone()),
         };
-        (branch_receive, Target::Wildcard(branch))
+        (branch_receive, branch)
     })
 }
 
 impl Branch {
+    /// Returns whether either path has claimed the receive.
+    pub(crate) fn is_decided(&self) -> bool {
+        self.wildcard.owner.load(Ordering::Acquire) != NO_OWNER
+    }
+
     fn acquire_ownership(&self) -> bool {
         match self.wildcard.owner.compare_exchange(NO_OWNER, self.path as u8, Ordering::AcqRel, Ordering::Acquire) {
             Ok(_) => {

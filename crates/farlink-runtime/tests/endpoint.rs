@@ -179,6 +179,22 @@ fn direct_operations_keep_their_order_with_posted_ones() {
 }
 
 #[test]
+fn completed_wildcard_receives_are_removed_from_the_other_path() {
+    let (_deployment, endpoints) = start_job(&[2, 1]);
+    let group = Arc::new(RankSet::from(0..3));
+    // Each path keeps a reference to the group while it holds a receive.
+    for source in [1, 2] {
+        for _ in 0..100 {
+            let receive = ReceiveRequest { group: Some(group.clone()), ..create_receive(None, None) };
+            let request = endpoints[0].post_receive(receive);
+            post_send(&endpoints[source], 0, 1, vec![1]);
+            assert_eq!(wait_payload(&endpoints[0], &request), [1]);
+        }
+        assert!(Arc::strong_count(&group) <= 3, "{} references remain", Arc::strong_count(&group));
+    }
+}
+
+#[test]
 fn transfer_completes_while_neither_application_calls_the_endpoint() {
     let (_deployment, endpoints) = start_job(&[4, 1]);
     let payload = create_payload(1, 20 << 20);

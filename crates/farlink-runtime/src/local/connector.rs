@@ -11,6 +11,7 @@ use socket2::{SockAddr, Socket, Type};
 
 use super::contact::Listeners;
 use super::handshake::{Directory, Handshake, Progress};
+use crate::print_diagnostic;
 
 /// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
 pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
@@ -46,6 +47,8 @@ pub(super) struct Connector {
     last_token: Token,
     dials: BTreeMap<u32, Vec<(SockAddr, Attempt)>>,
     retry_time: Option<Instant>,
+    /// Whether the exhaustion of descriptors has been printed.
+    has_reported_limit: bool,
     /// Results for the caller to drain.
     pub outcomes: Vec<Outcome>,
 }
@@ -66,6 +69,7 @@ impl Connector {
             last_token: LISTENER_TOKEN,
             dials: BTreeMap::new(),
             retry_time: None,
+            has_reported_limit: false,
             outcomes: Vec::new(),
         })
     }
@@ -101,7 +105,11 @@ impl Connector {
         self.retry_time
     }
 
-    fn schedule_retry(&mut self) {
+    fn schedule_retry(&mut self, error: &io::Error) {
+        if error.raw_os_error() == Some(libc::EMFILE) && !std::mem::replace(&mut self.has_reported_limit, true) {
+            let rank = self.directory.rank;
+            print_diagnostic(&format!("rank {rank} cannot open a site-local connection: {error}; raise `ulimit -n`"));
+        }
         self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
     }
 
@@ -128,7 +136,7 @@ impl Connector {
         if error.kind() == ErrorKind::ConnectionRefused {
             return Attempt::Refused;
         }
-        self.schedule_retry();
+        self.schedule_retry(error);
         Attempt::Idle
     }
 
@@ -148,7 +156,7 @@ impl Connector {
                 let handshake = accepted.map(|(socket, _)| Handshake::new(socket, *is_unix, None));
                 if let Err(error) = handshake.and_then(|handshake| self.add_handshake(handshake)) {
                     if error.kind() != ErrorKind::WouldBlock {
-                        self.schedule_retry();
+                        self.schedule_retry(&error);
                     }
                     break;
                 }

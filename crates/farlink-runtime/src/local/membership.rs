@@ -60,7 +60,9 @@ impl Membership {
         self.notices.push(notice);
         let cause = Arc::new(match notice {
             Notice::Closed { .. } | Notice::Settled { .. } => return true,
-            Notice::Exited { .. } => Cause::Exited { rank, status: "its site-local connection closed".to_owned() },
+            Notice::Exited { .. } => {
+                Cause::Exited { rank, status: "a site-local connection to it closed or was refused".to_owned() }
+            }
             Notice::Unreachable { observer, .. } => {
                 Cause::Unreachable { source: observer, destination: rank, timeout: self.failure_timeout }
             }

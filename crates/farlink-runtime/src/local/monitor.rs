@@ -64,11 +64,14 @@ impl Monitor {
         self.schedule_probes(now);
     }
 
-    /// Forgets a failed rank. It may have been the successor, so the next one is probed at once.
+    /// Forgets a failed rank. It may have been the successor, so the next one is probed at once, unless a probe is
+    /// outstanding: otherwise a burst of failures would double the number of probes with each one.
     pub(super) fn record_failure(&mut self, rank: u32, now: Instant) {
         self.probe_times.remove(&rank);
         self.attempt_times.remove(&rank);
-        self.next_probe_time = self.next_probe_time.min(now);
+        if self.probe_times.is_empty() {
+            (self.next_probe_time, self.next_probe_count) = (self.next_probe_time.min(now), 1);
+        }
     }
 
     /// Returns the ranks to probe now, among those for which `is_live` holds.
@@ -148,6 +151,17 @@ mod tests {
         for start in (0..100).map(|step| Duration::from_millis(10 * step)) {
             assert_eq!(collect_verdicts(1..5, start..start + FAILURE_TIMEOUT), BTreeMap::new());
         }
+    }
+
+    #[test]
+    fn burst_of_failures_starts_one_probe() {
+        let now = Instant::now();
+        let (mut monitor, mut probed_ranks) = (Monitor::new(0, 0..480, FAILURE_TIMEOUT, now), Vec::new());
+        for failed_rank in 100..200 {
+            monitor.record_failure(failed_rank, now);
+            probed_ranks.extend(monitor.poll_probes(now, |rank| !(100..=failed_rank).contains(&rank)));
+        }
+        assert_eq!(probed_ranks, [1]);
     }
 
     #[test]

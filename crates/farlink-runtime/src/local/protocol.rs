@@ -269,7 +269,11 @@ impl Protocol {
     /// Runs the timers that are due, and returns the time at which the next one is.
     pub(super) fn handle_timeout(&mut self, now: Instant) -> Instant {
         if now >= self.monitor.get_deadline() {
-            for peer in self.monitor.poll_probes(now, |peer| self.membership.find_failure(peer).is_none()) {
+            // Once the site has finished, its ranks exit, and nothing depends on them.
+            let is_finished = self.membership.is_site_finished();
+            for peer in
+                self.monitor.poll_probes(now, |peer| !is_finished && self.membership.find_failure(peer).is_none())
+            {
                 self.subscribe_peer(peer).outbox.push_control(Control::Probe);
             }
             for rank in self.monitor.take_expired_ranks(now) {
