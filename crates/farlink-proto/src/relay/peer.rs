@@ -54,6 +54,8 @@ pub(super) struct Session {
     pub highest_hop_sequence: u64,
     pub min_round_trip_time: Option<Duration>,
     pub heartbeat: Option<PeerHeartbeat>,
+    /// When it arrived.
+    pub heartbeat_time: Time,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.
     pub report_time: Option<Time>,

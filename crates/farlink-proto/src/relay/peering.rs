@@ -23,8 +23,12 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// The stall timeout doubles with each replacement, at most this many times, in case the link is merely slow.
 const MAX_STALL_BACKOFF: u32 = 3;
 const STALL_BACKOFF_LIFETIME: Duration = Duration::from_secs(30);
-/// A stream shows progress only after it has carried this much, which is more than one jumbo frame.
+/// A stream shows progress only after it has carried this much: more than an Ethernet frame, less than any chunk.
+const PROGRESS_LENGTH: u64 = 4 << 10;
+/// More than one jumbo frame.
 pub(super) const PROBE_LENGTH: u64 = 9216;
+/// Heartbeats that arrive closer together than this were held up on the way.
+const HEARTBEAT_BURST_GAP: Duration = Duration::from_millis(1);
 /// Control frames for a connection that has this many bytes unwritten are dropped.
 const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
 /// TCP counts its window in packets, so a packet for each small frame would exhaust it.
@@ -166,10 +170,11 @@ impl RelayEngine {
         peer.session.delay.add_sample(now, timestamp.sender_time);
         let window = self.links[site].get_measurement_window();
         peer.session.delivery.add_sample(timestamp.sender_time, [own_count, site_count], window);
-        if let Some(sample) = send_time.map(|send_time| now - send_time) {
+        // The heartbeats that an outage or a pause delayed arrive together. They count once, and within a limit.
+        let is_separate = now - std::mem::replace(&mut peer.session.heartbeat_time, now) > HEARTBEAT_BURST_GAP;
+        if let Some(sample) = send_time.map(|send_time| now - send_time).filter(|_| is_separate) {
             peer.session.min_round_trip_time =
                 Some(peer.session.min_round_trip_time.map_or(sample, |min| min.min(sample)));
-            // The limit keeps the heartbeats that an outage delayed from inflating the estimate.
             let smooth = |old: Duration| (7 * old + sample.min(2 * old + SUSPICION_TIMEOUT / 10)) / 8;
             peer.round_trip_time = Some(peer.round_trip_time.map_or(sample.min(SUSPICION_TIMEOUT * 3), smooth));
         }
@@ -194,7 +199,7 @@ impl RelayEngine {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
                 peer.confirmation_time = now;
-                has_progress |= count >= PROBE_LENGTH;
+                has_progress |= count >= PROGRESS_LENGTH;
             }
         }
         peer.session.heartbeat = Some(heartbeat);

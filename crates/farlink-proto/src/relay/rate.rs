@@ -207,9 +207,10 @@ impl RateController {
         self.capacity = self.rate.max(feedback.site_rate);
     }
 
-    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau is kept, so the rate
-    /// returns quickly if the loss had another cause.
+    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
+    /// halving, so the rate returns quickly if a single loss had another cause.
     pub fn handle_overflow(&mut self) {
+        self.plateau = self.plateau.min(self.rate);
         self.rate = (self.rate / 2.0).max(MIN_RATE);
         self.capacity = self.rate * self.serving_count as f64;
     }
