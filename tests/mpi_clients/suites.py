@@ -33,6 +33,8 @@ QUICK_MODULES = (
     "test_group",
     "test_pack",
 )
+# Some ranks wait for a connection whose other end, on MPI_COMM_WORLD, is refused.
+DYNAMIC_PROCESS_MODULES = ("test_dynproc", "test_spawn")
 REFUSAL = re.compile(r"(MPIX?_\w+)(?: failed)?: (?:sessions are )?not supported")
 
 
@@ -72,7 +74,7 @@ def compare_runs(
         if not expected:
             return Counter(["cases without a native pass"])
         rank_counts = ((case.rank_count + 1) // 2, case.rank_count // 2)
-        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, 600)
+        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, 400)
         log.with_suffix(".log").write_text(outcome.output)
         missing, refusals = expected - list_passes(outcome), sorted(set(REFUSAL.findall(outcome.output)))
         verdict = "hung" if outcome.has_timed_out else "refused" if refusals else "failed"
@@ -162,6 +164,7 @@ def check_mpi4py(launcher: Launcher, directory: Path, python: Path, options: Opt
             (source / "libmpi.so.12").symlink_to(next(Path("/usr/lib").glob("*/libmpich.so.12")))
         environment["LD_LIBRARY_PATH"] = str(source)
     modules = QUICK_MODULES if options.is_quick else sorted(path.stem for path in source.glob("test/test_*.py"))
+    modules = [module for module in modules if module not in DYNAMIC_PROCESS_MODULES]
     runner = str(Path(__file__).resolve().with_name("mpi4py_module.py"))
     cases = [Case(module, 3, [str(python), runner, module], source / "test", environment) for module in modules]
 

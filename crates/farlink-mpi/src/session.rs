@@ -185,7 +185,8 @@ extern "C-unwind" fn leave_job() -> i32 {
 pub fn initialize(call: &Call, _argument_count: Address, _arguments: Address) -> Result<()> {
     hide_missing_functions();
     call.forward()?;
-    if is_launched() && find_session().is_none() {
+    // A spawned process may inherit the environment, but is not a rank of the job.
+    if is_launched() && native::get_parent()? == get_abi().comm_null {
         join_job().unwrap_or_else(|error| abort::abort_with_error(call.name, &error));
     }
     Ok(())

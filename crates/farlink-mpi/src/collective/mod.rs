@@ -32,9 +32,15 @@ use crate::error::{Error, Result};
 use crate::request::{self, Completion, Operation, progress};
 use crate::session::get_session;
 
+/// Marks the context of a communicator's non-blocking collectives. No allocated context has this bit.
+const REQUEST_CONTEXT_BIT: u64 = 1 << 61;
+
 /// The collective state of one communicator.
 pub struct State {
     channel: CollectiveChannel,
+    /// Native libraries number non-blocking calls separately, and some programs interleave the two kinds differently
+    /// at different members.
+    request_channel: CollectiveChannel,
     participant: Participant,
     /// Both groups of an intercommunicator as one, for Farlink's own agreements.
     all_members: Participant,
@@ -51,6 +57,7 @@ impl State {
     ) -> Self {
         let rank = get_session().rank;
         Self {
+            request_channel: CollectiveChannel::new(context | REQUEST_CONTEXT_BIT, member_set.clone()),
             channel: CollectiveChannel::new(context, member_set),
             participant: Participant::new(rank, group.clone(), remote_group.cloned()),
             all_members: Participant::new(rank, all_members.clone(), None),
@@ -100,7 +107,7 @@ impl Collective {
     /// Serves the non-blocking form.
     pub fn start_request(self, output: Slot<Request>) -> Result<()> {
         let (communicator, collective) = (self.communicator.clone(), Arc::new(self));
-        let operation = collective.start_operation(&communicator.collectives.channel);
+        let operation = collective.start_operation(&communicator.collectives.request_channel);
         request::create_request(communicator, operation, output)
     }
 

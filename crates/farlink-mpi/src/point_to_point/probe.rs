@@ -26,8 +26,12 @@ enum Entry {
 
 static MESSAGES: HandleTable<Message, Entry> = HandleTable::new();
 
-/// Returns a new handle for a claimed message: that of an empty native message from this process to itself.
+/// Returns a new handle for a claimed message. MPICH's messages share their handles with its requests, and it crashes
+/// in a matched receive on a communicator of one process. Open MPI needs a real message to convert to Fortran.
 fn create_placeholder() -> Result<Message> {
+    if !get_abi().is_open_mpi {
+        return request::allocate_handle().map(|handle| Message(handle.0));
+    }
     const TAG: i32 = 1;
     let (session, empty) = (get_session(), Data { address: Address(0), count: 0, datatype: get_abi().byte });
     let (comm, rank) = (session.private_world, (session.rank - session.site_ranks.start) as i32);
@@ -36,6 +40,14 @@ fn create_placeholder() -> Result<Message> {
         if let (1.., message, _) = native::claim_message(rank, TAG, comm)? {
             return Ok(message);
         }
+    }
+}
+
+fn free_placeholder(message: Message) -> Result<()> {
+    if get_abi().is_open_mpi {
+        native::receive_claimed(Address(0), 0, get_abi().byte, &mut Variable::new(message)).map(drop)
+    } else {
+        request::free_handle(Request(message.0))
     }
 }
 
@@ -180,7 +192,7 @@ fn post_claimed(
     let buffer: Buffer = data
         .to_buffer()
         .inspect_err(|_| MESSAGES.insert(placeholder, Entry::Claimed(communicator.clone(), message.clone())))?;
-    native::receive_claimed(Address(0), 0, get_abi().byte, &mut Variable::new(placeholder))?;
+    free_placeholder(placeholder)?;
     handle.write(get_abi().message_null)?;
     Ok(Receive::post_claimed(buffer, &message, communicator))
 }

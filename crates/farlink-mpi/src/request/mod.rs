@@ -140,17 +140,21 @@ impl OwnRequest {
     }
 
     fn register(communicator: Spanning, starter: Option<Starter>, output: Slot<Request>) -> Result<Arc<Self>> {
-        extern "C" fn do_nothing(_state: usize) -> i32 {
-            0
-        }
         let request = Arc::new(Self { communicator, starter, state: Mutex::new(State::Inactive) });
-        let handle = native::start_generalized_request(do_nothing, do_nothing, do_nothing, Address(0))?;
+        let handle = allocate_handle()?;
         REQUESTS.insert(handle, Entry::Own(request.clone()));
         output.write(handle).map(|()| request)
     }
 }
 
-fn free_handle(handle: Request) -> Result<()> {
+pub fn allocate_handle() -> Result<Request> {
+    extern "C" fn do_nothing(_state: usize) -> i32 {
+        0
+    }
+    native::start_generalized_request(do_nothing, do_nothing, do_nothing, Address(0))
+}
+
+pub fn free_handle(handle: Request) -> Result<()> {
     REQUESTS.remove(handle);
     native::complete_generalized_request(handle)?;
     native::free_request(&mut Variable::new(handle))
