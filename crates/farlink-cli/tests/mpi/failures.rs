@@ -66,6 +66,13 @@ fn exit_without_finalize_ends_the_other_site() {
 }
 
 #[test]
+fn finalize_reports_a_rank_that_dies_meanwhile() {
+    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["finalize"]);
+    assert_eq!(outcome.count_lines("site \"ocean\": rank 3 ended without finalizing"), 1, "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
+}
+
+#[test]
 fn cut_ends_both_sites_with_one_line_each() {
     expect_failure(&create_fixture().run_program(CUT, &["exchange"]), ["failure_timeout"; 2]);
 }

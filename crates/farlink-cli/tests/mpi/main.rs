@@ -53,6 +53,13 @@ fn sites_may_use_different_implementations() {
 }
 
 #[test]
+fn fast_sender_stays_within_the_budgets() {
+    let budgets = "send_buffer = '4 MiB'\nreceive_buffer = '4 MiB'";
+    let outcome = Fixture::new([Mpi::OpenMpi; 2], "flood.c", &[]).run_program(budgets, &[]);
+    assert!(outcome.report.check.has_passed() && outcome.count_lines(" passed") == 4, "{}", outcome.output);
+}
+
+#[test]
 #[ignore = "moves 39 GB and needs 9 GB of memory"]
 fn messages_cross_the_32_bit_boundaries() {
     let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "large.c", &[]);

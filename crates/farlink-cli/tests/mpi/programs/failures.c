@@ -70,6 +70,8 @@ int main(int argument_count, char **arguments) {
     if (strcmp(mode, "refusal") == 0) MPI_Win_create(&rank, 1, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &(MPI_Win){0});
     if (strcmp(mode, "survive") == 0) survive_cut();
     if (strcmp(mode, "constructor") == 0) survive_death_in_constructor(arguments[2]);
+    if (strcmp(mode, "finalize") == 0 && rank == size - 1) sleep(1), raise(SIGKILL);
+    if (strcmp(mode, "finalize") == 0) return MPI_Finalize(), 0;
     if (strcmp(mode, "signal") == 0) signal(SIGUSR1, write_checkpoint);
     return exchange_until_failure();
 }
