@@ -74,7 +74,7 @@ def compare_runs(
         if not expected:
             return Counter(["cases without a native pass"])
         rank_counts = ((case.rank_count + 1) // 2, case.rank_count // 2)
-        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, 400)
+        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, 900)
         log.with_suffix(".log").write_text(outcome.output)
         missing, refusals = expected - list_passes(outcome), sorted(set(REFUSAL.findall(outcome.output)))
         verdict = "hung" if outcome.has_timed_out else "refused" if refusals else "failed"

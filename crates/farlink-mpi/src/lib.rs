@@ -8,8 +8,9 @@
 //! - `abi` and `native` are the only modules that know the native library's binary interface.
 //! - `request` has the one loop that waits for native and wide-area operations together.
 //!
-//! The native library calls some of these exports itself (MPI-IO does), and so do the program's callbacks. No lock is
-//! held across a native call that can do so, and such calls need no special treatment: they name native objects.
+//! The native library calls some of these exports itself (MPI-IO does), and so do the program's callbacks, which need
+//! the full layer. So nested calls are served like any other, and a native function that makes such calls must never
+//! be given the handle of a communicator that spans sites.
 
 #![allow(clippy::too_many_arguments, reason = "handlers have the parameters of their MPI functions")]
 

@@ -12,5 +12,5 @@ pub use library::{
     get_unweighted_address,
 };
 pub use status::Status;
-pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Message, Op, Request, Slot, Value};
+pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request, Slot, Value};
 pub use weak_references::clear_weak_references;

@@ -95,6 +95,8 @@ define_handles! {
     ErrorHandler,
     /// `MPI_Group`.
     GroupHandle,
+    /// `MPI_Info`.
+    Info,
     /// `MPI_Message`.
     Message,
     /// `MPI_Op`.

@@ -7,7 +7,7 @@ use farlink_collective::Group;
 use farlink_proto::Pattern;
 
 use super::{Communicator, combine_groups};
-use crate::abi::{Address, Comm, ErrorClass, GroupHandle, Request, Slot, get_abi};
+use crate::abi::{Comm, ErrorClass, GroupHandle, Info, Request, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::collective::{self, PendingBytes};
 use crate::error::{Error, Result};
@@ -73,7 +73,7 @@ pub fn duplicate(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()
     output.read().map(|handle| register_duplicate(&parent, handle, context))
 }
 
-pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Address, output: Slot<Comm>) -> Result<()> {
+pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Info, output: Slot<Comm>) -> Result<()> {
     duplicate(call, parent, output)
 }
 
@@ -123,7 +123,7 @@ pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, reques
 pub fn start_duplicate_with_info(
     call: &Call,
     parent: Spanning,
-    _info: Address,
+    _info: Info,
     output: Slot<Comm>,
     request: Slot<Request>,
 ) -> Result<()> {
@@ -177,19 +177,23 @@ pub fn split_by_color(_call: &Call, parent: Spanning, color: i32, key: i32, outp
 
 /// Every split type stays within a site, so the native result is that of an intracommunicator.
 pub fn split_by_type(
-    call: &Call,
+    _call: &Call,
     parent: Spanning,
-    _kind: i32,
+    kind: i32,
     key: i32,
-    _info: Address,
+    info: Info,
     output: Slot<Comm>,
 ) -> Result<()> {
     collective::wait_for_members(&parent)?;
-    call.forward()?;
+    // MPICH's split by file system calls the exported functions, so it must not see a handle that spans sites.
+    let site_part = create_native_comm(parent.all_members.get_site_members(get_session().site), parent.context)?;
+    error_handler::inherit_handler(parent.handle, site_part)?;
+    let result = native::split_comm_by_type(site_part, kind, key, info);
+    native::free_comm(&mut Variable::new(site_part))?;
+    let (mut color, handle) = (get_abi().undefined, result?);
     if parent.remote_group.is_none() {
-        return Ok(());
+        return output.write(handle);
     }
-    let (mut color, handle) = (get_abi().undefined, output.read()?);
     if handle != get_abi().comm_null {
         color = super::find_groups(&AnyCommunicator { handle, spanning: None })?
             .map_or(color, |(group, _)| group.get_members()[0] as i32);

@@ -84,8 +84,10 @@ fn run_exchange(
     status: Statuses,
     is_in_place: bool,
 ) -> Result<()> {
+    // Open MPI's MPI_Sendrecv_replace calls PMPI_Sendrecv, which would translate the ranks again.
+    let may_forward = !(has_background_work() || is_in_place && comm.spanning.is_some());
     match (route_send(comm, outgoing.rank, outgoing.tag)?, route_receive(comm, incoming.rank, incoming.tag)?) {
-        (Route::Native(destination), Route::Native(source)) if !has_background_work() => {
+        (Route::Native(destination), Route::Native(source)) if may_forward => {
             let result = call.forward_with_ranks(peer_indexes, [destination, source]);
             if source == incoming.rank { result } else { status.replace_source(incoming.rank).and(result) }
         }

@@ -184,6 +184,9 @@ static void test_exchanges(void) {
     for (int index = 0; index < LARGE_COUNT; index++) CHECK(values[index] == previous + index * 0.5 && received[index] == values[index]);
     MPI_Sendrecv(values, 1, MPI_DOUBLE, MPI_PROC_NULL, 0, received, 1, MPI_DOUBLE, MPI_PROC_NULL, 0, comm, &status);
     CHECK(status.MPI_SOURCE == MPI_PROC_NULL);
+    int value = rank, is_odd = rank % 2;
+    MPI_Sendrecv_replace(&value, 1, MPI_INT, is_odd ? rank - 1 : MPI_PROC_NULL, 0, is_odd ? MPI_PROC_NULL : rank + 1, 0, comm, &status);
+    CHECK(value == (rank | 1));
 }
 
 static void test_errors(void) {
