@@ -1,6 +1,15 @@
 /* Collectives on communicators that span sites. */
 #include "check.h"
 
+/* Farlink refuses long double between architectures whose formats of it differ. */
+#ifdef MIXED_ARCHITECTURES
+typedef double WideFloat;
+#define WIDE_FLOAT MPI_DOUBLE
+#else
+typedef long double WideFloat;
+#define WIDE_FLOAT MPI_LONG_DOUBLE
+#endif
+
 #if MPI_VERSION < 4
 #include <mpi-ext.h>
 #define MPI_Allreduce_init MPIX_Allreduce_init
@@ -109,7 +118,7 @@ static void test_predefined_operations(void) {
     COMPARE_NUMBERS(_Bool, MPI_C_BOOL, number, MPI_LAND, MPI_LOR, MPI_LXOR);
     COMPARE_NUMBERS(float, MPI_FLOAT, number / 2.0, ARITHMETIC_OPS);
     COMPARE_NUMBERS(double, MPI_DOUBLE, number / 2.0, ARITHMETIC_OPS);
-    COMPARE_NUMBERS(long double, MPI_LONG_DOUBLE, number / 2.0, ARITHMETIC_OPS);
+    COMPARE_NUMBERS(WideFloat, WIDE_FLOAT, number / 2.0, ARITHMETIC_OPS);
     COMPARE_NUMBERS(double _Complex, MPI_C_DOUBLE_COMPLEX, number + 1.0i * member, MPI_SUM, MPI_PROD);
     COMPARE_LOCATIONS(short, int, MPI_SHORT_INT);
     COMPARE_LOCATIONS(int, int, MPI_2INT);
@@ -191,9 +200,9 @@ static void test_progress_inside_native_collective(void) {
     MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site);
     MPI_Request requests[3];
     int sum = rank, value = rank;
-    long double maximum = rank;
+    WideFloat maximum = rank;
     MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &requests[0]);
-    MPI_Iallreduce(MPI_IN_PLACE, &maximum, 1, MPI_LONG_DOUBLE, MPI_MAX, MPI_COMM_WORLD, &requests[1]);
+    MPI_Iallreduce(MPI_IN_PLACE, &maximum, 1, WIDE_FLOAT, MPI_MAX, MPI_COMM_WORLD, &requests[1]);
     MPI_Ibcast(&value, 1, MPI_INT, 1, MPI_COMM_WORLD, &requests[2]);
     int is_first = rank % (size / 2) == 0;
     if (is_first) MPI_Barrier(site);

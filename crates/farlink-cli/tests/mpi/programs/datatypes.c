@@ -57,6 +57,10 @@ static void test_constructors(void) {
         int order = variant % 2 ? MPI_ORDER_C : MPI_ORDER_FORTRAN, sizes[] = {11, 5, 17};
         int distributions[] = {variant < 12 ? MPI_DISTRIBUTE_BLOCK : MPI_DISTRIBUTE_CYCLIC, MPI_DISTRIBUTE_NONE, MPI_DISTRIBUTE_CYCLIC};
         int arguments[] = {MPI_DISTRIBUTE_DFLT_DARG, MPI_DISTRIBUTE_DFLT_DARG, 3};
+#ifdef MIXED_ARCHITECTURES
+        /* Debian's MPICH 4.0.2 for s390x packs a Fortran-order block distribution wrongly, also without Farlink. */
+        if (order == MPI_ORDER_FORTRAN) distributions[0] = MPI_DISTRIBUTE_CYCLIC;
+#endif
         MPI_Type_create_darray(6, variant / 2 % 6, 3, sizes, distributions, arguments, (int[]){3, 1, 2}, order, MPI_INT, &type);
         check_datatype(type, 2);
         if (variant < 2) MPI_Type_create_subarray(3, sizes, (int[]){4, 5, 2}, (int[]){6, 0, 9}, order, MPI_INT, &type), check_datatype(type, 2);
