@@ -8,23 +8,26 @@ use crate::Time;
 /// Estimates the one-way queueing delay as the excess over the least delay, so the clocks' offset cancels.
 #[derive(Default)]
 pub(super) struct DelayFilter {
-    /// The least difference of arrival time and send time in nanoseconds, and when it was updated.
-    base: Option<(i64, Time)>,
+    /// The least difference of arrival time and send time in nanoseconds: in the previous period and in this one.
+    minima: Option<[i64; 2]>,
+    period_start: Time,
     samples: VecDeque<(Time, Duration)>,
 }
 
 impl DelayFilter {
-    /// The base rises by one part in this many of the elapsed time, which follows the drift between two clocks.
-    const DRIFT_DIVISOR: i64 = 10_000;
+    /// The least delay is that of one to two periods, so it follows clock drift and a change of the path.
+    const PERIOD: Duration = Duration::from_secs(3);
     /// A queue must last this long to count. Shorter delays come from scheduling.
     const WINDOW: Duration = Duration::from_millis(12);
 
     pub fn add_sample(&mut self, now: Time, send_time: Time) {
         let delay = now.0.wrapping_sub(send_time.0) as i64;
-        let raise_base =
-            |(base, time): (i64, Time)| base.saturating_add((now - time).as_nanos() as i64 / Self::DRIFT_DIVISOR);
-        let base = self.base.map_or(delay, raise_base).min(delay);
-        self.base = Some((base, now));
+        let minima = self.minima.get_or_insert([delay; 2]);
+        if now - self.period_start >= Self::PERIOD {
+            (*minima, self.period_start) = ([minima[1], delay], now);
+        }
+        minima[1] = minima[1].min(delay);
+        let base = minima[0].min(minima[1]);
         while self.samples.len() > 1 && now - self.samples[0].0 > Self::WINDOW {
             self.samples.pop_front();
         }
@@ -72,6 +75,6 @@ mod tests {
             filter.get_queue_delay().as_millis()
         };
         assert_eq!([add_sample(100, 20), add_sample(105, 29), add_sample(110, 20)], [0, 0, 0]);
-        assert_eq!([add_sample(130, 30), add_sample(135, 30)], [0, 9]);
+        assert_eq!([add_sample(130, 30), add_sample(135, 30)], [0, 10]);
     }
 }

@@ -1,8 +1,9 @@
 //! A relay's sending rate toward one site.
 //!
-//! The goal is a full link with an empty bottleneck queue, because control messages cannot pass that queue. The rate
-//! rises while the queue is empty. When a queue appears, the delivery rate is the available capacity: the rate drops
-//! to it, and briefly below it to drain the queue. The estimate is kept through idle periods.
+//! The goal is a full link with an empty bottleneck queue, because control messages cannot pass that queue. Any queue
+//! is drained at once, by a reduction in proportion to its length. Only a standing queue, one that has not been empty
+//! for two rounds, changes the base rate: the link was then full, so the delivery rate is the available capacity.
+//! Shorter queues are bursts after a scheduling delay. The base rate is kept through idle periods.
 
 use std::time::Duration;
 
@@ -13,23 +14,27 @@ const INITIAL_RATE: f64 = 1.25e6;
 const MIN_RATE: f64 = 2e4;
 /// The ratio of the rate to the delivery rate, until the first queue appears.
 const STARTUP_GAIN: f64 = 2.1;
-/// A longer queue is congestion. On a slow link the threshold grows to the duration of `BURST_LENGTH`.
-const CONGESTION_DELAY: Duration = Duration::from_millis(2);
-const BURST_LENGTH: f64 = 128e3;
-/// The limit of that growth. A bottleneck queue that is shorter than the threshold would overflow unnoticed.
-const MAX_CONGESTION_DELAY: Duration = Duration::from_millis(10);
-/// The first relative increase beyond the last known capacity, its growth in each round, and its limit.
-const INITIAL_STEP: f64 = 0.002;
-const STEP_GROWTH: f64 = 1.5;
-const MAX_STEP: f64 = 0.25;
-/// A queue that survives this many reductions belongs to other traffic.
-const FOREIGN_QUEUE_ROUND_COUNT: u32 = 3;
-/// The largest first reduction, apart from undoing the last two steps. Most short queues are scheduling noise.
-const FIRST_REDUCTION: f64 = 0.012;
 /// Startup also ends when the delivery rate has not grown by a quarter in this many rounds.
 const STARTUP_PLATEAU_ROUND_COUNT: u32 = 4;
-/// The capacity is known after this many congestion episodes.
-const CONVERGENCE_EPISODE_COUNT: u32 = 3;
+/// A shorter queue counts as empty. The limit is the duration of `EMPTY_QUEUE_LENGTH`, within this range.
+const MIN_EMPTY_DELAY: Duration = Duration::from_micros(800);
+const MAX_EMPTY_DELAY: Duration = Duration::from_millis(5);
+const EMPTY_QUEUE_LENGTH: f64 = 64e3;
+/// A queue is drained over this many rounds. Below one, the delay of the feedback would cause oscillation.
+const DRAIN_ROUND_COUNT: f64 = 1.5;
+const MIN_DRAIN_FACTOR: f64 = 0.3;
+/// The base rate after a standing queue, as a fraction of the delivery rate.
+const UTILIZATION: f64 = 0.997;
+/// The first relative increase beyond the last known capacity, its growth in each round, and its limit.
+const INITIAL_STEP: f64 = 0.002;
+const STEP_GROWTH: f64 = 1.4;
+const MAX_STEP: f64 = 0.25;
+/// The capacity is known after this many standing queues.
+const CONVERGENCE_EPISODE_COUNT: u32 = 2;
+/// The share of the previous rate that is kept while other traffic fills the queue.
+const COMPETITIVE_SHARE: f64 = 0.5;
+/// That competition is over when the queue has been empty in this many consecutive rounds.
+const COMPETITION_END_ROUND_COUNT: u32 = 8;
 
 /// What the other site's relays have measured.
 pub(super) struct Feedback {
@@ -45,56 +50,55 @@ pub(super) struct Feedback {
     pub sibling_capacity: f64,
 }
 
+/// The measurements of one round.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    start_time: Time,
+    sent_bytes: u64,
+    min_queue_delay: Option<Duration>,
+    sample_count: f64,
+    /// The sums of the samples of the own and the site's delivery rate.
+    rate_sums: [f64; 2],
+    /// Whether frames waited for the pacer, and whether they waited at all.
+    is_paced: bool,
+    is_backlogged: bool,
+}
+
+enum Mode {
+    /// With the delivery rate at its last substantial growth, and the number of rounds since.
+    Startup { reference_rate: f64, round_count: u32 },
+    /// With the number of consecutive rounds that had a queue throughout.
+    Tracking { queued_round_count: u32 },
+    /// Loss-based flows keep the queue full, so delay says nothing about this relay's rate.
+    Competing { empty_round_count: u32 },
+}
+
 pub(super) struct RateController {
-    rate: f64,
-    /// The rate at which the last congestion began.
+    mode: Mode,
+    base_rate: f64,
+    drain_factor: f64,
+    /// The base rate before the last reduction.
     plateau: f64,
     /// The capacity for all relays of this site. Zero until it is measured.
     capacity: f64,
-    /// This relay's recent part of the site's delivery rate.
-    share: f64,
     step: f64,
-    /// The last two relative increases. Feedback arrives too late to prevent them.
-    last_steps: [f64; 2],
     episode_count: u32,
-    /// The delivery rate at its last substantial growth in startup, and the number of rounds since.
-    startup_growth: (f64, u32),
     serving_count: usize,
-    round_end: Time,
-    round_start: Time,
-    round_sent_bytes: u64,
-    /// The factor that drains the queue, until `round_end`.
-    drain_factor: f64,
-    congested_round_count: u32,
-    /// The part of the queueing delay that is attributed to other traffic.
-    tolerated_delay: Duration,
-    last_queue_time: Time,
-    /// When frames last waited for the pacer, and when they last waited at all.
-    last_paced_time: Option<Time>,
-    last_backlog_time: Option<Time>,
+    round: Round,
 }
 
 impl Default for RateController {
     fn default() -> Self {
         Self {
-            rate: INITIAL_RATE,
+            mode: Mode::Startup { reference_rate: 0.0, round_count: 0 },
+            base_rate: INITIAL_RATE,
+            drain_factor: 1.0,
             plateau: 0.0,
             capacity: 0.0,
-            share: 1.0,
-            step: INITIAL_STEP,
-            last_steps: [0.0; 2],
+            step: MAX_STEP,
             episode_count: 0,
-            startup_growth: (0.0, 0),
             serving_count: 1,
-            round_end: Time(0),
-            round_start: Time(0),
-            round_sent_bytes: 0,
-            drain_factor: 1.0,
-            congested_round_count: 0,
-            tolerated_delay: Duration::ZERO,
-            last_queue_time: Time(0),
-            last_paced_time: None,
-            last_backlog_time: None,
+            round: Round::default(),
         }
     }
 }
@@ -102,7 +106,7 @@ impl Default for RateController {
 impl RateController {
     /// Returns this relay's rate, given the configured `limit` of the whole site.
     pub fn get_rate(&self, limit: f64) -> f64 {
-        (self.rate * self.drain_factor).min(limit / self.serving_count as f64).max(MIN_RATE)
+        (self.base_rate.min(limit / self.serving_count as f64) * self.drain_factor).max(MIN_RATE)
     }
 
     /// Returns the measured capacity of the link, or 0.
@@ -112,11 +116,11 @@ impl RateController {
 
     /// Returns the capacity, or during startup the rate that the site has reached.
     pub fn estimate_capacity(&self) -> f64 {
-        if self.is_in_startup() { self.rate / STARTUP_GAIN * self.serving_count as f64 } else { self.capacity }
+        if self.is_in_startup() { self.base_rate / STARTUP_GAIN * self.serving_count as f64 } else { self.capacity }
     }
 
-    pub fn is_in_startup(&self) -> bool {
-        self.capacity == 0.0
+    fn is_in_startup(&self) -> bool {
+        matches!(self.mode, Mode::Startup { .. })
     }
 
     pub fn has_converged(&self) -> bool {
@@ -125,142 +129,131 @@ impl RateController {
 
     /// Takes an equal share of the capacity, which the other relays of the site do at the same events.
     pub fn take_equal_share(&mut self) {
-        self.share = 1.0 / self.serving_count as f64;
         if !self.is_in_startup() {
-            self.rate = self.capacity * self.share;
-            (self.plateau, self.step, self.drain_factor) = (self.rate, INITIAL_STEP, 1.0);
+            self.base_rate = (self.capacity / self.serving_count as f64).max(MIN_RATE);
+            self.plateau = self.base_rate;
         }
     }
 
     pub fn record_transmission(&mut self, length: u64) {
-        self.round_sent_bytes += length;
+        self.round.sent_bytes += length;
     }
 
     /// Records that frames wait: for the pacer if `is_paced`, or else for a stream or a window.
-    pub fn record_backlog(&mut self, now: Time, is_paced: bool) {
-        self.last_backlog_time = Some(now);
-        if is_paced {
-            self.last_paced_time = Some(now);
-        }
+    pub fn record_backlog(&mut self, is_paced: bool) {
+        self.round.is_backlogged = true;
+        self.round.is_paced |= is_paced;
+    }
+
+    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau is kept, so the rate
+    /// returns quickly if the loss had another cause.
+    pub fn handle_overflow(&mut self) {
+        self.mode = Mode::Tracking { queued_round_count: 0 };
+        self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
+        (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, INITIAL_STEP);
     }
 
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
-        let serving_count = feedback.serving_count.max(1);
         let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
         if adopts_capacity {
-            (self.capacity, self.episode_count) = (feedback.sibling_capacity, 1);
+            (self.mode, self.capacity) = (Mode::Tracking { queued_round_count: 0 }, feedback.sibling_capacity);
+            self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
         }
+        let serving_count = feedback.serving_count.max(1);
         if std::mem::replace(&mut self.serving_count, serving_count) != serving_count || adopts_capacity {
             self.take_equal_share();
-            self.start_round(now, feedback.round_duration);
-        }
-        let burst_duration = Duration::from_secs_f64(BURST_LENGTH / feedback.site_rate.max(self.rate));
-        let threshold = burst_duration.clamp(CONGESTION_DELAY, MAX_CONGESTION_DELAY);
-        if feedback.queue_delay > threshold {
-            self.last_queue_time = now;
-        } else if now - self.last_queue_time > 16 * feedback.round_duration {
-            self.tolerated_delay = Duration::ZERO;
         }
 
-        let is_recent = |time: Option<Time>| time.is_some_and(|time| now - time < feedback.round_duration);
-        let (is_backlogged, is_paced) = (is_recent(self.last_backlog_time), is_recent(self.last_paced_time));
-        let excess = feedback.queue_delay.saturating_sub(self.tolerated_delay);
-        let is_reducing = self.congested_round_count > 0;
-        if excess > threshold && is_backlogged && (now >= self.round_end || !is_reducing) {
-            return self.reduce_rate(now, feedback, excess);
-        }
-        if self.is_in_startup() {
-            self.rate = self.rate.max(feedback.own_rate * STARTUP_GAIN);
-        }
-        if now < self.round_end {
-            return;
-        }
-        let is_delivered = feedback.own_rate > 0.8 * self.rate;
-        if is_backlogged && feedback.own_rate > 0.0 {
-            self.share += (feedback.own_rate / feedback.site_rate.max(feedback.own_rate) - self.share) / 4.0;
-        }
-        if self.is_in_startup() {
-            self.detect_startup_plateau(feedback, is_backlogged);
-        } else if excess < threshold / 2 && is_paced && is_delivered && !is_reducing {
-            self.raise_rate(feedback);
-        }
-        (self.congested_round_count, self.drain_factor) = (0, 1.0);
-        self.start_round(now, feedback.round_duration);
-    }
-
-    /// Ends startup where something other than a queue limits the rate: a policer, packet loss or a processor.
-    fn detect_startup_plateau(&mut self, feedback: &Feedback, is_backlogged: bool) {
-        let (rate, round_count) = self.startup_growth;
-        self.startup_growth = match feedback.own_rate > 1.25 * rate {
-            true => (feedback.own_rate, 0),
-            false => (rate, round_count + u32::from(is_backlogged && rate > 0.0)),
+        let empty_delay = Duration::from_secs_f64(EMPTY_QUEUE_LENGTH / feedback.site_rate.max(self.base_rate));
+        let excess = feedback.queue_delay.saturating_sub(empty_delay.clamp(MIN_EMPTY_DELAY, MAX_EMPTY_DELAY));
+        let round = &mut self.round;
+        round.min_queue_delay = Some(round.min_queue_delay.map_or(excess, |delay| delay.min(excess)));
+        round.sample_count += 1.0;
+        round.rate_sums = [round.rate_sums[0] + feedback.own_rate, round.rate_sums[1] + feedback.site_rate];
+        self.drain_factor = match self.mode {
+            Mode::Competing { .. } => 1.0,
+            _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR),
         };
-        if self.startup_growth.1 >= STARTUP_PLATEAU_ROUND_COUNT {
-            self.end_startup(feedback);
+        if self.is_in_startup() {
+            self.base_rate = self.base_rate.max(feedback.own_rate * STARTUP_GAIN);
+            if excess > MIN_EMPTY_DELAY && self.round.is_backlogged {
+                self.end_startup();
+            }
+        }
+        if now - self.round.start_time >= feedback.round_duration {
+            let round = std::mem::replace(&mut self.round, Round { start_time: now, ..Round::default() });
+            self.finish_round(round, now - round.start_time);
         }
     }
 
-    /// The first queue can be a burst, so probing continues with large steps until the next one.
-    fn end_startup(&mut self, feedback: &Feedback) {
-        self.rate = feedback.own_rate.max(self.rate / STARTUP_GAIN).max(MIN_RATE);
-        (self.plateau, self.step) = (self.rate, MAX_STEP);
-        self.capacity = self.rate.max(feedback.site_rate);
+    /// The first queue can be a burst, so probing continues with the largest steps until a queue stands.
+    fn end_startup(&mut self) {
+        self.capacity = self.estimate_capacity();
+        self.mode = Mode::Tracking { queued_round_count: 0 };
+        self.take_equal_share();
     }
 
-    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
-    /// halving, so the rate returns quickly if a single loss had another cause.
-    pub fn handle_overflow(&mut self) {
-        self.plateau = self.plateau.min(self.rate);
-        self.rate = (self.rate / 2.0).max(MIN_RATE);
-        self.capacity = self.rate * self.serving_count as f64;
+    fn finish_round(&mut self, round: Round, duration: Duration) {
+        let [own_rate, site_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
+        let has_queue = round.min_queue_delay.is_some_and(|delay| !delay.is_zero());
+        match &mut self.mode {
+            Mode::Startup { reference_rate, round_count } if own_rate > 1.25 * *reference_rate => {
+                (*reference_rate, *round_count) = (own_rate, 0);
+            }
+            // Something other than a queue limits the rate: a policer, packet loss or a processor.
+            Mode::Startup { round_count, .. } => {
+                *round_count += u32::from(round.is_backlogged && own_rate > 0.0);
+                if *round_count >= STARTUP_PLATEAU_ROUND_COUNT {
+                    self.end_startup();
+                }
+            }
+            Mode::Competing { empty_round_count } => {
+                *empty_round_count = if has_queue { 0 } else { *empty_round_count + 1 };
+                if *empty_round_count >= COMPETITION_END_ROUND_COUNT {
+                    self.mode = Mode::Tracking { queued_round_count: 0 };
+                }
+            }
+            Mode::Tracking { queued_round_count } if has_queue && round.is_backlogged => {
+                *queued_round_count += 1;
+                let (count, sent_rate) = (*queued_round_count, round.sent_bytes as f64 / duration.as_secs_f64());
+                // While a queue of this relay's own drains, more is delivered than sent.
+                if count >= 6 && own_rate < (1.2 * sent_rate).min(COMPETITIVE_SHARE * self.plateau) {
+                    self.mode = Mode::Competing { empty_round_count: 0 };
+                    self.set_base_rate(COMPETITIVE_SHARE * self.plateau, own_rate, site_rate);
+                } else if count >= 2 {
+                    self.reduce_rate(count == 2, own_rate, site_rate);
+                }
+            }
+            Mode::Tracking { queued_round_count } => {
+                *queued_round_count = 0;
+                if !has_queue && round.is_paced && own_rate > 0.8 * self.base_rate {
+                    self.raise_rate(site_rate);
+                }
+            }
+        }
     }
 
-    fn start_round(&mut self, now: Time, duration: Duration) {
-        (self.round_start, self.round_end, self.round_sent_bytes) = (now, now + duration, 0);
-    }
-
-    /// Returns quickly to the plateau, in case the congestion was transient, and then probes ever faster beyond it.
-    fn raise_rate(&mut self, feedback: &Feedback) {
-        let recovery = ((self.plateau / self.rate - 1.0) / 2.0).min(MAX_STEP);
-        let step = recovery.max(self.step);
+    /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
+    fn raise_rate(&mut self, site_rate: f64) {
+        let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
+        self.base_rate *= 1.0 + recovery.max(self.step);
         if recovery <= self.step {
             self.step = (self.step * STEP_GROWTH).min(MAX_STEP);
         }
-        self.rate *= 1.0 + step;
-        self.last_steps = [step, self.last_steps[0]];
-        self.capacity = self.capacity.max(feedback.site_rate.min(self.rate * self.serving_count as f64));
+        self.capacity = self.capacity.max(site_rate.min(self.base_rate * self.serving_count as f64));
     }
 
-    fn reduce_rate(&mut self, now: Time, feedback: &Feedback, excess: Duration) {
-        let sent_rate = self.round_sent_bytes as f64 / (now - self.round_start).as_secs_f64().max(1e-3);
-        // While a queue of this relay's own drains, more is delivered than sent.
-        if self.congested_round_count >= FOREIGN_QUEUE_ROUND_COUNT
-            && feedback.own_rate < (1.2 * sent_rate).min(0.7 * self.plateau)
-        {
-            self.tolerated_delay = 2 * feedback.queue_delay;
-            (self.rate, self.drain_factor, self.congested_round_count) = (self.plateau.max(self.rate), 1.0, 0);
-            return self.start_round(now, feedback.round_duration);
+    fn reduce_rate(&mut self, is_new_episode: bool, own_rate: f64, site_rate: f64) {
+        if is_new_episode {
+            self.plateau = self.base_rate.min(self.plateau.max(own_rate)).midpoint(own_rate);
+            self.episode_count = self.episode_count.saturating_add(1);
         }
-        let queued_fraction = excess.as_secs_f64() / feedback.round_duration.as_secs_f64();
-        if self.is_in_startup() {
-            self.end_startup(feedback);
-        } else if self.congested_round_count == 0 {
-            // The delivery rate is measured over a period that began before the queue did, so it is too low.
-            let old_rate = self.rate;
-            let floor = old_rate / (1.0 + FIRST_REDUCTION + self.last_steps.iter().sum::<f64>());
-            self.rate = feedback.own_rate.clamp(floor, old_rate * (1.0 - INITIAL_STEP)).max(MIN_RATE);
-            self.plateau = (self.rate + old_rate) / 2.0;
-            self.capacity = self.rate / self.share.max(0.01);
-            self.step = if self.has_converged() { INITIAL_STEP } else { (self.step / 8.0).max(INITIAL_STEP) };
-        } else {
-            let floor = self.rate * (1.0 - queued_fraction).clamp(0.1, 0.9) / f64::from(self.congested_round_count);
-            self.rate = feedback.own_rate.clamp(floor, self.rate).max(MIN_RATE);
-            self.capacity = self.rate / self.share.max(0.01);
-        }
-        self.drain_factor = (1.0 - queued_fraction).max(0.5);
-        self.last_steps = [0.0; 2];
-        self.episode_count = self.episode_count.saturating_add(u32::from(self.congested_round_count == 0));
-        self.congested_round_count += 1;
-        self.start_round(now, feedback.round_duration + excess.min(feedback.round_duration));
+        self.step = INITIAL_STEP;
+        self.set_base_rate((own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate), own_rate, site_rate);
+    }
+
+    fn set_base_rate(&mut self, rate: f64, own_rate: f64, site_rate: f64) {
+        self.base_rate = rate.max(MIN_RATE);
+        self.capacity = self.base_rate * (site_rate / own_rate.max(1.0)).clamp(1.0, 100.0);
     }
 }

@@ -35,7 +35,7 @@ const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
 /// many rounds. That also opens the streams' congestion windows before the first exchange.
-const MAX_WARM_UP_ROUND_COUNT: u32 = 40;
+const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
 /// Packet headers and Ethernet framing for each TCP segment, with timestamps, over IPv4.
 const PACKET_OVERHEAD: f64 = 90.0;
 /// The share of TLS records and frame headers that is payload, less a margin for the control lane.
@@ -273,13 +273,13 @@ impl RelayEngine {
             }
             if link.send_time > now {
                 self.schedule_pacer(link.send_time);
-                self.links[site].controller.record_backlog(now, true);
+                self.links[site].controller.record_backlog(true);
                 break;
             }
             let selection = self.select_stream(site, route.map(|route| route.destination));
             let link = &mut self.links[site];
             if let (Err(Blockage::NoStream), _) | (Err(_), None) = (&selection, route) {
-                link.controller.record_backlog(now, false);
+                link.controller.record_backlog(false);
                 break;
             }
             let frame = match link.queue.pop_front() {
