@@ -9,6 +9,9 @@ use crate::{Lane, Time};
 
 /// The part of the resend timeout that covers scheduling delays in ranks and relays.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(120);
+/// Added to the timeout while nothing suggests a loss. Relays report the usual causes of one, so a missing receipt is
+/// then far more likely to be late.
+const UNDISTURBED_MARGIN: Duration = Duration::from_millis(800);
 /// Backoff adds at most this much, which fits the slack of a verdict.
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
 /// However high the delay estimate is, a failing control lane gets two attempts within the slack of its verdict.
@@ -30,6 +33,8 @@ pub(super) struct Transmission {
     pub notices: Vec<Notice>,
     pub send_time: Time,
     pub deadline: Time,
+    /// The deadline that applies once a loss is plausible.
+    pub early_deadline: Time,
 }
 
 #[derive(Default)]
@@ -97,7 +102,27 @@ impl Flight {
         failing.filter_map(|state| state.unacknowledged_since).min()
     }
 
-    pub fn compute_timeout(&self, lane: Lane, expected_delay: Duration) -> Duration {
+    /// Returns the early deadline and the deadline of a new transmission.
+    pub fn compute_deadlines(
+        &self,
+        now: Time,
+        lane: Lane,
+        expected_delay: Duration,
+        is_disrupted: bool,
+    ) -> (Time, Time) {
+        let early_deadline = now + self.compute_timeout(lane, expected_delay);
+        let is_loss_plausible = is_disrupted || self.lanes[lane as usize].failure_count > 0;
+        (early_deadline, if is_loss_plausible { early_deadline } else { early_deadline + UNDISTURBED_MARGIN })
+    }
+
+    /// Applies the early deadlines, because frames or their receipts may have been lost.
+    pub fn handle_disruption(&mut self) {
+        for transmission in self.pending.values_mut() {
+            transmission.deadline = transmission.deadline.min(transmission.early_deadline);
+        }
+    }
+
+    fn compute_timeout(&self, lane: Lane, expected_delay: Duration) -> Duration {
         let backoff = TIMEOUT_MARGIN * ((1 << self.get_timeout_count(lane).min(4)) - 1);
         let timeout = expected_delay.max(self.peak_delay) * 3 / 2 + TIMEOUT_MARGIN + backoff.min(MAX_BACKOFF);
         let is_failing = self.lanes[lane as usize].failure_count >= FAILING_TIMEOUT_COUNT;
@@ -117,7 +142,7 @@ impl Flight {
             Some(transmission) => {
                 self.lanes[transmission.lane as usize].bytes -= transmission.length;
                 // The limit excludes the duration of this rank's own pause.
-                let delay = now.min(transmission.deadline) - transmission.send_time;
+                let delay = now.min(transmission.early_deadline) - transmission.send_time;
                 self.peak_delay = delay.max(self.peak_delay * 7 / 8);
                 transmission
             }
@@ -129,18 +154,17 @@ impl Flight {
         Some(transmission)
     }
 
-    /// Handles a relay's notice of a drop, and returns whether the timer was advanced.
-    pub fn handle_drop(&mut self, now: Time, number: u64, is_overflow: bool) -> bool {
-        let Some(transmission) = self.pending.get_mut(&number) else { return false };
+    /// Handles a relay's notice of a drop, and returns the new deadline.
+    pub fn handle_drop(&mut self, now: Time, number: u64, is_overflow: bool) -> Option<Time> {
+        let transmission = self.pending.get_mut(&number)?;
         if is_overflow && transmission.send_time >= self.last_reduction_time {
             self.window = (self.window.min(self.lanes[Lane::Bulk as usize].bytes) / 2).max(MIN_WINDOW);
             self.last_reduction_time = now;
         }
         // At the least window, only the timer and its backoff can slow the sender further.
-        if !is_overflow || self.window > MIN_WINDOW {
-            transmission.deadline = now;
-        }
-        transmission.deadline == now
+        let is_immediate = !is_overflow || self.window > MIN_WINDOW;
+        transmission.deadline = if is_immediate { now } else { transmission.early_deadline.max(now) };
+        Some(transmission.deadline)
     }
 
     /// Advances the timers of the transmissions that only `link` carried.

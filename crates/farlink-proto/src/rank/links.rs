@@ -1,11 +1,16 @@
 //! A rank's conversation with its relays: handshakes, heartbeats, status reports and reconnection.
 
+use std::time::Duration;
+
 use super::RankEngine;
 use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT};
 use crate::defect::Defect;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{RankMessage, RelayMessage, Status, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, RankSet, Time};
+
+/// The time after a sign of failure in which further losses are plausible.
+const DISRUPTION_DURATION: Duration = Duration::from_secs(1);
 
 impl RankEngine {
     pub(super) fn send_hello(&mut self, now: Time, LinkRole { link, lane }: LinkRole, connection: ConnectionId) {
@@ -72,6 +77,11 @@ impl RankEngine {
         let has_route_change =
             previous.as_ref().is_none_or(|old| (old.run_id, &old.routes) != (status.run_id, &status.routes));
 
+        let is_disrupted = previous.as_ref().is_some_and(|old| {
+            old.run_id == status.run_id
+                && (old.disruption_count != status.disruption_count
+                    || !status.routes.reachable.contains_all(&old.routes.reachable))
+        });
         let mut needs_heartbeat = previous.is_none();
         if let Some(run) = self.run.as_mut().filter(|_| status.run_id == run_id) {
             if let Some(send_time) = status.timestamp.get_send_time(now) {
@@ -87,6 +97,9 @@ impl RankEngine {
         }
         if needs_heartbeat {
             self.send_heartbeat(now, index);
+        }
+        if is_disrupted {
+            self.handle_disruption(now);
         }
         if has_route_change {
             self.update_routes(now);
@@ -129,12 +142,21 @@ impl RankEngine {
         link.close_connection(now, &mut self.table, (role.lane, connection), error);
         if was_established {
             self.shared.statistics.lost_connections += 1;
+            self.handle_disruption(now);
             for peer in self.active_pairs.clone() {
                 // What had already left the relay is acknowledged within a round trip.
                 let deadline = now + self.get_link_report(peer).round_trip_time * 3 / 2;
                 self.pairs.entry(peer).and_modify(|pair| pair.flight.handle_link_loss(role.link, deadline));
             }
             self.update_routes(now);
+        }
+        self.schedule_timeout(now);
+    }
+
+    fn handle_disruption(&mut self, now: Time) {
+        self.disruption_end = now + DISRUPTION_DURATION;
+        for peer in &self.active_pairs {
+            self.pairs.entry(*peer).and_modify(|pair| pair.flight.handle_disruption());
         }
         self.schedule_timeout(now);
     }

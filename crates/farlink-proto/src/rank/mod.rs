@@ -55,6 +55,8 @@ pub struct RankEngine {
     links: Vec<RelayLink>,
     /// The ranks that some relay reaches.
     reachable: RankSet,
+    /// Until this time, transmissions get their early deadline.
+    disruption_end: Time,
     next_timeout: Time,
 
     phase: Phase,
@@ -102,6 +104,7 @@ impl RankEngine {
             table: ConnectionTable::default(),
             links: relays.map(|(link, relay)| RelayLink::new(relay, link, options.incarnation)).collect(),
             reachable: RankSet::default(),
+            disruption_end: now,
             next_timeout: now,
             phase: Phase::Joining(Joining::new(now)),
             join: Join::new(&job, &options),

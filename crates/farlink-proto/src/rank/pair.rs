@@ -25,6 +25,8 @@ pub(super) struct Departure {
     /// The index of the relay of this site that carries it. A redundant frame also takes a second one.
     pub link: usize,
     pub expected_delay: Duration,
+    /// Whether a relay or a connection has failed recently.
+    pub is_disrupted: bool,
 }
 
 pub(super) struct Pair {
@@ -147,7 +149,7 @@ impl Pair {
     fn build_frame(
         &mut self,
         shared: &mut Shared,
-        Departure { now, mut route, link, expected_delay }: Departure,
+        Departure { now, mut route, link, expected_delay, is_disrupted }: Departure,
         mut transfer: Transfer,
         Batch { pieces, segments, payload, .. }: Batch,
     ) -> (Frame, Route, Option<Time>) {
@@ -156,7 +158,8 @@ impl Pair {
             pieces.iter().for_each(|piece| self.outbound.acknowledge_piece(shared, piece.clone(), false));
         }
         let item_count = pieces.len() + transfer.notices.len();
-        let deadline = (item_count > 0).then(|| now + self.flight.compute_timeout(route.lane, expected_delay));
+        let (early_deadline, deadline) = self.flight.compute_deadlines(now, route.lane, expected_delay, is_disrupted);
+        let deadline = (item_count > 0).then_some(deadline);
         route.transmission = deadline.map(|deadline| {
             self.flight.add_transmission(Transmission {
                 lane: route.lane,
@@ -166,6 +169,7 @@ impl Pair {
                 notices: transfer.notices.clone(),
                 send_time: now,
                 deadline,
+                early_deadline,
             })
         });
         let frame = encode_routed_frame(route, &Body::Transfer(transfer), payload.into_bytes());

@@ -26,9 +26,8 @@ impl RankEngine {
             Body::Dropped { transmission, is_overflow } => {
                 self.shared.statistics.dropped_frames += 1;
                 let pair = self.pairs.get_mut(&route.source);
-                if pair.is_some_and(|pair| pair.flight.handle_drop(now, transmission, is_overflow)) {
-                    self.schedule_timeout(now);
-                }
+                let deadline = pair.and_then(|pair| pair.flight.handle_drop(now, transmission, is_overflow));
+                self.schedule_timeout(deadline);
             }
         }
         Ok(())

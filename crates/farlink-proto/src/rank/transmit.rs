@@ -72,7 +72,7 @@ impl RankEngine {
             lane,
             is_redundant: false,
         };
-        Departure { now, route, link, expected_delay }
+        Departure { now, route, link, expected_delay, is_disrupted: now < self.disruption_end }
     }
 
     /// Builds the control frames of all pairs. It runs when the driver polls, so consecutive posts share a frame.

@@ -28,6 +28,7 @@ pub(super) struct RunState {
 #[derive(Default, PartialEq)]
 struct View {
     routes: Routes,
+    disruption_count: u64,
     ledger: Ledger,
     join_report: Option<JoinReport>,
 }
@@ -194,7 +195,12 @@ impl RelayEngine {
     fn create_view(&self, run_id: Option<u64>) -> View {
         let routes = self.compute_routes(run_id);
         if let Some(run) = run_id.and_then(|run_id| self.membership.runs.get(&run_id)) {
-            return View { routes, ledger: run.ledger.clone(), join_report: None };
+            return View {
+                routes,
+                disruption_count: self.disruption_count,
+                ledger: run.ledger.clone(),
+                join_report: None,
+            };
         }
         let is_active = |report: &RunReport| {
             report.run_id.is_some()
@@ -206,7 +212,7 @@ impl RelayEngine {
             is_run_active: self.membership.reports.iter().any(is_active),
             peer_errors: self.peers.iter().filter(is_silent).map(describe_error).collect(),
         };
-        View { routes, ledger: Ledger::default(), join_report: Some(join_report) }
+        View { routes, disruption_count: 0, ledger: Ledger::default(), join_report: Some(join_report) }
     }
 
     /// Returns each relay's latest set of heard ranks of a run, with the time of its report.
@@ -232,6 +238,7 @@ impl RelayEngine {
             timestamp: attachment.clock.create_timestamp(now),
             run_id,
             routes: view.routes.clone(),
+            disruption_count: view.disruption_count,
             heard: self.list_heard_ranks(run_id).map(|(time, ranks)| (now - time, ranks.clone())).collect(),
             ledger: view.ledger.clone(),
             links: self.links.iter().map(describe_link).collect(),

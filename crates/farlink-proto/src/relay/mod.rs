@@ -92,6 +92,8 @@ pub struct RelayEngine {
     /// Indexed like `Job::sites`. The entry of this site is unused.
     links: Vec<SiteLink>,
     hop_sequence: u64,
+    /// See `Status::disruption_count`.
+    disruption_count: u64,
 
     membership: Membership,
     /// Whether the next refresh sends a report to the peers, even if it is unchanged.
@@ -140,6 +142,7 @@ impl RelayEngine {
             peers: job.relays.iter().enumerate().map(|(index, relay)| Peer::new(index, relay.site)).collect(),
             links: (0..job.sites.len()).map(create_link).collect(),
             hop_sequence: 0,
+            disruption_count: 0,
             membership: Membership::default(),
             needs_report: false,
             needs_status_push: false,

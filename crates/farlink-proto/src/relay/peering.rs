@@ -202,8 +202,11 @@ impl RelayEngine {
                 has_progress |= count >= PROGRESS_LENGTH;
             }
         }
+        let old_sources = peer.session.heartbeat.iter().flat_map(|old| &old.sources);
+        let has_lost_source = old_sources.zip(&heartbeat.sources).any(|(old, new)| old.is_live && !new.is_live);
+        self.disruption_count += u64::from(has_lost_source);
         peer.session.heartbeat = Some(heartbeat);
-        if peer.rate_peer() != old_rating {
+        if has_lost_source || peer.rate_peer() != old_rating {
             self.invalidate_routes(now);
         }
         for connection in half_open {
@@ -279,7 +282,12 @@ impl RelayEngine {
             let peer = &self.peers[relay];
             let capacity =
                 peer.session.heartbeat.as_ref().filter(|_| peer.is_live()).map_or(0, |heartbeat| heartbeat.capacity);
-            SourceReport { is_serving: peer.rate_peer() == Some(0), read_bytes: peer.read_bytes, capacity }
+            SourceReport {
+                is_live: peer.is_live(),
+                is_serving: peer.rate_peer() == Some(0),
+                read_bytes: peer.read_bytes,
+                capacity,
+            }
         };
         let sources: Vec<_> = relays.clone().map(describe_source).collect();
         let window =
@@ -345,6 +353,7 @@ impl RelayEngine {
     fn suspect_peer(&mut self, now: Time, relay: usize) {
         if self.peers[relay].live_since.take().is_some() {
             self.statistics.peer_suspicions += 1;
+            self.disruption_count += 1;
             self.push_event(RelayEvent::PeerDown { relay });
             self.links[self.peers[relay].site].next_heartbeat_time = now;
             self.invalidate_routes(now);

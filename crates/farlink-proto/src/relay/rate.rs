@@ -25,10 +25,11 @@ const DRAIN_ROUND_COUNT: f64 = 1.5;
 const MIN_DRAIN_FACTOR: f64 = 0.3;
 /// The base rate after a standing queue, as a fraction of the delivery rate.
 const UTILIZATION: f64 = 0.997;
-/// The first relative increase beyond the last known capacity, its growth in each round, and its limit.
+/// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
+/// `CAUTIOUS_STEP`, and then by doubling.
 const INITIAL_STEP: f64 = 0.002;
-const STEP_GROWTH: f64 = 1.4;
-const MAX_STEP: f64 = 0.25;
+const CAUTIOUS_STEP: f64 = 0.01;
+const MAX_STEP: f64 = 0.35;
 /// The capacity is known after this many standing queues.
 const CONVERGENCE_EPISODE_COUNT: u32 = 2;
 /// The share of the previous rate that is kept while other traffic fills the queue.
@@ -145,9 +146,10 @@ impl RateController {
         self.round.is_paced |= is_paced;
     }
 
-    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau is kept, so the rate
-    /// returns quickly if the loss had another cause.
+    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
+    /// halving, so the rate returns quickly if a single loss had another cause.
     pub fn handle_overflow(&mut self) {
+        self.plateau = self.plateau.min(self.base_rate);
         self.mode = Mode::Tracking { queued_round_count: 0 };
         self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
         (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, INITIAL_STEP);
@@ -226,7 +228,10 @@ impl RateController {
             }
             Mode::Tracking { queued_round_count } => {
                 *queued_round_count = 0;
-                if !has_queue && round.is_paced && own_rate > 0.8 * self.base_rate {
+                let equal_share = site_rate / self.serving_count as f64;
+                if !has_queue && round.is_paced && own_rate.max(equal_share) > 0.8 * self.base_rate {
+                    // A relay far below an equal share catches up, and the resulting queue slows the others.
+                    self.plateau = self.plateau.max(equal_share / 2.0);
                     self.raise_rate(site_rate);
                 }
             }
@@ -238,7 +243,7 @@ impl RateController {
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
         self.base_rate *= 1.0 + recovery.max(self.step);
         if recovery <= self.step {
-            self.step = (self.step * STEP_GROWTH).min(MAX_STEP);
+            self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.4 } else { 2.0 }).min(MAX_STEP);
         }
         self.capacity = self.capacity.max(site_rate.min(self.base_rate * self.serving_count as f64));
     }

@@ -62,6 +62,8 @@ pub(crate) struct Status {
     /// The run of the rank's last heartbeat, to which `routes`, `heard` and `ledger` refer.
     pub run_id: Option<u64>,
     pub routes: Routes,
+    /// Changes whenever the relay learns that another relay went silent, which may have lost frames.
+    pub disruption_count: u64,
     /// Sets of ranks, each with the age of the report that heard them.
     pub heard: Vec<(Duration, RankSet)>,
     pub ledger: Ledger,
@@ -133,7 +135,8 @@ pub(crate) struct PeerHeartbeat {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SourceReport {
-    /// Heard and not draining.
+    pub is_live: bool,
+    /// Live and not draining.
     pub is_serving: bool,
     /// Bulk bytes read from that relay since the sender started.
     pub read_bytes: u64,
