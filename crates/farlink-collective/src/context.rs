@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub const WORLD_CONTEXT: u64 = 0;
 
 const COLLECTIVE_BIT: u64 = 1 << 63;
-const COUNTER_BITS: u32 = 39;
+const RANK_BITS: u32 = 24;
+const COUNTER_BITS: u32 = 36;
 
 /// Returns the context id of a communicator's collective traffic, which no point-to-point receive can match.
 pub const fn get_collective_context(context: u64) -> u64 {
@@ -16,7 +17,8 @@ pub const fn get_collective_context(context: u64) -> u64 {
 /// Issues context ids that are unique in the job, without communication: an id is a world rank and a counter.
 ///
 /// One member of a new communicator allocates the id and sends it to the others. Ids are never reused, so a late
-/// message cannot reach a later communicator.
+/// message cannot reach a later communicator. Bits 60 to 62 are zero, so a front end may use them to derive
+/// further contexts.
 #[derive(Debug)]
 pub struct ContextAllocator {
     next_context: AtomicU64,
@@ -30,11 +32,11 @@ impl ContextAllocator {
     /// Panics if `world_rank` is 2^24 or more.
     pub fn new(world_rank: u32) -> Self {
         let first_context = u64::from(world_rank) << COUNTER_BITS | 1;
-        assert!(world_rank < 1 << (63 - COUNTER_BITS), "world_rank {world_rank} does not fit in a context id");
+        assert!(world_rank < 1 << RANK_BITS, "world_rank {world_rank} does not fit in a context id");
         Self { next_context: AtomicU64::new(first_context) }
     }
 
-    /// Returns a new context id. The 2^39 ids of a rank last 6 days at one allocation each microsecond.
+    /// Returns a new context id. The 2^36 ids of a rank last a week at 100,000 allocations a second.
     pub fn allocate_context(&self) -> u64 {
         let context = self.next_context.fetch_add(1, Ordering::Relaxed);
         assert!(!context.is_multiple_of(1 << COUNTER_BITS), "this rank has allocated all of its context ids");

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 
-use crate::schedule::{MESSAGE_INDEX_BITS, Schedule, Step};
+use crate::schedule::{MESSAGE_INDEX_BITS, Schedule, Step, Value};
 
 /// A failure notice replaces a message. It has this prefix, and a length other than the expected one.
 const NOTICE_PREFIX: &[u8] = b"\xfffarlink failure\xff";
@@ -156,14 +156,7 @@ impl<E: Display> Executor<E> {
                     self.error.get_or_insert(CollectiveError::LengthMismatch { peer, expected_length, actual_length });
                     None
                 }
-                Step::Concatenate(parts) => {
-                    let parts = parts.iter().map(|part| {
-                        take_data(&mut self.states, part.step)
-                            .map(|data| data.slice(part.offset..part.offset + part.length))
-                    });
-                    let parts = parts.collect::<Option<Vec<Bytes>>>();
-                    parts.map(|mut parts| if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
-                }
+                Step::Concatenate(parts) => concatenate_data(&mut self.states, parts, self.schedule.lengths[index]),
                 Step::Reduce { left, right, layout } => {
                     let Some(reducer) = reducer.as_deref_mut() else {
                         self.ready_reductions.push(index);
@@ -269,6 +262,23 @@ fn take_data(states: &mut [StepState], step: usize) -> Option<Bytes> {
     let state = &mut states[step];
     state.remaining_use_count -= 1;
     if state.remaining_use_count == 0 { state.data.take() } else { state.data.clone() }
+}
+
+/// Returns `None` if a part has failed. A single part is not copied.
+fn concatenate_data(states: &mut [StepState], parts: &[Value], length: usize) -> Option<Bytes> {
+    if let [part] = parts {
+        return take_data(states, part.step).map(|data| data.slice(part.offset..part.offset + length));
+    }
+    let mut result = Vec::with_capacity(length);
+    for part in parts {
+        let state = &mut states[part.step];
+        result.extend_from_slice(&state.data.as_ref()?[part.offset..][..part.length]);
+        state.remaining_use_count -= 1;
+        if state.remaining_use_count == 0 {
+            state.data = None;
+        }
+    }
+    Some(result.into())
 }
 
 /// Converts between `byte_order` and little-endian, in either direction.

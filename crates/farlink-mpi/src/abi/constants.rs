@@ -4,7 +4,7 @@ use std::ffi::CStr;
 
 use rustc_hash::FxHashMap;
 
-use super::{Address, Comm, Datatype, ErrorHandler, GroupHandle, Message, Request, get_abi};
+use super::{Address, Comm, Datatype, ErrorHandler, GroupHandle, Message, Op, Request, get_abi};
 
 /// The constants that Farlink uses. The field names follow `mpi.h`.
 pub struct Abi {
@@ -18,7 +18,9 @@ pub struct Abi {
     pub datatype_null: Datatype,
     pub byte: Datatype,
     pub packed: Datatype,
+    pub op_null: Op,
     pub errors_are_fatal: ErrorHandler,
+    pub errors_return: ErrorHandler,
     pub any_source: i32,
     pub any_tag: i32,
     pub proc_null: i32,
@@ -92,7 +94,9 @@ impl Abi {
             datatype_null: Datatype(get_object(c"ompi_mpi_datatype_null")),
             byte: Datatype(get_object(c"ompi_mpi_byte")),
             packed: Datatype(get_object(c"ompi_mpi_packed")),
+            op_null: Op(get_object(c"ompi_mpi_op_null")),
             errors_are_fatal: ErrorHandler(get_object(c"ompi_mpi_errors_are_fatal")),
+            errors_return: ErrorHandler(get_object(c"ompi_mpi_errors_return")),
             any_source: -1,
             any_tag: -1,
             proc_null: -2,
@@ -120,7 +124,9 @@ impl Abi {
             datatype_null: Datatype(0x0c000000),
             byte: Datatype(0x4c00010d),
             packed: Datatype(0x4c00010f),
+            op_null: Op(0x18000000),
             errors_are_fatal: ErrorHandler(0x54000000),
+            errors_return: ErrorHandler(0x54000001),
             any_source: -2,
             any_tag: -1,
             proc_null: -1,

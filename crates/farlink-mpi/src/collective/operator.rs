@@ -1,20 +1,24 @@
 //! Applies an `MPI_Op` to packed elements.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, Weak};
 
 use farlink_proto::SendBuffer;
+use parking_lot::Mutex;
 
 use super::kernel::{Kernel, find_kernel};
-use crate::abi::{Address, Datatype, ErrorClass, Op, Slot, find_predefined_handle};
+use crate::abi::{Address, Comm, Datatype, ErrorClass, Op, Slot, get_abi};
 use crate::call::Call;
+use crate::communicator::constructors::create_native_comm;
 use crate::datatype::{Buffer, TypeMap, get_type_map};
 use crate::error::{Error, Result};
 use crate::handle_table::HandleTable;
 use crate::native::{self, Variable, declare_functions};
+use crate::session::get_session;
 
 declare_functions! {
     fn reduce_local = Reduce_local(left: Address, right: Address, count: i32, datatype: Datatype, op: Op);
+    fn reduce_to_all = Allreduce(input: Address, output: Address, count: i32, datatype: Datatype, op: Op, comm: Comm);
     fn test_commutative = Op_commutative(op: Op) -> (flag: i32);
     fn free_op = Op_free(op: &mut Variable<Op>);
     fn get_true_extent = Type_get_true_extent_x(datatype: Datatype) -> (lower_bound: i64, extent: i64);
@@ -49,9 +53,6 @@ struct RetainedOp {
     is_freed: AtomicBool,
 }
 
-static NULL_OP: LazyLock<Op> = LazyLock::new(|| {
-    Op(find_predefined_handle(c"ompi_mpi_op_null", 0x18000000).expect("both libraries define MPI_OP_NULL"))
-});
 static RETAINED_OPS: HandleTable<Op, Weak<RetainedOp>> = HandleTable::new();
 
 impl Operator {
@@ -59,13 +60,7 @@ impl Operator {
         if let Some(kernel) = find_kernel(op, datatype) {
             return Ok(Self::Kernel(kernel));
         }
-        if op == *NULL_OP {
-            return Err(Error::new(ErrorClass::Operation, "op is MPI_OP_NULL"));
-        }
-        // The native library checks that the operation is defined for the datatype.
-        let operands = [0u8; 2];
-        let [left, right] = operands.each_ref().map(|operand| Address(std::ptr::from_ref(operand) as usize));
-        reduce_local(left, right, 0, datatype, op)?;
+        validate_operation(op, datatype)?;
         Ok(Self::Native(NativeOperator {
             is_commutative: test_commutative(op)? != 0,
             map: get_type_map(datatype)?,
@@ -135,6 +130,26 @@ impl Drop for RetainedOp {
     }
 }
 
+/// Asks the native library whether `op` is defined for `datatype`.
+///
+/// It reduces nothing on a private communicator, because `MPI_Reduce_local` would invoke the wrong error handler.
+fn validate_operation(op: Op, datatype: Datatype) -> Result<()> {
+    static VALIDATION_COMM: Mutex<Option<Comm>> = Mutex::new(None);
+    let mut guard = VALIDATION_COMM.lock();
+    let comm = match *guard {
+        Some(comm) => comm,
+        None => {
+            let comm = create_native_comm(&[get_session().rank], get_session().contexts.allocate_context())?;
+            native::set_error_handler(comm, get_abi().errors_return)?;
+            *guard.insert(comm)
+        }
+    };
+    let operands = [0u8; 2];
+    let [input, output] = operands.each_ref().map(|operand| Address(std::ptr::from_ref(operand) as usize));
+    reduce_to_all(input, output, 0, datatype, op, comm)
+        .map_err(|_| Error::new(ErrorClass::Operation, "op is not defined for datatype, or datatype is not committed"))
+}
+
 fn retain_op(handle: Op) -> Arc<RetainedOp> {
     RETAINED_OPS.update(|entries| {
         entries.get(&handle).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -150,5 +165,5 @@ pub fn free_operation(call: &Call, handle: Slot<Op>) -> Result<()> {
         return call.forward();
     };
     retained.is_freed.store(true, Ordering::Relaxed);
-    handle.write(*NULL_OP)
+    handle.write(get_abi().op_null)
 }

@@ -25,7 +25,7 @@ fn derive_tag(context: u64) -> i32 {
     (context % 32749) as i32
 }
 
-fn create_native_comm(members: &[u32], context: u64) -> Result<Comm> {
+pub fn create_native_comm(members: &[u32], context: u64) -> Result<Comm> {
     let group = group::create_native_group(members)?;
     let comm = native::create_comm(get_session().private_world, group, derive_tag(context))?;
     group::free_native_group(group).map(|()| comm)

@@ -230,16 +230,20 @@ static void test_persistent_requests_in_any_order(void) {
     MPI_Request_free(&requests[1]);
 }
 
+/* The errors go to the handler of `comm`. That of the world stays fatal. */
 static void test_errors(void) {
     double values[2] = {0};
-    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-    CHECK(get_error_class(MPI_Bcast(values, 1, MPI_DOUBLE, size, MPI_COMM_WORLD)) == MPI_ERR_ROOT);
-    CHECK(get_error_class(MPI_Bcast(values, -1, MPI_DOUBLE, 0, MPI_COMM_WORLD)) == MPI_ERR_COUNT);
-    CHECK(get_error_class(MPI_Allreduce(values, values + 1, 1, MPI_DOUBLE, MPI_BAND, MPI_COMM_WORLD)) == MPI_ERR_OP);
-    CHECK(get_error_class(MPI_Allreduce(values, values + 1, 1, MPI_DOUBLE, MPI_OP_NULL, MPI_COMM_WORLD)) == MPI_ERR_OP);
-    int code = MPI_Bcast(values, rank == size - 1 ? 1 : 2, MPI_DOUBLE, 0, MPI_COMM_WORLD);
+    MPI_Comm comm;
+    MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    CHECK(get_error_class(MPI_Bcast(values, 1, MPI_DOUBLE, size, comm)) == MPI_ERR_ROOT);
+    CHECK(get_error_class(MPI_Bcast(values, -1, MPI_DOUBLE, 0, comm)) == MPI_ERR_COUNT);
+    CHECK(get_error_class(MPI_Allreduce(values, values + 1, 1, MPI_DOUBLE, MPI_BAND, comm)) == MPI_ERR_OP);
+    CHECK(get_error_class(MPI_Allreduce(values, values + 1, 1, MPI_DOUBLE, MPI_OP_NULL, comm)) == MPI_ERR_OP);
+    int code = MPI_Bcast(values, rank == size - 1 ? 1 : 2, MPI_DOUBLE, 0, comm);
     CHECK(get_error_class(code) == (rank == size - 1 ? MPI_ERR_TRUNCATE : MPI_SUCCESS));
-    CHECK(MPI_Barrier(MPI_COMM_WORLD) == MPI_SUCCESS);
+    CHECK(MPI_Barrier(comm) == MPI_SUCCESS);
+    MPI_Comm_free(&comm);
 }
 
 int main(void) {
