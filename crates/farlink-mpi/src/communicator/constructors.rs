@@ -26,8 +26,12 @@ fn derive_tag(context: u64) -> i32 {
 }
 
 pub fn create_native_comm(members: &[u32], context: u64) -> Result<Comm> {
+    create_native_subset(get_session().private_world, members, derive_tag(context))
+}
+
+fn create_native_subset(parent: Comm, members: &[u32], tag: i32) -> Result<Comm> {
     let group = group::create_native_group(members)?;
-    let comm = native::create_comm(get_session().private_world, group, derive_tag(context))?;
+    let comm = native::create_comm(parent, group, tag)?;
     group::free_native_group(group).map(|()| comm)
 }
 
@@ -44,9 +48,15 @@ pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_grou
         }
         _ => create_native_comm(all_members.get_site_members(session.site), context)?,
     };
+    adopt_handle(parent, Communicator::new(handle, context, group, remote_group))
+}
+
+/// Returns the handle of a new communicator, which stays purely native unless it spans sites.
+fn adopt_handle(parent: Comm, communicator: Communicator) -> Result<Comm> {
+    let handle = communicator.handle;
     error_handler::inherit_handler(parent, handle)?;
-    if all_members.spans_sites() {
-        Communicator::new(handle, context, group, remote_group).register();
+    if communicator.all_members.spans_sites() {
+        communicator.register();
     }
     Ok(handle)
 }
@@ -252,19 +262,16 @@ pub fn create_among_group(
     } else {
         read_context(&receive_bytes(Pattern { source: Some(*leader), context: agreement_context, tag: Some(tag) })?)
     };
-    confirm_and_create(parent.handle, context, group, None).and_then(|handle| output.write(handle))
+    confirm_members(context, &group, None)?;
+    // Open MPI creates communicators in the order of their parents. With the private parent, this call would deadlock
+    // against an MPI_Comm_idup that only some members have started. MPICH 4.0 needs the parent's group to exist.
+    group::free_native_group(native::get_comm_group(parent.handle)?)?;
+    let handle = create_native_subset(parent.handle, group.get_site_members(session.site), tag as i32)?;
+    output.write(adopt_handle(parent.handle, Communicator::new(handle, context, group, None))?)
 }
 
-/// Like `create_communicator`, for members that have not yet all heard from each other.
-pub(super) fn confirm_and_create(
-    parent: Comm,
-    context: u64,
-    group: Group,
-    remote_group: Option<Group>,
-) -> Result<Comm> {
-    let provisional = Communicator::new(parent, context, group, remote_group);
-    if provisional.all_members.spans_sites() {
-        collective::wait_for_members(&provisional)?;
-    }
-    create_communicator(parent, context, provisional.group, provisional.remote_group)
+/// Waits for the members of a new communicator that have not yet all heard from each other.
+pub(super) fn confirm_members(context: u64, group: &Group, remote_group: Option<&Group>) -> Result<()> {
+    let provisional = Communicator::new(get_abi().comm_null, context, group.clone(), remote_group.cloned());
+    if provisional.all_members.spans_sites() { collective::wait_for_members(&provisional) } else { Ok(()) }
 }

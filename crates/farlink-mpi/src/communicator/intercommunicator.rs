@@ -2,7 +2,7 @@
 
 use farlink_collective::Group;
 
-use super::constructors::{confirm_and_create, create_communicator, gather_choices};
+use super::constructors::{confirm_members, create_communicator, gather_choices};
 use super::{find_communicator, find_groups};
 use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
@@ -97,7 +97,9 @@ pub fn create_intercommunicator(
     if let Some(member) = members.iter().find(|member| group.find_index(**member).is_some()) {
         return Err(Error::new(ErrorClass::Comm, format!("world rank {member} is in both groups")));
     }
-    output.write(confirm_and_create(local.handle, description[0], group, Some(session.create_group(members)))?)
+    let remote_group = session.create_group(members);
+    confirm_members(description[0], &group, Some(&remote_group))?;
+    output.write(create_communicator(local.handle, description[0], group, Some(remote_group))?)
 }
 
 pub fn merge_intercommunicator(_call: &Call, parent: Spanning, is_high: i32, output: Slot<Comm>) -> Result<()> {
