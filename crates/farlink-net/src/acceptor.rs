@@ -179,7 +179,7 @@ impl<E: Engine> Acceptor<E> {
         let (network, segment_size) = (connection.network, connection.transport.get_segment_size());
         self.shared.access_state(None, |state, now| {
             let id = state.engine.handle_accepted(now, network, segment_size);
-            state.assign_worker(id, network, None);
+            state.assignment.assign_worker(id, network, None);
             state.send_command(id, Command::Adopt(id, handshake.connection));
             if input.byte_count > 0 {
                 state.engine.handle_input(now, id, input.byte_count, input.frames);

@@ -12,9 +12,14 @@ use mio::{Poll, Waker};
 use parking_lot::Mutex;
 
 use crate::acceptor::Acceptor;
-use crate::shared::{CONTROL_WORKER, Shared};
+use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{AcceptStatistics, Credentials, Listener};
+
+/// A rank has one bulk connection for each relay, and a site usually has two relays.
+const RANK_BULK_WORKER_COUNT: usize = 2;
+/// About half of what one thread can carry. Below it, more threads only add wake-ups (journal/relay-cpu.md).
+const RANK_BULK_START_RATE: u64 = 800_000_000;
 
 /// The settings of a [`Driver`].
 #[derive(Debug)]
@@ -24,8 +29,10 @@ pub struct DriverOptions {
     /// The TLS identity.
     pub credentials: Credentials,
     /// The number of threads for bulk connections, at most [`MAX_BULK_WORKER_COUNT`](Self::MAX_BULK_WORKER_COUNT).
-    /// With 0, the control thread serves them too, one chunk at a time.
+    /// Until they start, the control thread serves those connections too, one chunk at a time.
     pub bulk_worker_count: usize,
+    /// The bulk threads start once this many bulk bytes per second are read and written. With 0 they start at once.
+    pub bulk_start_rate: u64,
     /// The sockets to accept connections on. If there are any, one more thread runs their handshakes.
     pub listeners: Vec<Listener>,
 }
@@ -34,10 +41,12 @@ impl DriverOptions {
     /// The limit of `bulk_worker_count`.
     pub const MAX_BULK_WORKER_COUNT: usize = 63;
 
-    /// Returns the settings for a rank: one thread and no listener.
+    /// Returns the settings for a rank: no listener, and one thread unless the rank carries much of a fast link.
     pub fn new(job: Arc<Job>, secret: &Secret) -> Self {
         let credentials = Credentials::derive_from_secret(secret.as_bytes());
-        Self { job, credentials, bulk_worker_count: 0, listeners: Vec::new() }
+        let has_spare_core = std::thread::available_parallelism().is_ok_and(|count| count.get() > 1);
+        let bulk_worker_count = if has_spare_core { RANK_BULK_WORKER_COUNT } else { 0 };
+        Self { job, credentials, bulk_worker_count, bulk_start_rate: RANK_BULK_START_RATE, listeners: Vec::new() }
     }
 }
 
@@ -70,25 +79,27 @@ impl<E: Engine + Send + 'static> Driver<E> {
         let polls = (0..=count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let shared = Arc::new(Shared::new(engine, &options, Box::new(hook), &polls)?);
         let mut driver = Self { shared: shared.clone(), threads: Mutex::default(), acceptor_waker: None };
-        for (index, poll) in polls.into_iter().enumerate() {
-            let worker = Worker::new(index, shared.clone(), poll);
-            let name = if index == CONTROL_WORKER { "farlink-control".into() } else { format!("farlink-bulk-{index}") };
-            driver.spawn_thread(name, move || worker.run_event_loop())?;
+        let mut workers = polls.into_iter().enumerate().map(|(index, poll)| Worker::new(index, shared.clone(), poll));
+        let mut control_worker = workers.next().expect("there is a poll for the control worker");
+        if options.bulk_start_rate == 0 {
+            workers.try_for_each(|worker| worker.start_thread().map(|thread| driver.threads.get_mut().push(thread)))?;
+        } else {
+            control_worker.set_standby_workers(workers.collect(), options.bulk_start_rate);
         }
+        driver.threads.get_mut().push(control_worker.start_thread()?);
         if !options.listeners.is_empty() {
             let (acceptor, waker) = Acceptor::new(shared, options.listeners)?;
             driver.acceptor_waker = Some(waker);
-            driver.spawn_thread("farlink-accept".into(), move || acceptor.run_event_loop())?;
+            driver.threads.get_mut().push(spawn_thread("farlink-accept".into(), move || acceptor.run_event_loop())?);
         }
         driver.with_engine(|_, _| ());
         Ok(driver)
     }
+}
 
-    fn spawn_thread(&self, name: String, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        let run_body = || std::panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
-        self.threads.lock().push(std::thread::Builder::new().name(name).spawn(run_body)?);
-        Ok(())
-    }
+pub(crate) fn spawn_thread(name: String, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    let run_body = || std::panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
+    std::thread::Builder::new().name(name).spawn(run_body)
 }
 
 impl<E: Engine> Driver<E> {

@@ -4,8 +4,8 @@
 //!
 //! | Thread | Count | Serves |
 //! | --- | --- | --- |
-//! | control | 1 | Control connections and the engine's timer; in a rank, bulk connections too |
-//! | bulk | `bulk_worker_count` | A share of the bulk connections |
+//! | control | 1 | Control connections and the engine's timer; bulk connections too, until bulk threads start |
+//! | bulk | `bulk_worker_count` | A share of the bulk connections; in a rank, they start only under load |
 //! | accept | 1, with listeners | Inbound connections until they are authenticated |
 //!
 //! System calls, TLS and frame decoding run outside the lock. Dialing, backoff, pacing and every timeout of an
@@ -13,6 +13,7 @@
 //! derived from the job secret.
 
 mod acceptor;
+mod assignment;
 mod connection;
 mod credentials;
 mod driver;

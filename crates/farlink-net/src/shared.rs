@@ -11,16 +11,14 @@ use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Lane, Network, Ti
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use crate::acceptor::AcceptStatistics;
+use crate::assignment::{Assignment, CONTROL_WORKER};
 use crate::connection::Connection;
 use crate::resolver::{Resolver, get_relay_address};
 use crate::{Credentials, DriverOptions};
 
-/// The worker that serves control connections and the engine's timer.
-pub(crate) const CONTROL_WORKER: usize = 0;
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 pub(crate) const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 
@@ -58,40 +56,21 @@ pub(crate) struct State<E> {
     pub engine: E,
     pub accept_statistics: AcceptStatistics,
     hook: Hook<E>,
-    /// The worker that owns each open connection.
-    owners: FxHashMap<ConnectionId, usize>,
+    pub assignment: Assignment,
     inboxes: Vec<Inbox>,
-    /// The number of bulk connections assigned so far, for each network.
-    bulk_counts: [usize; 2],
     timer_deadline: Option<Time>,
 }
 
 impl<E: Engine> State<E> {
-    /// Makes a worker for `lane` the owner of `connection`. Without a lane, that is the control worker.
-    pub fn assign_worker(&mut self, connection: ConnectionId, network: Network, lane: Option<Lane>) {
-        let bulk_worker_count = self.inboxes.len() - 1;
-        let mut worker = CONTROL_WORKER;
-        if lane == Some(Lane::Bulk) && bulk_worker_count > 0 {
-            let count = &mut self.bulk_counts[network as usize];
-            *count += 1;
-            worker = 1 + *count % bulk_worker_count;
-        }
-        self.owners.insert(connection, worker);
-    }
-
-    pub fn is_open(&self, connection: ConnectionId) -> bool {
-        self.owners.contains_key(&connection)
-    }
-
     /// Queues `command` for the owner of `connection`, or drops it if the connection is closed.
     pub fn send_command(&mut self, connection: ConnectionId, command: Command) {
-        if let Some(&worker) = self.owners.get(&connection) {
+        if let Some(worker) = self.assignment.get_owner(connection) {
             self.inboxes[worker].commands.push(command);
         }
     }
 
     pub fn report_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
-        if self.owners.remove(&connection).is_some() {
+        if self.assignment.remove_connection(connection) {
             self.engine.handle_closed(now, connection, reason);
         }
     }
@@ -108,7 +87,7 @@ impl<E: Engine> State<E> {
     fn dispatch_action(&mut self, job: &Job, action: Action) {
         match action {
             Action::Connect { connection, relay, network, lane } => {
-                self.assign_worker(connection, network, Some(lane));
+                self.assignment.assign_worker(connection, network, Some(lane));
                 let target = Target { name: get_relay_address(job, relay, network).clone(), network, lane };
                 self.send_command(connection, Command::Resolve(connection, target));
             }
@@ -119,7 +98,7 @@ impl<E: Engine> State<E> {
             }
             Action::Close(connection) => {
                 self.send_command(connection, Command::Close(connection));
-                self.owners.remove(&connection);
+                self.assignment.remove_connection(connection);
             }
         }
     }
@@ -153,9 +132,8 @@ impl<E: Engine> Shared<E> {
                 engine,
                 accept_statistics: AcceptStatistics::default(),
                 hook,
-                owners: FxHashMap::default(),
+                assignment: Assignment::default(),
                 inboxes: polls.iter().map(|_| Inbox::default()).collect(),
-                bulk_counts: [0; 2],
                 timer_deadline: None,
             }),
             wakers: polls.iter().map(|poll| Waker::new(poll.registry(), WAKER_TOKEN)).collect::<io::Result<_>>()?,

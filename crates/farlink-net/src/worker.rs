@@ -1,8 +1,9 @@
 //! The event loop of one thread. System calls, TLS and frame decoding run outside the engine's lock.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use farlink_config::BulkTransport;
@@ -10,7 +11,9 @@ use farlink_proto::{CloseReason, ConnectionId, Engine, Frame, Lane, Network, Tim
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 
+use crate::assignment::CONTROL_WORKER;
 use crate::connection::{Connection, Transport};
+use crate::driver::spawn_thread;
 use crate::shared::{Command, Shared, State, TIMER_TOKEN, Target};
 use crate::stream::{FrameStream, Input, Scratch};
 use crate::tcp::TcpTransport;
@@ -18,6 +21,27 @@ use crate::{ConnectionError, quic, socket};
 
 /// Frames are collected into one write until they reach this size.
 const WRITE_BATCH_SIZE: usize = 64 << 10;
+
+const LOAD_WINDOW: Duration = Duration::from_millis(100);
+
+/// Bulk workers whose threads start once the control worker is busy with bulk traffic.
+struct Standby<E> {
+    workers: Vec<Worker<E>>,
+    /// The bytes that remain until the threshold in this window, which ends at `window_end`.
+    remaining_size: u64,
+    window_end: Instant,
+    threshold_size: u64,
+}
+
+impl<E> Standby<E> {
+    fn record_transfer(&mut self, size: usize) {
+        let now = Instant::now();
+        if now >= self.window_end {
+            (self.window_end, self.remaining_size) = (now + LOAD_WINDOW, self.threshold_size);
+        }
+        self.remaining_size = self.remaining_size.saturating_sub(size as u64);
+    }
+}
 
 pub(crate) struct Worker<E> {
     index: usize,
@@ -29,6 +53,9 @@ pub(crate) struct Worker<E> {
     scratch: Scratch,
     outgoing_frames: Vec<Frame>,
     stop_deadline: Option<Instant>,
+    standby: Option<Standby<E>>,
+    /// The threads of former standby workers.
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl<E: Engine + Send + 'static> Worker<E> {
@@ -42,11 +69,30 @@ impl<E: Engine + Send + 'static> Worker<E> {
             scratch: Scratch::default(),
             outgoing_frames: Vec::new(),
             stop_deadline: None,
+            standby: None,
+            threads: Vec::new(),
         }
     }
 
+    /// Makes this worker start `workers` once it reads and writes `rate` bulk bytes per second.
+    pub fn set_standby_workers(&mut self, workers: Vec<Self>, rate: u64) {
+        let threshold_size = ((rate as f64 * LOAD_WINDOW.as_secs_f64()) as u64).max(1);
+        self.standby =
+            Some(Standby { workers, remaining_size: threshold_size, window_end: Instant::now(), threshold_size });
+    }
+
+    pub fn start_thread(self) -> io::Result<JoinHandle<()>> {
+        let (index, shared) = (self.index, self.shared.clone());
+        if index == CONTROL_WORKER {
+            return spawn_thread("farlink-control".into(), move || self.run_event_loop());
+        }
+        let thread = spawn_thread(format!("farlink-bulk-{index}"), move || self.run_event_loop())?;
+        shared.access_state(None, |state, _| state.assignment.add_bulk_worker());
+        Ok(thread)
+    }
+
     /// Each round gives every ready connection one read and one write, control connections first.
-    pub fn run_event_loop(mut self) {
+    fn run_event_loop(mut self) {
         let mut events = Events::with_capacity(256);
         let (mut commands, mut round) = (Vec::new(), Vec::new());
         loop {
@@ -57,7 +103,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
             if time_left.is_some_and(|time_left| {
                 time_left.is_zero() || !self.connections.values().any(|connection| connection.has_pending_output())
             }) {
-                return;
+                return self.threads.into_iter().for_each(|thread| thread.join().expect("a panic aborts the process"));
             }
             match self.poll.poll(&mut events, if is_idle { time_left } else { Some(Duration::ZERO) }) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
@@ -75,6 +121,18 @@ impl<E: Engine + Send + 'static> Worker<E> {
             if events.iter().any(|event| event.token() == TIMER_TOKEN) {
                 self.access_state(State::run_timers);
             }
+            if let Some(standby) = self.standby.take_if(|standby| standby.remaining_size == 0) {
+                self.offload_bulk_connections(standby.workers);
+            }
+        }
+    }
+
+    /// If a thread cannot start, the threads that run carry its share.
+    fn offload_bulk_connections(&mut self, workers: Vec<Self>) {
+        self.threads.extend(workers.into_iter().map_while(|worker| worker.start_thread().ok()));
+        let connections = self.connections.iter().filter(|(_, connection)| connection.lane == Some(Lane::Bulk));
+        for id in connections.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.classify_connection(id, Lane::Bulk);
         }
     }
 
@@ -152,8 +210,8 @@ impl<E: Engine + Send + 'static> Worker<E> {
             && let Some(connection) = self.remove_connection(id)
         {
             self.access_state(|state, _| {
-                if state.is_open(id) {
-                    state.assign_worker(id, connection.network, connection.lane);
+                if state.assignment.get_owner(id).is_some() {
+                    state.assignment.assign_worker(id, connection.network, connection.lane);
                     state.send_command(id, Command::Adopt(id, connection));
                 }
             });
@@ -202,6 +260,10 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     connection.may_have_frame = collect_frames(&mut state.engine, now, id, &mut self.outgoing_frames);
                 }
             });
+        }
+        if let Some(standby) = self.standby.as_mut().filter(|_| connection.lane == Some(Lane::Bulk)) {
+            standby
+                .record_transfer(input.byte_count + self.outgoing_frames.iter().map(Frame::get_length).sum::<usize>());
         }
         if self.outgoing_frames.is_empty() {
             return result;

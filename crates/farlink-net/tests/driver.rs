@@ -102,8 +102,12 @@ fn bind_listener() -> (Listener, SocketAddr) {
 
 fn start_server(is_echoing: bool) -> (Driver<ScriptedEngine>, SocketAddr) {
     let (listener, address) = bind_listener();
-    let options =
-        DriverOptions { bulk_worker_count: 2, listeners: vec![listener], ..create_options(address.into(), 1) };
+    let options = DriverOptions {
+        bulk_worker_count: 2,
+        bulk_start_rate: 0,
+        listeners: vec![listener],
+        ..create_options(address.into(), 1)
+    };
     (Driver::start(ScriptedEngine { is_echoing, ..Default::default() }, options, |_, _| ()).unwrap(), address)
 }
 
@@ -162,6 +166,30 @@ fn frames_return_intact_and_in_order_on_every_connection() {
         assert_eq!(engine.received_byte_count, expected.values().flatten().map(Frame::get_length).sum::<usize>());
         assert_eq!(engine.closed, []);
     });
+}
+
+#[test]
+fn bulk_connections_move_to_standby_threads_in_mid_transfer() {
+    let (_server, address) = start_server(true);
+    let options =
+        DriverOptions { bulk_worker_count: 2, bulk_start_rate: 1_000_000, ..create_options(address.into(), 1) };
+    let (sender, thread_names) = mpsc::channel();
+    let record_thread =
+        move |_: &mut ScriptedEngine, _| drop(sender.send(std::thread::current().name().map(String::from)));
+    let client = Driver::start(ScriptedEngine::default(), options, record_thread).unwrap();
+    let count_bulk_threads = || {
+        let names = thread_names.try_iter().flatten().filter(|name| name.starts_with("farlink-bulk"));
+        names.collect::<std::collections::BTreeSet<_>>().len()
+    };
+    client.with_engine(|engine, _| (0..2).for_each(|id| engine.dial_relay(ConnectionId(id), Lane::Bulk)));
+    wait_for_engine(&client, |engine| engine.established.len() == 2);
+    assert_eq!(count_bulk_threads(), 0);
+
+    let expected: BTreeMap<_, _> = (0..2).map(|id| (ConnectionId(id), create_frames(id as usize, 200))).collect();
+    client.with_engine(|engine, _| expected.iter().for_each(|(id, frames)| engine.send_frames(*id, frames.clone())));
+    wait_for_engine(&client, |engine| engine.count_received_frames() == 400);
+    assert!(client.with_engine(|engine, _| engine.received == expected));
+    assert_eq!(count_bulk_threads(), 2);
 }
 
 #[test]
@@ -298,8 +326,12 @@ mod quic {
     fn start_udp_server(address: &str) -> (Driver<ScriptedEngine>, SocketAddr) {
         let listener = Listener::bind_udp_address(address.parse().unwrap(), Network::Wan).unwrap();
         let address = listener.get_address().unwrap();
-        let options =
-            DriverOptions { bulk_worker_count: 2, listeners: vec![listener], ..create_options(address.into(), 1) };
+        let options = DriverOptions {
+            bulk_worker_count: 2,
+            bulk_start_rate: 0,
+            listeners: vec![listener],
+            ..create_options(address.into(), 1)
+        };
         let engine = ScriptedEngine { is_echoing: true, ..Default::default() };
         (Driver::start(engine, options, |_, _| ()).unwrap(), address)
     }

@@ -87,7 +87,12 @@ impl Relay {
 
         let driver = start_driver(
             index,
-            DriverOptions { bulk_worker_count, listeners, ..DriverOptions::new(job.clone(), secret) },
+            DriverOptions {
+                bulk_worker_count,
+                bulk_start_rate: 0,
+                listeners,
+                ..DriverOptions::new(job.clone(), secret)
+            },
         )?;
         let sensors = job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&settings.name));
         let states = sensors.clone().map(|sensor| SensorState::new(sensor.clone(), Instant::now())).collect();

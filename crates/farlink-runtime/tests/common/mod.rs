@@ -37,6 +37,7 @@ impl Deployment {
             let options = DriverOptions {
                 listeners: listeners.into(),
                 bulk_worker_count: 2,
+                bulk_start_rate: 0,
                 ..DriverOptions::new(job.clone(), &secret)
             };
             Driver::start(engine, options, |engine, _| while engine.poll_event().is_some() {}).unwrap()

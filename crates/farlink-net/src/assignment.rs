@@ -1,0 +1,68 @@
+//! Which worker owns each connection.
+
+use farlink_proto::{ConnectionId, Lane, Network};
+use rustc_hash::FxHashMap;
+
+/// The worker that serves control connections and the engine's timer. Bulk workers have the following indexes.
+pub(crate) const CONTROL_WORKER: usize = 0;
+
+#[derive(Default)]
+pub(crate) struct Assignment {
+    owners: FxHashMap<ConnectionId, (usize, Network)>,
+    /// For each running bulk worker, its number of connections on each network. The networks are balanced
+    /// separately, because a relay has few busy wide-area streams and many mostly idle ranks.
+    loads: Vec<[usize; 2]>,
+}
+
+impl Assignment {
+    pub fn add_bulk_worker(&mut self) {
+        self.loads.push([0; 2]);
+    }
+
+    /// Gives a bulk connection to the least loaded bulk worker, if one runs, and any other to the control worker.
+    pub fn assign_worker(&mut self, connection: ConnectionId, network: Network, lane: Option<Lane>) {
+        self.remove_connection(connection);
+        let candidates = self.loads.iter_mut().map(|load| &mut load[network as usize]).enumerate();
+        let mut worker = CONTROL_WORKER;
+        if let Some((index, load)) = candidates.filter(|_| lane == Some(Lane::Bulk)).min_by_key(|(_, load)| **load) {
+            *load += 1;
+            worker = 1 + index;
+        }
+        self.owners.insert(connection, (worker, network));
+    }
+
+    /// Returns `None` once the connection is closed.
+    pub fn get_owner(&self, connection: ConnectionId) -> Option<usize> {
+        self.owners.get(&connection).map(|(worker, _)| *worker)
+    }
+
+    /// Returns whether the connection was open.
+    pub fn remove_connection(&mut self, connection: ConnectionId) -> bool {
+        let Some((worker, network)) = self.owners.remove(&connection) else { return false };
+        if worker != CONTROL_WORKER {
+            self.loads[worker - 1][network as usize] -= 1;
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replacement_goes_to_the_worker_that_lost_a_connection() {
+        let mut assignment = Assignment::default();
+        let assign_worker = |assignment: &mut Assignment, id, network, lane| {
+            assignment.assign_worker(ConnectionId(id), network, Some(lane));
+            assignment.get_owner(ConnectionId(id)).unwrap()
+        };
+        assert_eq!(assign_worker(&mut assignment, 0, Network::Wan, Lane::Bulk), CONTROL_WORKER);
+        (0..2).for_each(|_| assignment.add_bulk_worker());
+        assert_eq!([0, 1].map(|id| assign_worker(&mut assignment, id, Network::Wan, Lane::Bulk)), [1, 2]);
+        assert_eq!(assign_worker(&mut assignment, 2, Network::Wan, Lane::Control), CONTROL_WORKER);
+        assert!(assignment.remove_connection(ConnectionId(1)));
+        assert_eq!(assign_worker(&mut assignment, 3, Network::Lan, Lane::Bulk), 1);
+        assert_eq!(assign_worker(&mut assignment, 4, Network::Wan, Lane::Bulk), 2);
+    }
+}
