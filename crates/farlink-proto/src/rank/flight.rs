@@ -19,6 +19,7 @@ const MAX_FAILING_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_WINDOW: u64 = 64 << 10;
 const MAX_WINDOW: u64 = 1 << 30;
 const CONTROL_WINDOW: u64 = 256 << 10;
+const MIN_CONTROL_FRAME_LIMIT: u32 = 2;
 /// The most expired transmissions whose late receipt is still understood.
 const MAX_EXPIRED_COUNT: usize = 1024;
 /// A lane is failing after this many consecutive timeouts. One or two can be a slow link or a relay's failure.
@@ -40,6 +41,7 @@ pub(super) struct Transmission {
 #[derive(Default)]
 struct LaneState {
     bytes: u64,
+    frame_count: u32,
     /// Consecutive timeouts without a receipt. Transmissions that were in flight together count once.
     timeout_count: u32,
     last_timeout_time: Time,
@@ -60,6 +62,10 @@ pub(super) struct Flight {
     last_reduction_time: Time,
     /// A decaying maximum of the time to a receipt.
     peak_delay: Duration,
+    min_delay: Duration,
+    /// Limits the control frames in flight while receipts are late. Envelopes then share frames, which cost far more
+    /// than the envelopes, so a flood of small messages cannot queue seconds of frames ahead of the heartbeats.
+    control_frame_limit: u32,
 }
 
 impl Default for Flight {
@@ -72,6 +78,8 @@ impl Default for Flight {
             window: MAX_WINDOW,
             last_reduction_time: Time(0),
             peak_delay: Duration::ZERO,
+            min_delay: Duration::MAX,
+            control_frame_limit: u32::MAX,
         }
     }
 }
@@ -86,6 +94,7 @@ impl Flight {
         let state = &self.lanes[lane as usize];
         match lane {
             _ if state.timeout_count >= 2 => u64::from(state.bytes == 0) * MIN_WINDOW,
+            Lane::Control if state.frame_count >= self.control_frame_limit => 0,
             Lane::Control => CONTROL_WINDOW.saturating_sub(state.bytes),
             Lane::Bulk => self.window.saturating_sub(state.bytes),
         }
@@ -132,6 +141,7 @@ impl Flight {
     /// Records a transmission and returns its number.
     pub fn add_transmission(&mut self, transmission: Transmission) -> u64 {
         self.lanes[transmission.lane as usize].bytes += transmission.length;
+        self.lanes[transmission.lane as usize].frame_count += 1;
         self.next_transmission += 1;
         self.pending.insert(self.next_transmission, transmission);
         self.next_transmission
@@ -141,6 +151,7 @@ impl Flight {
         let transmission = match self.pending.remove(&number) {
             Some(transmission) => {
                 self.lanes[transmission.lane as usize].bytes -= transmission.length;
+                self.lanes[transmission.lane as usize].frame_count -= 1;
                 // The limit excludes the duration of this rank's own pause.
                 let delay = now.min(transmission.early_deadline) - transmission.send_time;
                 self.peak_delay = delay.max(self.peak_delay * 7 / 8);
@@ -150,6 +161,13 @@ impl Flight {
         };
         let state = &mut self.lanes[transmission.lane as usize];
         (state.timeout_count, state.failure_count, state.unacknowledged_since) = (0, 0, None);
+        if transmission.lane == Lane::Control {
+            let delay = now - transmission.send_time;
+            self.min_delay = self.min_delay.min(delay);
+            let is_late = delay > 2 * self.min_delay + TIMEOUT_MARGIN;
+            self.control_frame_limit =
+                if is_late { MIN_CONTROL_FRAME_LIMIT } else { self.control_frame_limit.saturating_add(1) };
+        }
         self.window = (self.window + transmission.length / 4).min(MAX_WINDOW);
         Some(transmission)
     }
@@ -191,6 +209,7 @@ impl Flight {
         for (number, transmission) in self.pending.extract_if(.., |_, transmission| transmission.deadline <= now) {
             let state = &mut self.lanes[transmission.lane as usize];
             state.bytes -= transmission.length;
+            state.frame_count -= 1;
             if transmission.send_time >= state.last_timeout_time {
                 state.timeout_count += 1;
                 state.failure_count += 1;
