@@ -13,7 +13,7 @@ use super::rate::{Feedback, RateController};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{PeerMessage, encode_hop_message};
 use crate::wire::routed::Route;
-use crate::{ConnectionId, Frame, Time};
+use crate::{ConnectError, ConnectionId, Frame, Time};
 
 const MIN_CHUNK_LENGTH: u64 = 8 << 10;
 /// A chunk takes this long at the pacing rate, within the limits of its length.
@@ -24,9 +24,11 @@ const BURST_DURATION: Duration = Duration::from_millis(2);
 const GRANT_HORIZON: Duration = Duration::from_millis(25);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
 const WINDOW_GAIN: f64 = 3.0;
-const MIN_WINDOW: u64 = 128 << 10;
+const MIN_WINDOW: u64 = 32 << 10;
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const STREAM_WINDOW: f64 = 2e6;
+/// Streams that hold more than this much transmission time during a lasting overflow are replaced.
+const MAX_OVERFLOW_BACKLOG: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Heartbeats are this far apart in bytes of the link's capacity, within the following limits.
 const HEARTBEAT_SPACING: f64 = 4e5;
@@ -61,8 +63,10 @@ pub(super) struct SiteLink {
     pub delivery_rate: f64,
     /// A lower bound of the last time at which this site's bulk bytes were confirmed.
     pub progress_time: Option<Time>,
-    /// Since when bulk bytes have passed while heartbeats have not, or when the rate was last halved for that.
+    /// Since when bulk bytes have passed while heartbeats have not, or when the rate was last reduced for that.
     overflow_since: Option<Time>,
+    /// How often the rate has been reduced in this overflow.
+    reduction_count: u32,
     probe_time: Time,
     probe_count: usize,
     bytes_since_probe: u64,
@@ -197,7 +201,7 @@ impl RelayEngine {
         }
     }
 
-    /// Halves the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
+    /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
     pub(super) fn detect_overflow(&mut self, now: Time, site: usize) {
         let own_index = self.relay - self.job.sites[self.site].relays.start;
         let round_duration = self.links[site].get_round_duration();
@@ -213,10 +217,27 @@ impl RelayEngine {
         });
         let link = &mut self.links[site];
         link.overflow_since = is_overflowing.then(|| link.overflow_since.unwrap_or(now));
+        link.reduction_count *= u32::from(is_overflowing);
         // The wait exceeds `is_recent`, so the last bytes before a cut or a pause are not taken for an overflow.
         if link.overflow_since.is_some_and(|since| now - since > round_duration) {
             (link.overflow_since, link.is_warmed_up) = (Some(now), true);
-            link.controller.handle_overflow();
+            link.reduction_count += 1;
+            link.controller.handle_overflow(link.reduction_count > 1);
+            let backlog_limit = link.convert_to_bytes(MAX_OVERFLOW_BACKLOG).max(MIN_WINDOW);
+            if link.reduction_count > 1 && self.sum_unconfirmed_bytes(site) > backlog_limit {
+                self.discard_stream_backlog(now, site);
+            }
+        }
+    }
+
+    /// Replaces the busy streams. TCP would keep the queue full with what was written to them at the earlier rate.
+    fn discard_stream_backlog(&mut self, now: Time, site: usize) {
+        let streams = self.get_site_peers(site).iter().flat_map(|peer| &peer.streams);
+        let busy: Vec<_> =
+            streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() > 0).map(|(id, _)| *id).collect();
+        for connection in busy {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
     }
 
@@ -314,11 +335,14 @@ impl RelayEngine {
         }
         let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + PROBE_INTERVAL)
             || link.bytes_since_probe < PROBE_LENGTH;
+        // A peer that has yet to confirm earlier bytes gets probes at half the rate.
+        let is_overdue = now - link.probe_time > PROBE_INTERVAL;
         let peers = &self.peers[self.job.sites[site].relays.clone()];
         let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
         let stream = rotation.find_map(|peer| {
-            let first_index =
-                (link.probe_count / peers.len()).checked_rem(peer.streams.len()).filter(|_| peer.is_live())?;
+            let first_index = (link.probe_count / peers.len())
+                .checked_rem(peer.streams.len())
+                .filter(|_| peer.is_live() && (peer.unconfirmed_bytes == 0 || is_overdue))?;
             let mut streams = peer.streams.iter().cycle().skip(first_index).take(peer.streams.len());
             streams.find(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| (peer.relay, *id))
         });
