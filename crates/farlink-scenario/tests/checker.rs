@@ -139,6 +139,16 @@ fn only_the_loss_of_every_gateway_is_a_cut() {
 }
 
 #[test]
+fn slow_link_justifies_an_error_only_below_the_stated_rate() {
+    let fail_on_slow_link = |rate: &str| {
+        let fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::Slow(rate.parse().unwrap()) };
+        Recording::new().add_fault(fault, 1.0, None).add_failure(0, LINK, 13.0)
+    };
+    fail_on_slow_link("10 Mbps").assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_on_slow_link("9.9 Mbps").assert_violations(&[]);
+}
+
+#[test]
 fn error_must_name_the_failed_rank() {
     let kill_rank = || Recording::new().add_fault(Fault::Kill(Target::Rank(0)), 1.0, None);
     kill_rank().add_failure(0, FailureCause::Rank(0), 2.0).assert_violations(&[]);

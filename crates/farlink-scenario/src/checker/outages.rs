@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::intervals::{Intervals, NEVER};
 use super::operations::Records;
-use crate::fault::{Fault, LinkEffect};
+use crate::fault::{Fault, LinkEffect, LinkScope};
 use crate::history::{FaultRecord, History, Operation};
 use crate::scenario::Scenario;
 
@@ -24,6 +24,12 @@ const RECONNECTION_TIME: Duration = Duration::from_millis(500);
 const RECONNECTION_ROUND_TRIPS: u32 = 6;
 /// A path that loses or corrupts more than this fraction may make no progress.
 const MAX_TOLERATED_PROBABILITY: f64 = 0.2;
+/// The least rate, in bits per second for each pair of relays, on which a link can show progress. Heartbeats and probes
+/// alone take about this much.
+const MIN_PAIR_RATE: u64 = 500_000;
+/// Below this rate, packet loss in a full queue stalls TCP for seconds, which a [`SHORT_TIMEOUT`] takes for a cut.
+const MIN_SHORT_TIMEOUT_PAIR_RATE: u64 = 2_500_000;
+const SHORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The effect of a fault on the path between two relays.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -208,10 +214,52 @@ fn derive_link_outages(
                 let interval = if is_instant { record.begin..record.begin } else { get_interval(record) };
                 (classify_fault(&record.fault, scenario, &relay_sites, [first, second]) >= level).then_some(interval)
             });
-            outages = outages.intersect_with(&Intervals::merge(blocking, max_gap));
+            let starved = (level == Blockage::Possible)
+                .then(|| list_starved_times(scenario, history, &relay_sites, [first, second]));
+            outages = outages.intersect_with(&Intervals::merge(blocking.chain(starved.into_iter().flatten()), max_gap));
         }
     }
     outages
+}
+
+/// Returns when faults leave either direction of a path less than the least rate that the guarantees state.
+fn list_starved_times(
+    scenario: &Scenario,
+    history: &History,
+    relay_sites: &[usize],
+    path: [usize; 2],
+) -> Vec<Range<Duration>> {
+    let [first_count, second_count] = path.map(|relay| scenario.sites[relay_sites[relay]].relays);
+    let pair_rate = if scenario.failure_timeout < SHORT_TIMEOUT { MIN_SHORT_TIMEOUT_PAIR_RATE } else { MIN_PAIR_RATE };
+    let mut starved = Vec::new();
+    for [source, destination] in [path, [path[1], path[0]]] {
+        // Each fault with its rate limit, its competing rate and the count of relay pairs that share its bottleneck.
+        let describe_limit = |record: &FaultRecord| {
+            let Fault::Link { scope, effect } = record.fault else { return None };
+            let rates = match effect {
+                LinkEffect::Slow(rate) => (rate.get_bits_per_second(), 0),
+                LinkEffect::CompetingTraffic(rate) => (u64::MAX, rate.get_bits_per_second()),
+                _ => return None,
+            };
+            let pair_count = match scope {
+                LinkScope::Gateway(relay) => relay_sites.iter().filter(|site| **site != relay_sites[relay]).count(),
+                _ => first_count * second_count,
+            };
+            scope
+                .contains_path(relay_sites, source, destination)
+                .then(|| (get_interval(record), rates, pair_count as u64))
+        };
+        let limits: Vec<_> = history.faults.iter().filter_map(describe_limit).collect();
+        let mut times: Vec<_> = limits.iter().flat_map(|(interval, ..)| [interval.start, interval.end]).collect();
+        times.sort();
+        starved.extend(times.windows(2).map(|span| span[0]..span[1]).filter(|span| {
+            let active = || limits.iter().filter(|(interval, ..)| interval.contains(&span.start));
+            let rate = active().map(|(_, rates, _)| rates.0).fold(scenario.link.rate.get_bits_per_second(), u64::min);
+            let available = active().fold(rate, |rate, (_, rates, _)| rate.saturating_sub(rates.1));
+            active().any(|(.., pair_count)| available < pair_count * pair_rate)
+        }));
+    }
+    starved
 }
 
 fn classify_fault(fault: &Fault, scenario: &Scenario, relay_sites: &[usize], path: [usize; 2]) -> Blockage {
