@@ -161,4 +161,6 @@ pub struct ProcessMemory {
     pub send_buffer: u64,
     /// Payload of unmatched messages.
     pub receive_buffer: u64,
+    /// Copies of earlier messages that compression refers to.
+    pub compression_history: u64,
 }

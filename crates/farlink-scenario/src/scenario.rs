@@ -1,9 +1,11 @@
 //! The contents of a scenario file.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use farlink_config::{Address, BitRate, Job};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +55,9 @@ pub struct Scenario {
     pub receive_buffer: u64,
     /// The job's `compression`.
     pub compression: bool,
+    /// The job's `compression_history`.
+    #[serde(serialize_with = "serialize_optional_size")]
+    pub compression_history: Option<ByteSize>,
     /// The job's `bulk_transport`. The simulator ignores it.
     pub bulk_transport: farlink_config::BulkTransport,
     /// The sites, in world rank order.
@@ -202,6 +207,7 @@ impl Scenario {
         (job.relay_memory, job.send_buffer) = (self.relay_memory, self.send_buffer);
         job.receive_buffer = self.receive_buffer;
         job.compression = self.compression;
+        job.compression_history = self.compression_history.map(|size| size.as_u64());
         job.bulk_transport = self.bulk_transport;
         let mut relay_names = self.list_relay_names().into_iter().enumerate();
         for (index, site) in self.sites.iter().enumerate() {
@@ -214,6 +220,14 @@ impl Scenario {
             job.links.extend((0..index).map(|other| farlink_config::Link { sites: [other, index], max_rate }));
         }
         job
+    }
+
+    /// Like [`Scenario::create_job`], for a job that opens no socket and reads no secret.
+    pub fn create_offline_job(&self) -> Job {
+        let create_address = |port| SocketAddr::from(([192, 0, 2, 1], port)).into();
+        self.create_job(Path::new(""), |relay| {
+            (create_address(7400 + relay as u16), create_address(7500 + relay as u16))
+        })
     }
 
     /// Returns the world ranks of each site.
@@ -298,6 +312,7 @@ impl Default for Scenario {
             send_buffer: 64 << 20,
             receive_buffer: 128 << 20,
             compression: true,
+            compression_history: None,
             bulk_transport: farlink_config::BulkTransport::default(),
             sites: vec![Site::new("ocean", 4, 2), Site::new("atmosphere", 4, 2)],
             link: Link::default(),
@@ -340,4 +355,9 @@ impl Default for OperationMix {
             revoke_at: None,
         }
     }
+}
+
+/// Writes the exact byte count, which `ByteSize` itself would round.
+fn serialize_optional_size<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.as_u64()).serialize(serializer)
 }

@@ -2,13 +2,15 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
 use farlink_config::Job;
 use farlink_proto::{
-    Envelope, Error, JoinError, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet, ReceiveRequest,
-    SendMode, SendRequest, Time,
+    Claim, Envelope, Error, JoinError, MatchGate, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet,
+    ReceiveRequest, SendMode, SendRequest, Time,
 };
 use farlink_scenario::{Endianness, FailureCause, Operation, Outcome};
 use rand::Rng;
@@ -19,6 +21,8 @@ use crate::payload::{DigestBuffer, Payload, scramble_bits};
 use crate::process::{Environment, Process};
 use crate::program::{Call, Metric, Program};
 use crate::recorder::Recorder;
+
+const MAX_GATE_DELAY: Duration = Duration::from_millis(20);
 
 /// Where a rank is in its life. The operation ids are those of the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +39,20 @@ struct Thread {
     step_index: usize,
     /// The history's id of the probe that blocks the thread.
     probe: Option<u64>,
+}
+
+/// Stands for a local path on which wildcard receives are also posted. It answers only after a delay.
+#[derive(Default)]
+struct Gate {
+    is_asked: AtomicBool,
+    is_open: AtomicBool,
+}
+
+impl MatchGate for Gate {
+    fn claim_receive(&self, _: &Envelope) -> Claim {
+        self.is_asked.store(true, Relaxed);
+        if self.is_open.load(Relaxed) { Claim::Granted } else { Claim::Pending }
+    }
 }
 
 struct Pending {
@@ -57,6 +75,9 @@ pub struct Application {
     threads: Vec<Thread>,
     pending: FxHashMap<OperationId, Pending>,
     pending_receive_count: usize,
+    /// The gate that wildcard receives get, if this rank uses one. It opens for one call of `resume_matching`.
+    gate: Option<Arc<Gate>>,
+    gate_time: Option<Duration>,
     /// Whether a wildcard receive has failed, which leaves messages of live peers unmatched. Two such ranks that waited
     /// for their sends would deadlock, so the rank finalizes without waiting, which rejects those messages.
     has_lost_wildcard: bool,
@@ -93,6 +114,8 @@ impl Application {
             threads: vec![Thread::default(); program.ranks[rank as usize].len()],
             pending: FxHashMap::default(),
             pending_receive_count: 0,
+            gate: environment.random.random::<bool>().then(Arc::default),
+            gate_time: None,
             has_lost_wildcard: false,
             round_start: None,
             wake_time: None,
@@ -108,6 +131,7 @@ impl Application {
     pub fn run_until_idle(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
         loop {
             let has_progressed = self.advance_program(environment, recorder);
+            self.answer_gate(environment, recorder);
             self.process.flush_output(environment);
             recorder.observe_rank(self.rank, &self.process.engine);
             let mut has_event = false;
@@ -118,6 +142,23 @@ impl Application {
             if !has_progressed && !has_event {
                 return;
             }
+        }
+    }
+
+    /// Grants the claims that have been pending for a random time.
+    fn answer_gate(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
+        let Some(gate) = &self.gate else { return };
+        if self.gate_time.take_if(|time| *time <= environment.now).is_some() {
+            let now = self.process.read_clock(environment);
+            gate.is_open.store(true, Relaxed);
+            (0..self.program.context_count).for_each(|context| self.process.engine.resume_matching(now, context));
+            gate.is_open.store(false, Relaxed);
+            gate.is_asked.store(false, Relaxed);
+            recorder.add_count("rank.resumed_matches", 1);
+        } else if self.gate_time.is_none() && gate.is_asked.load(Relaxed) {
+            let time = environment.now + environment.random.random_range(Duration::ZERO..MAX_GATE_DELAY);
+            self.gate_time = Some(time);
+            environment.timers.push_event(time, Host::Rank(self.rank));
         }
     }
 
@@ -246,7 +287,8 @@ impl Application {
                 let operation = recorder.record_post(now, rank, Operation::Receive { source, context, tag });
                 self.pending_receive_count += 1;
                 let buffer = Box::new(DigestBuffer::new(typing, byte_order));
-                let request = ReceiveRequest { pattern, group: get_group(pattern), gate: None, buffer };
+                let gate = self.gate.clone().filter(|_| source.is_none()).map(|gate| gate as Arc<dyn MatchGate>);
+                let request = ReceiveRequest { pattern, group: get_group(pattern), gate, buffer };
                 self.pending.insert(engine.post_receive(clock, request), Pending { operation, peer: source, metric });
             }
             Call::Probe(pattern @ Pattern { source, context, tag }) => {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use farlink_config::BitRate;
 use farlink_scenario::{Action, Endianness, ExpectedOutcome, FaultEntry, Link, OperationMix, Scenario, Site};
 use rand::Rng;
@@ -60,6 +61,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let span = operations.duration;
     scenario.operations = Some(operations);
     scenario.faults = generator.generate_faults(&scenario, span);
+    scenario.compression = generator.draw_bool(0.9);
+    scenario.compression_history = generator.choose(&[None, Some(ByteSize::kib(64)), Some(ByteSize::mib(1))]);
     scenario
 }
 

@@ -7,9 +7,10 @@ use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
 use farlink_scenario::Endianness;
 
 /// The primitive widths of each element type.
-const ELEMENT_TYPES: [&[usize]; 8] = [&[8], &[8], &[1, 4, 8], &[1], &[4], &[2], &[16], &[8, 2, 2, 1, 16]];
-/// The element type whose values are smooth, like a model's field, and therefore compressible.
-const SMOOTH_TYPE_INDEX: usize = 1;
+const ELEMENT_TYPES: [&[usize]; 10] = [&[8], &[8], &[1, 4, 8], &[1], &[8], &[4], &[2], &[8], &[16], &[8, 2, 2, 1, 16]];
+/// The element types whose values are like a model's field: predictable from their neighbors, and better from an
+/// earlier message.
+const FIELD_TYPE_INDEXES: [usize; 3] = [1, 4, 7];
 
 /// How a program assigns element types to tags.
 #[derive(Clone, Copy)]
@@ -76,8 +77,8 @@ pub struct Payload {
 impl Payload {
     /// Returns the little-endian bytes from offset `8 * index`.
     fn compute_word(&self, index: u64) -> [u8; 8] {
-        if self.element_type.0 == SMOOTH_TYPE_INDEX {
-            (280.0 + (self.seed % 65_536) as f64 / 1024.0 + index as f64 / 64.0).to_le_bytes()
+        if FIELD_TYPE_INDEXES.contains(&self.element_type.0) {
+            (280f64.to_bits() + (index << 32) + (scramble_bits(index) >> 32) + (self.seed >> 40)).to_le_bytes()
         } else {
             scramble_bits(self.seed.wrapping_add(index)).to_le_bytes()
         }

@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use farlink_codec::compute_crc;
 use farlink_proto::{
     Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, describe_frame,
 };
@@ -154,7 +155,7 @@ impl<E: Engine> Process<E> {
                 }
                 (Input::Data(bytes), Some(id)) => {
                     (environment.now, socket).hash(&mut environment.trace);
-                    environment.trace.write(&bytes);
+                    environment.trace.write_u32(compute_crc(&bytes));
                     let mut frames = Vec::new();
                     let connection = self.connections.get_mut(&id).expect("both maps have the connection");
                     let result = connection.decoder.decode_frames(&bytes, &mut frames);
@@ -200,7 +201,7 @@ impl<E: Engine> Process<E> {
                     self.add_connection(connection, socket, None);
                 }
                 Action::RestartCongestionControl(_) => {}
- Action::Wake(id) => {
+                Action::Wake(id) => {
                     self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
                     self.write_frames(environment, id);
                 }

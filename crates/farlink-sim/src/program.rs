@@ -22,6 +22,8 @@ pub struct Program {
     /// The bulk bytes of one round.
     pub bulk_bytes: u64,
     pub typing: Typing,
+    /// The contexts are numbered from 0.
+    pub context_count: u64,
 }
 
 /// A call, with its earliest time from the start of the round.
@@ -79,7 +81,13 @@ fn convert_exchange(scenario: &Scenario) -> Result<Program, ConfigError> {
     }
     threads.iter_mut().for_each(|steps| steps.sort_by_key(|step| step.offset));
     let ranks = threads.into_iter().map(|steps| vec![steps]).collect();
-    Ok(Program { ranks, round_count: scenario.workload.exchanges, bulk_bytes, typing: Typing::Float64 })
+    Ok(Program {
+        ranks,
+        round_count: scenario.workload.exchanges,
+        bulk_bytes,
+        typing: Typing::Float64,
+        context_count: 1,
+    })
 }
 
 /// A message as its receiver needs to know it.
@@ -131,7 +139,7 @@ fn generate_program(scenario: &Scenario, mix: &OperationMix) -> Program {
         let rank = random.random_range(0..ranks.len());
         ranks[rank].push(vec![Step { offset, call: Call::Revoke }]);
     }
-    Program { ranks, round_count: 1, bulk_bytes: 0, typing }
+    Program { ranks, round_count: 1, bulk_bytes: 0, typing, context_count: mix.communicators.into() }
 }
 
 fn generate_send(mix: &OperationMix, typing: Typing, destination: u32, random: &mut Random) -> Call {

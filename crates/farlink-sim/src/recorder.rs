@@ -120,6 +120,7 @@ impl Recorder {
         let peak = &mut self.history.rank_memory[rank as usize];
         peak.send_buffer = peak.send_buffer.max(statistics.buffered_send_bytes);
         peak.receive_buffer = peak.receive_buffer.max(statistics.buffered_receive_bytes);
+        peak.compression_history = peak.compression_history.max(statistics.history_bytes);
         let bytes = &mut self.rank_bytes[rank as usize];
         *bytes = (bytes.0.max(statistics.sent_bytes), bytes.1.max(statistics.resent_bytes));
     }
@@ -156,7 +157,8 @@ impl Recorder {
     /// Adds each counter of an engine's statistics to the totals.
     pub fn add_statistics(&mut self, prefix: &str, statistics: &impl Serialize) {
         let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(statistics) else { return };
-        let is_gauge = |name: &str| name.starts_with("buffered_") || name.ends_with("held_bytes");
+        let is_gauge =
+            |name: &str| name.starts_with("buffered_") || name.ends_with("held_bytes") || name == "history_bytes";
         for (name, value) in fields.iter().filter(|(name, _)| !is_gauge(name)) {
             self.add_count(&format!("{prefix}.{name}"), value.as_u64().unwrap_or(0));
         }

@@ -47,6 +47,7 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
     }
     let defaults = Scenario::default();
     add_reduction(&|candidate| (candidate.link.loss, candidate.link.jitter) = (0.0, Duration::ZERO));
+    add_reduction(&|candidate| (candidate.compression, candidate.compression_history) = (false, None));
     add_reduction(&|candidate| candidate.link.max_rate = None);
     add_reduction(&|candidate| candidate.relay_memory = defaults.relay_memory);
     add_reduction(&|candidate| candidate.send_buffer = defaults.send_buffer);

@@ -63,7 +63,10 @@ fn check_memory(scenario: &Scenario, history: &History, findings: &mut Findings)
     for (peak, name) in history.relay_memory.iter().zip(scenario.list_relay_names()) {
         check_peak(*peak, relay_limit, &|| format!("relay {name}"));
     }
-    for (rank, peak) in history.rank_memory.iter().enumerate() {
+    let job = scenario.create_offline_job();
+    for (rank, peak) in (0..job.get_world_size()).zip(&history.rank_memory) {
+        let history_limit = job.get_compression_history(job.find_site_of_rank(rank));
+        check_peak(peak.compression_history, history_limit, &|| format!("the compression history of rank {rank}"));
         check_peak(peak.send_buffer, scenario.send_buffer, &|| format!("the send buffer of rank {rank}"));
         check_peak(peak.receive_buffer, scenario.receive_buffer, &|| format!("the receive buffer of rank {rank}"));
     }

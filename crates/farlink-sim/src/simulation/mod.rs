@@ -3,9 +3,7 @@
 mod faults;
 
 use std::hash::{Hash, Hasher};
-use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,10 +83,7 @@ struct Simulation<'a> {
 
 impl<'a> Simulation<'a> {
     fn new(scenario: &'a Scenario) -> Result<Self, ConfigError> {
-        // The engines name relays by index, so these addresses are never used.
-        let create_address = |port| SocketAddr::from(([192, 0, 2, 1], port)).into();
-        let find_addresses = |relay| (create_address(7400 + relay as u16), create_address(7500 + relay as u16));
-        let job = scenario.create_job(Path::new("unused.secret"), find_addresses);
+        let job = scenario.create_offline_job();
         let program = Program::new(scenario)?;
         Ok(Self {
             scenario,
