@@ -128,6 +128,7 @@ impl Recorder {
         let peak = &mut self.log.peak_memory;
         peak.send_buffer = peak.send_buffer.max(statistics.buffered_send_bytes);
         peak.receive_buffer = peak.receive_buffer.max(statistics.buffered_receive_bytes);
+        peak.compression_history = peak.compression_history.max(statistics.history_bytes);
         if statistics.resent_bytes > self.resent_bytes {
             let resent_bytes = statistics.resent_bytes - mem::replace(&mut self.resent_bytes, statistics.resent_bytes);
             self.log.resend_increments.push(ResendSample { time, resent_bytes });
