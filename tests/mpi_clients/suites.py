@@ -121,7 +121,10 @@ def build_mpich_suite(implementation: str, directory: Path, subdirectories: Sequ
             ["./configure", *(f"{name}={tool}.{implementation}" for name, tool in tools.items()), *options.split()],
             suite,
         )
-    for target in ("dtpools", "util", "util libmtest_f77.la libmtest_f90.la libmtest_f08.la", *subdirectories):
+    # Outside MPICH's own build, configure omits the support library of the mpi_f08 tests.
+    run_tool([f"mpifort.{implementation}", "-c", "mtest_f08.f90"], suite / "util")
+    targets = [f"{name} LDADD=../../util/mtest_f08.o" if name.startswith("f08") else name for name in subdirectories]
+    for target in ("dtpools", "util", *targets):
         # Some tests do not compile under Open MPI. They then do not pass natively.
         run_tool(["sh", "-c", f"make -k -j{min(os.cpu_count() or 1, 8)} -C {target} || true"], suite)
     return suite
