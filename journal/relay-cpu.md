@@ -1,0 +1,73 @@
+# The CPU cost of forwarding
+
+One relay must carry 10 Gbps each way when its sibling dies: 2.5 GB/s read, decrypted, encrypted and written. One rank
+must carry as much in the one-pair workload. The aim was 2 to 3 cores for the relay, or about 1 CPU-second per GB.
+
+All figures are from a 32-core EPYC virtual machine with a load average of 50 to 290 from unrelated work. Exchange times
+mean nothing at that load, so the measure is CPU time from `/proc`, averaged over the relays. Six runs of one binary
+spread by 2% (10.29 to 10.52 s).
+
+## Design
+
+One engine sits behind one mutex. Worker threads own connections, and take the lock once between a read and a write;
+system calls, TLS and frame decoding run outside it. Scratch buffers belong to threads, so an idle connection holds
+4.5 KB (resident growth over 2,000 connections, both ends, each used once). Control connections, and handshakes, have a
+thread each in a relay. The engine's timer is a `timerfd`, because pacing needs less than `epoll_wait`'s millisecond.
+
+## Roofline and profile
+
+For each forwarded GB: two AES-GCM passes at 10.9 GB/s (0.18 s) and two kernel copies at 8 GB/s (0.25 s), so 0.43 s
+before any TCP work. `farlink bench --ranks 48 --relays 1 --exchanges 4 --max-rate 10Gbps` used 36 s for 24 GB:
+**1.5 s per GB, or 3.7 cores at full rate**. That misses the aim.
+
+| Share | Where |
+| --- | --- |
+| about 22% | `sendto` on bulk threads, half of it the emulated network's receive path, which runs inside the call |
+| about 13% | `recvfrom` on bulk threads |
+| 16% | The control thread, mostly one `sendto` for each grant, receipt and heartbeat |
+| 12% | AES-GCM |
+| 12% | `memmove`: rustls copies twice to encrypt and once to decrypt, and the frame decoder once |
+| about 10% | Preemption and interrupts |
+| 2.5% | `malloc` and `free`, mostly one for each TLS record |
+
+The first guess was contention on the engine's lock. It was wrong: waiting for the lock is about 1%, and no engine
+function reaches 1%.
+
+## Options
+
+`farlink bench --ranks 8 --pairs 32 --relays 1 --exchanges 3 --rate 3Gbps --max-rate 3Gbps --bytes 900MB`, each change by
+itself, in alternating runs. The lower rate has smaller chunks and the same heartbeats, so it costs more per GB.
+
+| Change | CPU-seconds a relay | Gain | Decision |
+| --- | --- | --- | --- |
+| None (4 bulk threads) | 10.82, 11.47, 10.76 | | |
+| 2 bulk threads | 9.44, 9.73, 9.72 | 13% | `--threads 2` |
+| 1 bulk thread | 8.36, 8.68, 8.21 | 24% | `--threads 1` |
+| A record layer of our own, encrypting out of place | 12.90 (a 19 s stall), 10.30, 10.11 | 8% without the stalled run | Removed |
+| `TCP_NOTSENT_LOWAT` of 1 MiB instead of 256 KiB | 11.25, 11.59, 9.91 | None | Not kept |
+| `SO_RCVLOWAT` set to the rest of the frame | 9.29, 9.04, 9.11, against 9.66, 9.88, 9.61 on a later commit | 6% | Not kept |
+
+- **Threads.** Fewer threads wake each other less (55,000 context switches instead of 110,000). The default stays at 4,
+  because the bulk threads of a lone relay needed 3 cores at 10 Gbps, and a saturated relay costs more than 13% of CPU.
+- **Record layer** (commit `da48bd3`, removed by `2852196`). It takes the traffic keys from rustls after the handshake,
+  and saves three of the four copies. That is too little for owning nonces and key updates. The cause of its one stalled
+  run was not found.
+- **`SO_RCVLOWAT`** hides partial frames from the engine, which are its evidence of progress when a link suddenly slows.
+  That risk is not worth 6%.
+
+What remains is the control thread's one system call for each small frame, and rustls's copies.
+
+## Ranks: threads on demand
+
+With `--ranks 1 --shape one-pair`, a rank's single thread used 8.7, 10.0 and 11.9 s for 9 GB each way: 1.0 to 1.3 s per
+GB, where 10 Gbps allows 0.8. With two bulk threads, each used 4.4 to 4.7 s (0.5 s per GB), and all threads together 10.7
+and 12.3 s. Most ranks never need them, so a rank starts its two bulk threads only when it moves 800 MB/s, and hands its
+bulk connections over. A rank that is bound to one core never does. The gain in exchange time is not measured: on this
+machine both variants were limited by drops while the rank was descheduled.
+
+## Entropy
+
+A process that made one TLS connection used 52 ms of CPU, against 3 ms without the connection. AWS-LC seeds its generator
+from CPU jitter by default: 49 ms in each of 960 ranks, and before a restarted relay's first handshake. `.cargo/config.toml` builds it
+with the kernel's generator instead, and the same process uses 5.4 ms. Cargo reads that file only for builds in a
+checkout; elsewhere, set `AWS_LC_SYS_NO_JITTER_ENTROPY=1` for the build.
