@@ -168,7 +168,7 @@ impl Flight {
             self.control_frame_limit =
                 if is_late { MIN_CONTROL_FRAME_LIMIT } else { self.control_frame_limit.saturating_add(1) };
         }
-        self.window = (self.window + transmission.length / 4).min(MAX_WINDOW);
+        self.window = (self.window + transmission.length / 2).min(MAX_WINDOW);
         Some(transmission)
     }
 

@@ -61,8 +61,10 @@ struct Budget {
     grants: u64,
     /// For each other site and direction: unconfirmed bytes on the streams, which occupy socket buffers.
     wide_area_window: u64,
-    /// Frames that this site's ranks have not read.
+    /// Frames that this site's ranks have not read. Beyond this, frames are dropped.
     delivery: u64,
+    /// Those frames and the windows that this relay advertises, together. The windows shrink as the frames grow.
+    inbound: u64,
     control: u64,
 }
 
@@ -129,7 +131,8 @@ impl RelayEngine {
             budget: Budget {
                 grants: 2 * unit / link_count,
                 wide_area_window: 10 * unit / link_count,
-                delivery: 5 * unit,
+                delivery: 11 * unit,
+                inbound: 14 * unit,
                 control: unit,
             },
             table: ConnectionTable::default(),

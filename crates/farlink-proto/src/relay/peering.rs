@@ -290,8 +290,10 @@ impl RelayEngine {
             }
         };
         let sources: Vec<_> = relays.clone().map(describe_source).collect();
-        let window =
-            self.budget.wide_area_window / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
+        let free_bytes =
+            self.budget.inbound.saturating_sub(self.delivery_bytes) / self.list_remote_sites().count() as u64;
+        let window = self.budget.wide_area_window.min(free_bytes)
+            / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
         for relay in relays {
             let peer = &mut self.peers[relay];
             let mut stream_counts = Vec::new();
