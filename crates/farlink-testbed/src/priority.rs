@@ -3,22 +3,20 @@
 //! emulator's lateness counter shows whether that mattered.
 #![allow(unsafe_code)]
 
+const RELAY_NICE_VALUE: i32 = -15;
+
 /// Lets the calling thread preempt every rank and relay, as a physical link never waits for a core. Threads and
 /// processes that it starts do not inherit this.
 pub fn request_link_priority() {
-    request_real_time_priority(libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, 2);
-}
-
-/// Lets the calling thread, and what it starts, preempt every rank, as a relay has its own gateway.
-pub fn request_relay_priority() {
-    request_real_time_priority(libc::SCHED_RR, 1);
-}
-
-fn request_real_time_priority(policy: libc::c_int, priority: libc::c_int) {
     // SAFETY: all-zero bytes are a valid `sched_param`, and the call only reads it.
     unsafe {
         let mut parameters: libc::sched_param = std::mem::zeroed();
-        parameters.sched_priority = priority;
-        libc::sched_setscheduler(0, policy, &parameters);
+        parameters.sched_priority = 1;
+        libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &parameters);
     }
+}
+
+/// Gives the calling thread, and what it starts, the weight of about 30 ranks, as a relay has its own gateway.
+pub fn request_relay_priority() {
+    let _ = rustix::process::setpriority_process(None, RELAY_NICE_VALUE);
 }
