@@ -1,0 +1,34 @@
+# Measuring 960 ranks on one machine
+
+## Problem
+
+The main job has 960 ranks, and the test machine 32 cores. Each exchange needs 6 GB of payload generated and 6 GB
+compared, and a rank that polls takes a core from the relays and the emulator. The benchmark must time the library and
+nothing else, keep working after the wide area has failed, and give Open MPI the same messages.
+
+## Decisions
+
+These were chosen by reasoning; the alternatives were not built, so there is no gain to report for any of them.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How ranks start together | A coordinator on a Unix socket names an instant of the monotonic clock | A Farlink barrier: it releases the sites a one-way delay apart, and fails after a cut, when local traffic must continue |
+| How payloads are checked | Every value is compared with the generator's after the exchange; the history then holds the id of the message that matched | A checksum in the history: 32 bits collide among 730,000 small fields |
+| What the C program sends | The plan file that `farlink bench` writes | A second plan generator in C. Only the payload function exists twice, and a test compares the two |
+| How the C program waits | `MPI_Test` every 0.25 ms, and a barrier that sleeps | `MPI_Waitall` and `MPI_Barrier`, in which 96 ranks poll on 32 cores |
+
+Whether the 0.25 ms sleep slows plain Open MPI, which makes progress only inside calls, is not measured.
+`OMPI_CFLAGS=-DPOLL_INTERVAL_NS=0 farlink bench --mode open-mpi` runs it without the sleep.
+
+## Wrong guesses
+
+- **Emulator lateness shows when the machine limits a run.** It does not, because the emulator runs at a raised
+  priority. The first full-size run, at a load average of 190, took 1.5 to 3.5 × the floor with 0.20% of packets late. At
+  a load average above 600, 0.06% were late while control messages were posted 239 ms late (p99). The report now has
+  that second figure.
+- **Control messages spread over the link floor all meet bulk traffic.** Compression can end an exchange before the
+  floor, and the later messages cross an idle link. The percentiles now count only those sent during the exchange.
+- **Link bytes tell which exchange a program is in.** With compression the count falls behind, so a fault in a late
+  exchange would never fire. With `--fields`, the C program's faults are placed at 0.4 of their uncompressed position.
+- **`/dev/shm` can hold the benchmark executable and the MPI library.** With a `noexec` mount, as in containers, every MPI
+  run failed. The testbed then uses the temporary directory.
