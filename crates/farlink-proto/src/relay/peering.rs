@@ -231,7 +231,11 @@ impl RelayEngine {
         let timeout = (STALL_TIMEOUT + 4 * peer.get_round_trip_time()) * (1 << backoff);
         let is_stalled =
             |stream: &Stream| stream.unconfirmed.get_bytes() > 0 && heartbeat_time - stream.progress_time > timeout;
-        let stalled: Vec<_> = peer.streams.iter().filter(|(_, stream)| is_stalled(stream)).map(|(id, _)| *id).collect();
+        // If no stream works, a firewall may have forgotten them all, and probes would find the idle ones too slowly.
+        let are_all_suspect =
+            heartbeat_time - peer.confirmation_time > timeout && peer.streams.values().any(is_stalled);
+        let stalled = peer.streams.iter().filter(|(_, stream)| are_all_suspect || is_stalled(stream));
+        let stalled: Vec<_> = stalled.map(|(id, _)| *id).collect();
         if !stalled.is_empty() && now - backoff_time > timeout {
             peer.stall_backoff = ((backoff + 1).min(MAX_STALL_BACKOFF), now);
         }
