@@ -10,6 +10,8 @@ use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, Time};
 
 /// The longest time from the start of a connection attempt to the relay's answer.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Traffic avoids a relay for this long after a corrupt frame came from it, if there is another route.
+pub(crate) const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
 /// The interval between attempts after a refusal or a failed authentication.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 

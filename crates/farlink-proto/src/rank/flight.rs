@@ -100,8 +100,8 @@ impl Flight {
         }
     }
 
-    pub fn get_timeout_count(&self, lane: Lane) -> u32 {
-        self.lanes[lane as usize].timeout_count
+    pub fn get_failure_count(&self, lane: Lane) -> u32 {
+        self.lanes[lane as usize].failure_count
     }
 
     /// Returns since when a lane's transmissions have been timing out repeatedly.
@@ -132,7 +132,7 @@ impl Flight {
     }
 
     fn compute_timeout(&self, lane: Lane, expected_delay: Duration) -> Duration {
-        let backoff = TIMEOUT_MARGIN * ((1 << self.get_timeout_count(lane).min(4)) - 1);
+        let backoff = TIMEOUT_MARGIN * ((1 << self.lanes[lane as usize].timeout_count.min(4)) - 1);
         let timeout = expected_delay.max(self.peak_delay) * 3 / 2 + TIMEOUT_MARGIN + backoff.min(MAX_BACKOFF);
         let is_failing = self.lanes[lane as usize].failure_count >= FAILING_TIMEOUT_COUNT;
         if is_failing && lane == Lane::Control { timeout.min(MAX_FAILING_TIMEOUT) } else { timeout }

@@ -47,6 +47,7 @@ pub(super) struct RelayLink {
     pub next_heartbeat_time: Time,
     /// The send time of the oldest heartbeat without an answer.
     pub unanswered_since: Option<Time>,
+    pub quarantine_end: Time,
     pub bulk: BulkState,
 }
 
@@ -62,6 +63,7 @@ impl RelayLink {
             status: None,
             next_heartbeat_time: Time(0),
             unanswered_since: None,
+            quarantine_end: Time(0),
             bulk: BulkState::default(),
         }
     }
@@ -85,7 +87,7 @@ impl RelayLink {
         let is_suspected = self.unanswered_since.is_some_and(|since| now - since > SUSPICION_TIMEOUT);
         let is_preferred = routes.preferred.contains(destination);
         (is_preferred || routes.reachable.contains(destination))
-            .then_some(2 * u8::from(is_suspected) + u8::from(!is_preferred))
+            .then_some(2 * u8::from(is_suspected) + u8::from(!is_preferred || now < self.quarantine_end))
     }
 
     /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.

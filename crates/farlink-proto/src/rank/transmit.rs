@@ -81,7 +81,7 @@ impl RankEngine {
             let Some(pair) = self.pairs.get(&peer) else { continue };
             // Pairs start at different relays, and move on after a timeout.
             let rotation =
-                (self.options.rank ^ peer).wrapping_add(pair.flight.get_timeout_count(Lane::Control)) as usize;
+                (self.options.rank ^ peer).wrapping_add(pair.flight.get_failure_count(Lane::Control)) as usize;
             let rate_link = |link| {
                 let rating = self.rate_route(now, link, Lane::Control, peer)?;
                 Some((

@@ -53,19 +53,22 @@ impl RelayEngine {
         Ok(())
     }
 
-    /// Each relay of a site prefers another peer, so the two copies of a frame share no relay.
+    /// Each relay of a site prefers another peer, so the two copies of a frame share no relay. A relay that
+    /// serves its site alone makes the second copy itself.
     fn forward_control_frame(&mut self, now: Time, site: usize, route: Route, frame: Frame) {
         let peers = self.get_site_peers(site);
         let own_index = self.relay - self.job.sites[self.site].relays.start;
         let rotated = peers.iter().cycle().skip(own_index % peers.len()).take(peers.len());
         let rated = rotated.filter_map(|peer| Some((peer.rate_route(route.destination)?, peer.relay)));
-        match rated.min_by_key(|(rating, _)| *rating) {
-            Some((_, relay)) => {
-                self.statistics.control_frames += 1;
-                self.batch_peer_control(now, relay, frame, route.is_redundant);
-            }
-            None => self.statistics.dropped_frames += 1,
+        let best = rated.clone().min_by_key(|(rating, _)| *rating).map(|(_, relay)| relay);
+        let Some(best) = best else { return self.statistics.dropped_frames += 1 };
+        let needs_copy = route.is_redundant && self.links[site].controller.is_serving_alone();
+        let second = rated.filter(|(_, relay)| needs_copy && *relay != best).min_by_key(|(rating, _)| *rating);
+        if let Some((_, relay)) = second {
+            self.batch_peer_control(now, relay, frame.clone(), true);
         }
+        self.statistics.control_frames += 1;
+        self.batch_peer_control(now, best, frame, route.is_redundant);
     }
 
     fn deliver_frame(&mut self, now: Time, route: Route, mut frame: Frame) -> Result<(), WireError> {

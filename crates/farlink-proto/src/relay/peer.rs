@@ -75,6 +75,8 @@ pub(super) struct Peer {
     pub session: Session,
     /// Since when the peer has been heard without a silence.
     pub live_since: Option<Time>,
+    /// Present while traffic avoids the peer because it has forwarded a corrupt frame.
+    pub quarantine_end: Option<Time>,
     pub round_trip_time: Option<Duration>,
     /// Bulk bytes read from any process of the peer.
     pub read_bytes: u64,
@@ -106,6 +108,7 @@ impl Peer {
             streams: BTreeMap::new(),
             session: Session::default(),
             live_since: None,
+            quarantine_end: None,
             round_trip_time: None,
             read_bytes: 0,
             bulk_input_time: Time(0),
@@ -134,7 +137,8 @@ impl Peer {
     }
 
     pub fn rate_route(&self, destination: u32) -> Option<u8> {
-        self.rate_peer().filter(|_| self.session.attached.contains(destination))
+        let rating = self.rate_peer().filter(|_| self.session.attached.contains(destination))?;
+        Some(rating | u8::from(self.quarantine_end.is_some()))
     }
 
     /// Returns the measured round-trip time, or a cautious one.

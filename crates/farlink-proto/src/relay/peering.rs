@@ -367,6 +367,7 @@ impl RelayEngine {
     }
 
     pub(super) fn run_peer_timers(&mut self, now: Time, relay: usize) {
+        self.peers[relay].quarantine_end.take_if(|end| *end <= now);
         let peer = &self.peers[relay];
         let round_trip_time = peer.get_round_trip_time();
         if peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + round_trip_time) {

@@ -124,6 +124,10 @@ impl RateController {
         matches!(self.mode, Mode::Startup { .. })
     }
 
+    pub fn is_serving_alone(&self) -> bool {
+        self.serving_count == 1
+    }
+
     pub fn has_converged(&self) -> bool {
         self.episode_count >= CONVERGENCE_EPISODE_COUNT
     }
