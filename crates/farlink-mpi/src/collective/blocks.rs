@@ -2,6 +2,7 @@
 
 use crate::abi::{Address, Datatype, ErrorClass, Slot, get_abi};
 use crate::call::{Count, Counts};
+use crate::communicator::Communicator;
 use crate::datatype::{Buffer, get_type_map};
 use crate::error::{Error, Result};
 
@@ -57,4 +58,14 @@ impl Blocks<'_> {
 
 pub fn create_empty_buffer() -> Result<Buffer> {
     Buffer::new(Address(0), 0, get_abi().byte)
+}
+
+/// Rejects an input that is also the output, as MPICH does. Open MPI accepts most such calls, and programs rely on it.
+pub fn check_aliasing(communicator: &Communicator, input: &Buffer, output: &Buffer) -> Result<()> {
+    let is_aliased =
+        input.find_contiguous_address().is_some_and(|address| Some(address) == output.find_contiguous_address());
+    if is_aliased && communicator.remote_group.is_none() && !get_abi().is_open_mpi {
+        return Err(Error::new(ErrorClass::Buffer, "sendbuf and recvbuf are the same memory; use MPI_IN_PLACE"));
+    }
+    Ok(())
 }

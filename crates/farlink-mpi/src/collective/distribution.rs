@@ -3,7 +3,7 @@
 use farlink_collective::{Participant, Root};
 
 use super::blocks::Blocks::{self, Typed, Uniform, Varying};
-use super::blocks::create_empty_buffer;
+use super::blocks::{check_aliasing, create_empty_buffer};
 use super::{Collective, describe_block, is_root, pack_payload, resolve_root};
 use crate::abi::{Address, Datatype, Slot};
 use crate::call::{Count, Counts, Spanning};
@@ -179,6 +179,20 @@ fn is_in_place(communicator: &Communicator, blocks: Blocks) -> bool {
     blocks.is_in_place() && communicator.remote_group.is_none()
 }
 
+/// Returns the block at `index`, which this process exchanges with its own entry of `counterparts`.
+fn create_own_buffer(
+    communicator: &Communicator,
+    blocks: Blocks,
+    index: usize,
+    counterparts: &[Buffer],
+) -> Result<Buffer> {
+    let buffer = blocks.create_buffer(index)?;
+    counterparts
+        .get(communicator.rank)
+        .map_or(Ok(()), |counterpart| check_aliasing(communicator, &buffer, counterpart))?;
+    Ok(buffer)
+}
+
 /// Returns the buffer of a member and the buffers of the root, each where it is significant.
 fn list_rooted_buffers(
     communicator: &Communicator,
@@ -194,7 +208,10 @@ fn list_rooted_buffers(
         buffers[communicator.rank] = create_empty_buffer()?;
         return Ok((Some(create_empty_buffer()?), buffers));
     }
-    Ok(((root != Root::ThisRank).then(|| member_block.create_buffer(0)).transpose()?, buffers))
+    Ok((
+        (root != Root::ThisRank).then(|| create_own_buffer(communicator, member_block, 0, &buffers)).transpose()?,
+        buffers,
+    ))
 }
 
 fn gather_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spanning) -> Result<Collective> {
@@ -217,8 +234,11 @@ fn scatter_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spanni
 
 fn all_gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
     let outputs = output.list_buffers(communicator.get_peers().get_size())?;
-    let input =
-        if is_in_place(&communicator, input) { outputs[communicator.rank].clone() } else { input.create_buffer(0)? };
+    let input = if is_in_place(&communicator, input) {
+        outputs[communicator.rank].clone()
+    } else {
+        create_own_buffer(&communicator, input, 0, &outputs)?
+    };
     let blocks: Vec<_> = outputs.iter().map(describe_block).collect();
     Ok(Collective::new(communicator, outputs, move |participant| {
         participant.plan_all_gather(pack_payload(&input), blocks.clone())
@@ -227,7 +247,12 @@ fn all_gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> R
 
 fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
     let outputs = output.list_buffers(communicator.get_peers().get_size())?;
-    let inputs = if is_in_place(&communicator, input) { outputs.clone() } else { input.list_buffers(outputs.len())? };
+    let inputs = if is_in_place(&communicator, input) {
+        outputs.clone()
+    } else {
+        create_own_buffer(&communicator, input, communicator.rank.min(outputs.len() - 1), &outputs)?;
+        input.list_buffers(outputs.len())?
+    };
     let (blocks, is_uniform) = (Vec::from_iter(outputs.iter().map(describe_block)), matches!(output, Uniform(..)));
     Ok(Collective::new(communicator, outputs, move |participant| {
         let payloads = inputs.iter().map(pack_payload).collect();

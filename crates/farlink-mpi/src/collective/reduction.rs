@@ -4,7 +4,7 @@ use bytes::Bytes;
 use farlink_collective::{Participant, Reduction, Root, Schedule};
 
 use super::blocks::Blocks::Uniform;
-use super::blocks::create_empty_buffer;
+use super::blocks::{check_aliasing, create_empty_buffer};
 use super::operator::Operator;
 use super::{Collective, is_root, resolve_root, select_layout};
 use crate::abi::{Address, Datatype, ErrorClass, Op, get_abi};
@@ -26,7 +26,7 @@ pub fn reduce_to_root(
     let (input, output) = match root {
         Root::ThisRank => (create_empty_buffer()?, create_buffer(output)?),
         _ if is_root(&communicator, root) => {
-            (create_buffer(select_input(&communicator, input, output))?, create_buffer(output)?)
+            (create_input(&communicator, input, output, count, datatype)?, create_buffer(output)?)
         }
         _ => (create_buffer(input)?, create_empty_buffer()?),
     };
@@ -44,7 +44,7 @@ pub fn reduce_to_all(
     op: Op,
     communicator: Spanning,
 ) -> Result<Collective> {
-    let input = Uniform(select_input(&communicator, input, output), count, datatype).create_buffer(0)?;
+    let input = create_input(&communicator, input, output, count, datatype)?;
     let output = Uniform(output, count, datatype).create_buffer(0)?;
     create_reduction(communicator, input, output, datatype, op, Participant::plan_all_reduce)
 }
@@ -103,9 +103,8 @@ fn reduce_scatter_blocks(
 ) -> Result<Collective> {
     let counts = (0..communicator.group.get_size()).map(|index| check_count("recvcount", get_count(index)?));
     let counts = counts.collect::<Result<Vec<usize>>>()?;
-    let create_buffer = |address, count: usize| Uniform(address, Count(count as i64), datatype).create_buffer(0);
-    let input = create_buffer(select_input(&communicator, input, output), counts.iter().sum())?;
-    let output = create_buffer(output, counts[communicator.rank])?;
+    let input = create_input(&communicator, input, output, Count(counts.iter().sum::<usize>() as i64), datatype)?;
+    let output = Uniform(output, Count(counts[communicator.rank] as i64), datatype).create_buffer(0)?;
     create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
         let lengths: Vec<usize> = counts.iter().map(|count| count * reduction.element_size).collect();
         participant.plan_reduce_scatter(data, &lengths, reduction)
@@ -124,7 +123,7 @@ fn scan_buffer(
     if communicator.remote_group.is_some() {
         return Err(Error::new(ErrorClass::Comm, "comm is an intercommunicator"));
     }
-    let input = Uniform(select_input(&communicator, input, output), count, datatype).create_buffer(0)?;
+    let input = create_input(&communicator, input, output, count, datatype)?;
     let has_output = is_inclusive || communicator.rank > 0;
     let output = if has_output { Uniform(output, count, datatype).create_buffer(0)? } else { create_empty_buffer()? };
     create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
@@ -133,8 +132,19 @@ fn scan_buffer(
 }
 
 /// Resolves `MPI_IN_PLACE`, which only an intracommunicator allows.
-fn select_input(communicator: &Spanning, input: Address, output: Address) -> Address {
-    if input == get_abi().in_place && communicator.remote_group.is_none() { output } else { input }
+fn create_input(
+    communicator: &Spanning,
+    input: Address,
+    output: Address,
+    count: Count,
+    datatype: Datatype,
+) -> Result<Buffer> {
+    let is_in_place = input == get_abi().in_place && communicator.remote_group.is_none();
+    let buffer = Uniform(if is_in_place { output } else { input }, count, datatype).create_buffer(0)?;
+    if input == output {
+        check_aliasing(communicator, &buffer, &buffer)?;
+    }
+    Ok(buffer)
 }
 
 fn create_reduction(

@@ -39,6 +39,11 @@ impl Buffer {
         self.shape.get_size()
     }
 
+    /// Returns the address of the first byte, if the buffer is one run that is not empty.
+    pub fn find_contiguous_address(&self) -> Option<usize> {
+        self.shape.find_contiguous_start().filter(|_| self.get_size() > 0).map(|start| self.locate_run(start) as usize)
+    }
+
     pub fn get_layout(&self) -> &Layout {
         &self.layout
     }

@@ -92,6 +92,8 @@ pub fn create_grid(
     _reorder: i32,
     output: Slot<Comm>,
 ) -> Result<()> {
+    // MPICH returns a null communicator with an error.
+    output.write(get_abi().comm_null)?;
     let grid = Grid::read_arguments(dimension_count, sizes, periods)?;
     output.write(create_on_first_ranks(&parent, grid.count_nodes(), Topology::Cartesian(grid))?)
 }
