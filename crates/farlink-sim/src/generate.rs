@@ -102,7 +102,9 @@ impl Generator {
     }
 
     fn generate_link(&mut self) -> Link {
-        let rate = BitRate::from_bits_per_second(1_000_000 * self.choose(&[10, 20, 50, 100, 1000]));
+        // Relays fill a new link to measure it, so the cost of a seed grows with the rate.
+        let rates: &[u64] = if self.draw_bool(0.1) { &[100, 100, 1000] } else { &[10, 10, 20, 20, 50] };
+        let rate = BitRate::from_bits_per_second(1_000_000 * self.choose(rates));
         Link {
             rate,
             round_trip: Duration::from_millis(self.choose(&[10, 45, 45, 45, 100])),

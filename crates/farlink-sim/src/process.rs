@@ -3,7 +3,6 @@
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use farlink_codec::compute_crc;
 use farlink_proto::{
     Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, describe_frame,
 };
@@ -30,7 +29,7 @@ pub struct Environment {
     /// When each process asked to be woken. Entries may be stale.
     pub timers: EventQueue<Host>,
     pub random: Random,
-    /// Covers every byte that any process reads, with its time.
+    /// Covers the time and length of every read, and the metadata of every frame, which has the payload's CRCs.
     pub trace: FxHasher,
     pub corrupted_frame_count: u64,
 }
@@ -154,12 +153,12 @@ impl<E: Engine> Process<E> {
                     self.add_connection(id, socket, Some(peer));
                 }
                 (Input::Data(bytes), Some(id)) => {
-                    (environment.now, socket).hash(&mut environment.trace);
-                    environment.trace.write_u32(compute_crc(&bytes));
+                    (environment.now, socket, bytes.len()).hash(&mut environment.trace);
                     let mut frames = Vec::new();
                     let connection = self.connections.get_mut(&id).expect("both maps have the connection");
                     let result = connection.decoder.decode_frames(&bytes, &mut frames);
                     for frame in &frames {
+                        environment.trace.write(&frame.metadata);
                         // The first frame is the handshake.
                         if let (true, Some(peer)) =
                             (std::mem::replace(&mut connection.has_input, true), connection.peer)
