@@ -180,7 +180,7 @@ impl RelayEngine {
     /// Ranks that have not joined reach the ranks of every run. The others reach only those of their own.
     pub(super) fn compute_routes(&self, run_id: Option<u64>) -> Routes {
         let mut routes = Routes::default();
-        let peers = self.peers.iter().filter_map(|peer| Some((peer.rate_peer()?, &peer.session.reports)));
+        let peers = self.peers.iter().filter_map(|peer| Some((peer.rate_path()?, &peer.session.reports)));
         for (rating, reports) in peers.chain([(0, &self.membership.reports)]) {
             for report in reports.iter().filter(|report| run_id.is_none() || report.run_id == run_id) {
                 routes.reachable.insert_all(&report.attached);

@@ -77,6 +77,8 @@ pub(super) struct Peer {
     pub live_since: Option<Time>,
     /// Present while traffic avoids the peer because it has forwarded a corrupt frame.
     pub quarantine_end: Option<Time>,
+    /// Whether no full-size packet is known to have reached the peer since its connections were lost or stalled.
+    pub needs_probe: bool,
     pub round_trip_time: Option<Duration>,
     /// Bulk bytes read from any process of the peer.
     pub read_bytes: u64,
@@ -109,6 +111,7 @@ impl Peer {
             session: Session::default(),
             live_since: None,
             quarantine_end: None,
+            needs_probe: false,
             round_trip_time: None,
             read_bytes: 0,
             bulk_input_time: Time(0),
@@ -136,9 +139,13 @@ impl Peer {
         (!self.controls.is_empty()).then_some(2 * u8::from(!self.is_live()) + u8::from(self.is_draining()))
     }
 
+    /// Like `rate_peer`, but a path that corrupts frames or may drop large packets rates like a draining peer.
+    pub fn rate_path(&self) -> Option<u8> {
+        Some(self.rate_peer()? | u8::from(self.quarantine_end.is_some() || self.needs_probe))
+    }
+
     pub fn rate_route(&self, destination: u32) -> Option<u8> {
-        let rating = self.rate_peer().filter(|_| self.session.attached.contains(destination))?;
-        Some(rating | u8::from(self.quarantine_end.is_some()))
+        self.rate_path().filter(|_| self.session.attached.contains(destination))
     }
 
     /// Returns the measured round-trip time, or a cautious one.

@@ -163,7 +163,7 @@ impl RelayEngine {
         let own_count = heartbeat.sources.get(own_index).ok_or(WireError("a heartbeat lacks a source"))?.read_bytes;
         let site_count = heartbeat.sources.iter().fold(0u64, |sum, source| sum.wrapping_add(source.read_bytes));
         let peer = &mut self.peers[relay];
-        let (site, old_rating) = (peer.site, peer.rate_peer());
+        let (site, old_rating) = (peer.site, peer.rate_path());
         let timestamp = heartbeat.timestamp;
         let send_time = timestamp.get_send_time(now);
         peer.session.clock.observe_timestamp(now, &timestamp);
@@ -206,7 +206,8 @@ impl RelayEngine {
         let has_lost_source = old_sources.zip(&heartbeat.sources).any(|(old, new)| old.is_live && !new.is_live);
         self.disruption_count += u64::from(has_lost_source);
         peer.session.heartbeat = Some(heartbeat);
-        if has_lost_source || peer.rate_peer() != old_rating {
+        peer.needs_probe &= !has_progress;
+        if has_lost_source || peer.rate_path() != old_rating {
             self.invalidate_routes(now);
         }
         for connection in half_open {
@@ -238,6 +239,9 @@ impl RelayEngine {
         let stalled: Vec<_> = stalled.map(|(id, _)| *id).collect();
         if !stalled.is_empty() && now - backoff_time > timeout {
             peer.stall_backoff = ((backoff + 1).min(MAX_STALL_BACKOFF), now);
+        }
+        if are_all_suspect && !std::mem::replace(&mut peer.needs_probe, true) {
+            self.invalidate_routes(now);
         }
         for connection in stalled {
             self.statistics.replaced_connections += 1;
@@ -347,6 +351,7 @@ impl RelayEngine {
 
     fn disconnect_peer(&mut self, now: Time, relay: usize) {
         let peer = &mut self.peers[relay];
+        peer.needs_probe = true;
         let controls = std::mem::take(&mut peer.controls).into_iter().map(|control| control.id);
         let connections: Vec<_> = controls.chain(peer.streams.keys().copied()).collect();
         connections

@@ -348,7 +348,7 @@ impl RelayEngine {
         });
         let Some(stream) = stream else { return };
         link.probe_time = now + PROBE_INTERVAL;
-        if is_needed {
+        if is_needed || peers.iter().any(|peer| peer.is_live() && peer.needs_probe) {
             link.probe_count += 1;
             self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH), None);
         }
