@@ -225,9 +225,17 @@ impl Flight {
         self.pending.values().map(|transmission| transmission.deadline).min()
     }
 
-    /// Releases the state of past losses, once the pair has nothing left to transmit.
-    pub fn clear_history(&mut self) {
-        self.expired.clear();
-        self.lanes = Default::default();
+    /// Releases the state of past losses on each lane that has nothing in flight and, by `has_output`, nothing to transmit.
+    ///
+    /// Its content may have been acknowledged on the other lane. An old timeout must not date a later failure.
+    pub fn clear_history(&mut self, has_output: [bool; 2]) {
+        for (state, _) in
+            self.lanes.iter_mut().zip(has_output).filter(|(state, has_output)| state.frame_count == 0 && !has_output)
+        {
+            *state = LaneState::default();
+        }
+        if self.is_empty() && has_output == [false; 2] {
+            self.expired.clear();
+        }
     }
 }

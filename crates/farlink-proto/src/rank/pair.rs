@@ -108,11 +108,13 @@ impl Pair {
 
     /// Queues the content of expired transmissions again, and returns the next deadline.
     pub fn expire_transmissions(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
-        self.flight.expire_transmissions(now, |transmission| {
+        let deadline = self.flight.expire_transmissions(now, |transmission| {
             shared.statistics.timed_out_frames += 1;
             transmission.pieces.iter().for_each(|piece| self.outbound.requeue_piece(shared, piece));
             self.inbound.notices.extend(&transmission.notices);
-        })
+        });
+        self.flight.clear_history([self.has_reliable_output(), self.outbound.get_backlog() > 0]);
+        deadline
     }
 
     /// Builds a frame of receipts, notices and envelopes. Returns it with its route and its resend deadline.

@@ -188,9 +188,6 @@ impl RankEngine {
             let has_route = [Lane::Control, Lane::Bulk].map(|lane| self.find_best_rating(now, lane, peer).is_some());
             let Some(pair) = self.pairs.get_mut(&peer) else { continue };
             let deadline = pair.expire_transmissions(now, &mut self.shared);
-            if !pair.is_active() {
-                pair.flight.clear_history();
-            }
             let is_unroutable =
                 pair.is_active() && (!has_route[0] || (!has_route[1] && pair.outbound.get_backlog() > 0));
             pair.unroutable_since = is_unroutable.then(|| pair.unroutable_since.unwrap_or(now));
