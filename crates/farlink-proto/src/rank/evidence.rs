@@ -12,6 +12,9 @@ use crate::{Cause, Ledger, RankSet, Time, Verdict};
 /// Added to `failure_timeout`. Evidence can precede an outage by 0.75 s and a round trip, and follow a death by
 /// 0.75 s, so a verdict comes between about 1.2 s and 2.75 s after `failure_timeout`.
 pub(super) const VERDICT_SLACK: Duration = Duration::from_secs(2);
+/// Added for a link's progress, which resumes several round trips after the reports about ranks, once the streams are
+/// dialed again. Unlike those reports it never follows the failure, so the verdict is still in time.
+const LINK_ALLOWANCE: Duration = Duration::from_millis(400);
 /// Silent ranks are attributed to a link or to the relays if that outage began at most this much later.
 const ATTRIBUTION_MARGIN: Duration = Duration::from_millis(800);
 /// The first evidence is dated this much after the commit, because other sites commit later.
@@ -77,7 +80,7 @@ impl Evidence {
         for (index, site) in job.sites.iter().enumerate() {
             for range in monitored.intersect_with(&site.ranks.clone().into()).iter_ranges() {
                 let rank_times = self.rank_times.overlapping(&range).map(|(_, time)| *time);
-                let times = rank_times.chain((index != own_index).then(|| self.link_times[index]));
+                let times = rank_times.chain((index != own_index).then(|| self.link_times[index] + LINK_ALLOWANCE));
                 oldest = times.map(|time| (time, index)).chain(oldest).min();
             }
         }

@@ -16,7 +16,7 @@ const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
 const MIN_GRANT_LENGTH: u32 = 1024;
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// An unreachable peer is reported after the verdicts that name a cause have had their turn.
-const UNREACHABLE_SLACK: Duration = VERDICT_SLACK.saturating_add(Duration::from_millis(500));
+const UNREACHABLE_SLACK: Duration = VERDICT_SLACK.saturating_add(Duration::from_millis(800));
 
 impl RankEngine {
     /// Enters a pair into the queues that its state calls for, and wakes their connections.
