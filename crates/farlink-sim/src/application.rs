@@ -286,7 +286,7 @@ impl Application {
             Call::Receive { pattern: pattern @ Pattern { source, context, tag }, metric } => {
                 let operation = recorder.record_post(now, rank, Operation::Receive { source, context, tag });
                 self.pending_receive_count += 1;
-                let buffer = Box::new(DigestBuffer::new(typing, byte_order));
+                let buffer = Box::new(DigestBuffer::new(typing, byte_order, recorder.written_bytes.clone()));
                 let gate = self.gate.clone().filter(|_| source.is_none()).map(|gate| gate as Arc<dyn MatchGate>);
                 let request = ReceiveRequest { pattern, group: get_group(pattern), gate, buffer };
                 self.pending.insert(engine.post_receive(clock, request), Pending { operation, peer: source, metric });

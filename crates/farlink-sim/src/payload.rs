@@ -2,6 +2,10 @@
 //!
 //! The byte-order conversion here is separate from the product's, so that two equal errors cannot cancel.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use farlink_codec::Layout;
 use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
 use farlink_scenario::Endianness;
@@ -116,12 +120,14 @@ pub struct DigestBuffer {
     typing: Typing,
     byte_order: Endianness,
     element_type: Option<ElementType>,
+    /// Counts the bytes written to all buffers, which tells a slow transfer from a hang.
+    written_bytes: Arc<AtomicU64>,
     digest: Digest,
 }
 
 impl DigestBuffer {
-    pub fn new(typing: Typing, byte_order: Endianness) -> Self {
-        Self { typing, byte_order, element_type: None, digest: Digest::default() }
+    pub fn new(typing: Typing, byte_order: Endianness, written_bytes: Arc<AtomicU64>) -> Self {
+        Self { typing, byte_order, written_bytes, element_type: None, digest: Digest::default() }
     }
 
     pub fn get_digest(&self) -> u64 {
@@ -140,6 +146,7 @@ impl ReceiveBuffer for DigestBuffer {
 
     fn write_range(&mut self, start: u64, source: &[u8]) {
         let element_type = self.element_type.expect("begin_message precedes write_range");
+        self.written_bytes.fetch_add(source.len() as u64, Relaxed);
         let mut bytes = source.to_vec();
         if self.byte_order == Endianness::Big {
             element_type.reverse_primitives(start, &mut bytes);
@@ -194,7 +201,7 @@ mod tests {
         let typing = Typing::ByTag(2);
         let payload =
             Payload { seed: 7, length: 39, element_type: typing.get_element_type(0), byte_order: Endianness::Big };
-        let mut buffer = DigestBuffer::new(typing, receiver_order);
+        let mut buffer = DigestBuffer::new(typing, receiver_order, Arc::default());
         buffer.begin_message(&Envelope { source: 0, context: 0, tag: 0, length: payload.length });
         for (offset, length) in ranges {
             let mut bytes = vec![0; *length];

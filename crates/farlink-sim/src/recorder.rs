@@ -1,5 +1,8 @@
 //! Collects the history and the measurements of a simulation.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farlink_proto::{Cause, RankEngine, RelayStatistics};
@@ -14,8 +17,10 @@ use crate::program::Metric;
 pub struct Recorder {
     pub history: History,
     pub measurements: Measurements,
-    /// The time of the last operation, fault or first transmission of payload.
+    /// The time of the last operation, fault, first transmission of payload or write to a receive buffer.
     pub last_activity: Duration,
+    /// The bytes that receive buffers have taken since the last sample.
+    pub written_bytes: Arc<AtomicU64>,
     /// The bulk bytes that have been received in each exchange.
     pub exchange_bytes: Vec<u64>,
     /// Whether rounds start at the same time on all ranks. Otherwise each rank starts when it has joined.
@@ -48,6 +53,7 @@ impl Recorder {
                 ..Measurements::default()
             },
             last_activity: Duration::ZERO,
+            written_bytes: Arc::default(),
             exchange_bytes: Vec::new(),
             has_exchanges: scenario.operations.is_none(),
             bulk_bytes,
@@ -141,6 +147,9 @@ impl Recorder {
                 forwarded_bytes: earlier_bytes + outbound_bytes,
                 memory_bytes: held_bytes,
             });
+        }
+        if self.written_bytes.swap(0, Relaxed) > 0 {
+            self.last_activity = time;
         }
         let resent_bytes = self.rank_bytes.iter().map(|(_, resent)| resent).sum();
         self.measurements.resends.push(ResendSample { time, resent_bytes });

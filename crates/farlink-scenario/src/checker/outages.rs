@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 /// Errors are due this long after `failure_timeout`.
 pub const ERROR_SLACK: Duration = Duration::from_secs(3);
 /// Two outages count as one if at most this time plus [`RECONNECTION_ROUND_TRIPS`] separates them.
-const RECONNECTION_TIME: Duration = Duration::from_millis(500);
+const RECONNECTION_TIME: Duration = Duration::from_secs(1);
 /// TCP, TLS, a greeting and a full-size probe each take a round trip, and each may follow a queue.
 const RECONNECTION_ROUND_TRIPS: u32 = 6;
 /// A path that loses or corrupts more than this fraction may make no progress.
