@@ -53,7 +53,7 @@ pub(super) struct Run {
     pub id: u64,
     pub evidence: Evidence,
     /// No verdict is made before this time.
-    recovery_end: Time,
+    pub recovery_end: Time,
 }
 
 impl RankEngine {

@@ -73,7 +73,8 @@ impl RankEngine {
         link.clock.observe_timestamp(now, &status.timestamp);
         link.unanswered_since = None;
         let bulk = link.get_connection(Lane::Bulk);
-        let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts);
+        let was_paused = self.run.as_ref().is_some_and(|run| now < run.recovery_end);
+        let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts, was_paused);
         let previous = link.status.replace(status);
         let status = link.status.as_ref().expect("the status was just stored");
         let has_route_change =

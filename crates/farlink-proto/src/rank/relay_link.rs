@@ -14,6 +14,8 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The connections are replaced when an answer is this late, or when the bulk connection is stalled for this long.
 pub(super) const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Applies to the bulk connection just after a pause. If the whole node was paused, the relay's TCP has backed off.
+const RESUMED_STALL_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy)]
 pub(super) struct LinkRole {
@@ -121,11 +123,12 @@ impl RelayLink {
     }
 
     /// Compares both ends' counts of the bulk connection, and returns whether it has stopped carrying bytes.
-    pub fn detect_bulk_stall(&mut self, now: Time, own: ByteCounts, relay: ByteCounts) -> bool {
+    pub fn detect_bulk_stall(&mut self, now: Time, own: ByteCounts, relay: ByteCounts, was_paused: bool) -> bool {
         let (previous_own, previous_relay) = std::mem::replace(&mut self.bulk.previous_counts, (own, relay));
         let is_stalled = (relay.read == previous_relay.read && relay.read < previous_own.written)
             || (own.read == previous_own.read && own.read < previous_relay.written);
         self.bulk.stalled_since = is_stalled.then(|| self.bulk.stalled_since.unwrap_or(now));
-        self.bulk.stalled_since.is_some_and(|since| now - since > REPLACEMENT_TIMEOUT)
+        let timeout = if was_paused { RESUMED_STALL_TIMEOUT } else { REPLACEMENT_TIMEOUT };
+        self.bulk.stalled_since.is_some_and(|since| now - since > timeout)
     }
 }
