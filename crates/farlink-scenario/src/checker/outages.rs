@@ -175,11 +175,11 @@ fn derive_rank_faults(
         .faults
         .iter()
         .filter(|record| matches!(&record.fault, Fault::Kill(target) if target.get_ranks().contains(&rank)));
-    let mut joins = records.get_rank(rank).iter().filter(|record| *record.operation == Operation::Join);
-    let last_join = joins.next_back();
+    let joins = records.get_rank(rank).iter().filter(|record| *record.operation == Operation::Join);
+    let last_join = joins.clone().next_back();
     // A restarted process that joined in place of the killed one makes the rank live again.
     let was_replaced = |kill: &FaultRecord| {
-        last_join.is_some_and(|join| join.has_succeeded() && kill.end.is_some_and(|restart| restart <= join.begin))
+        joins.clone().any(|join| join.has_succeeded() && kill.end.is_some_and(|restart| restart <= join.begin))
     };
     let failed_join = last_join.filter(|join| join.get_cause().is_some()).map(|join| join.get_end());
     let join_end = last_join.map_or(NEVER, |join| join.get_end());
