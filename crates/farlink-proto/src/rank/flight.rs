@@ -49,6 +49,8 @@ struct LaneState {
     failure_count: u32,
     /// The send time of the first of these transmissions.
     unacknowledged_since: Option<Time>,
+    /// The relay that carried the last of them.
+    failed_link: Option<usize>,
 }
 
 pub(super) struct Flight {
@@ -102,6 +104,12 @@ impl Flight {
 
     pub fn get_failure_count(&self, lane: Lane) -> u32 {
         self.lanes[lane as usize].failure_count
+    }
+
+    /// Returns the relay that the next bulk frame should avoid, because resends through it have timed out too.
+    pub fn find_failing_link(&self) -> Option<usize> {
+        let state = &self.lanes[Lane::Bulk as usize];
+        state.failed_link.filter(|_| state.failure_count >= 2)
     }
 
     /// Returns since when a lane's transmissions have been timing out repeatedly.
@@ -213,6 +221,7 @@ impl Flight {
             if transmission.send_time >= state.last_timeout_time {
                 state.timeout_count += 1;
                 state.failure_count += 1;
+                state.failed_link = transmission.link;
                 state.last_timeout_time = now;
                 state.unacknowledged_since.get_or_insert(transmission.send_time);
             }

@@ -84,7 +84,7 @@ pub(super) struct Peer {
     pub read_bytes: u64,
     /// When the last of them arrived.
     pub bulk_input_time: Time,
-    /// When the peer last confirmed bulk bytes.
+    /// When the peer last confirmed bulk bytes beyond a stream's handshake.
     pub confirmation_time: Time,
     pub unconfirmed_bytes: u64,
     /// The number of streams that this relay needs. The peer may need more.

@@ -198,7 +198,6 @@ impl RelayEngine {
             if count > stream.confirmed_bytes {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
-                peer.confirmation_time = now;
                 has_progress |= count >= PROGRESS_LENGTH;
             }
         }
@@ -206,7 +205,9 @@ impl RelayEngine {
         let has_lost_source = old_sources.zip(&heartbeat.sources).any(|(old, new)| old.is_live && !new.is_live);
         self.disruption_count += u64::from(has_lost_source);
         peer.session.heartbeat = Some(heartbeat);
-        peer.needs_probe &= !has_progress;
+        if has_progress {
+            (peer.confirmation_time, peer.needs_probe) = (now, false);
+        }
         if has_lost_source || peer.rate_path() != old_rating {
             self.invalidate_routes(now);
         }
