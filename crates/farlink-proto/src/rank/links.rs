@@ -142,14 +142,18 @@ impl RankEngine {
     ) {
         let link = &mut self.links[role.link];
         let was_established = link.get_connection(role.lane) == Some(connection);
+        // The exit of a drained relay loses nothing.
+        let was_serving = link.status.as_ref().is_some_and(|status| !status.routes.preferred.is_empty());
         link.close_connection(now, &mut self.table, (role.lane, connection), error);
         if was_established {
             self.shared.statistics.lost_connections += 1;
-            self.handle_disruption(now);
-            for peer in self.active_pairs.clone() {
-                // What had already left the relay is acknowledged within a round trip.
-                let deadline = now + self.get_link_report(peer).round_trip_time * 3 / 2;
-                self.pairs.entry(peer).and_modify(|pair| pair.flight.handle_link_loss(role.link, deadline));
+            if was_serving {
+                self.handle_disruption(now);
+                for peer in self.active_pairs.clone() {
+                    // What had already left the relay is acknowledged within a round trip.
+                    let deadline = now + self.get_link_report(peer).round_trip_time * 3 / 2;
+                    self.pairs.entry(peer).and_modify(|pair| pair.flight.handle_link_loss(role.link, deadline));
+                }
             }
             self.update_routes(now);
         }

@@ -34,6 +34,7 @@ use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane
 
 /// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(8);
 /// Events beyond this count are discarded, in case the owner does not read them.
 const MAX_EVENT_COUNT: usize = 1024;
 
@@ -82,6 +83,8 @@ pub struct RelayEngine {
     handshake_deadlines: VecDeque<(Time, ConnectionId)>,
     /// When the periodic work is due.
     tick_time: Time,
+    /// The smoothed lateness of that work. On a busy gateway, heartbeats and the pacer are as late without any queue.
+    scheduling_delay: Duration,
     /// When a pacer permits its next frame, or a batch of control frames is due.
     pacer_time: Option<Time>,
 
@@ -138,6 +141,7 @@ impl RelayEngine {
             table: ConnectionTable::default(),
             handshake_deadlines: VecDeque::new(),
             tick_time: now,
+            scheduling_delay: Duration::ZERO,
             pacer_time: None,
             attachments: BTreeMap::new(),
             grant_deadlines: VecDeque::new(),
@@ -205,6 +209,7 @@ impl RelayEngine {
 
     fn run_periodic_work(&mut self, now: Time) {
         let lateness = now - std::mem::replace(&mut self.tick_time, Time(u64::MAX));
+        self.scheduling_delay = (7 * self.scheduling_delay + lateness.min(MAX_SCHEDULING_DELAY)) / 8;
         if lateness > PAUSE_THRESHOLD {
             let controls =
                 self.peers.iter_mut().flat_map(|peer| &mut peer.controls).map(|control| &mut control.input_time);

@@ -202,7 +202,7 @@ impl RelayEngine {
             }
         }
         let old_sources = peer.session.heartbeat.iter().flat_map(|old| &old.sources);
-        let has_lost_source = old_sources.zip(&heartbeat.sources).any(|(old, new)| old.is_live && !new.is_live);
+        let has_lost_source = old_sources.zip(&heartbeat.sources).any(|(old, new)| old.is_serving && !new.is_live);
         self.disruption_count += u64::from(has_lost_source);
         peer.session.heartbeat = Some(heartbeat);
         if has_progress {
@@ -317,7 +317,7 @@ impl RelayEngine {
                 timestamp: peer.session.clock.create_timestamp(now),
                 is_draining: self.drain.is_requested(),
                 has_acknowledged_drain: peer.is_draining() && !has_payload(),
-                queue_delay: peer.session.delay.get_queue_delay(),
+                queue_delay: peer.session.delay.get_queue_delay().saturating_sub(self.scheduling_delay),
                 stream_counts,
                 is_complete,
                 window,
@@ -365,7 +365,8 @@ impl RelayEngine {
     fn suspect_peer(&mut self, now: Time, relay: usize) {
         if self.peers[relay].live_since.take().is_some() {
             self.statistics.peer_suspicions += 1;
-            self.disruption_count += 1;
+            // A draining relay holds little or nothing, and the timers cover that.
+            self.disruption_count += u64::from(!self.peers[relay].is_draining());
             self.push_event(RelayEvent::PeerDown { relay });
             self.links[self.peers[relay].site].next_heartbeat_time = now;
             self.invalidate_routes(now);

@@ -140,6 +140,11 @@ impl RateController {
         }
     }
 
+    /// Tests the estimate soon, because it may date from a time when the link or a gateway was busy.
+    pub fn repeat_probing(&mut self) {
+        self.step = self.step.max(CAUTIOUS_STEP);
+    }
+
     pub fn record_transmission(&mut self, length: u64) {
         self.round.sent_bytes += length;
     }

@@ -72,6 +72,7 @@ pub(super) struct SiteLink {
     bytes_since_probe: u64,
     warm_up_start: Option<Time>,
     is_warmed_up: bool,
+    has_carried_payload: bool,
 }
 
 impl SiteLink {
@@ -176,8 +177,9 @@ impl RelayEngine {
         let sibling_count = siblings().map(|sources| sources.filter(|(_, source)| source.is_serving).count()).max();
         let [own_rate, site_rate] =
             [0, 1].map(|index| live_peers().map(|peer| peer.session.delivery.get_rates()[index]).sum());
+        let queue_delay = heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default();
         let feedback = Feedback {
-            queue_delay: heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default(),
+            queue_delay: queue_delay.saturating_sub(self.scheduling_delay),
             round_duration: self.links[site].get_round_duration(),
             own_rate,
             site_rate,
@@ -315,9 +317,12 @@ impl RelayEngine {
                 route.into_iter().for_each(|route| self.drop_frame(now, route, false));
                 continue;
             };
-            link.send_time =
-                link.send_time.max(now - BURST_DURATION) + Duration::from_secs_f64(length as f64 / link.get_rate());
+            link.send_time = link.send_time.max(now - BURST_DURATION - 2 * self.scheduling_delay)
+                + Duration::from_secs_f64(length as f64 / link.get_rate());
             link.controller.record_transmission(length);
+            if route.is_some() && !std::mem::replace(&mut link.has_carried_payload, true) {
+                link.controller.repeat_probing();
+            }
             self.statistics.outbound_bytes += route.map_or(0, |_| length);
             self.send_stream_frame(now, stream, frame, route);
             self.record_bulk_activity(now, site, 2 * length);
