@@ -1,0 +1,19 @@
+# The resend timer
+
+**Problem.** A short timer recovers quickly from a lost relay, but on a busy machine it fires for receipts that are
+merely late. Without any fault, 480 + 480 ranks resent 0.3–0.5% of their bytes, all of them duplicates, and a drain
+could not promise that it resends nothing.
+
+| Option | Result |
+| --- | --- |
+| 1.5 × the relay's expected delay + 120 ms, always | 108–184 MB of 36 GB resent without a fault |
+| The same plus 800 ms, until a relay reports a drop or another relay's silence, or a connection closes | 0 bytes of 24 GB, on the same otherwise idle machine, together with the next change |
+| Unread frames may use 88 MiB of a relay, not 40, while its advertised windows shrink | Drops in the same run: 0. Not timed by itself |
+
+Correctness still rests on the timer alone: a loss that nobody reports, such as a corrupt frame, costs about a second.
+
+**Wrong guess.** The first version counted the exit of a drained relay as a disruption, which shortened every timer
+just when nothing could have been lost.
+
+**Chunk boundaries** are not fixed after the first transmission. The receiver deduplicates by byte range, so a resend
+can be cut to the grant that a slower link gives.
