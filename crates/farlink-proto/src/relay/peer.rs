@@ -11,7 +11,7 @@ use crate::time::PeerClock;
 use crate::wire::hop::{PeerHeartbeat, RunReport};
 use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, RankSet, Time};
 
-pub(super) const MIN_STREAM_COUNT: usize = 16;
+pub(super) const MIN_STREAM_COUNT: usize = 4;
 pub(super) const MAX_STREAM_COUNT: usize = 64;
 const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval between attempts that are not urgent, such as those that a firewall blocks while the peer can dial.
@@ -21,6 +21,8 @@ const INBOUND_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The interval at which each connection gets [`Action::RestartCongestionControl`].
 const RESTART_INTERVAL: Duration = Duration::from_secs(2);
+
+const BULK_SILENCE: Duration = Duration::from_millis(60);
 
 /// A bulk connection. It carries frames in both directions, whichever side dialed it.
 pub(super) struct Stream {
@@ -132,6 +134,13 @@ impl Peer {
 
     pub fn is_draining(&self) -> bool {
         self.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_draining)
+    }
+
+    /// Returns whether the peer seems to have failed. A draining relay holds little or nothing, and one whose bulk bytes
+    /// still arrive has only lost heartbeats in a full queue.
+    pub fn may_have_lost_frames(&self, now: Time) -> bool {
+        let is_sending = !self.controls.is_empty() && now - self.bulk_input_time < BULK_SILENCE;
+        self.round_trip_time.is_some() && !self.is_live() && !self.is_draining() && !is_sending
     }
 
     /// Rates the peer as a next hop: 0 is best, and `None` means that it is not connected.

@@ -202,7 +202,8 @@ impl RelayEngine {
             }
         }
         let old_sources = peer.session.heartbeat.iter().flat_map(|old| &old.sources);
-        let has_lost_source = old_sources.zip(&heartbeat.sources).any(|(old, new)| old.is_serving && !new.is_live);
+        let has_lost_source =
+            old_sources.zip(&heartbeat.sources).any(|(old, new)| new.may_have_lost_frames && !old.may_have_lost_frames);
         self.disruption_count += u64::from(has_lost_source);
         peer.session.heartbeat = Some(heartbeat);
         if has_progress {
@@ -292,7 +293,7 @@ impl RelayEngine {
             let capacity =
                 peer.session.heartbeat.as_ref().filter(|_| peer.is_live()).map_or(0, |heartbeat| heartbeat.capacity);
             SourceReport {
-                is_live: peer.is_live(),
+                may_have_lost_frames: peer.may_have_lost_frames(now),
                 is_serving: peer.rate_peer() == Some(0),
                 read_bytes: peer.read_bytes,
                 capacity,
@@ -359,14 +360,14 @@ impl RelayEngine {
             .into_iter()
             .for_each(|connection| self.close_peer_connection(now, connection, ConnectError::Timeout));
         self.suspect_peer(now, relay);
+        self.disruption_count += u64::from(self.peers[relay].may_have_lost_frames(now));
         self.invalidate_routes(now);
     }
 
     fn suspect_peer(&mut self, now: Time, relay: usize) {
         if self.peers[relay].live_since.take().is_some() {
             self.statistics.peer_suspicions += 1;
-            // A draining relay holds little or nothing, and the timers cover that.
-            self.disruption_count += u64::from(!self.peers[relay].is_draining());
+            self.disruption_count += u64::from(self.peers[relay].may_have_lost_frames(now));
             self.push_event(RelayEvent::PeerDown { relay });
             self.links[self.peers[relay].site].next_heartbeat_time = now;
             self.invalidate_routes(now);

@@ -10,11 +10,12 @@ use std::time::Duration;
 use crate::Time;
 
 /// In bytes per second, like every rate here.
-const INITIAL_RATE: f64 = 1.25e6;
+const INITIAL_RATE: f64 = 5e5;
 const MIN_RATE: f64 = 2e4;
-/// The ratio of the rate to the delivery rate, until the first queue appears.
-const STARTUP_GAIN: f64 = 2.1;
-/// Startup also ends when the delivery rate has not grown by a quarter in this many rounds.
+/// The ratio of the rate to the delivery rate, until the first queue appears. The excess lasts for more than a
+/// round trip, and must fit a queue of one round trip.
+const STARTUP_GAIN: f64 = 1.6;
+/// Startup also ends when the delivery rate has not grown by a fifth in this many rounds.
 const STARTUP_PLATEAU_ROUND_COUNT: u32 = 4;
 /// A shorter queue counts as empty. The limit is the duration of `EMPTY_QUEUE_LENGTH`, within this range.
 const MIN_EMPTY_DELAY: Duration = Duration::from_micros(800);
@@ -208,7 +209,7 @@ impl RateController {
         let [own_rate, site_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
         let has_queue = round.min_queue_delay.is_some_and(|delay| !delay.is_zero());
         match &mut self.mode {
-            Mode::Startup { reference_rate, round_count } if own_rate > 1.25 * *reference_rate => {
+            Mode::Startup { reference_rate, round_count } if own_rate > 1.2 * *reference_rate => {
                 (*reference_rate, *round_count) = (own_rate, 0);
             }
             // Something other than a queue limits the rate: a policer, packet loss or a processor.
@@ -238,7 +239,8 @@ impl RateController {
             Mode::Tracking { queued_round_count } => {
                 *queued_round_count = 0;
                 let equal_share = site_rate / self.serving_count as f64;
-                if !has_queue && round.is_paced && own_rate.max(equal_share) > 0.8 * self.base_rate {
+                let has_room = !has_queue && (self.step <= CAUTIOUS_STEP || self.drain_factor == 1.0);
+                if has_room && round.is_paced && own_rate.max(equal_share) > 0.8 * self.base_rate {
                     // A relay far below an equal share catches up, and the resulting queue slows the others.
                     self.plateau = self.plateau.max(equal_share / 2.0);
                     self.raise_rate(site_rate);

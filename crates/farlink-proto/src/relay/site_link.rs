@@ -27,6 +27,10 @@ const WINDOW_GAIN: f64 = 3.0;
 const MIN_WINDOW: u64 = 32 << 10;
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const STREAM_WINDOW: f64 = 2e6;
+/// A lost packet stalls its stream, so there is also one for each `STREAM_RATE` in bytes per second, up to this count.
+/// On a slow link, the handshakes of that many would overflow the queue.
+const LOSS_STREAM_COUNT: f64 = 16.0;
+const STREAM_RATE: f64 = 1e6;
 /// Streams that hold more than this much transmission time during a lasting overflow are replaced.
 const MAX_OVERFLOW_BACKLOG: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -197,7 +201,8 @@ impl RelayEngine {
         link.update_warm_up(now);
         // Any one pair of relays can carry the whole link, in case the others fail.
         let needed = link.controller.estimate_capacity() * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
-        let stream_count = (needed as usize).next_multiple_of(8).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT);
+        let needed = needed.max((link.controller.estimate_capacity() / STREAM_RATE).min(LOSS_STREAM_COUNT));
+        let stream_count = (needed as usize).next_multiple_of(4).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT);
         for peer in &mut self.peers[self.job.sites[site].relays.clone()] {
             peer.stream_count = peer.stream_count.max(stream_count);
         }

@@ -135,7 +135,7 @@ pub(crate) struct PeerHeartbeat {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SourceReport {
-    pub is_live: bool,
+    pub may_have_lost_frames: bool,
     /// Live and not draining.
     pub is_serving: bool,
     /// Bulk bytes read from that relay since the sender started.
