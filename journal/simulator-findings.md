@@ -68,6 +68,7 @@ promise is checked on them.
 | 1308 | The generated program deadlocked by itself: after a wildcard receive failed, two ranks waited for sends that neither would receive |
 | 15253 | A slow transfer that only resent was cut off as a hang |
 | 48576 | A rank that was restarted twice counted as dead from the first kill |
+| 28706 | Alternating pauses of two relays counted as one certain cut, but the kernel of a paused process accepts bytes, so they did cross |
 | 9658 | Outages 0.8 s apart counted as separate, although restarted relays need longer to carry data. The gap went from 0.5 s to 1 s plus six round trips, which also loosened the checker |
 
 ## The cost of a seed

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::intervals::{Intervals, NEVER};
 use super::operations::Records;
-use crate::fault::{Fault, LinkEffect, LinkScope};
+use crate::fault::{Fault, LinkEffect, LinkScope, Target};
 use crate::history::{FaultRecord, History, Operation};
 use crate::scenario::Scenario;
 
@@ -217,9 +217,32 @@ fn derive_link_outages(
             let starved = (level == Blockage::Possible)
                 .then(|| list_starved_times(scenario, history, &relay_sites, [first, second]));
             outages = outages.intersect_with(&Intervals::merge(blocking.chain(starved.into_iter().flatten()), max_gap));
+            if level == Blockage::Certain {
+                for time in list_buffered_transfers(history, [first, second]) {
+                    let around = [Duration::ZERO..time, time + Duration::from_nanos(1)..NEVER];
+                    outages = outages.intersect_with(&Intervals::merge(around, Duration::ZERO));
+                }
+            }
         }
     }
     outages
+}
+
+/// Returns when one relay of a path resumes while the process of the other is paused. That one's kernel still accepts
+/// bytes, so they cross the link although the two relays never run together.
+fn list_buffered_transfers(history: &History, path: [usize; 2]) -> Vec<Duration> {
+    let is_process_paused = |relay: usize, time: &Duration| {
+        let is_covering = |record: &FaultRecord| {
+            record.fault == Fault::Pause(Target::Relay(relay)) && get_interval(record).contains(time)
+        };
+        history.faults.iter().any(is_covering)
+    };
+    let find_transfer = |record: &FaultRecord| {
+        let Fault::Pause(target) = &record.fault else { return None };
+        let index = path.iter().position(|relay| target.get_relay() == Some(*relay))?;
+        record.end.filter(|end| is_process_paused(path[1 - index], end))
+    };
+    history.faults.iter().filter_map(find_transfer).collect()
 }
 
 /// Returns when faults leave either direction of a path less than the least rate that the guarantees state.
