@@ -1,0 +1,70 @@
+# The local path
+
+## Problem
+
+Ranks of one site must communicate with every relay dead, make progress while the application computes, cost almost
+nothing when idle, and match Open MPI's shared-memory latency and bandwidth. A native MPI gets its latency by polling
+without end, which 960 ranks on 32 cores cannot do.
+
+The limit for a small message is one cache-line transfer. Open MPI's 8-byte time moved between two levels, 0.2 and
+0.45 µs, presumably with the placement of the two virtual processors. For a large message, the limit is one core's copy.
+
+All figures are from `examples/pair_benchmark.rs` and its C twin in `farlink-runtime`, on a 32-core virtual machine that
+other work kept at a load average of 12 to 250. Versions ran alternately. Differences under 20% are within the noise.
+
+## Decisions
+
+| Choice | Rejected without building | Reason |
+| --- | --- | --- |
+| A ring for each pair | One queue for each receiver | A sender that is paused in mid-write would block all others |
+| Two pipelined copies in 16 KiB records | `process_vm_readv` | It needs ptrace permission and contiguous buffers. Open MPI, which uses it, was slower here from 4 KiB up |
+| The sender converts byte order | A layout in each record | The sender knows the peer's order, and the header stays 24 bytes |
+| Each rank probes its successor and forwards failures | Heartbeats between all pairs | 230,000 connections at 480 ranks; and a wildcard receive depends on ranks that it has never talked to |
+| Peers send wake-ups only while the receiver does not poll | A wake-up whenever the receiver is outside a wait | In a ping-pong, every answer would race with the next wait and cost a system call |
+
+## Small messages
+
+The first version beat Open MPI from 4 KiB up (1.9 against 4.2 µs; 15.0 against 3.9 GB/s at 256 KiB), but took 0.97 µs
+for 8 bytes against 0.45. Each row adds one change. The 8-byte time is the best and the median of five runs; the
+self-send is the processor time of one non-blocking send and its receive in one thread.
+
+| Change | 8 bytes, µs | Self-send, ns |
+| --- | --- | --- |
+| First version | 0.75, 1.06 | 657 |
+| Headers carry their position, so the producer need not clear the next line | 0.73, 1.30 | 627 |
+| Blocking calls bypass requests, queues and the matcher (`direct.rs`) | 0.30, 0.57 | 730 (does not use the bypass) |
+| The matcher tries the oldest receive first, and skips an empty index | 0.27, 0.48 | 598 |
+| Inlining across crates; no failure lookups while there is no notice | 0.18, 0.48 | 590 |
+
+The wrong guess was that cache traffic dominated. The second row removes a line transfer and gained nothing measurable;
+it stayed because it is no longer than the code that it replaced. The self-send then showed 0.6 µs of pure processor
+time, in a flat profile: two reference-counted requests, their locks, two clock reads and the matcher's trees. No single
+item exceeded a quarter, so blocking calls now skip all of them, which halved the time. The last two rows are within the
+noise of the third.
+
+Non-blocking calls still pay that cost: their rate for small messages is five to eight times below Open MPI's. Pooled
+requests without locks are the untried next step.
+
+## TCP: the spinning thread starved the reader
+
+At first only the progress thread read TCP sockets. With each rank bound to one processor, as launchers do, the waiting
+thread spun for 300 µs on the processor that the progress thread needed: 192 µs for 8 bytes, against Open MPI's 13.8.
+The TCP sockets now have their own epoll instance. A polling thread checks it on every eighth pass, and the progress
+thread watches it only while nobody polls: 13.9 µs. For the same reason a wait spins for only 2 µs when the local path
+is unused, since the wide-area thread shares the processor too; that change was not measured by itself.
+
+## Failure detection: a storm of probes
+
+While no probe is answered, a rank doubles the number of successors that it probes, so that the ranks of a lost host
+time out together. At first every failure notice also started a round at once, and so doubled the number. When 480
+ranks in one process finalized and exited, they exhausted 20,000 descriptors. Now a failure starts a round only if no
+probe is outstanding, and probing ends when the site has finished. The same finalize then took 0.9 s on 8 busy cores.
+
+## Checks of the wake-up protocol
+
+The 750 ms probe timer would hide a lost wake-up from ordinary tests, so the ring and the notifier run under loom. Each
+of four mutations fails that test: removing the fence before the wake-up check, relaxing either release store, and not
+clearing a stale header. For the hand-over between application and progress thread, which loom does not cover, four
+ranks exchanged 120,000 messages with random pauses, polls and sleeps; the slowest round took 38 ms. Dropping the
+packets of one connection between non-adjacent ranks failed both sides 2.5 s after `failure_timeout`. These last two
+programs are not in the repository.
