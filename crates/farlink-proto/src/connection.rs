@@ -135,6 +135,8 @@ pub(crate) struct Dialer {
     next_attempt_time: Time,
     pub established: Option<ConnectionId>,
     pub last_error: Option<ConnectError>,
+    /// The newest connection that has failed.
+    failed_connection: Option<ConnectionId>,
 }
 
 impl Dialer {
@@ -148,6 +150,7 @@ impl Dialer {
             next_attempt_time: Time(0),
             established: None,
             last_error: None,
+            failed_connection: None,
         }
     }
 
@@ -222,7 +225,11 @@ impl Dialer {
         if error.is_misconfiguration() || matches!(error, ConnectError::Refused(_)) {
             self.next_attempt_time = now + REFUSED_RETRY_INTERVAL;
         }
-        self.last_error = Some(error);
+        // Attempts overlap. The timeout of an old one must not hide the answer to a newer one.
+        if error != ConnectError::Timeout || self.last_error.is_none() || self.failed_connection < Some(id) {
+            self.last_error = Some(error);
+        }
+        self.failed_connection = self.failed_connection.max(Some(id));
     }
 
     /// Closes everything. The next call of `run_timers` dials at once.
@@ -231,5 +238,25 @@ impl Dialer {
         attempts.chain(self.established.take()).for_each(|id| table.close_connection(id));
         self.is_awaiting_answer = false;
         self.next_attempt_time = Time(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CloseReason;
+
+    #[test]
+    fn timeout_of_an_older_attempt_keeps_the_newer_error() {
+        let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, Network::Wan, Lane::Control));
+        let interval = HANDSHAKE_TIMEOUT / 2;
+        dialer.run_timers(Time(0), &mut table, (), interval);
+        dialer.run_timers(Time(0) + interval, &mut table, (), interval);
+        let refusal = ConnectError::Closed(CloseReason::Transport("refused".to_owned()));
+        dialer.handle_failure(Time(0) + interval, &mut table, dialer.attempts[1].0, refusal.clone());
+        dialer.run_timers(Time(0) + HANDSHAKE_TIMEOUT, &mut table, (), interval);
+        assert_eq!(dialer.last_error, Some(refusal));
+        dialer.run_timers(Time(0) + 2 * HANDSHAKE_TIMEOUT, &mut table, (), interval);
+        assert_eq!(dialer.last_error, Some(ConnectError::Timeout));
     }
 }
