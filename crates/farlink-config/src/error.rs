@@ -54,7 +54,18 @@ pub fn read_text(path: impl AsRef<Path>) -> Result<String, ConfigError> {
 /// Deserializes TOML. An error names its line but never quotes it, because the text might be a secret file.
 pub fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
     toml::from_str(text).map_err(|error| match error.span() {
-        Some(span) => ConfigError::from_span(text, span, error.message()),
+        Some(span) => {
+            let mut error = ConfigError::from_span(text, span, error.message());
+            let line = error.line.and_then(|number| text.lines().nth(number - 1)).unwrap_or_default();
+            // Text that is pasted from a web page or a word processor has these, and they look correct.
+            let is_confusable = |character: &char| {
+                (character.is_whitespace() && !character.is_ascii()) || ('\u{2018}'..='\u{201e}').contains(character)
+            };
+            if let Some(character) = line.chars().find(is_confusable) {
+                error.message += &format!("; replace U+{:04X} with an ASCII space or quote", u32::from(character));
+            }
+            error
+        }
         None => ConfigError::new(error.message()),
     })
 }

@@ -73,6 +73,8 @@ fn errors_name_the_line_and_the_cause() {
         ("failure_timeout", "failure_timout", 3, "unknown field `failure_timout`"),
         ("failure_timeout", "abort_signal", 3, "unknown signal"),
         ("failure_timeout", "abort_grace_period", 3, "no effect without abort_signal"),
+        ("failure_timeout ", "failure_timeout\u{a0}", 3, "replace U+00A0"),
+        ("\"90s\"", "\u{201c}90s\u{201d}", 3, "replace U+201C"),
         ("wan_listen", "listen", 19, "unknown field `listen`"),
         ("ranks = 96\n", "", 21, "missing field `ranks`"),
         ("\"90s\"", "90", 3, "time unit needed"),

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use farlink_config::{ConfigError, Job, parse_toml, read_text};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -51,7 +52,14 @@ impl KeyError {
 impl Scenario {
     /// Reads and validates a scenario file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut scenario = Self::parse(&read_text(path)?).map_err(|error| error.with_path(path))?;
+        let text = read_text(path)?;
+        // Every key has a default, so a truncated file would otherwise pass as a scenario without faults.
+        if text.trim().is_empty() {
+            return Err(
+                ConfigError::new("the file is empty; for the default scenario, write `version = 1`").with_path(path)
+            );
+        }
+        let mut scenario = Self::parse(&text).map_err(|error| error.with_path(path))?;
         // Each entry begins with a path, which is relative to the scenario file.
         for entry in &mut scenario.workload.fields {
             *entry = path.with_file_name("").join(&entry).display().to_string();
@@ -92,6 +100,15 @@ impl Scenario {
         check_version(self.version)?;
         check_range("failure_timeout", self.failure_timeout, Duration::from_millis(1), MAX_TIME)?;
         check_range("join_timeout", self.join_timeout, Duration::from_millis(1), MAX_TIME)?;
+        let sizes = [
+            ("relay_memory", Some(ByteSize(self.relay_memory))),
+            ("send_buffer", Some(ByteSize(self.send_buffer))),
+            ("receive_buffer", Some(ByteSize(self.receive_buffer))),
+            ("compression_history", self.compression_history),
+        ];
+        for (key, size) in sizes {
+            size.map_or(Ok(()), |size| check_range(key, size, ByteSize::kib(1), ByteSize::tib(1)))?;
+        }
         if !(2..=MAX_SITE_COUNT).contains(&self.sites.len()) {
             let message = format!("has {} tables; expected 2 to {MAX_SITE_COUNT}", self.sites.len());
             return Err(KeyError::new("site", message));

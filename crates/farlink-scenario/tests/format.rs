@@ -53,6 +53,12 @@ fn byte_order_mark_and_crlf_change_nothing() {
 }
 
 #[test]
+fn empty_file_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    assert!(Scenario::load(file.path()).unwrap_err().message.contains("the file is empty"));
+}
+
+#[test]
 fn documented_example_is_valid() {
     let page = include_str!("../../../docs/scenarios.md");
     let example = page.split("```toml\n").nth(1).unwrap().split("```").next().unwrap();
