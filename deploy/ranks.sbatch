@@ -10,4 +10,8 @@ shift
 # The other site's relays may start later, so a failed check is logged and the ranks wait for join_timeout.
 farlink check --config job.toml --site "$site" || true
 # Add the --mpi option that the site's MPI needs, or use mpirun.
-srun farlink exec --config job.toml --site "$site" -- "$@"
+status=0
+srun farlink exec --config job.toml --site "$site" -- "$@" || status=$?
+# The summary of the run.
+farlink status --config job.toml --site "$site" || true
+exit $status

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct AcceptStatistics {
     /// Handshakes with a peer that has another secret.
     pub authentication_failures: u64,
+    /// The address of the last such peer.
+    pub last_refused_address: Option<IpAddr>,
     /// Handshakes that timed out, were abandoned or were not TLS.
     pub failed_handshakes: u64,
     /// Failed calls of `accept`, usually for lack of descriptors.
@@ -201,7 +203,10 @@ impl<E: Engine> Acceptor<E> {
     fn report_failure(&self, peer: SocketAddr, error: &ConnectionError) {
         if matches!(error, ConnectionError::Authentication) {
             tracing::warn!(%peer, %error, "refused a connection");
-            self.shared.access_state(None, |state, _| state.accept_statistics.authentication_failures += 1);
+            self.shared.access_state(None, |state, _| {
+                state.accept_statistics.authentication_failures += 1;
+                state.accept_statistics.last_refused_address = Some(peer.ip().to_canonical());
+            });
         } else {
             tracing::debug!(%peer, %error, "a handshake failed");
             self.shared.access_state(None, |state, _| state.accept_statistics.failed_handshakes += 1);

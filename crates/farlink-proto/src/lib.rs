@@ -13,6 +13,7 @@ mod rank;
 mod rank_set;
 mod relay;
 mod time;
+mod totals;
 mod wire;
 
 #[cfg(feature = "seeded-defects")]
@@ -26,6 +27,7 @@ pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
 pub use time::Time;
+pub use totals::RunTotals;
 pub use wire::{
     Frame, FrameDecoder, HEADER_LENGTH, Hop, WireError, decode_operator_response, describe_frame,
     encode_operator_request,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use farlink_config::Job;
-use farlink_proto::RelayEvent;
+use farlink_proto::{RankSet, RelayEvent, RunStatus};
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber};
@@ -61,6 +61,36 @@ pub(crate) fn log_event(job: &Job, event: &RelayEvent) {
         RelayEvent::DrainChanged(state) => tracing::info!(?state, "drain state changed"),
         RelayEvent::Verdict(verdict) => {
             tracing::error!(cause = verdict.cause.to_string(), "the job reported a failure")
+        }
+    }
+}
+
+/// Logs the totals of this site once for each run, when the run has ended.
+#[derive(Debug, Default)]
+pub(crate) struct SummaryLogger {
+    logged_run_ids: Vec<u64>,
+}
+
+impl SummaryLogger {
+    pub(crate) fn log_ended_runs(&mut self, job: &Job, runs: &[RunStatus]) {
+        self.logged_run_ids.retain(|run_id| runs.iter().any(|run| run.run_id == *run_id));
+        for run in runs.iter().filter(|run| run.heard.is_empty()) {
+            let has_failed = !run.ledger.verdicts.is_empty();
+            let has_ended = has_failed || run.ledger.settled.contains_all(&RankSet::from(0..job.get_world_size()));
+            let Some(totals) = run.totals.filter(|_| has_ended && !self.logged_run_ids.contains(&run.run_id)) else {
+                continue;
+            };
+            self.logged_run_ids.push(run.run_id);
+            tracing::info!(
+                outcome = if has_failed { "failed" } else { "finished" },
+                elapsed_seconds = totals.elapsed_milliseconds as f64 / 1e3,
+                waiting_seconds = totals.waiting_milliseconds as f64 / 1e3,
+                sent_messages = totals.sent_messages,
+                sent_bytes = totals.sent_bytes,
+                resent_bytes = totals.resent_bytes,
+                disruptions = totals.disruption_count,
+                "the run ended"
+            );
         }
     }
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::corruption::CorruptibleEngine;
 use crate::listeners::bind_listeners;
-use crate::logging::{SUPPRESSED_LINE_COUNT, log_event};
+use crate::logging::{SUPPRESSED_LINE_COUNT, SummaryLogger, log_event};
 use crate::sensor::SensorState;
 use crate::{DescriptorLimit, Sample, memory, metrics};
 
@@ -198,17 +198,31 @@ impl Relay {
         }
     }
 
-    /// Publishes sensors whose thread is blocked, and reports suppressed log lines.
+    /// Publishes sensors whose thread is blocked and failed authentications, and logs suppressed lines and ended runs.
     fn spawn_refresh_task(self: &Arc<Self>) -> io::Result<()> {
         const REPORT_INTERVAL: Duration = Duration::from_secs(10);
         let (mut reported_count, mut report_time) = (0, Instant::now());
+        let (mut summary_logger, mut authentication_failures) = (SummaryLogger::default(), 0);
         self.spawn_periodic_task("farlink-refresh", REFRESH_INTERVAL, move |relay| {
             let suppressed_count = SUPPRESSED_LINE_COUNT.load(Ordering::Relaxed);
             if suppressed_count > reported_count && report_time.elapsed() >= REPORT_INTERVAL {
                 tracing::warn!(line_count = suppressed_count - reported_count, "suppressed repeated log lines");
                 (reported_count, report_time) = (suppressed_count, Instant::now());
             }
-            relay.upgrade().map(|relay| relay.update_health(|_| ()))
+            let relay = relay.upgrade()?;
+            relay.update_health(|_| ());
+            let accept = relay.driver.get_accept_statistics();
+            if let Some(address) =
+                accept.last_refused_address.filter(|_| accept.authentication_failures > authentication_failures)
+            {
+                authentication_failures = accept.authentication_failures;
+                let description =
+                    format!("from {address}, which has another secret (copy one secret file to every site)");
+                relay.driver.with_engine(|inner, now| inner.engine.record_refusal(now, description));
+            }
+            let status = relay.driver.with_engine(|inner, now| inner.engine.get_status(now));
+            summary_logger.log_ended_runs(&relay.job, &status.runs);
+            Some(())
         })
     }
 

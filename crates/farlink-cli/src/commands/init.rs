@@ -1,6 +1,7 @@
 //! `farlink init`.
 
 use std::fs;
+use std::net::Ipv6Addr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -54,8 +55,13 @@ fn parse_site(text: &str) -> anyhow::Result<SiteArgument> {
     Ok(SiteArgument {
         name: name.to_owned(),
         rank_count: rank_count.parse().with_context(|| format!("the rank count {rank_count:?} is not a number"))?,
-        hosts: hosts.split(',').map(|host| host.trim().to_owned()).collect(),
+        hosts: hosts.split(',').map(|host| format_host(host.trim())).collect(),
     })
+}
+
+/// Adds the brackets that an IPv6 address needs before a port.
+fn format_host(host: &str) -> String {
+    host.parse::<Ipv6Addr>().map_or_else(|_| host.to_owned(), |address| format!("[{address}]"))
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {

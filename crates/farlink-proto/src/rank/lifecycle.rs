@@ -120,6 +120,7 @@ impl RankEngine {
         }
         match outcome.filter(|_| matches!(self.phase, Phase::Joining(_))) {
             Some(JoinOutcome::Committed { run_id, contacts }) => {
+                self.meter.record_join(now);
                 self.run = Some(Run { id: run_id, evidence: Evidence::new(now, &self.job), recovery_end: now });
                 self.phase = Phase::Joined { contacts };
                 self.send_heartbeats(now);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::RankEngine;
+use super::lifecycle::Phase;
 use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT};
 use crate::connection::QUARANTINE_DURATION;
 use crate::defect::Defect;
@@ -124,7 +125,8 @@ impl RankEngine {
         if Defect::WithholdVerdicts.is_active() {
             ledger.iter_mut().for_each(|ledger| ledger.verdicts.clear());
         }
-        let heartbeat = RankMessage::Heartbeat { timestamp: link.clock.create_timestamp(now), run_id, ledger };
+        let totals = self.meter.compute_totals(now, &self.shared.statistics);
+        let heartbeat = RankMessage::Heartbeat { timestamp: link.clock.create_timestamp(now), run_id, ledger, totals };
         self.table.send_frame(connection, encode_hop_message(&heartbeat));
         link.record_heartbeat(now);
     }
@@ -162,6 +164,10 @@ impl RankEngine {
 
     fn handle_disruption(&mut self, now: Time) {
         self.disruption_end = now + DISRUPTION_DURATION;
+        // Routes also disappear when finalized ranks exit.
+        if matches!(self.phase, Phase::Running) {
+            self.meter.record_disruption(now);
+        }
         for peer in &self.active_pairs {
             self.pairs.entry(*peer).and_modify(|pair| pair.flight.handle_disruption());
         }

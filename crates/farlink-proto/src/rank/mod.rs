@@ -38,6 +38,7 @@ use self::pair::Pair;
 use self::relay_link::{LinkRole, RelayLink};
 use self::shared::Shared;
 use crate::connection::ConnectionTable;
+use crate::totals::RunMeter;
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Ledger, Network, RankSet, Time};
 
 /// A timer that runs this late shows that the rank itself was paused.
@@ -86,6 +87,7 @@ pub struct RankEngine {
     has_unsatisfied_probe: Cell<bool>,
     next_credit_check_time: Time,
     unreceived_message_count: u64,
+    meter: RunMeter,
 }
 
 impl RankEngine {
@@ -124,6 +126,7 @@ impl RankEngine {
             has_unsatisfied_probe: Cell::new(false),
             next_credit_check_time: now,
             unreceived_message_count: 0,
+            meter: RunMeter::default(),
             job,
             options,
         }
@@ -131,7 +134,11 @@ impl RankEngine {
 
     /// Returns the next output for the front end.
     pub fn poll_event(&mut self) -> Option<RankEvent> {
-        self.shared.events.pop_front()
+        let event = self.shared.events.pop_front()?;
+        if let RankEvent::SendCompleted { .. } | RankEvent::ReceiveCompleted { .. } = event {
+            self.meter.incomplete_operation_count -= 1;
+        }
+        Some(event)
     }
 
     /// Returns the counters and gauges.
@@ -167,6 +174,7 @@ impl Engine for RankEngine {
     }
 
     fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        self.meter.advance_time(now);
         if let Some(state) = self.table.get_connection_mut(connection) {
             state.counts.read += byte_count as u64;
         }

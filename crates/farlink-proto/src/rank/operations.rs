@@ -13,7 +13,7 @@ use crate::{Envelope, Pattern, RankSet, Time, Verdict};
 impl RankEngine {
     /// Posts a send. Every result, also an immediate one, arrives as an event.
     pub fn post_send(&mut self, now: Time, request: SendRequest) -> OperationId {
-        let operation = self.allocate_operation();
+        let operation = self.allocate_operation(now);
         let peer = request.destination;
         let mut admission = self.check_running().and_then(|()| self.check_peer(peer));
         if admission.is_ok() && self.shared.outstanding_send_count >= OUTSTANDING_SEND_LIMIT {
@@ -34,8 +34,8 @@ impl RankEngine {
     }
 
     /// Posts a receive. Every result, also an immediate one, arrives as an event.
-    pub fn post_receive(&mut self, _now: Time, request: ReceiveRequest) -> OperationId {
-        let operation = self.allocate_operation();
+    pub fn post_receive(&mut self, now: Time, request: ReceiveRequest) -> OperationId {
+        let operation = self.allocate_operation(now);
         if let Err(error) = self.check_pattern(&request.pattern, request.group.as_deref()) {
             let event = RankEvent::ReceiveCompleted { operation, result: Err(error), buffer: request.buffer };
             self.shared.events.push_back(event);
@@ -96,11 +96,11 @@ impl RankEngine {
     /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.
     pub fn post_claimed_receive(
         &mut self,
-        _now: Time,
+        now: Time,
         message: &ClaimedMessage,
         buffer: Box<dyn ReceiveBuffer>,
     ) -> OperationId {
-        let operation = self.allocate_operation();
+        let operation = self.allocate_operation(now);
         let ClaimedMessage { envelope, sequence } = *message;
         let capacity = buffer.get_capacity();
         let error = match self.check_running().and_then(|()| self.check_peer(envelope.source)) {
@@ -128,7 +128,9 @@ impl RankEngine {
         verdict.map_or(Ok(()), |verdict| Err(Error::Failed(Arc::new(verdict.cause.clone()))))
     }
 
-    fn allocate_operation(&mut self) -> OperationId {
+    fn allocate_operation(&mut self, now: Time) -> OperationId {
+        self.meter.advance_time(now);
+        self.meter.incomplete_operation_count += 1;
         self.next_operation += 1;
         OperationId(self.next_operation)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, Ledger, RankSet, WireError};
+use crate::{CloseReason, Ledger, RankSet, RunTotals, WireError};
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +178,8 @@ pub struct RunStatus {
     pub heard: RankSet,
     /// Verdicts and finalization.
     pub ledger: Ledger,
+    /// The totals of this relay's site, if the relay has heard any of its ranks.
+    pub totals: Option<RunTotals>,
 }
 
 /// Everything that a relay reports to an operator.
@@ -201,6 +203,9 @@ pub struct RelayStatus {
     pub links: Vec<LinkStatus>,
     /// Counters and gauges.
     pub statistics: RelayStatistics,
+    /// The description of a client that was refused in the last seconds. A relay that cannot dial has no other sign
+    /// that its peers have another secret, job file or version.
+    pub recent_refusal: Option<String>,
     /// Sensor readings and similar lines, as set by the relay process.
     pub annotations: Vec<String>,
 }

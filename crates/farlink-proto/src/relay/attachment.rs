@@ -129,7 +129,7 @@ impl RelayEngine {
         }
         let attachment = self.attachments.get_mut(&rank).expect("a rank's connection has an attachment");
         match frame.decode_message()? {
-            RankMessage::Heartbeat { timestamp, run_id, ledger } => {
+            RankMessage::Heartbeat { timestamp, run_id, ledger, totals } => {
                 let previous = (attachment.run_id, attachment.is_heard(now));
                 attachment.clock.observe_timestamp(now, &timestamp);
                 attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));
@@ -139,6 +139,7 @@ impl RelayEngine {
                 }
                 if let Some(run_id) = run_id {
                     self.merge_ledger(now, run_id, &ledger.unwrap_or_default());
+                    self.membership.runs.entry(run_id).and_modify(|run| run.totals.extend([(rank, totals)]));
                 }
                 self.send_status(now, rank);
             }

@@ -7,10 +7,12 @@ use super::membership::RunState;
 use super::peer::Peer;
 use super::{RelayEngine, Role};
 use crate::wire::handshake::{Client, Hello, PROTOCOL_VERSION, encode_answer};
-use crate::{Action, ConnectionId, Frame, Network, RankSet, Time, WireError};
+use crate::{Action, ConnectionId, Frame, Network, RankSet, RunTotals, Time, WireError};
 
 /// An operator sees the ranks of reports up to this age as heard.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// A refused peer dials again within this time.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 
 impl RelayEngine {
     pub(super) fn handle_hello(
@@ -28,6 +30,9 @@ impl RelayEngine {
         };
         let (role, answer) = result.unwrap_or_else(|refusal| {
             let answer = encode_answer::<()>(Err(&refusal));
+            if network == Network::Wan {
+                self.record_refusal(now, format!("on its wan_address: {refusal}"));
+            }
             self.push_event(RelayEvent::Refused(refusal));
             (Role::Answered, answer)
         });
@@ -92,7 +97,8 @@ impl RelayEngine {
             let mut heard = RankSet::default();
             let reports = self.list_heard_ranks(Some(*run_id)).filter(|(time, _)| now - *time < REPORT_LIFETIME);
             reports.for_each(|(_, ranks)| heard.insert_all(ranks));
-            RunStatus { run_id: *run_id, heard, ledger: run.ledger.clone() }
+            let totals = RunTotals::combine_ranks(run.totals.values());
+            RunStatus { run_id: *run_id, heard, ledger: run.ledger.clone(), totals }
         };
         let mut runs: Vec<_> = self.membership.runs.iter().collect();
         runs.sort_by_key(|(_, run)| std::cmp::Reverse(run.active_time));
@@ -136,6 +142,11 @@ impl RelayEngine {
             peers: self.peers.iter().filter(|peer| peer.site != self.site).map(describe_peer).collect(),
             links: self.list_remote_sites().map(describe_link).collect(),
             statistics: self.get_statistics(),
+            recent_refusal: self
+                .last_refusal
+                .clone()
+                .filter(|(time, _)| now - *time < REFUSAL_LIFETIME)
+                .map(|(_, text)| text),
             annotations: self.annotations.clone(),
         }
     }

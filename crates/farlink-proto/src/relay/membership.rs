@@ -9,7 +9,7 @@ use super::peer::Peer;
 use crate::wire::hop::{
     JoinReport, LinkReport, PeerMessage, RelayMessage, Routes, RunReport, Status, encode_hop_message,
 };
-use crate::{Cause, ConnectError, Lane, Ledger, RankSet, Time, Verdict};
+use crate::{Cause, ConnectError, Lane, Ledger, RankSet, RunTotals, Time, Verdict};
 
 /// The longest interval between two reports to the peers.
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -19,9 +19,12 @@ const REFRESH_COST_PER_RANK: Duration = Duration::from_micros(100);
 /// The ledgers of this many runs are retained, for ranks that return late from a pause or a cut.
 const RETAINED_RUN_COUNT: usize = 4;
 
+#[derive(Default)]
 pub(super) struct RunState {
     pub ledger: Ledger,
     pub active_time: Time,
+    /// The last totals of each rank of this site.
+    pub totals: BTreeMap<u32, RunTotals>,
 }
 
 /// What the ranks of one run, or those that have not joined, were last told.
@@ -56,7 +59,7 @@ impl RelayEngine {
     /// Marks the run as active, and adds the facts of `ledger` to it.
     pub(super) fn merge_ledger(&mut self, now: Time, run_id: u64, ledger: &Ledger) {
         let runs = &mut self.membership.runs;
-        let run = runs.entry(run_id).or_insert_with(|| RunState { ledger: Ledger::default(), active_time: now });
+        let run = runs.entry(run_id).or_default();
         run.active_time = now;
         let verdict_count = run.ledger.verdicts.len();
         if run.ledger.merge_ledger(ledger) {

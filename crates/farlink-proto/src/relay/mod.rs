@@ -107,6 +107,7 @@ pub struct RelayEngine {
     needs_status_push: bool,
     drain: Drain,
     annotations: Vec<String>,
+    last_refusal: Option<(Time, String)>,
     statistics: RelayStatistics,
     events: VecDeque<RelayEvent>,
 }
@@ -155,6 +156,7 @@ impl RelayEngine {
             needs_status_push: false,
             drain: Drain::default(),
             annotations: Vec::new(),
+            last_refusal: None,
             statistics: RelayStatistics::default(),
             events: VecDeque::new(),
             job,
@@ -164,6 +166,11 @@ impl RelayEngine {
     /// Sets the lines, such as sensor readings, that [`get_status`](Self::get_status) passes on.
     pub fn set_annotations(&mut self, annotations: Vec<String>) {
         self.annotations = annotations;
+    }
+
+    /// Records the cause for which a client was refused, for [`get_status`](Self::get_status).
+    pub fn record_refusal(&mut self, now: Time, description: String) {
+        self.last_refusal = Some((now, description));
     }
 
     /// Returns the counters and gauges.

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::time::Timestamp;
-use crate::{ConnectError, Frame, Ledger, RankSet};
+use crate::{ConnectError, Frame, Ledger, RankSet, RunTotals};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
 pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Timers are multiples of the delays that a hop reports, so these are capped far below an overflow.
+fn deserialize_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    Ok(Duration::deserialize(deserializer)?.min(Duration::from_hours(24)))
+}
 
 pub(crate) fn encode_hop_message(message: &impl Serialize) -> Frame {
     Frame::encode_message(false, message)
@@ -17,7 +22,7 @@ pub(crate) fn encode_hop_message(message: &impl Serialize) -> Frame {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RankMessage {
     /// On the control connection. `ledger` is present if the relay's last status lacked one of its facts.
-    Heartbeat { timestamp: Timestamp, run_id: Option<u64>, ledger: Option<Ledger> },
+    Heartbeat { timestamp: Timestamp, run_id: Option<u64>, ledger: Option<Ledger>, totals: RunTotals },
     /// On the bulk connection, after the frames that used the finished grants.
     BulkReport {
         /// Bytes read from this connection.
@@ -43,6 +48,7 @@ pub(crate) struct Grant {
     pub site: usize,
     pub length: u32,
     /// The expected time from transmission to acknowledgment, with the relay's current queues.
+    #[serde(deserialize_with = "deserialize_delay")]
     pub expected_delay: Duration,
     /// Whether frames wait for the link. Otherwise the ranks are the bottleneck, and compression would cost time.
     pub is_link_busy: bool,
@@ -85,6 +91,7 @@ pub(crate) struct Routes {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LinkReport {
+    #[serde(deserialize_with = "deserialize_delay")]
     pub round_trip_time: Duration,
     /// The estimated capacity in bytes per second.
     pub capacity: u64,
@@ -118,6 +125,7 @@ pub(crate) struct PeerHeartbeat {
     /// Whether the sender knows that the receiver drains, and has no unconfirmed payload for it.
     pub has_acknowledged_drain: bool,
     /// The least queueing delay of the receiver's recent heartbeats.
+    #[serde(deserialize_with = "deserialize_delay")]
     pub queue_delay: Duration,
     /// Bytes read from the bulk streams that changed, by stream id.
     pub stream_counts: Vec<(u64, u64)>,

@@ -7,7 +7,7 @@ mod tests;
 use std::time::Duration;
 
 use farlink_config::{BitRate, Job, format_duration};
-use farlink_proto::{DrainState, Network, PeerStatus, RankSet, RelayStatus, RunStatus};
+use farlink_proto::{DrainState, Network, PeerStatus, RankSet, RelayStatus, RunStatus, RunTotals};
 use serde::Serialize;
 
 use survey::describe_dial_error;
@@ -99,6 +99,16 @@ pub struct RankHealth {
     pub finalizing: RankSet,
 }
 
+/// The totals of one site in the current or the latest run.
+#[derive(Clone, Debug, Serialize)]
+pub struct SiteTotals {
+    /// The site's name.
+    pub site: String,
+    /// Its totals.
+    #[serde(flatten)]
+    pub totals: RunTotals,
+}
+
 /// Everything that `farlink status` shows.
 #[derive(Clone, Debug, Serialize)]
 pub struct JobHealth {
@@ -114,6 +124,8 @@ pub struct JobHealth {
     pub relays: Vec<RelayHealth>,
     /// The link directions whose source has a relay that answered.
     pub links: Vec<LinkHealth>,
+    /// The totals of the sites that have a relay that answered.
+    pub totals: Vec<SiteTotals>,
 }
 
 impl JobHealth {
@@ -133,6 +145,8 @@ impl JobHealth {
         let relays =
             answers.iter().enumerate().map(|(relay, answer)| evaluator.evaluate_relay(relay, answer)).collect();
         let ranks = evaluator.evaluate_ranks();
+        let sites = (0..job.sites.len()).filter(|_| ranks.missing.is_empty());
+        let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
         let mut findings = evaluator.findings;
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.condition));
@@ -144,7 +158,7 @@ impl JobHealth {
             }
             None => (Condition::Healthy, format!("joining, waiting for {}", describe_ranks(job, &ranks.missing))),
         };
-        Self { condition, summary, findings, ranks, relays, links }
+        Self { condition, summary, findings, ranks, relays, links, totals }
     }
 }
 
@@ -187,6 +201,15 @@ impl<'a> Evaluator<'a> {
     /// Returns a run whose ranks are heard, or else the latest run.
     fn find_run(&self) -> Option<&'a RunStatus> {
         self.statuses.iter().flat_map(|status| &status.runs).min_by_key(|run| run.heard.is_empty())
+    }
+
+    /// A relay that lost its ranks during the run has older totals, so the latest are chosen.
+    fn find_totals(&self, site: usize) -> Option<SiteTotals> {
+        let run_id = self.find_run()?.run_id;
+        let runs = self.list_site_statuses(site).into_iter().flat_map(|status| &status.runs);
+        let candidates = runs.filter(|run| run.run_id == run_id).filter_map(|run| run.totals);
+        let totals = candidates.max_by_key(|totals| (totals.sent_bytes, totals.elapsed_milliseconds))?;
+        Some(SiteTotals { site: self.job.sites[site].name.clone(), totals })
     }
 
     fn evaluate_link(&mut self, source: usize, destination: usize) -> Option<LinkHealth> {
@@ -246,6 +269,17 @@ impl<'a> Evaluator<'a> {
             (None, None) if views.is_empty() => "unknown",
             (None, None) => "silent",
         };
+        // Anyone can provoke a refusal, so it matters only as the possible cause of a silent peer.
+        let has_silent_peer = status.iter().flat_map(|status| &status.peers).any(|peer| !peer.is_live);
+        if let Some(refusal) =
+            status.as_ref().and_then(|status| status.recent_refusal.as_ref()).filter(|_| has_silent_peer)
+        {
+            self.add_finding(
+                Condition::Degraded,
+                Subject::Relay,
+                format!("relay {name} refuses connections {refusal}"),
+            );
+        }
         if let Some(Err(error)) = answer {
             // An operator's machine often reaches no address of another site's relay, which is no fault.
             let has_reachable_sibling = !self.list_site_statuses(job.relays[relay].site).is_empty();

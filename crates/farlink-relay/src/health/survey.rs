@@ -107,7 +107,7 @@ pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, err
     let advice = match error {
         ConnectError::Closed(CloseReason::Authentication) => " (copy one secret file to every site)",
         ConnectError::Closed(CloseReason::Transport(cause)) if cause.contains("refused") => " (is the relay running?)",
-        ConnectError::Timeout => " (does a firewall drop this port, or is the gateway down?)",
+        ConnectError::Timeout => " (does a firewall drop this port, or is the relay or its gateway down?)",
         _ => "",
     };
     format!("{key} {address}: {error}{advice}")

@@ -40,10 +40,11 @@ fn create_status(relay: usize) -> RelayStatus {
         drain_state: DrainState::Serving,
         drain_reasons: Vec::new(),
         reachable: (0..8).into(),
-        runs: vec![RunStatus { run_id: 1, heard: (0..8).into(), ledger: Ledger::default() }],
+        runs: vec![RunStatus { run_id: 1, heard: (0..8).into(), ledger: Ledger::default(), totals: None }],
         peers: vec![create_peer(2), create_peer(3)],
         links: vec![link],
         statistics: Default::default(),
+        recent_refusal: None,
         annotations: Vec::new(),
     }
 }
@@ -79,6 +80,17 @@ fn outage_shows_the_time_left_and_does_not_blame_remote_ranks() {
     assert_verdict(&health, Condition::Stalled, summary);
     assert!(health.ranks.silent.is_empty());
     assert_eq!(health.relays[3].state, "silent");
+}
+
+#[test]
+fn refused_client_is_a_finding_only_while_a_peer_is_silent() {
+    let refuse_client = |status: &mut RelayStatus| status.recent_refusal = Some("from 192.0.2.9".to_owned());
+    assert_eq!(evaluate_view(refuse_client).condition, Condition::Healthy);
+    let health = evaluate_view(|status| {
+        refuse_client(status);
+        status.peers[1].is_live = false;
+    });
+    assert_verdict(&health, Condition::Degraded, "relay ocean-1 refuses connections from 192.0.2.9");
 }
 
 #[test]

@@ -90,6 +90,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(relay) => host::check_gateway(job, relay, &health, &mut report),
         None => host::check_mpi(&mut report),
     }
+    if relay.is_none() && surveyor.site.is_none() {
+        let message = "a relay that answers only on its wan_address passes; to test the lan_address that ranks dial, \
+                       run this with --site on a compute node";
+        report.add_check(Outcome::Warning, message.to_owned());
+    }
 
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&report)?);

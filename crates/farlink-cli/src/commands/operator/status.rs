@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use farlink_config::{Job, format_duration};
-use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, describe_ranks};
+use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, SiteTotals, describe_ranks};
 
 use super::{ConnectionArguments, escape_controls, format_rate};
 
@@ -66,6 +66,8 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
             lines.push(format!("  {label}: {}", describe_ranks(job, set)));
         }
     }
+    let titles = ["Site", "Run time", "Waiting", "Messages", "Sent", "Resent", "Disruptions"];
+    append_table(&mut lines, titles, health.totals.iter().map(format_totals).collect());
     let titles = ["Relay", "State", "Uptime", "Sent", "Delivered", "Held", "Dropped frames"];
     append_table(&mut lines, titles, health.relays.iter().map(format_relay).collect());
     let titles = ["Link", "Round trip", "Rate", "Capacity", "Backlog", "Last progress"];
@@ -81,6 +83,20 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
 
 fn format_bytes(byte_count: u64) -> String {
     ByteSize(byte_count).display().si().to_string()
+}
+
+fn format_totals(SiteTotals { site, totals }: &SiteTotals) -> [String; 7] {
+    let waiting_percentage = 100.0 * totals.waiting_milliseconds as f64 / totals.elapsed_milliseconds.max(1) as f64;
+    let format_seconds = |milliseconds| format_duration(Duration::from_secs(milliseconds / 1000));
+    [
+        site.clone(),
+        format_seconds(totals.elapsed_milliseconds),
+        format!("{} ({waiting_percentage:.0}%)", format_seconds(totals.waiting_milliseconds)),
+        totals.sent_messages.to_string(),
+        format_bytes(totals.sent_bytes),
+        format_bytes(totals.resent_bytes),
+        totals.disruption_count.to_string(),
+    ]
 }
 
 fn format_relay(relay: &RelayHealth) -> [String; 7] {

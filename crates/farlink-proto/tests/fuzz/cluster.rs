@@ -1,0 +1,121 @@
+//! Two sites of engines that exchange frames in memory, in virtual time, through a function that may alter them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use farlink_codec::ByteOrder;
+use farlink_config::{Job, Link};
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, RankEngine, RankOptions, RelayEngine, Time};
+
+pub const RANK_COUNT: usize = 4;
+const TIME_STEP: Duration = Duration::from_millis(2);
+/// An engine that produces more actions or frames than this at one instant is in an endless loop.
+const MAX_OUTPUT_COUNT: usize = 100_000;
+
+/// The index of an engine, with the ranks before the relays, and one of its connections.
+type Endpoint = (usize, ConnectionId);
+
+pub struct Cluster {
+    pub now: Time,
+    pub ranks: Vec<RankEngine>,
+    pub relays: Vec<RelayEngine>,
+    peers: BTreeMap<Endpoint, Endpoint>,
+    writable: BTreeSet<Endpoint>,
+    /// Frames by destination. `None` is the close of the connection.
+    in_flight: VecDeque<(Endpoint, Option<Frame>)>,
+}
+
+impl Cluster {
+    /// The second site is big-endian, so its frames are converted.
+    pub fn new() -> Self {
+        let mut job = Job::new("fuzz", "unused");
+        for (site, relay_count) in [("ocean", 2), ("atmosphere", 1)] {
+            job.add_site(site, RANK_COUNT as u32 / 2);
+            for index in 0..relay_count {
+                let [lan_address, wan_address] = ["192.0.2.1:1", "192.0.2.1:2"].map(|text| text.parse().unwrap());
+                job.add_relay(format!("{site}-{index}"), lan_address, wan_address);
+            }
+        }
+        job.links.push(Link { sites: [0, 1], max_rate: "50 Mbps".parse().ok() });
+        let (job, now) = (Arc::new(job), Time(1 << 40));
+        let create_rank = |rank: u32| {
+            let byte_order = if job.find_site_of_rank(rank) == 0 { ByteOrder::Little } else { ByteOrder::Big };
+            let options = RankOptions { rank, incarnation: rank.into(), supervisor: None, byte_order, contact: vec![] };
+            RankEngine::new(now, job.clone(), options)
+        };
+        Self {
+            now,
+            ranks: (0..RANK_COUNT as u32).map(create_rank).collect(),
+            relays: (0..job.relays.len())
+                .map(|relay| RelayEngine::new(now, job.clone(), relay, relay as u64))
+                .collect(),
+            peers: BTreeMap::new(),
+            writable: BTreeSet::new(),
+            in_flight: VecDeque::new(),
+        }
+    }
+
+    /// Delivers the frames of the previous step through `alter_frame`, runs the timers, and collects new frames.
+    pub fn run_step(&mut self, mut alter_frame: impl FnMut(&mut Frame)) {
+        self.now = self.now + TIME_STEP;
+        let now = self.now;
+        for ((index, connection), frame) in std::mem::take(&mut self.in_flight) {
+            let engine = self.get_engine(index);
+            match frame {
+                Some(mut frame) => {
+                    let byte_count = frame.get_length();
+                    alter_frame(&mut frame);
+                    engine.handle_input(now, connection, byte_count, vec![frame]);
+                }
+                None => engine.handle_closed(now, connection, CloseReason::Transport("closed".to_owned())),
+            }
+        }
+        for index in 0..RANK_COUNT + self.relays.len() {
+            let engine = self.get_engine(index);
+            if engine.poll_timeout().is_some_and(|deadline| deadline <= now) {
+                engine.handle_timeout(now);
+            }
+            self.execute_actions(index);
+        }
+        while let Some(endpoint @ (index, connection)) = self.writable.pop_first() {
+            let Some(&peer) = self.peers.get(&endpoint) else { continue };
+            while let Some(frame) = self.get_engine(index).poll_frame(now, connection) {
+                self.in_flight.push_back((peer, Some(frame)));
+                assert!(self.in_flight.len() < MAX_OUTPUT_COUNT, "engine {index} produces frames without end");
+            }
+            self.execute_actions(index);
+        }
+    }
+
+    fn get_engine(&mut self, index: usize) -> &mut dyn Engine {
+        match index.checked_sub(RANK_COUNT) {
+            Some(relay) => &mut self.relays[relay],
+            None => &mut self.ranks[index],
+        }
+    }
+
+    fn execute_actions(&mut self, index: usize) {
+        let now = self.now;
+        for _ in 0..MAX_OUTPUT_COUNT {
+            match self.get_engine(index).poll_action() {
+                Some(Action::Connect { connection, relay, network, .. }) => {
+                    let accepted = (RANK_COUNT + relay, self.relays[relay].handle_accepted(now, network, None));
+                    self.get_engine(index).handle_connected(now, connection, None);
+                    self.peers.extend([((index, connection), accepted), (accepted, (index, connection))]);
+                    self.writable.extend([(index, connection), accepted]);
+                }
+                Some(Action::Wake(connection)) => self.writable.extend([(index, connection)]),
+                Some(Action::Close(connection)) => {
+                    if let Some(peer) = self.peers.remove(&(index, connection)) {
+                        self.peers.remove(&peer);
+                        self.in_flight.push_back((peer, None));
+                    }
+                }
+                Some(_) => {}
+                None => return,
+            }
+        }
+        panic!("engine {index} produces actions without end");
+    }
+}
