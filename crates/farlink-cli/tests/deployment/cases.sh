@@ -1,0 +1,143 @@
+#!/usr/bin/env bash
+# Deploys the `farlink` in PATH as docs/operations.md describes, without privileges. Usage: cases.sh CASE
+set -euo pipefail
+
+if [[ $$ != 1 ]]; then
+  directory=$(mktemp -d)
+  trap 'rm -rf "$directory"' EXIT
+  script=$(realpath "$0")
+  cd "$directory"
+  # Every process of the case ends with the first process of the PID namespace.
+  TMPDIR=$directory PATH=$PATH:/usr/sbin:/sbin \
+    unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc bash "$script" "$@" && exit
+  tail -n 15 ./*.log >&2
+  exit 1
+fi
+
+# shellcheck source=network.sh
+source "${0%/*}/network.sh"
+
+create_ipv4_job() {
+  create_job 10.1.0.1,10.1.0.2 10.2.0.1,10.2.0.2
+}
+
+test_one_way_firewall() {
+  block_dialing atmosphere
+  create_ipv4_job
+  start_relays
+  wait_for_output '^0 of .* checks failed' run_farlink atmosphere-node1 check --site atmosphere
+  expect_output 'atmosphere-1 reaches relay ocean-2: only ocean-2 can dial'
+  local run
+  for run in 1 2 3; do
+    start_job
+    wait_for_output '^HEALTHY: running, 4 of 4 ranks' run_farlink atmosphere-node1 status
+    finish_job
+    wait_for_output "^$run\$" grep -Ec 'the run ended outcome="finished".* sent_bytes=[1-9]' ocean-1.log
+  done
+  wait_for_output '^HEALTHY: finished' run_farlink ocean-node1 status --site ocean
+  expect_output '^ocean +[0-9].*%\) +[1-9][0-9]* +[1-9][0-9.]* [kM]B'
+}
+
+test_ipv6() {
+  nft add rule inet firewall forward meta nfproto ipv4 drop
+  block_dialing ocean
+  create_job '[fd01::1],[fd01::2]' fd02::1,fd02::2
+  start_relays
+  start_job
+  finish_job
+}
+
+# Ocean may not dial. It is reached through two forwarded ports of one public address, and one of them is remapped.
+test_nat() {
+  block_dialing ocean
+  nft 'add rule inet firewall inbound ip daddr 198.51.100.1 tcp dport 7401 dnat ip to 10.1.0.1
+    add rule inet firewall inbound ip daddr 198.51.100.1 tcp dport 443 dnat ip to 10.1.0.2:7401
+    add rule inet firewall outbound iifname atmosphere oifname ocean masquerade
+    add rule inet firewall forward iifname atmosphere oifname ocean ct status & dnat == 0 drop'
+  create_ipv4_job
+  sed -i -e 's/10.1.0.1:7401/198.51.100.1:7401/' \
+    -e 's/"10.1.0.2:7401"/"198.51.100.1:443"\nwan_listen = "0.0.0.0:7401"/' ./*/job.toml
+  start_relays
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-node1 check --site ocean
+  expect_output 'ocean-2 reaches relay atmosphere-1: only atmosphere-1 can dial'
+  start_job
+  finish_job
+}
+
+# Both of a site's gateways change during one run, so the job finishes only if the new one carries it.
+test_gateway_replacement() {
+  local name
+  for name in gw1 gw2; do
+    printf '%s\n' "10.1.0.${name#gw} $name.ocean.test" "fd02::${name#gw} $name.atmosphere.test" >> hosts
+  done
+  block_dialing ocean
+  create_job gw1.ocean.test,gw2.ocean.test gw1.atmosphere.test,gw2.atmosphere.test
+  start_relays
+  start_job
+  expect_status 0 run_farlink ocean-node1 drain --name ocean-1
+  stop_relay ocean-1 TERM
+  ip -netns ocean-gw1 link set eth0 down
+  sed 's/10.1.0.1 /10.1.0.3 /' hosts > new-hosts
+  cat new-hosts > hosts
+  start_relay ocean-1 ocean-spare
+  wait_for_output '^HEALTHY: running' run_farlink ocean-node1 status
+  stop_relay ocean-2 KILL
+  finish_job
+  wait_for_output 'the run ended outcome="finished".* disruptions=[1-9]' cat ocean-1.log
+}
+
+test_wrong_secret() {
+  block_dialing atmosphere
+  create_ipv4_job
+  farlink init --config other.toml
+  cp other.secret atmosphere/job.secret
+  start_relays
+  wait_for_output 'cannot reach relay atmosphere-1: .*authentication failed.*copy one secret file' \
+    run_farlink ocean-node1 check --site ocean
+  # This site cannot dial, so only its listeners see the cause.
+  wait_for_output 'relay atmosphere-1 refuses connections from .*10\.1\.0\.[12].* another secret' \
+    run_farlink atmosphere-node1 check --site atmosphere
+  touch stop
+  start_site ocean
+  wait_for_output 'authentication failed' cat ocean.log
+}
+
+test_blocked_port() {
+  nft add rule inet firewall forward tcp dport 7401 drop
+  create_ipv4_job
+  start_relays
+  wait_for_output 'cannot reach relay atmosphere-1: wan_address 10.2.0.1:7401: no answer .*firewall' \
+    run_farlink ocean-node1 check --site ocean
+  expect_status 1 run_farlink ocean-node1 status
+  nft flush chain inet firewall forward
+  wait_for_output '^HEALTHY' run_farlink ocean-node1 status
+
+  run_on ocean-gw1 nft 'add table inet firewall
+    add chain inet firewall input { type filter hook input priority filter; }
+    add rule inet firewall input tcp dport 7400 drop'
+  wait_for_output 'relay ocean-1 gives no status: lan_address 10.1.0.1:7400: no answer .*firewall' \
+    run_farlink ocean-node1 check --site ocean
+}
+
+test_dead_relay_and_missing_ranks() {
+  block_dialing atmosphere
+  create_ipv4_job
+  start_relays
+  start_site ocean
+  wait_for_output '^HEALTHY: joining, waiting for ranks 2-3 of site atmosphere' run_farlink ocean-node1 status
+  wait_for_output 'waiting to join: .*atmosphere' cat ocean.log
+  start_site atmosphere
+  wait_for_progress
+  stop_relay ocean-2 KILL
+  wait_for_output '^DEGRADED: relay ocean-2 gives no status: .*is the relay running' run_farlink ocean-node1 status
+  wait_for_output '^DEGRADED: .*relay ocean-2' run_farlink atmosphere-node1 status
+  ip -netns atmosphere-node2 link set eth0 down
+  wait_for_output '^STALLED: no relay hears rank 3 of site atmosphere' run_farlink ocean-node1 status
+  ip -netns atmosphere-node2 link set eth0 up
+  ip -netns atmosphere-node2 route add default via 10.2.0.254
+  finish_job
+}
+
+mpicc.mpich -O1 -o model "${0%/*}/model.c"
+create_network
+"test_$1"
