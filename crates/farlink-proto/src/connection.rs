@@ -10,10 +10,16 @@ use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, Time};
 
 /// The longest time from the start of a connection attempt to the relay's answer.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
-/// Traffic avoids a relay for this long after a corrupt frame came from it, if there is another route.
-pub(crate) const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
+/// Traffic avoids a relay for this long for each corrupt frame that came from it, if there is another route.
+const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
+const MAX_QUARANTINE_DURATION: Duration = Duration::from_secs(8);
 /// The interval between attempts after a refusal or a failed authentication.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the end of a relay's quarantine after one more corrupt frame.
+pub(crate) fn extend_quarantine(now: Time, end: Time) -> Time {
+    (end.max(now) + QUARANTINE_DURATION).min(now + MAX_QUARANTINE_DURATION)
+}
 
 pub(crate) struct Connection<R> {
     pub role: R,

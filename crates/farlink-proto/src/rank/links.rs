@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::RankEngine;
 use super::lifecycle::Phase;
 use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT};
-use crate::connection::QUARANTINE_DURATION;
+use crate::connection::extend_quarantine;
 use crate::defect::Defect;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{RankMessage, RelayMessage, Status, encode_hop_message};
@@ -60,7 +60,7 @@ impl RankEngine {
         };
         if let Err(error) = result {
             self.shared.statistics.corrupt_frames += 1;
-            self.links[role.link].quarantine_end = now + QUARANTINE_DURATION;
+            self.links[role.link].quarantine_end = extend_quarantine(now, self.links[role.link].quarantine_end);
             // A routed frame is resent by its originator. The grant protocol has no resend, so it starts anew.
             if !frame.is_routed {
                 self.close_connection(now, role, connection, error.into());

@@ -131,7 +131,9 @@ impl Pair {
             transfer.notices = notices.split_off(notices.len().saturating_sub(MAX_NOTICE_COUNT));
             batch = self.outbound.take_envelopes(shared, CONTROL_FRAME_LENGTH);
         }
-        departure.route.is_redundant = batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
+        // After repeated timeouts only one frame is in flight, so copies of it are cheap.
+        departure.route.is_redundant =
+            self.flight.get_failure_count(Lane::Control) >= 2 || batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
         self.build_frame(shared, departure, transfer, batch)
     }
 

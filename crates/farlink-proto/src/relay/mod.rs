@@ -29,7 +29,7 @@ use self::drain::Drain;
 use self::membership::Membership;
 use self::peer::Peer;
 use self::site_link::SiteLink;
-use crate::connection::{ConnectionTable, HANDSHAKE_TIMEOUT, QUARANTINE_DURATION};
+use crate::connection::{ConnectionTable, HANDSHAKE_TIMEOUT, extend_quarantine};
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
 
 /// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
@@ -284,7 +284,8 @@ impl Engine for RelayEngine {
             if let Err(error) = result {
                 self.statistics.corrupt_frames += 1;
                 if let Some(Role::Peer { relay, .. }) = self.get_role(connection) {
-                    self.peers[relay].quarantine_end = Some(now + QUARANTINE_DURATION);
+                    let end = &mut self.peers[relay].quarantine_end;
+                    *end = Some(extend_quarantine(now, end.unwrap_or(now)));
                 }
                 // A routed frame is resent by its originator. The state of a hop has no resend, so it starts anew.
                 if !is_routed {
