@@ -26,13 +26,15 @@ pub(super) struct Evidence {
     /// Indexed by site.
     link_times: Vec<Time>,
     relay_time: Time,
+    /// When this rank last resumed. It has missed the reports of the time before.
+    pub pause_end: Time,
 }
 
 impl Evidence {
     pub fn new(now: Time, job: &Job) -> Self {
         let start = now + COMMIT_ALLOWANCE;
         let rank_times = RangeMap::from_iter([(0..job.get_world_size(), start)]);
-        Self { rank_times, link_times: vec![start; job.sites.len()], relay_time: start }
+        Self { rank_times, link_times: vec![start; job.sites.len()], relay_time: start, pause_end: Time(0) }
     }
 
     pub fn record_status(&mut self, send_time: Time, status: &Status) {
@@ -100,9 +102,15 @@ impl Evidence {
             let cause = Cause::Isolated { rank, site: own_site.name.clone(), timeout, detail: describe_relay_errors() };
             return Ok(Verdict { first: rank.into(), second: world, cause });
         }
+        // The silence may be partly this rank's own pause, which is no outage for any other rank.
+        let narrow_scope = |ranks: RankSet| if time < self.pause_end { rank.into() } else { ranks };
         if index != own_index && is_attributable(self.link_times[index]) {
             let cause = Cause::LinkDown { sites: [own_site.name.clone(), site.name.clone()], timeout };
-            return Ok(Verdict { first: own_site.ranks.clone().into(), second: site.ranks.clone().into(), cause });
+            return Ok(Verdict {
+                first: narrow_scope(own_site.ranks.clone().into()),
+                second: site.ranks.clone().into(),
+                cause,
+            });
         }
         let mut silent = RankSet::default();
         for (range, _) in self.rank_times.iter().filter(|(_, heard_time)| **heard_time <= time) {
@@ -110,7 +118,7 @@ impl Evidence {
         }
         let silent = silent.intersect_with(&monitored).intersect_with(&site.ranks.clone().into());
         // Only their own site can tell silent ranks from a failure on the way.
-        let second = if index == own_index { world } else { own_site.ranks.clone().into() };
+        let second = narrow_scope(if index == own_index { world } else { own_site.ranks.clone().into() });
         Ok(Verdict {
             first: silent.clone(),
             second,

@@ -270,6 +270,7 @@ impl RankEngine {
     pub(super) fn handle_own_pause(&mut self, now: Time) {
         if let Some(run) = &mut self.run {
             run.recovery_end = now + RECOVERY_PERIOD;
+            run.evidence.pause_end = now;
         }
         if let Phase::Joining(joining) = &mut self.phase {
             joining.conflict_since = None;
