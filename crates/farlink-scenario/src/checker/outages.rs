@@ -182,10 +182,17 @@ fn derive_rank_faults(
         joins.clone().any(|join| join.has_succeeded() && kill.end.is_some_and(|restart| restart <= join.begin))
     };
     let failed_join = last_join.filter(|join| join.get_cause().is_some()).map(|join| join.get_end());
+    // A restart during the join can leave the sites in different runs. The ranks that then never join are unreachable.
+    let is_rank_kill =
+        |record: &&FaultRecord| matches!(&record.fault, Fault::Kill(target) if target.get_relay().is_none());
+    let broken_join =
+        history.faults.iter().find(is_rank_kill).filter(|_| !last_join.is_some_and(|join| join.has_succeeded()));
+    let obstacles =
+        Intervals::merge(all_outages.iter_ranges().chain(broken_join.map(|kill| kill.begin..NEVER)), Duration::ZERO);
     let join_end = last_join.map_or(NEVER, |join| join.get_end());
     RankFaults {
         site,
-        join_outages: all_outages.intersect_with(&Intervals::merge([Duration::ZERO..join_end], Duration::ZERO)),
+        join_outages: obstacles.intersect_with(&Intervals::merge([Duration::ZERO..join_end], Duration::ZERO)),
         pauses: Intervals::merge(pauses.map(get_interval), Duration::ZERO),
         death: kills.clone().filter(|kill| !was_replaced(kill)).map(|kill| kill.begin).chain(failed_join).min(),
         first_kill: kills.map(|kill| kill.begin).min(),
