@@ -89,7 +89,7 @@ impl RelayLink {
         let is_suspected = self.unanswered_since.is_some_and(|since| now - since > SUSPICION_TIMEOUT);
         let is_preferred = routes.preferred.contains(destination);
         (is_preferred || routes.reachable.contains(destination))
-            .then_some(2 * u8::from(is_suspected) + u8::from(!is_preferred || now < self.quarantine_end))
+            .then_some(4 * u8::from(is_suspected) + 2 * u8::from(now < self.quarantine_end) + u8::from(!is_preferred))
     }
 
     /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.

@@ -53,7 +53,7 @@ impl RankEngine {
     fn rate_route(&self, now: Time, link: usize, lane: Lane, peer: u32) -> Option<u8> {
         let is_failing = lane == Lane::Bulk
             && self.pairs.get(&peer).is_some_and(|pair| pair.flight.find_failing_link() == Some(link));
-        Some(self.links[link].rate_route(now, self.get_run_id(), lane, peer)? | u8::from(is_failing))
+        Some(self.links[link].rate_route(now, self.get_run_id(), lane, peer)? | (2 * u8::from(is_failing)))
     }
 
     fn find_best_rating(&self, now: Time, lane: Lane, peer: u32) -> Option<u8> {

@@ -148,9 +148,10 @@ impl Peer {
         (!self.controls.is_empty()).then_some(2 * u8::from(!self.is_live()) + u8::from(self.is_draining()))
     }
 
-    /// Like `rate_peer`, but a path that corrupts frames or may drop large packets rates like a draining peer.
+    /// Like `rate_peer`, but a path that corrupts frames or may drop large packets rates below a draining peer.
     pub fn rate_path(&self) -> Option<u8> {
-        Some(self.rate_peer()? | u8::from(self.quarantine_end.is_some() || self.needs_probe))
+        let is_faulty = self.quarantine_end.is_some() || self.needs_probe;
+        self.rate_peer().map(|_| 4 * u8::from(!self.is_live()) + 2 * u8::from(is_faulty) + u8::from(self.is_draining()))
     }
 
     pub fn rate_route(&self, destination: u32) -> Option<u8> {
