@@ -53,7 +53,7 @@ pub(super) struct Run {
     pub id: u64,
     pub evidence: Evidence,
     /// No verdict is made before this time.
-    pub recovery_end: Time,
+    recovery_end: Time,
 }
 
 impl RankEngine {
@@ -276,6 +276,11 @@ impl RankEngine {
             joining.conflict_since = None;
         }
         self.links.iter_mut().for_each(|link| link.unanswered_since = None);
+    }
+
+    /// Returns whether this rank has just resumed from a pause.
+    pub(super) fn is_recovering(&self, now: Time) -> bool {
+        self.run.as_ref().is_some_and(|run| now < run.recovery_end)
     }
 
     /// Returns whether this rank may make a verdict. A confirmed rank needs nothing more from any other.

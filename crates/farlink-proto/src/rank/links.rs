@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::RankEngine;
 use super::lifecycle::Phase;
-use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT};
+use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT, RESUMED_ANSWER_TIMEOUT};
 use crate::connection::extend_quarantine;
 use crate::defect::Defect;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
@@ -69,12 +69,11 @@ impl RankEngine {
     }
 
     fn handle_status(&mut self, now: Time, index: usize, status: Box<Status>) {
-        let run_id = self.get_run_id();
+        let (run_id, was_paused) = (self.get_run_id(), self.is_recovering(now));
         let link = &mut self.links[index];
         link.clock.observe_timestamp(now, &status.timestamp);
         link.unanswered_since = None;
         let bulk = link.get_connection(Lane::Bulk);
-        let was_paused = self.run.as_ref().is_some_and(|run| now < run.recovery_end);
         let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts, was_paused);
         let previous = link.status.replace(status);
         let status = link.status.as_ref().expect("the status was just stored");
@@ -200,10 +199,11 @@ impl RankEngine {
         if self.links.iter().any(is_due) {
             self.send_heartbeats(now);
         }
+        let answer_timeout = if self.is_recovering(now) { RESUMED_ANSWER_TIMEOUT } else { REPLACEMENT_TIMEOUT };
         for index in 0..self.links.len() {
             let link = &self.links[index];
             if let Some(connection) = link.get_connection(Lane::Control) {
-                if link.unanswered_since.is_some_and(|since| now - since >= REPLACEMENT_TIMEOUT) {
+                if link.unanswered_since.is_some_and(|since| now - since >= answer_timeout) {
                     let role = LinkRole { link: index, lane: Lane::Control };
                     self.close_connection(now, role, connection, ConnectError::Timeout);
                 } else {

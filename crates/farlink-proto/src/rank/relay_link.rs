@@ -16,6 +16,8 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
 pub(super) const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Applies to the bulk connection just after a pause. If the whole node was paused, the relay's TCP has backed off.
 const RESUMED_STALL_TIMEOUT: Duration = Duration::from_millis(300);
+/// The same for the control connection, which leaves time to reconnect before the rank may make a verdict again.
+pub(super) const RESUMED_ANSWER_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy)]
 pub(super) struct LinkRole {
