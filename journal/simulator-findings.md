@@ -23,6 +23,10 @@ seeds 1632, 2164 and 21194 were measured together, each on its own scenario.
 | 2164, 16208 | Verdict just after a short cut | A timeout long before, whose content the other lane had delivered, dated the outage | An idle lane forgets its timeouts |
 | 21194, 10047 | Link verdict after an outage just under the timeout, at 100 ms round trip | Dialing the streams again takes several round trips more than reports about ranks do | 0.4 s more of the slack for link evidence: 34/100 to 0 |
 | 26426 | Verdict after a node pause just under the timeout | The relay's TCP had backed off, and stall detection took 2.5 s | 0.3 s instead of 1.5 s just after a pause: 13/100 to 5/100 |
+| 84684 | The same, made by the resumed rank itself | Its control connection waited out the backoff for the whole recovery period | Replace it after 0.9 s just after a pause: 33/100 to 0 |
+| 64177 | A rank that was never paused lost its peer | Another rank's long pause and the peer's short one added up, and the verdict covered the whole site | A resumed rank's verdict covers only itself: 27/100 to 0 |
+| 39631, 52716, 8200 | Verdict while several relays corrupt frames | The quarantine expired between sparse resends, and a large control frame took one path | Repeated corruption extends it, and failing control frames are copied: 15/300 to 2/300 |
+| 81100 | Verdict with a corrupting relay while all relays drain | Both had the same rating | A draining relay rates higher: 10/100 to 0 |
 | 563, 826, 1577, 580 and others | Verdicts on links of 2 to 10 Mbps | Congestion collapse; see below | |
 
 ## Slow links
@@ -69,6 +73,7 @@ promise is checked on them.
 | 15253 | A slow transfer that only resent was cut off as a hang |
 | 48576 | A rank that was restarted twice counted as dead from the first kill |
 | 28706 | Alternating pauses of two relays counted as one certain cut, but the kernel of a paused process accepts bytes, so they did cross |
+| 72375, 81399 | A restart during the join can leave the sites in different runs; the ranks that never join are then unreachable |
 | 9658 | Outages 0.8 s apart counted as separate, although restarted relays need longer to carry data. The gap went from 0.5 s to 1 s plus six round trips, which also loosened the checker |
 
 ## The cost of a seed
