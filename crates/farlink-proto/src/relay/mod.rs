@@ -34,7 +34,7 @@ use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane
 
 /// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
-const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(8);
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(3);
 /// Events beyond this count are discarded, in case the owner does not read them.
 const MAX_EVENT_COUNT: usize = 1024;
 

@@ -25,7 +25,9 @@ const EMPTY_QUEUE_LENGTH: f64 = 64e3;
 const DRAIN_ROUND_COUNT: f64 = 1.5;
 const MIN_DRAIN_FACTOR: f64 = 0.3;
 /// The base rate after a standing queue, as a fraction of the delivery rate.
-const UTILIZATION: f64 = 0.997;
+const UTILIZATION: f64 = 0.99;
+/// Below this rate, a round has too few chunks to measure the delivery rate within a few percent.
+const MIN_PRECISE_RATE: f64 = 1e7;
 /// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
 /// `CAUTIOUS_STEP`, and then by doubling.
 const INITIAL_STEP: f64 = 0.002;
@@ -240,13 +242,19 @@ impl RateController {
                 *queued_round_count = 0;
                 let equal_share = site_rate / self.serving_count as f64;
                 let has_room = !has_queue && (self.step <= CAUTIOUS_STEP || self.drain_factor == 1.0);
-                if has_room && round.is_paced && own_rate.max(equal_share) > 0.8 * self.base_rate {
+                if has_room && round.is_paced && own_rate.max(equal_share) > self.get_delivery_threshold() {
                     // A relay far below an equal share catches up, and the resulting queue slows the others.
                     self.plateau = self.plateau.max(equal_share / 2.0);
                     self.raise_rate(site_rate);
                 }
             }
         }
+    }
+
+    /// Returns the delivery rate that justifies an increase. Once the capacity is known, a rate far above the delivery
+    /// rate would only turn each scheduling delay into a burst.
+    fn get_delivery_threshold(&self) -> f64 {
+        self.base_rate * if self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE { 0.96 } else { 0.8 }
     }
 
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.

@@ -35,7 +35,7 @@ const STREAM_RATE: f64 = 1e6;
 const MAX_OVERFLOW_BACKLOG: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Heartbeats are this far apart in bytes of the link's capacity, within the following limits.
-const HEARTBEAT_SPACING: f64 = 4e5;
+const HEARTBEAT_SPACING: f64 = 1e5;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
