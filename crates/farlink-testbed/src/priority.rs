@@ -3,7 +3,7 @@
 //! emulator's lateness counter shows whether that mattered.
 #![allow(unsafe_code)]
 
-const RELAY_NICE_VALUE: i32 = -15;
+const RELAY_NICE_VALUE: i32 = -5;
 
 /// Lets the calling thread preempt every rank and relay, as a physical link never waits for a core. Threads and
 /// processes that it starts do not inherit this.
@@ -16,7 +16,7 @@ pub fn request_link_priority() {
     }
 }
 
-/// Gives the calling thread, and what it starts, the weight of about 30 ranks, as a relay has its own gateway.
+/// Gives the calling thread, and what it starts, the weight of three ranks, as a relay has its own gateway.
 pub fn request_relay_priority() {
     let _ = rustix::process::setpriority_process(None, RELAY_NICE_VALUE);
 }
