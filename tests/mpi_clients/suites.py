@@ -35,7 +35,7 @@ QUICK_MODULES = (
 )
 # Some ranks wait for a connection whose other end, on MPI_COMM_WORLD, is refused.
 DYNAMIC_PROCESS_MODULES = ("test_dynproc", "test_spawn")
-REFUSAL = re.compile(r"(MPIX?_\w+)(?: failed)?: (?:sessions are )?not supported")
+REFUSAL = re.compile(r"(MPIX?_\w+)(?: failed)?: not supported")
 
 
 @dataclass

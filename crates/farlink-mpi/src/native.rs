@@ -132,7 +132,6 @@ declare_functions! {
     pub fn duplicate_comm = Comm_dup(comm: Comm) -> (duplicate: Comm);
     pub fn create_comm = Comm_create_group(comm: Comm, group: GroupHandle, tag: i32) -> (created: Comm);
     pub fn create_intercomm = Intercomm_create(local: Comm, leader: i32, peer: Comm, remote_leader: i32, tag: i32) -> (created: Comm);
-    pub fn split_comm_by_type = Comm_split_type(comm: Comm, kind: i32, key: i32, info: Info) -> (part: Comm);
     pub fn free_comm = Comm_free(comm: &mut Variable<Comm>);
     pub fn broadcast = Bcast(buffer: Address, count: i32, datatype: Datatype, root: i32, comm: Comm);
 

@@ -212,10 +212,14 @@ pub fn finalize(call: &Call) -> Result<()> {
     call.forward().and_then(|()| check_code(FINALIZE_CODE.load(Ordering::Relaxed)))
 }
 
-pub fn refuse_session(call: &Call, _info: Address, _handler: Address, _session: Address) -> Result<()> {
-    if is_launched() {
-        Err(Error::new(ErrorClass::Unsupported, "sessions are not supported across sites; use MPI_Init"))
-    } else {
-        call.forward()
+/// Serves the functions that describe a process set. The native library knows only this site's part of any but one.
+pub fn check_process_set(call: &Call, _session: Address, name: Slot<u8>, _output: Address) -> Result<()> {
+    let is_self = b"mpi://SELF\0"
+        .iter()
+        .enumerate()
+        .all(|(index, byte)| name.read_at(index).is_ok_and(|found| found.eq_ignore_ascii_case(byte)));
+    if is_self || !is_launched() {
+        return call.forward();
     }
+    Err(Error::new(ErrorClass::Unsupported, "not supported across sites for a process set other than mpi://SELF"))
 }

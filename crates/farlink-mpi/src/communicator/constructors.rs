@@ -185,25 +185,27 @@ pub fn split_by_color(_call: &Call, parent: Spanning, color: i32, key: i32, outp
     output.write(split(&parent, color, key)?)
 }
 
-/// Every split type stays within a site, so the native result is that of an intracommunicator.
+/// A hardware resource lies within a site, so the native result is that of an intracommunicator.
 pub fn split_by_type(
-    _call: &Call,
+    call: &Call,
     parent: Spanning,
     kind: i32,
     key: i32,
-    info: Info,
+    _info: Info,
     output: Slot<Comm>,
 ) -> Result<()> {
+    // MPICH's later types select by file system, network or process set, which may include other sites.
+    const MPICH_HARDWARE_UNGUIDED: i32 = 3;
     collective::wait_for_members(&parent)?;
-    // MPICH's split by file system calls the exported functions, so it must not see a handle that spans sites.
-    let site_part = create_native_comm(parent.all_members.get_site_members(get_session().site), parent.context)?;
-    error_handler::inherit_handler(parent.handle, site_part)?;
-    let result = native::split_comm_by_type(site_part, kind, key, info);
-    native::free_comm(&mut Variable::new(site_part))?;
-    let (mut color, handle) = (get_abi().undefined, result?);
-    if parent.remote_group.is_none() {
-        return output.write(handle);
+    if !get_abi().is_open_mpi && kind > MPICH_HARDWARE_UNGUIDED {
+        let cause = format!("not supported with split_type {kind} on a communicator that spans sites");
+        return Err(Error::new(ErrorClass::Unsupported, cause));
     }
+    call.forward()?;
+    if parent.remote_group.is_none() {
+        return Ok(());
+    }
+    let (mut color, handle) = (get_abi().undefined, output.read()?);
     if handle != get_abi().comm_null {
         color = super::find_groups(&AnyCommunicator { handle, spanning: None })?
             .map_or(color, |(group, _)| group.get_members()[0] as i32);
