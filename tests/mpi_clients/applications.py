@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import gzip
+import itertools
+import os
 import re
 import shutil
 import statistics
+from dataclasses import replace
 from pathlib import Path
 
 from launch import SITES, Launcher, Outcome, require, run_tool
@@ -15,6 +18,7 @@ OASIS_OUTPUTS = {"ocean": "FRECVOCN_model1_03.nc", "atmosphere": "FRECVATM_model
 OASIS_WEIGHTS = "rmp_lmdz_to_torc_BILINEAR.nc"
 # The tutorial is lengthened by this factor, so that a relay can die in mid-run.
 OASIS_LENGTH_FACTOR = 100
+NO_YIELD = {"OMPI_MCA_mpi_yield_when_idle": "0"}
 RELAY_KILL = "[[fault]]\naction = 'kill'\nrelay = 'ocean-1'\nat = '8s'\n"
 
 
@@ -144,24 +148,30 @@ def measure_netpipe(launcher: Launcher, directory: Path) -> str:
     for name, flags in (("world.so", []), ("local.so", ["-DSITE_LOCAL"])):
         run_tool([f"mpicc.{launcher.implementation}", "-O2", "-shared", "-fPIC", *flags, "-o", name, shim], run)
     executable = {"openmpi": "NPopenmpi", "mpich": "NPmpich2"}[launcher.implementation]
-    sizes = (8, 1024, 65536, 1048576)
-    lines = []
-    for library in ("world.so", "local.so"):
-        times: dict[tuple[bool, int], list[float]] = {}
-        script = f'LD_PRELOAD="$PWD/{library} $LD_PRELOAD" exec {executable} -p 0 -n 3000 -u {sizes[-1]} -o times'
-        for is_native in (True, False) * 5:
-            if is_native:
-                require_success(launcher.run_natively([(3, ["sh", "-c", script])], run, 600))
+    launcher = replace(launcher, environment=NO_YIELD)
+    processor = f"$(({max(os.sched_getaffinity(0))} - ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} % 2))"
+    summary = "one-way time in ns, median (range) of 5 alternating runs"
+    for library, (size, repeat_count) in itertools.product(("world", "local"), ((8, 100_000), (1 << 20, 500))):
+        netpipe = f"{executable} -p 0 -n {repeat_count} -l {size} -u {size} -o times"
+        program = ["sh", "-c", f'LD_PRELOAD="$PWD/{library}.so $LD_PRELOAD" exec taskset -c {processor} {netpipe}']
+        times: dict[str, list[float]] = {"native": [], "Farlink": []}
+        for name in list(times) * 5:
+            if name == "native":
+                require_success(launcher.run_natively([(3, program)], run, 600))
             else:
-                require_success(launcher.run_across_sites((2, 1), ["sh", "-c", script], run, 600))
-            for size, megabits, _ in map(str.split, (run / "times").read_text().splitlines()):
-                times.setdefault((is_native, int(size)), []).append(int(size) * 8e9 / 2**20 / float(megabits))
-        for size in sizes:
-            native, farlink = (
-                f"{statistics.median(values):.0f} ({min(values):.0f}-{max(values):.0f})"
-                for values in (times[True, size], times[False, size])
-            )
-            lines.append(
-                f"\n  {library.removesuffix('.so'):5} {size:7} bytes: native {native} ns, Farlink {farlink} ns"
-            )
-    return "one-way time, median (range) of 5 alternating runs" + "".join(lines)
+                require_success(launcher.run_across_sites((2, 1), program, run, 600))
+            mebibits_per_second = float((run / "times").read_text().split()[1])
+            times[name].append(size * 8e9 / 2**20 / mebibits_per_second)
+        summary += f"\n  {library}, {size} bytes:"
+        for name, values in times.items():
+            summary += f" {name} {statistics.median(values):.0f} ({min(values):.0f}-{max(values):.0f})"
+    return summary
+
+
+def measure_overhead(launcher: Launcher, directory: Path) -> str:
+    run = create_directory(directory / "overhead")
+    source = Path(__file__).resolve().with_name("overhead.c")
+    run_tool([f"mpicc.{launcher.implementation}", "-O2", "-o", "overhead", source], run)
+    launcher = replace(launcher, environment=NO_YIELD)
+    outputs = [require_success(launcher.run_across_sites((2, 1), ["./overhead"], run, 600)).output for _ in range(3)]
+    return "one-way time in ns of 3 runs\n  " + "\n  ".join(sorted(re.findall("median: (.*)", "".join(outputs))))

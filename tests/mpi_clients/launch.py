@@ -15,7 +15,7 @@ from typing import Any
 
 SITES = ("ocean", "atmosphere")
 LAUNCHERS = {
-    "openmpi": "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1",
+    "openmpi": "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none",
     "mpich": "mpirun.mpich",
 }
 
@@ -56,7 +56,7 @@ class Launcher:
             process = subprocess.Popen(
                 command,
                 cwd=directory,
-                env={**os.environ, **self.environment},
+                env={**os.environ, "OMPI_MCA_mpi_yield_when_idle": "1", **self.environment},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=errors,

@@ -13,9 +13,9 @@ import suites
 from launch import LAUNCHERS, CheckError, Launcher, run_tool
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-CLIENTS = ("oasis", "yac", "hpcc", "lammps", "mpich-suite", "mpi4py", "netpipe")
+CLIENTS = ("oasis", "yac", "hpcc", "lammps", "mpich-suite", "mpi4py", "netpipe", "overhead")
 # Debian and PyPI build the other clients for Open MPI only.
-MPICH_CLIENTS = ("mpich-suite", "mpi4py", "netpipe")
+MPICH_CLIENTS = ("mpich-suite", "mpi4py", "netpipe", "overhead")
 
 
 def install_python(directory: Path) -> Path:
@@ -35,6 +35,7 @@ def check_client(client: str, launcher: Launcher, directory: Path, options: suit
         "mpich-suite": lambda: suites.check_mpich_suite(launcher, directory, options),
         "mpi4py": lambda: suites.check_mpi4py(launcher, directory, install_python(directory), options),
         "netpipe": lambda: applications.measure_netpipe(launcher, directory),
+        "overhead": lambda: applications.measure_overhead(launcher, directory),
     }
     return checks[client]()
 

@@ -2,12 +2,13 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use crate::abi::{
     Address, Comm, ErrorClass, GroupHandle, MAX_ARGUMENT_COUNT, Request, Slot, Status, Symbol, Value, get_abi,
 };
-use crate::communicator::{Communicator, find_communicator};
+use crate::communicator::{Communicator, find_cached_communicator};
 use crate::error::{Error, Result, check_code, check_count};
 use crate::{error_handler, group, request};
 
@@ -139,12 +140,12 @@ pub type Spanning = Arc<Communicator>;
 /// A communicator of either kind.
 pub struct AnyCommunicator {
     pub handle: Comm,
-    pub spanning: Option<Spanning>,
+    pub spanning: Option<Rc<Spanning>>,
 }
 
 impl From<Spanning> for AnyCommunicator {
     fn from(communicator: Spanning) -> Self {
-        Self { handle: communicator.handle, spanning: Some(communicator) }
+        Self { handle: communicator.handle, spanning: Some(Rc::new(communicator)) }
     }
 }
 
@@ -208,13 +209,13 @@ define_arguments! {
     Count = |word, call| Count(if call.is_large { word as i64 } else { (word as i32).into() });
     Counts<'a> = |word, call| if call.is_large { Counts::Large(Slot::new(word)) } else { Counts::Small(Slot::new(word)) };
     Statuses<'a> = |word, _| Statuses((word != get_abi().status_ignore).then(|| Slot::new(word)));
-    Spanning = |word, call| AnyCommunicator::decode(word, call)?.spanning?;
+    Spanning = |word, call| Rc::unwrap_or_clone(AnyCommunicator::decode(word, call)?.spanning?);
     AnyCommunicator = |word, call| {
         let handle = Comm::decode(word, call)?;
         if call.error_target.get().is_none() && handle != get_abi().comm_null {
             call.set_error_target(handle);
         }
-        AnyCommunicator { handle, spanning: find_communicator(handle) }
+        AnyCommunicator { handle, spanning: find_cached_communicator(handle) }
     };
 }
 

@@ -214,12 +214,14 @@ pub fn finalize(call: &Call) -> Result<()> {
 
 /// Serves the functions that describe a process set. The native library knows only this site's part of any but one.
 pub fn check_process_set(call: &Call, _session: Address, name: Slot<u8>, _output: Address) -> Result<()> {
+    // The native call checks the name.
+    call.forward()?;
     let is_self = b"mpi://SELF\0"
         .iter()
         .enumerate()
         .all(|(index, byte)| name.read_at(index).is_ok_and(|found| found.eq_ignore_ascii_case(byte)));
     if is_self || !is_launched() {
-        return call.forward();
+        return Ok(());
     }
     Err(Error::new(ErrorClass::Unsupported, "not supported across sites for a process set other than mpi://SELF"))
 }

@@ -3,23 +3,22 @@
 pub mod attribute;
 pub mod constructors;
 pub mod intercommunicator;
+mod registry;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use farlink_collective::Group;
 use farlink_proto::RankSet;
+pub use registry::{find_cached_communicator, find_communicator};
 
 use crate::abi::{Comm, ErrorClass, GroupHandle, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::collective;
 use crate::error::{Error, Result};
 use crate::group::{self, Similarity};
-use crate::handle_table::HandleTable;
 use crate::native;
 use crate::session::get_session;
-
-static COMMUNICATORS: HandleTable<Comm, Spanning> = HandleTable::new();
 
 /// A communicator with members at more than one site.
 pub struct Communicator {
@@ -101,7 +100,7 @@ impl Communicator {
     /// Makes the program's calls with the handle reach this communicator.
     pub fn register(self) -> Spanning {
         let communicator = Arc::new(self);
-        COMMUNICATORS.insert(communicator.handle, communicator.clone());
+        registry::insert_communicator(communicator.clone());
         communicator
     }
 
@@ -143,20 +142,6 @@ impl Communicator {
     fn get_remote_group(&self) -> Result<&Group> {
         self.remote_group.as_ref().ok_or_else(|| Error::new(ErrorClass::Comm, "comm is not an intercommunicator"))
     }
-}
-
-#[inline]
-pub fn find_communicator(handle: Comm) -> Option<Spanning> {
-    // During a free, the handle is valid in that thread's attribute callbacks. Other threads may see it reused.
-    COMMUNICATORS.find(handle).filter(|found| {
-        let id = found.freeing_thread.load(Ordering::Relaxed);
-        id == 0 || id == get_thread_id()
-    })
-}
-
-fn get_thread_id() -> usize {
-    thread_local!(static MARKER: u8 = const { 0 });
-    MARKER.with(|marker| std::ptr::from_ref(marker) as usize)
 }
 
 /// Returns the group and the remote group of any communicator, or `None` if it has a member outside the job.
@@ -206,7 +191,7 @@ pub fn compare_communicators(
 ) -> Result<()> {
     // The native call checks the handles.
     call.forward()?;
-    let similarity = match (first.spanning, second.spanning) {
+    let similarity = match (&first.spanning, &second.spanning) {
         (None, None) => return Ok(()),
         _ if first.handle == second.handle => Similarity::Identical,
         (Some(first), Some(second)) if first.remote_group.is_some() == second.remote_group.is_some() => {
@@ -220,12 +205,5 @@ pub fn compare_communicators(
 
 pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
     let Some(communicator) = find_communicator(handle.read()?) else { return call.forward() };
-    communicator.freeing_thread.store(get_thread_id(), Ordering::Relaxed);
-    call.forward().inspect_err(|_| communicator.freeing_thread.store(0, Ordering::Relaxed))?;
-    COMMUNICATORS.update(|entries| {
-        if entries.get(&communicator.handle).is_some_and(|entry| Arc::ptr_eq(entry, &communicator)) {
-            entries.remove(&communicator.handle);
-        }
-    });
-    Ok(())
+    registry::remove_communicator(&communicator, || call.forward())
 }

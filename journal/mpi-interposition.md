@@ -1,0 +1,56 @@
+# Interposing on the site's own MPI
+
+## Problem
+
+The models are Fortran and C programs that will not be recompiled, and must keep their site's interconnect. They see
+`MPI_COMM_WORLD`, so some layer has to make two native jobs look like one. A mistake in that layer is usually silent: a
+call that is forwarded unchanged acts on one site and returns success.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| The handle of a spanning communicator | The native communicator of its local members | Handles of our own: attributes, names, hints, error handlers and Fortran conversion would all need reimplementing |
+| Two ABIs | One library; every argument is a machine word, decoded by the handler's parameter type | One build for each MPI: it needs their headers at build time, and `farlink exec` cannot know which one a program loads |
+| Coverage | One table generates the exports, and a test compares it with both headers | Hand-written exports, where an omission is invisible |
+| Datatypes | Decoded from `MPI_Type_get_contents` on first wide-area use, into a tree that copies any packed range | Native `MPI_Pack`: it copies the whole message first, and the progress thread may not call it. Decoding in `MPI_Type_commit` would charge programs for types that never cross |
+| Requests | Local ones stay native; ours use a generalized request only as a handle | Letting the native Wait complete them: that needs `MPI_THREAD_MULTIPLE` for the progress thread |
+| Mixed byte orders | Big-endian ranks convert to little-endian themselves | Conversion in the relay, as the Rust API has it. A receiver cannot tell whether `MPI_PACKED` data was converted, so a packed send to a typed receive, or the reverse, gave no correct rule |
+
+The rejected options were ruled out by reasoning, not built.
+
+## What went wrong
+
+Each of these passed the tests written with the code, and was found by outside software or by reading library source.
+
+- **Exporting a function is a promise that it exists.** mpi4py references `MPI_Send_c` and other recent functions weakly
+  and calls them if they resolve. Open MPI 4.1 lacks them, but the preloaded library defines them. Emulating them would
+  need the length of every count array; an IFUNC resolver can run before this library is relocated. Instead the
+  library clears those references in the loaded objects' relocation tables, which restores what the program would have seen.
+- **"Nested calls need no guard" was half right.** A thread-local depth that forwards nested calls would break attribute
+  callbacks, which must communicate across sites (mpi4py and yaxt free communicators in them). Without it, MPI-IO works,
+  because it only ever sees site-local communicators. But Open MPI's `MPI_Sendrecv_replace` calls `PMPI_Sendrecv` when
+  a peer is `MPI_PROC_NULL`, which translated the ranks twice. That function is now never forwarded with a spanning
+  handle. `objdump -R` on the native library lists the candidates.
+- **A hang in MPICH's `cmsplit_type` test was first blamed on the same nesting.** A private communicator did not cure
+  it. The cause was that the split by file system compares its hints within one site only. It is now refused by name.
+- **Open MPI's Fortran `MPI_ALLTOALLW` reads the size from the native communicator object**, and so converts too few
+  datatype handles. It and `MPI_IALLTOALLW` are the only Fortran functions that the library replaces.
+- **`MPI_Comm_create_group` on a private parent deadlocked** against an `MPI_Comm_idup` that half the ranks had started:
+  Open MPI serializes creations by parent. It now uses the program's own parent.
+- **MPICH 4.0.2** crashes in `MPI_Comm_create_group` unless the parent's group has been requested, and in `MPI_Mrecv` on
+  a one-process communicator. It ignores `MPI_Add_error_string` for predefined classes. Its launcher dropped the line
+  that explains an abort unless the rank waited before exiting.
+- **A finalized peer is not an error.** The engine fails a receive that can no longer match, but an MPI program may test
+  or cancel such a receive, and a wildcard may still match locally. It now fails only a wait that nothing else can end.
+
+## Open
+
+A wide-area match of a wildcard receive is tentative until a program thread cancels the native half. A thread that is
+blocked in a site-local collective cannot, so a synchronous send to it waits. Blocking point-to-point calls are turned
+into polling while a wildcard is posted; collectives cannot be, because blocking and non-blocking ones do not match.
+A helper thread would need `MPI_THREAD_MULTIPLE`.
+
+## Overhead
+
+OVERHEAD
