@@ -21,14 +21,12 @@ The rejected options were ruled out by reasoning, not built.
 
 ## What went wrong
 
-Each of these passed the tests written with the code, and was found by outside software or by reading library source.
-
 - **Exporting a function is a promise that it exists.** mpi4py references `MPI_Send_c` and other recent functions weakly
   and calls them if they resolve. Open MPI 4.1 lacks them, but the preloaded library defines them. Emulating them would
   need the length of every count array; an IFUNC resolver can run before this library is relocated. Instead the
   library clears those references in the loaded objects' relocation tables, which restores what the program would have seen.
 - **"Nested calls need no guard" was half right.** A thread-local depth that forwards nested calls would break attribute
-  callbacks, which must communicate across sites (mpi4py and yaxt free communicators in them). Without it, MPI-IO works,
+  callbacks, which must communicate across sites (libraries free their private communicators in them). Without it, MPI-IO works,
   because it only ever sees site-local communicators. But Open MPI's `MPI_Sendrecv_replace` calls `PMPI_Sendrecv` when
   a peer is `MPI_PROC_NULL`, which translated the ranks twice. That function is now never forwarded with a spanning
   handle. `objdump -R` on the native library lists the candidates.
@@ -53,4 +51,17 @@ A helper thread would need `MPI_THREAD_MULTIPLE`.
 
 ## Overhead
 
-OVERHEAD
+The target is 50 ns or 5% for a site-local message. NetPIPE could not resolve that on the shared 32-core AMD EPYC
+virtual machine (load average about 120): the native 8-byte time alone ranged from 442 to 2,417 ns between runs. So
+`tests/mpi_clients/overhead.c` alternates direct and interposed calls every millisecond in the same two processes.
+
+| Version, each adding to the one before | Added one-way time, 12 medians over both MPIs and both kinds of communicator |
+| --- | --- |
+| Hash table under a mutex, and an `Arc` clone | 56 to 114 ns |
+| A cache in each thread, with `Rc` | 37 to 54 ns |
+| Arguments forwarded word by word, not by block copy; routing inlined | 18 to 52 ns, median 35 |
+
+The estimate for the first version had been 25 ns, from the cost of four uncontended atomic instructions. The likely
+reason for the rest, not confirmed with counters, is that each waits for the native library's stores to a cache line
+that the other rank holds. A non-blocking local receive whose rank differs from its native rank still takes a mutex, to
+record the source for its status; that path has not been timed.

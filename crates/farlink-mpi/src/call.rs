@@ -72,10 +72,11 @@ impl<'a> Call<'a> {
     /// Calls the native function with other values for the rank arguments at `indexes`.
     #[inline(always)]
     pub fn forward_with_ranks<const N: usize>(&self, indexes: [usize; N], ranks: [i32; N]) -> Result<()> {
-        let mut words = [0; MAX_ARGUMENT_COUNT];
-        words[..self.words.len()].copy_from_slice(self.words);
+        // No block copy: a wide load of narrow stores would wait for all of the processor's pending stores.
+        let mut words: [usize; MAX_ARGUMENT_COUNT] =
+            std::array::from_fn(|index| self.words.get(index).copied().unwrap_or(0));
         indexes.into_iter().zip(ranks).for_each(|(index, rank)| words[index] = rank as usize);
-        self.forward_words(&words[..self.words.len()])
+        self.forward_words(&words)
     }
 
     #[inline(always)]

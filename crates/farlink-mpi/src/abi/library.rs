@@ -87,7 +87,7 @@ impl Symbol {
     /// # Safety
     ///
     /// `words` must be valid arguments of the function.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn call(&self, words: &[usize]) -> Option<i32> {
         // SAFETY: guaranteed by the caller.
         Some(unsafe { call_address(self.find_address()?, words) })
@@ -97,13 +97,11 @@ impl Symbol {
 /// # Safety
 ///
 /// `address` must be a C function for which `words` are valid arguments.
-#[inline]
+#[inline(always)]
 pub unsafe fn call_address(address: usize, words: &[usize]) -> i32 {
     type W = usize;
     type Function = unsafe extern "C-unwind" fn(W, W, W, W, W, W, W, W, W, W, W, W, W) -> i32;
-    let mut padded = [0; MAX_ARGUMENT_COUNT];
-    padded[..words.len()].copy_from_slice(words);
-    let [a, b, c, d, e, f, g, h, i, j, k, l, m] = padded;
+    let [a, b, c, d, e, f, g, h, i, j, k, l, m] = std::array::from_fn(|index| words.get(index).copied().unwrap_or(0));
     // SAFETY: the caller removes the arguments in the C calling conventions, so surplus ones are ignored.
     unsafe { std::mem::transmute::<usize, Function>(address)(a, b, c, d, e, f, g, h, i, j, k, l, m) }
 }

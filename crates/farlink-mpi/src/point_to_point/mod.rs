@@ -61,7 +61,7 @@ enum Route<'a> {
     Both(&'a Spanning),
 }
 
-#[inline]
+#[inline(always)]
 fn check_tag(tag: i32) -> Result<()> {
     let bound = get_session().get_agreement().tag_bound;
     if (0..=bound).contains(&tag) {
@@ -71,7 +71,7 @@ fn check_tag(tag: i32) -> Result<()> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn route_send(comm: &AnyCommunicator, destination: i32, tag: i32) -> Result<Route<'_>> {
     match &comm.spanning {
         Some(communicator) if destination != get_abi().proc_null => {
@@ -85,7 +85,7 @@ fn route_send(comm: &AnyCommunicator, destination: i32, tag: i32) -> Result<Rout
     }
 }
 
-#[inline]
+#[inline(always)]
 fn route_receive(comm: &AnyCommunicator, source: i32, tag: i32) -> Result<Route<'_>> {
     let tag = if tag == get_abi().any_tag { 0 } else { tag };
     match &comm.spanning {
