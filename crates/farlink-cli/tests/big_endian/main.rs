@@ -101,7 +101,7 @@ fn mpi_test_programs_pass_with_one_big_endian_site() {
         link = { rate = "1 Gbps", round_trip = "2ms" }
         site = [{ name = "big", ranks = 2, byte_order = "big" }, { name = "little", ranks = 2 }]
     "#;
-    for name in ["point_to_point", "datatypes", "communicators", "collectives"] {
+    for name in ["point_to_point", "datatypes", "communicators", "collectives", "topologies"] {
         let (_, log) =
             run_scenario(scenario, &["--launcher", "mpiexec.mpich -n {ranks}", "--", &format!("./{name}-{{site}}")]);
         assert_eq!(log.matches(" passed").count(), 4, "{name}: {log}");

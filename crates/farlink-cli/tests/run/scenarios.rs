@@ -110,6 +110,7 @@ define_scenario_tests! {
     terminate_under_load: assert_nothing_resent;
     terminate_with_paused_rank;
     two_relays_killed: assert_resent;
+    udp_relay_restart: |report| assert_relay_returned(report, 0);
 }
 
 fn list_scenario_names(subdirectory: &str) -> Vec<String> {
