@@ -22,6 +22,8 @@ use crate::stream::{Input, Scratch};
 const READ_SIZE: usize = 256 << 10;
 /// Segmentation offload takes at most one IP packet's worth.
 const MAX_BATCH_SIZE: usize = 65_000;
+/// A full socket is polled, because a UDP socket would report that it is writable after every datagram.
+const RETRY_INTERVAL: Duration = Duration::from_micros(200);
 /// The packet header, the stream frame's header and the authentication tag.
 const PACKET_OVERHEAD: u32 = 30;
 
@@ -166,7 +168,8 @@ impl QuicTransport {
     fn flush_output(&mut self, scratch: &mut Scratch) -> Result<(), ConnectionError> {
         self.write_stream()?;
         self.write_datagrams(&mut scratch.datagrams)?;
-        let deadline = self.connection.poll_timeout();
+        let retry_time = self.blocked_batch.as_ref().map(|_| Instant::now() + RETRY_INTERVAL);
+        let deadline = [self.connection.poll_timeout(), retry_time].into_iter().flatten().min();
         if let Some(deadline) = deadline.filter(|deadline| self.timer_deadline.is_none_or(|armed| *deadline < armed)) {
             self.timer_deadline = Some(deadline);
             // A zero value would disarm the timer. Arming resets the expiration count, so the timer is never read.
@@ -182,7 +185,7 @@ impl QuicTransport {
 
 impl Transport for QuicTransport {
     fn register_sources(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        registry.register(&mut self.socket, token, Interest::READABLE)?;
         registry.register(&mut SourceFd(&self.timer.as_raw_fd()), token, Interest::READABLE)
     }
 
@@ -191,9 +194,8 @@ impl Transport for QuicTransport {
         let _ = registry.deregister(&mut SourceFd(&self.timer.as_raw_fd()));
     }
 
-    /// A UDP socket reports that it is writable after every datagram, which matters only if it was full.
-    fn record_event(&mut self, event: &Event) {
-        self.has_event |= event.is_readable() || event.is_error() || self.blocked_batch.is_some();
+    fn record_event(&mut self, _: &Event) {
+        self.has_event = true;
     }
 
     fn is_authenticated(&self) -> bool {
