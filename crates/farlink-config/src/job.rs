@@ -52,7 +52,8 @@ pub enum BulkTransport {
     /// The kernel's TCP, with TLS.
     #[default]
     Tcp,
-    /// QUIC on the UDP port of `wan_address`.
+    /// QUIC on the UDP port of `wan_address`. Up to 7% faster where 0.1% or more of packets are lost at random; off by
+    /// default because it costs up to 70% more relay CPU and needs a firewall rule. See `journal/bulk-transport.md`.
     Udp,
 }
 
