@@ -25,6 +25,11 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn build_library(output_directory: &Path) -> anyhow::Result<PathBuf> {
+    ensure!(
+        Path::new("../farlink-mpi/Cargo.toml").exists(),
+        "farlink-cli is outside its workspace: install it with `cargo install --git`, or build farlink-mpi and set \
+         FARLINK_MPI_LIBRARY to the absolute path of libfarlink_mpi.so"
+    );
     // The outer Cargo holds the lock on its own target directory. This one is beside the package's build directories,
     // so that `cargo check`, `clippy` and `build` share it.
     let target_directory = output_directory.ancestors().nth(2).context("OUT_DIR is too short")?.join("mpi-library");

@@ -7,7 +7,11 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use farlink_codec::{Layout, compute_crc};
-use farlink_proto::{Envelope, Frame, Pattern, RankEvent, ReceiveBuffer, ReceiveRequest, SendMode, SendRequest};
+use farlink_config::Job;
+use farlink_proto::{
+    ConnectError, Engine, Envelope, Frame, Network, OperatorRequest, Pattern, RankEvent, ReceiveBuffer, ReceiveRequest,
+    Refusal, SendMode, SendRequest, decode_operator_response, encode_operator_request,
+};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -177,4 +181,17 @@ fn malformed_frames_with_valid_checksums_never_panic() {
             }
         })
     });
+}
+
+#[test]
+fn hello_of_another_version_is_refused_by_name_whatever_follows() {
+    let Cluster { now, mut relays, .. } = Cluster::new();
+    let mut hello = encode_operator_request(&Job::new("unused", "unused"), 0, OperatorRequest::GetStatus);
+    let content = [99, 0xff, 0xff];
+    hello.metadata = [&content[..], &compute_crc(&content).to_le_bytes()].concat().into();
+    let connection = relays[0].handle_accepted(now, Network::Wan, None);
+    relays[0].handle_input(now, connection, hello.get_length(), vec![hello]);
+    let error = decode_operator_response(&relays[0].poll_frame(now, connection).unwrap()).unwrap_err();
+    assert!(matches!(error, ConnectError::Refused(Refusal::VersionMismatch { client: 99, .. })), "{error}");
+    assert!(relays[0].get_status(now).recent_refusal.unwrap().contains("its client has version 99"));
 }
