@@ -52,7 +52,7 @@ After the rate controller was reworked, 4,000 generated seeds with a slowdown we
 | None | 18 |
 | Replace the busy streams during a lasting overflow | 16 |
 | Two control frames in flight while receipts are late (seed 580: 17/100 to 0) | 13 |
-| Divide the rate by 16 when the overflow repeats, with the 32 KiB window | 13 |
+| Divide the rate by 16 when the overflow repeats, with the 32 KiB window. The division was later removed: after an overshoot at 400 Mbps it left the rate near 30 Mbps for 2 s | 13 |
 | Probe at half the rate while earlier bytes are unconfirmed | 11 |
 | Chunks of 2 KiB on slow links; not kept | 10 |
 

@@ -158,11 +158,11 @@ impl RateController {
         self.round.is_paced |= is_paced;
     }
 
-    /// Reacts to a queue so full that it drops the heartbeats that would report it. The first reduction is
-    /// undone quickly, in case the loss had another cause. If it `is_repeated`, the link is far slower than it was.
-    pub fn handle_overflow(&mut self, is_repeated: bool) {
+    /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
+    /// halving, so the rate returns quickly if a single loss had another cause.
+    pub fn handle_overflow(&mut self) {
         self.mode = Mode::Tracking { queued_round_count: 0 };
-        self.base_rate = (self.base_rate / if is_repeated { 16.0 } else { 2.0 }).max(MIN_RATE);
+        self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
         self.plateau = self.plateau.min(2.0 * self.base_rate);
         (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, INITIAL_STEP);
     }

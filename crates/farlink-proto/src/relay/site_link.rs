@@ -229,7 +229,7 @@ impl RelayEngine {
         if link.overflow_since.is_some_and(|since| now - since > round_duration) {
             (link.overflow_since, link.is_warmed_up) = (Some(now), true);
             link.reduction_count += 1;
-            link.controller.handle_overflow(link.reduction_count > 1);
+            link.controller.handle_overflow();
             let backlog_limit = link.convert_to_bytes(MAX_OVERFLOW_BACKLOG).max(MIN_WINDOW);
             if link.reduction_count > 1 && self.sum_unconfirmed_bytes(site) > backlog_limit {
                 self.discard_stream_backlog(now, site);
