@@ -111,8 +111,15 @@ impl RankEngine {
     fn apply_join_step(&mut self, now: Time, output: JoinOutput, outcome: Option<JoinOutcome>) {
         for (destination, message) in output {
             let source = self.options.rank;
-            let route =
-                Route { run_id: 0, source, destination, transmission: None, lane: Lane::Control, is_redundant: true };
+            let route = Route {
+                run_id: 0,
+                source,
+                destination,
+                transmission: None,
+                lane: Lane::Control,
+                is_redundant: true,
+                failure_count: 0,
+            };
             let frame = encode_routed_frame(route, &Body::Join(message), Bytes::new());
             for connection in self.links.iter().filter_map(|link| link.get_connection(Lane::Control)) {
                 self.table.send_frame(connection, frame.clone());

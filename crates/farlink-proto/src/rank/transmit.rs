@@ -73,6 +73,7 @@ impl RankEngine {
             transmission: None,
             lane,
             is_redundant: false,
+            failure_count: self.pairs.get(&peer).map_or(0, |pair| pair.flight.get_failure_count(lane)),
         };
         Departure { now, route, link, expected_delay, is_disrupted: now < self.disruption_end }
     }

@@ -80,6 +80,8 @@ enum Mode {
 pub(super) struct RateController {
     mode: Mode,
     base_rate: f64,
+    /// The base rate of the round before, which is what the delivery rate reflects.
+    previous_rate: f64,
     drain_factor: f64,
     /// The base rate before the last reduction.
     plateau: f64,
@@ -96,6 +98,7 @@ impl Default for RateController {
         Self {
             mode: Mode::Startup { reference_rate: 0.0, round_count: 0 },
             base_rate: INITIAL_RATE,
+            previous_rate: INITIAL_RATE,
             drain_factor: 1.0,
             plateau: 0.0,
             capacity: 0.0,
@@ -196,7 +199,9 @@ impl RateController {
         }
         if now - self.round.start_time >= feedback.round_duration {
             let round = std::mem::replace(&mut self.round, Round { start_time: now, ..Round::default() });
+            let rate = self.base_rate;
             self.finish_round(round, now - round.start_time);
+            self.previous_rate = rate;
         }
     }
 
@@ -254,7 +259,8 @@ impl RateController {
     /// Returns the delivery rate that justifies an increase. Once the capacity is known, a rate far above the delivery
     /// rate would only turn each scheduling delay into a burst.
     fn get_delivery_threshold(&self) -> f64 {
-        self.base_rate * if self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE { 0.96 } else { 0.8 }
+        self.base_rate.min(self.previous_rate)
+            * if self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE { 0.96 } else { 0.8 }
     }
 
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.

@@ -249,8 +249,12 @@ impl RelayEngine {
     }
 
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
-    fn select_stream(&self, site: usize, destination: Option<u32>) -> Result<(usize, ConnectionId), Blockage> {
-        let rate_peer = |peer: &Peer| destination.map_or(peer.rate_peer(), |destination| peer.rate_route(destination));
+    fn select_stream(&self, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
+        let rate_peer = |peer: &Peer| route.map_or(peer.rate_peer(), |route| peer.rate_route(route.destination));
+        // The sender changes its own relay with each timeout, so changing the peer with every second one tries all paths.
+        let relays = &self.job.sites[site].relays;
+        let failure_count = route.map(|route| route.failure_count as usize).filter(|count| *count > 0);
+        let retry_relay = failure_count.map(|count| relays.start + count.div_ceil(2) % relays.len());
         let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
         let link = &self.links[site];
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
@@ -267,7 +271,8 @@ impl RelayEngine {
                 .streams
                 .iter()
                 .filter(|(id, _)| self.table.get_connection(**id).is_some_and(|connection| connection.is_idle));
-            idle.map(|(id, stream)| (peer.unconfirmed_bytes, stream.unconfirmed.get_bytes(), peer.relay, *id))
+            let load = (retry_relay != Some(peer.relay), peer.unconfirmed_bytes);
+            idle.map(move |(id, stream)| (load, stream.unconfirmed.get_bytes(), peer.relay, *id))
         });
         streams.min().map(|(_, _, relay, connection)| (relay, connection)).ok_or(Blockage::NoStream)
     }
@@ -304,7 +309,7 @@ impl RelayEngine {
                 self.links[site].controller.record_backlog(true);
                 break;
             }
-            let selection = self.select_stream(site, route.map(|route| route.destination));
+            let selection = self.select_stream(site, route);
             let link = &mut self.links[site];
             if let (Err(Blockage::NoStream), _) | (Err(_), None) = (&selection, route) {
                 link.controller.record_backlog(false);

@@ -23,6 +23,9 @@ pub(crate) struct Route {
     pub lane: Lane,
     /// Whether relays copy the frame to each of their control connections.
     pub is_redundant: bool,
+    /// The sender's consecutive timeouts on this lane. Relays vary the path with it, because only ranks notice a relay
+    /// that damages payloads.
+    pub failure_count: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
