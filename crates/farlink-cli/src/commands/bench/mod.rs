@@ -23,6 +23,8 @@ pub use self::arguments::Arguments;
 use crate::report::run_with_progress;
 
 const MAIN_JOB_RANK_COUNT: u32 = 480;
+/// As in a deployment, the relays measure the link before the ranks start. Here they share the ranks' processors.
+const RANK_START_DELAY: Duration = Duration::from_secs(4);
 /// An estimate of the memory of a rank process, without its message buffers.
 const BYTES_PER_RANK: u64 = 2 << 20;
 /// Each message leaves four events in the history, and a latency sample.
@@ -32,7 +34,9 @@ const HISTORY_BYTES_PER_MESSAGE: u64 = (4 * size_of::<Event>() + size_of::<Laten
 pub(super) fn create_main_job(name: &str) -> Scenario {
     Scenario {
         name: name.to_owned(),
-        sites: ["ocean", "atmosphere"].map(|name| Site::new(name, MAIN_JOB_RANK_COUNT, 2)).into(),
+        sites: ["ocean", "atmosphere"]
+            .map(|name| Site { start_delay: RANK_START_DELAY, ..Site::new(name, MAIN_JOB_RANK_COUNT, 2) })
+            .into(),
         failure_timeout: Duration::from_secs(30),
         ..Scenario::default()
     }
