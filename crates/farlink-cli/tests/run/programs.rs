@@ -32,7 +32,7 @@ fn assert_violation(report: &Report, expected_promise: Promise, expected_text: &
 
 #[test]
 fn each_rank_runs_in_the_directory_of_its_site() {
-    let (directory, mut command) = create_fixture("");
+    let (directory, mut command) = create_fixture("version = 1");
     let sites = ["ocean", "atmosphere"];
     sites.iter().for_each(|site| fs::create_dir(directory.path().join(site)).unwrap());
     expect_report(
@@ -46,7 +46,7 @@ fn each_rank_runs_in_the_directory_of_its_site() {
 
 #[test]
 fn launcher_runs_once_for_each_site() {
-    let (directory, mut command) = create_fixture("");
+    let (directory, mut command) = create_fixture("version = 1");
     let launcher = r#"sh -c 'for rank in $(seq 0 $(({ranks} - 1))); do FARLINK_RANK=$rank "$@"; done' launcher"#;
     expect_report(command.args(["--launcher", launcher, "--", "sh", "-c", "echo $FARLINK_RANK >> {site}"]), 0);
     for site in ["ocean", "atmosphere"] {
@@ -57,7 +57,7 @@ fn launcher_runs_once_for_each_site() {
 #[test]
 fn exit_statuses_are_compared_with_the_expected_outcome() {
     let failing_program = ["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere1 ] || exit 3"];
-    let report = run_program("", &failing_program, 1);
+    let report = run_program("version = 1", &failing_program, 1);
     assert_violation(&report, Promise::ExpectedOutcome, "rank 5 ended with exit status: 3");
     run_program("expect = 'fails'", &failing_program, 0);
     let report = run_program("expect = 'fails'", &["--", "true"], 1);
@@ -75,7 +75,7 @@ fn rank_kill_spares_its_supervisor() {
 
 #[test]
 fn timeout_ends_a_program_that_hangs() {
-    let (directory, _) = create_fixture("");
+    let (directory, _) = create_fixture("version = 1");
     let mut command = Command::new(FARLINK);
     command.current_dir(&directory).args(["run", "scenario.toml", "--json", "--timeout", "1s", "--", "sleep", "600"]);
     assert_violation(&expect_report(&mut command, 1), Promise::ErrorsNeverHangs, "still running");
