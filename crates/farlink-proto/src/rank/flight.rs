@@ -14,7 +14,7 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(120);
 const UNDISTURBED_MARGIN: Duration = Duration::from_millis(800);
 /// Backoff adds at most this much, which fits the slack of a verdict.
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
-/// However high the delay estimate is, a failing control lane gets two attempts within the slack of its verdict.
+/// However high the delay estimate is, a control lane that has timed out gets two attempts within the slack of its verdict.
 const MAX_FAILING_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_WINDOW: u64 = 64 << 10;
 const MAX_WINDOW: u64 = 1 << 30;
@@ -142,7 +142,7 @@ impl Flight {
     fn compute_timeout(&self, lane: Lane, expected_delay: Duration) -> Duration {
         let backoff = TIMEOUT_MARGIN * ((1 << self.lanes[lane as usize].timeout_count.min(4)) - 1);
         let timeout = expected_delay.max(self.peak_delay) * 3 / 2 + TIMEOUT_MARGIN + backoff.min(MAX_BACKOFF);
-        let is_failing = self.lanes[lane as usize].failure_count >= FAILING_TIMEOUT_COUNT;
+        let is_failing = self.lanes[lane as usize].failure_count > 0;
         if is_failing && lane == Lane::Control { timeout.min(MAX_FAILING_TIMEOUT) } else { timeout }
     }
 
