@@ -27,6 +27,7 @@ seeds 1632, 2164 and 21194 were measured together, each on its own scenario.
 | 64177 | A rank that was never paused lost its peer | Another rank's long pause and the peer's short one added up, and the verdict covered the whole site | A resumed rank's verdict covers only itself: 27/100 to 0 |
 | 39631, 52716, 8200 | Verdict while several relays corrupt frames | The quarantine expired between sparse resends, and a large control frame took one path | Repeated corruption extends it, and failing control frames are copied: 15/300 to 2/300 |
 | 81100 | Verdict with a corrupting relay while all relays drain | Both had the same rating | A draining relay rates higher: 10/100 to 0 |
+| 19754 | Verdict 4 s after an outage had ended | The pair was silent meanwhile; probably a resend timeout that a stale delay estimate had inflated | Cap it from the first timeout on: 1/100 to 0 |
 | 563, 826, 1577, 580 and others | Verdicts on links of 2 to 10 Mbps | Congestion collapse; see below | |
 
 ## Slow links
@@ -75,6 +76,23 @@ promise is checked on them.
 | 28706 | Alternating pauses of two relays counted as one certain cut, but the kernel of a paused process accepts bytes, so they did cross |
 | 72375, 81399 | A restart during the join can leave the sites in different runs; the ranks that never join are then unreachable |
 | 9658 | Outages 0.8 s apart counted as separate, although restarted relays need longer to carry data. The gap went from 0.5 s to 1 s plus six round trips, which also loosened the checker |
+
+## Campaigns, and what is still open
+
+| Commit | Seeds | Violations |
+| --- | --- | --- |
+| c64a9cf | 0..100000 | 9 |
+| d211ab6 | 0..120000 | 6 |
+| e13dd76 | 0..180000 | 5: seeds 19754 (fixed since), 107718, 123776, 131897 and 170803 |
+
+The last one verified 85.5 million messages under 715,468 faults, of which 541,934 hit traffic in flight, and reached all
+32 coverage counters, the rarest in 1,239 seeds. It ran at about 460 seeds a second on 24 threads of a busy 32-core
+machine. One million seeds have not been run.
+
+Every violation in these campaigns was a spurious verdict. Those that were shrunk and are not fixed have one of two
+forms: a relay that corrupts every frame while the others corrupt a tenth, or a node pause that ends milliseconds before
+the timeout together with a second fault (seed 48235 at d211ab6; 3 to 8 of 100 seeds of its shrunk scenario). Timeouts
+are 1 to 4 s in these seeds. The last four seeds in the table have not been analyzed.
 
 ## The cost of a seed
 
