@@ -43,5 +43,9 @@ Steps 2 and 3 each combine changes that were not timed separately.
 ## Warm-up
 
 Doubling from 10 Mbps to 10 Gbps takes about a second, and overshoots the queue once. Padding moves both ahead of the
-first exchange, if the relays start a few seconds before it. In the benchmark, 960 processes start during the warm-up
-and disturb it, so the first exchange is the slowest.
+first exchange, if the relays start a few seconds before it. When 960 processes started on the same cores during the
+warm-up, it ended far too low, and the first exchange took 1.7–2.6 times the floor. The benchmark now starts its ranks
+4 s after its relays. That avoids the artifact of the shared machine; a cold start is still slow.
+
+A startup gain of 2.1 overflowed a 45 ms queue by 600–700 packets at 400 Mbps and dropped heartbeats; 1.6 usually
+overflows it by none, and takes about 0.5 s longer.

@@ -60,7 +60,7 @@ fn unsupported_call_is_named() {
 #[test]
 fn exit_without_finalize_ends_the_other_site() {
     let outcome = create_fixture().run_program(LONG_TIMEOUT, &["exit"]);
-    // The launcher may end the ocean's other rank before it prints the line for its site.
+    // An ocean rank prints the line for its site only if it learns of the other's exit before its own.
     let [ocean_count, atmosphere_count] = SITES.map(|site| outcome.count_lines(&format!("site {site:?}: rank ")));
     assert!(ocean_count <= 1 && atmosphere_count == 1, "{}", outcome.output);
     assert_eq!(outcome.count_lines("ended without finalizing"), ocean_count + atmosphere_count, "{}", outcome.output);
