@@ -28,6 +28,11 @@ const MIN_DRAIN_FACTOR: f64 = 0.3;
 const UTILIZATION: f64 = 0.99;
 /// Below this rate, a round has too few chunks to measure the delivery rate within a few percent.
 const MIN_PRECISE_RATE: f64 = 1e7;
+/// Bursts that queue for this long on average lower the rate by `BURST_REDUCTION` in each round, as long as the link
+/// keeps `MIN_BURST_UTILIZATION` of its peak throughput: that trades a little throughput for control latency.
+const MAX_MEAN_DELAY: Duration = Duration::from_micros(300);
+const BURST_REDUCTION: f64 = 0.015;
+const MIN_BURST_UTILIZATION: f64 = 0.95;
 /// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
 /// `CAUTIOUS_STEP`, and then by doubling.
 const INITIAL_STEP: f64 = 0.002;
@@ -60,6 +65,7 @@ struct Round {
     start_time: Time,
     sent_bytes: u64,
     min_queue_delay: Option<Duration>,
+    queue_delay_sum: Duration,
     sample_count: f64,
     /// The sums of the samples of the own and the site's delivery rate.
     rate_sums: [f64; 2],
@@ -87,6 +93,9 @@ pub(super) struct RateController {
     plateau: f64,
     /// The capacity for all relays of this site. Zero until it is measured.
     capacity: f64,
+    /// The site's smoothed delivery rate while it has a backlog, and its maximum since the last large reduction.
+    throughput: f64,
+    peak_throughput: f64,
     step: f64,
     episode_count: u32,
     serving_count: usize,
@@ -102,6 +111,8 @@ impl Default for RateController {
             drain_factor: 1.0,
             plateau: 0.0,
             capacity: 0.0,
+            throughput: 0.0,
+            peak_throughput: 0.0,
             step: MAX_STEP,
             episode_count: 0,
             serving_count: 1,
@@ -148,7 +159,7 @@ impl RateController {
 
     /// Tests the estimate soon, because it may date from a time when the link or a gateway was busy.
     pub fn repeat_probing(&mut self) {
-        self.step = self.step.max(CAUTIOUS_STEP);
+        self.step = self.step.max(CAUTIOUS_STEP / 2.0);
     }
 
     pub fn record_transmission(&mut self, length: u64) {
@@ -186,6 +197,7 @@ impl RateController {
         let round = &mut self.round;
         round.min_queue_delay = Some(round.min_queue_delay.map_or(excess, |delay| delay.min(excess)));
         round.sample_count += 1.0;
+        round.queue_delay_sum += excess;
         round.rate_sums = [round.rate_sums[0] + feedback.own_rate, round.rate_sums[1] + feedback.site_rate];
         self.drain_factor = match self.mode {
             Mode::Competing { .. } => 1.0,
@@ -215,6 +227,13 @@ impl RateController {
     fn finish_round(&mut self, round: Round, duration: Duration) {
         let [own_rate, site_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
         let has_queue = round.min_queue_delay.is_some_and(|delay| !delay.is_zero());
+        if round.is_backlogged && site_rate > 0.75 * self.throughput {
+            self.throughput += (site_rate - self.throughput) / 4.0;
+            self.peak_throughput = self.peak_throughput.max(self.throughput);
+        }
+        let is_bursty = round.is_backlogged && round.queue_delay_sum.div_f64(round.sample_count) > MAX_MEAN_DELAY;
+        let is_full =
+            self.episode_count > 0 && site_rate.min(self.throughput) > MIN_BURST_UTILIZATION * self.peak_throughput;
         match &mut self.mode {
             Mode::Startup { reference_rate, round_count } if own_rate > 1.2 * *reference_rate => {
                 (*reference_rate, *round_count) = (own_rate, 0);
@@ -247,7 +266,10 @@ impl RateController {
                 *queued_round_count = 0;
                 let equal_share = site_rate / self.serving_count as f64;
                 let has_room = !has_queue && (self.step <= CAUTIOUS_STEP || self.drain_factor == 1.0);
-                if has_room && round.is_paced && own_rate.max(equal_share) > self.get_delivery_threshold() {
+                if is_bursty && is_full {
+                    self.base_rate = (self.base_rate * (1.0 - BURST_REDUCTION)).max(MIN_RATE);
+                    (self.plateau, self.step) = (self.base_rate, INITIAL_STEP);
+                } else if has_room && round.is_paced && own_rate.max(equal_share) > self.get_delivery_threshold() {
                     // A relay far below an equal share catches up, and the resulting queue slows the others.
                     self.plateau = self.plateau.max(equal_share / 2.0);
                     self.raise_rate(site_rate);
@@ -274,6 +296,9 @@ impl RateController {
     }
 
     fn reduce_rate(&mut self, is_new_episode: bool, own_rate: f64, site_rate: f64) {
+        if site_rate < 0.9 * self.peak_throughput {
+            (self.throughput, self.peak_throughput) = (site_rate, site_rate);
+        }
         if is_new_episode {
             self.plateau = self.base_rate.min(self.plateau.max(own_rate)).midpoint(own_rate);
             self.episode_count = self.episode_count.saturating_add(1);
