@@ -11,6 +11,7 @@ use nix::sys::signal::Signal;
 use super::deployment::Deployment;
 use super::process::{Process, RunState};
 use crate::Host;
+use crate::priority::request_control_priority;
 
 const SAMPLE_INTERVAL: &str = "50ms";
 /// Converts bytes to frames for a `corrupt` fault's probability.
@@ -141,7 +142,9 @@ impl<'a> Gateway<'a> {
         let exit_status = relay.process.poll_exit()?;
         while relay.samples.read_line(&mut relay.partial_line)? > 0 && relay.partial_line.ends_with('\n') {
             samples.push(serde_json::from_str(&std::mem::take(&mut relay.partial_line))?);
-            relay.is_ready = true;
+            if !std::mem::replace(&mut relay.is_ready, true) && exit_status.is_none() {
+                request_control_priority(relay.process.get_id());
+            }
         }
         if let Some(status) = exit_status {
             if relay.state != RunState::Dead && !(relay.is_terminated && status.success()) {

@@ -23,6 +23,10 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn start(
         network: &Network,
         host: Host,
