@@ -67,3 +67,15 @@ similar shares of its time.
 
 A random 256 KiB chunk with three references is rejected in 1.8 µs as f64 and 2.4 µs as f32, with a warm cache. Given
 the previous step's fields as candidates, the same 16 samples chose the right one for all 90 messages.
+
+## In the engine
+
+- **References.** The sender decides what both ends retain and release, and names only copies that the receiver has
+  confirmed. The alternative, a receiver that evicts by itself, misses every time once a cycle of fields exceeds its
+  budget. It was not built.
+- **Where it runs.** A chunk is encoded when it is granted, on the thread that sends it, because 256 KiB takes about
+  0.2 ms. Each grant says whether frames wait for the link; if not, the chunk goes raw.
+- **Result.** On one machine that rule turns compression off most of the time, since the ranks are short of processors:
+  480 + 480 ranks saved 13–15% of their bytes and reached 0.81–0.97 times the floor after four exchanges. The first four
+  took 1.08–1.29 times the floor, no better than incompressible data; first-touch page faults of the history are the
+  suspected cause.

@@ -15,7 +15,10 @@ to 200), one run each. They show directions, not small differences. Times are mu
 | 4 | Drain any queue in proportion, and lower the base rate only for a standing one | 480 + 480: 1.16–1.20 | 1.035–1.047 |
 | 5 | Resend timers are long until a relay reports a disruption | See `resend-timer.md` | |
 | 6 | Subtract each relay's own timer lateness from the queueing delay | Not measured by itself | |
+| 7 | Lower the rate by 1.5% a round while the mean queue exceeds 0.3 ms and the link stays 95% full | 480 + 480, nearly idle machine: 1.03–1.10, control p50 42 ms, p99 86 ms | 1.04–1.07, p50 37 ms, p99 88 ms |
+| 8 | In the testbed only: real-time priority for each relay's control thread | The same | 1.03–1.14, p50 26 ms, p99 38–45 ms |
 
+Step 7 gained little by itself, because most of the remaining delay was the control thread's wait for a core.
 Steps 2 and 3 each combine changes that were not timed separately.
 
 ## What the traces showed

@@ -1,0 +1,25 @@
+# Baseline
+
+Commit **0572384** is the first that runs the whole coupled exchange within the first targets: a mean of at most 1.3
+times the link floor, control p99 under 50 ms, and relay memory within its bound. Measure later versions against it,
+alternately, with:
+
+```sh
+cargo run --release -- bench
+```
+
+| Run on an otherwise idle 32-core AMD EPYC virtual machine | Exchanges ÷ floor | Control p99 (ms) | Peak relay memory (MiB) |
+| --- | --- | --- | --- |
+| 1 | 1.142, 1.056, 1.060, 1.070, 1.091, 1.075 | 41.8 | 153 |
+| 2 | 1.140, 1.102, 1.077, 1.048, 1.051, 1.033 | 44.5 | 133 |
+| 3 | 1.107, 1.051, 1.051, 1.043, 1.035, 1.048 | 38.3 | 151 |
+
+The figures depend on the machine, because 960 ranks, four relays and the emulator share it. On a second 32-core virtual
+machine, two earlier commits were timed alternately, three times each:
+
+| Commit | Mean (s) | Exchanges 2–6 ÷ floor | Control p99 (ms) |
+| --- | --- | --- | --- |
+| a329dd0 | 3.77, 3.41, 3.79 | 1.17–1.45 | 55–63 |
+| 505f039 | 3.22, 3.43, 3.52 | 1.18–1.24 | 65–70 |
+
+Both started their ranks during the relays' warm-up. The baseline was not measured on that machine.
