@@ -16,3 +16,8 @@ The lower bound needs no synchronized clocks: each side keeps the least delayed 
 
 **Finalize** announces no sequence numbers. A rank enters the ledger as closed only when all its envelopes are
 acknowledged, so a receiver that sees it there already has every envelope. That needs no state for each pair.
+
+**Lingering after a failed job.** In about 3 of 100 loaded runs, a site stayed in `MPI_Finalize` after a remote rank's
+death: the other site's launcher had killed a settled rank before it could confirm, so the wait lasted for the whole
+`failure_timeout`. Two changes to the native abort, made on the guess that Open MPI's launcher hung, changed nothing.
+After a verdict on the whole job a rank now lingers for at most 2 s; 96 of 96 runs then ended promptly.

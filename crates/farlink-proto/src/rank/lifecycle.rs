@@ -19,6 +19,7 @@ const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
 /// The longest wait of a finalizing rank for a relay to echo its ledger. It fits between a verdict and its deadline.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(200);
+const FAILED_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Joining {
     start_time: Time,
@@ -386,6 +387,11 @@ impl RankEngine {
         peers.remove_all(&self.ledger.confirmed);
         let heard_time = self.run.as_ref().and_then(|run| run.evidence.find_last_heard_time(&peers));
         let linger_end = heard_time.map(|time| time.min(linger_start) + self.job.failure_timeout + VERDICT_SLACK);
+        // After a verdict on the whole job every finalize fails, and launchers kill ranks before they can confirm.
+        let world = RankSet::from(0..self.job.get_world_size());
+        let has_job_failed = self.ledger.verdicts.iter().any(|verdict| verdict.second == world);
+        let linger_end =
+            linger_end.map(|end| if has_job_failed { end.min(linger_start + FAILED_LINGER_TIMEOUT) } else { end });
         // Without the confirmation, a relay would take the exit of this process for a failure.
         let publication_end = (!self.is_ledger_published()).then_some(linger_start + PUBLICATION_TIMEOUT);
         if let Some(end) = linger_end.max(publication_end).filter(|end| now < *end) {
