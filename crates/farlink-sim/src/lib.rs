@@ -3,8 +3,9 @@
 //! [`simulate_scenario`] runs one scenario; equal scenarios give equal traces. [`generate_scenario`] derives a scenario
 //! from a seed, [`run_campaign`] runs many seeds in parallel, and [`shrink_scenario`] reduces a failing scenario.
 //!
-//! From the bottom up: `link` decides the fate of a packet, `transport` builds TCP-like streams on it, `process` is the
-//! driver of one engine, `application` posts the operations of a `program`, and `simulation` holds the event loop.
+//! From the bottom up: `link` decides the fate of a packet, `socket` and `transport` build TCP-like streams on it,
+//! `process` is the driver of one engine, `application` posts the operations of a `program`, and `simulation` holds
+//! the event loop.
 
 mod application;
 mod campaign;
@@ -18,6 +19,7 @@ mod program;
 mod recorder;
 mod shrink;
 mod simulation;
+mod socket;
 mod supervisor;
 mod transport;
 

@@ -2,6 +2,7 @@
 //!
 //! The byte-order conversion here is separate from the product's, so that two equal errors cannot cancel.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,6 +52,9 @@ impl ElementType {
     /// Reverses each primitive of `bytes`, which start at `offset` of a message.
     fn reverse_primitives(self, offset: u64, mut bytes: &mut [u8]) {
         let mut skipped_length = (offset % self.get_size()) as usize;
+        if let (&[8], 0, (words, [])) = (ELEMENT_TYPES[self.0], skipped_length, bytes.as_chunks_mut::<8>()) {
+            return words.iter_mut().for_each(|word| *word = u64::from_le_bytes(*word).to_be_bytes());
+        }
         for width in ELEMENT_TYPES[self.0].iter().copied().cycle() {
             if bytes.is_empty() {
                 break;
@@ -91,9 +95,8 @@ impl Payload {
     /// Returns what [`DigestBuffer::get_digest`] returns after the message has arrived intact.
     pub fn compute_digest(&self) -> u64 {
         let mut digest = Digest::default();
-        for (offset, length) in split_words(0, self.length as usize) {
-            digest.add_word(offset, &self.compute_word(offset / 8)[..length]);
-        }
+        (0..self.length / 8).for_each(|index| digest.add_word(index, self.compute_word(index), 8));
+        digest.add_partial_word(self.length / 8 * 8, &self.compute_word(self.length / 8)[..self.length as usize % 8]);
         digest.get_value()
     }
 }
@@ -105,10 +108,11 @@ impl SendBuffer for Payload {
 
     fn read_range(&self, start: u64, destination: &mut [u8]) {
         assert!(start + destination.len() as u64 <= self.length, "the read at offset {start} exceeds the message");
-        for (offset, length) in split_words(start, destination.len()) {
-            let word = self.compute_word(offset / 8);
-            destination[(offset - start) as usize..][..length].copy_from_slice(&word[offset as usize % 8..][..length]);
-        }
+        let (head, aligned) = destination.split_at_mut(count_unaligned_bytes(start, destination.len()));
+        let (words, tail) = aligned.as_chunks_mut();
+        head.copy_from_slice(&self.compute_word(start / 8)[start as usize % 8..][..head.len()]);
+        tail.copy_from_slice(&self.compute_word(start.div_ceil(8) + words.len() as u64)[..tail.len()]);
+        words.iter_mut().zip(start.div_ceil(8)..).for_each(|(word, index)| *word = self.compute_word(index));
         if self.byte_order == Endianness::Big {
             self.element_type.reverse_primitives(start, destination);
         }
@@ -147,13 +151,15 @@ impl ReceiveBuffer for DigestBuffer {
     fn write_range(&mut self, start: u64, source: &[u8]) {
         let element_type = self.element_type.expect("begin_message precedes write_range");
         self.written_bytes.fetch_add(source.len() as u64, Relaxed);
-        let mut bytes = source.to_vec();
+        let mut bytes = Cow::from(source);
         if self.byte_order == Endianness::Big {
-            element_type.reverse_primitives(start, &mut bytes);
+            element_type.reverse_primitives(start, bytes.to_mut());
         }
-        for (offset, length) in split_words(start, bytes.len()) {
-            self.digest.add_word(offset, &bytes[(offset - start) as usize..][..length]);
-        }
+        let (head, aligned) = bytes.split_at(count_unaligned_bytes(start, bytes.len()));
+        let (words, tail) = aligned.as_chunks();
+        self.digest.add_partial_word(start, head);
+        words.iter().zip(start.div_ceil(8)..).for_each(|(word, index)| self.digest.add_word(index, *word, 8));
+        self.digest.add_partial_word(start + (bytes.len() - tail.len()) as u64, tail);
     }
 }
 
@@ -163,11 +169,15 @@ impl ReceiveBuffer for DigestBuffer {
 struct Digest(u128);
 
 impl Digest {
-    fn add_word(&mut self, offset: u64, bytes: &[u8]) {
+    fn add_word(&mut self, index: u64, word: [u8; 8], byte_count: usize) {
+        let product = u128::from(u64::from_le_bytes(word)) * u128::from(scramble_bits(index) | 1);
+        self.0 = self.0.wrapping_add(product + byte_count as u128);
+    }
+
+    fn add_partial_word(&mut self, offset: u64, bytes: &[u8]) {
         let mut word = [0; 8];
         word[offset as usize % 8..][..bytes.len()].copy_from_slice(bytes);
-        let product = u128::from(u64::from_le_bytes(word)) * u128::from(scramble_bits(offset / 8) | 1);
-        self.0 = self.0.wrapping_add(product + bytes.len() as u128);
+        self.add_word(offset / 8, word, bytes.len());
     }
 
     fn get_value(&self) -> u64 {
@@ -175,13 +185,9 @@ impl Digest {
     }
 }
 
-/// Cuts a range at multiples of 8, and returns the offset and the length of each part.
-fn split_words(start: u64, length: usize) -> impl Iterator<Item = (u64, usize)> {
-    let end = start + length as u64;
-    (start / 8..end.div_ceil(8)).map(move |index| {
-        let offset = start.max(8 * index);
-        (offset, (end.min(8 * index + 8) - offset) as usize)
-    })
+/// Returns how many of the `length` bytes from offset `start` precede the first multiple of 8.
+fn count_unaligned_bytes(start: u64, length: usize) -> usize {
+    length.min((start.next_multiple_of(8) - start) as usize)
 }
 
 /// SplitMix64.

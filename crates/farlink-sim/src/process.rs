@@ -4,7 +4,8 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use farlink_proto::{
-    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, describe_frame,
+    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, HEADER_LENGTH, Hop, Network, Time, WireError,
+    describe_frame,
 };
 use farlink_scenario::Scenario;
 use rand::Rng;
@@ -14,13 +15,16 @@ use tracing::{debug, trace};
 
 use crate::event_queue::EventQueue;
 use crate::link::Host;
-use crate::transport::{Input, SocketId, Transport};
+use crate::socket::SocketId;
+use crate::transport::{Input, Transport};
 use crate::{Random, RandomStream, create_random};
 
 /// The most that a timer fires late. Waiting on sockets has this granularity.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(1);
 /// An engine whose timer is still due after this many consecutive timeouts would occupy a core.
 const MAX_IMMEDIATE_TIMEOUT_COUNT: u32 = 1000;
+/// One frame in this many, and each corrupted one, is serialized and decoded. The others travel by reference.
+const SERIALIZATION_INTERVAL: u64 = 61;
 
 /// What all processes share.
 pub struct Environment {
@@ -32,6 +36,7 @@ pub struct Environment {
     /// Covers the time and length of every read, and the metadata of every frame, which has the payload's CRCs.
     pub trace: FxHasher,
     pub corrupted_frame_count: u64,
+    frame_count: u64,
 }
 
 impl Environment {
@@ -43,6 +48,7 @@ impl Environment {
             random: create_random(scenario.seed, RandomStream::Processes),
             trace: FxHasher::default(),
             corrupted_frame_count: 0,
+            frame_count: 0,
         }
     }
 }
@@ -61,7 +67,6 @@ struct Connection {
     /// The other end, once the connection is established.
     peer: Option<Host>,
     has_input: bool,
-    decoder: FrameDecoder,
     may_have_frame: bool,
 }
 
@@ -152,11 +157,12 @@ impl<E: Engine> Process<E> {
                     debug!("{:.4?} {:?} {socket:?} is established with {peer:?}", environment.now, self.host);
                     self.add_connection(id, socket, Some(peer));
                 }
-                (Input::Data(bytes), Some(id)) => {
-                    (environment.now, socket, bytes.len()).hash(&mut environment.trace);
+                (Input::Data(length), Some(id)) => {
+                    (environment.now, socket, length).hash(&mut environment.trace);
                     let mut frames = Vec::new();
                     let connection = self.connections.get_mut(&id).expect("both maps have the connection");
-                    let result = connection.decoder.decode_frames(&bytes, &mut frames);
+                    let result = std::iter::from_fn(|| environment.transport.take_frame(socket))
+                        .try_for_each(|frame| frame.map(|frame| frames.push(frame)));
                     for frame in &frames {
                         environment.trace.write(&frame.metadata);
                         // The first frame is the handshake.
@@ -171,7 +177,7 @@ impl<E: Engine> Process<E> {
                             );
                         }
                     }
-                    self.engine.handle_input(now, id, bytes.len(), frames);
+                    self.engine.handle_input(now, id, length, frames);
                     if let Err(error) = result {
                         self.close_connection(environment, id);
                         self.engine.handle_closed(now, id, CloseReason::Transport(error.to_string()));
@@ -219,10 +225,7 @@ impl<E: Engine> Process<E> {
 
     fn add_connection(&mut self, id: ConnectionId, socket: SocketId, peer: Option<Host>) {
         self.connection_ids.insert(socket, id);
-        self.connections.insert(
-            id,
-            Connection { socket, decoder: FrameDecoder::default(), peer, has_input: false, may_have_frame: true },
-        );
+        self.connections.insert(id, Connection { socket, peer, has_input: false, may_have_frame: true });
     }
 
     fn close_connection(&mut self, environment: &mut Environment, id: ConnectionId) {
@@ -245,15 +248,20 @@ impl<E: Engine> Process<E> {
                     connection.may_have_frame = false;
                     break;
                 };
-                let sections = [&frame.encode_header()[..], &frame.metadata, &frame.payload];
                 let is_corrupted = frame.is_routed()
                     && self.corruption_probability > 0.0
                     && random.random_bool(self.corruption_probability);
-                if is_corrupted {
-                    environment.corrupted_frame_count += 1;
-                    transport.write_bytes(connection.socket, &flip_bit(sections, random));
+                environment.corrupted_frame_count += u64::from(is_corrupted);
+                environment.frame_count += 1;
+                let length = frame.get_length();
+                if is_corrupted || environment.frame_count.is_multiple_of(SERIALIZATION_INTERVAL) {
+                    transport.write_frame(
+                        connection.socket,
+                        length,
+                        serialize_and_decode(&frame, is_corrupted, random),
+                    );
                 } else {
-                    sections.iter().for_each(|section| transport.write_bytes(connection.socket, section));
+                    transport.write_frame(connection.socket, length, Ok(frame));
                 }
             }
             transport.flush_socket(environment.now, connection.socket);
@@ -270,11 +278,18 @@ fn describe_input(frame: &Frame, source: Host, destination: Host) -> String {
     format!("{} bytes from {source:?}: {}", frame.get_length(), describe_frame(frame, hop))
 }
 
-/// Concatenates a frame's header, metadata and payload, with one bit flipped in one of them.
-fn flip_bit(sections: [&[u8]; 3], random: &mut Random) -> Vec<u8> {
-    let section_index = random.random_range(0..if sections[2].is_empty() { 2 } else { 3 });
-    let start: usize = sections[..section_index].iter().map(|section| section.len()).sum();
-    let mut bytes = sections.concat();
-    bytes[start + random.random_range(0..sections[section_index].len())] ^= 1 << random.random_range(0..8);
-    bytes
+/// Passes a frame's bytes to a decoder in two parts. With `is_corrupted`, one bit of its header, its metadata or its
+/// payload is flipped.
+fn serialize_and_decode(frame: &Frame, is_corrupted: bool, random: &mut Random) -> Result<Frame, WireError> {
+    let mut bytes = [&frame.encode_header()[..], &frame.metadata, &frame.payload].concat();
+    if is_corrupted {
+        let bounds = [0, HEADER_LENGTH, HEADER_LENGTH + frame.metadata.len(), bytes.len()];
+        let section_index = random.random_range(0..if frame.payload.is_empty() { 2 } else { 3 });
+        bytes[random.random_range(bounds[section_index]..bounds[section_index + 1])] ^= 1 << random.random_range(0..8);
+    }
+    let (first, second) = bytes.split_at(random.random_range(0..bytes.len()));
+    let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+    decoder.decode_frames(first, &mut frames)?;
+    decoder.decode_frames(second, &mut frames)?;
+    Ok(frames.pop().expect("the bytes contain one frame"))
 }

@@ -1,0 +1,139 @@
+//! One end of a TCP-like stream. It counts bytes; the frames that they belong to travel by reference.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use farlink_proto::Lane;
+
+use crate::link::Host;
+
+/// A socket is writable while fewer bytes than this are unsent.
+const UNSENT_LIMIT: u64 = 64 << 10;
+/// Linux's default.
+pub const MAX_WINDOW: usize = 4 << 20;
+
+/// The dialing end of a connection is even, and the accepting end is the next odd number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SocketId(pub usize);
+
+impl SocketId {
+    pub fn get_peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    pub fn is_accepted(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+pub struct Segment {
+    pub offset: u64,
+    pub length: usize,
+    pub is_lost: bool,
+}
+
+pub struct Socket {
+    pub host: Host,
+    pub peer_host: Host,
+    pub lane: Lane,
+    /// The handshake messages that remain to be read. Each is one byte, and is answered unless it is the last of all.
+    pub handshake_count: u8,
+    pub is_forgotten: bool,
+    pub is_reset: bool,
+
+    pub written_offset: u64,
+    pub sent_offset: u64,
+    pub unacknowledged: VecDeque<Segment>,
+    /// The arrival times and offsets of acknowledgments, both ascending. They need an event only while the window is
+    /// full, which halves the events of a simulation.
+    pub acknowledgments: VecDeque<(Duration, u64)>,
+    /// The time of that event.
+    pub window_update_time: Option<Duration>,
+    pub window: usize,
+    slow_start_limit: usize,
+    /// Losses below this offset belong to a congestion event that has already reduced the window.
+    recovery_offset: u64,
+    pub is_timer_armed: bool,
+    pub timeout_count: u32,
+
+    pub read_offset: u64,
+    /// Every byte below this offset has arrived.
+    pub received_offset: u64,
+    /// The offsets and lengths of later segments.
+    reordered: BTreeMap<u64, usize>,
+    pub needs_acknowledgment: bool,
+}
+
+impl Socket {
+    pub fn new(id: SocketId, host: Host, peer_host: Host, lane: Lane, window: usize) -> Self {
+        Self {
+            host,
+            peer_host,
+            lane,
+            handshake_count: if id.is_accepted() { 3 } else { 2 },
+            is_forgotten: false,
+            is_reset: false,
+            written_offset: 0,
+            sent_offset: 0,
+            unacknowledged: VecDeque::new(),
+            acknowledgments: VecDeque::new(),
+            window_update_time: None,
+            window,
+            slow_start_limit: MAX_WINDOW,
+            recovery_offset: 0,
+            is_timer_armed: false,
+            timeout_count: 0,
+            read_offset: 0,
+            received_offset: 0,
+            reordered: BTreeMap::new(),
+            needs_acknowledgment: false,
+        }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.written_offset - self.sent_offset < UNSENT_LIMIT
+    }
+
+    pub fn count_bytes_in_flight(&self) -> usize {
+        self.unacknowledged.front().map_or(0, |first| self.sent_offset - first.offset) as usize
+    }
+
+    pub fn receive_segment(&mut self, offset: u64, length: usize) {
+        self.needs_acknowledgment = true;
+        if offset > self.received_offset {
+            self.reordered.insert(offset, length);
+        } else if offset == self.received_offset {
+            self.received_offset += length as u64;
+            while let Some(next) = self.reordered.first_entry().filter(|next| *next.key() == self.received_offset) {
+                self.received_offset += next.remove() as u64;
+            }
+        }
+    }
+
+    /// Records an acknowledgment that is on its way. It supersedes those that it overtakes.
+    pub fn add_acknowledgment(&mut self, arrival_time: Duration, offset: u64) {
+        while self.acknowledgments.pop_back_if(|(time, _)| *time >= arrival_time).is_some() {}
+        self.acknowledgments.push_back((arrival_time, offset));
+    }
+
+    /// Applies the acknowledgments that have arrived by `now`.
+    pub fn apply_acknowledgments(&mut self, now: Duration, segment_size: usize) {
+        while let Some((_, offset)) = self.acknowledgments.pop_front_if(|(time, _)| *time <= now) {
+            while let Some(Segment { length, .. }) = self.unacknowledged.pop_front_if(|first| first.offset < offset) {
+                let is_slow_start = self.window < self.slow_start_limit;
+                let increase = if is_slow_start { length } else { (length * segment_size).div_ceil(self.window) };
+                self.window = (self.window + increase).min(MAX_WINDOW);
+                self.timeout_count = 0;
+            }
+        }
+    }
+
+    /// Marks segment `index` of the unacknowledged ones as lost, and reduces the window.
+    pub fn record_loss(&mut self, index: usize, segment_size: usize) {
+        self.unacknowledged[index].is_lost = true;
+        if self.unacknowledged[index].offset >= self.recovery_offset {
+            self.window = (self.window.min(self.count_bytes_in_flight()) * 7 / 10).max(4 * segment_size);
+            (self.slow_start_limit, self.recovery_offset) = (self.window, self.sent_offset);
+        }
+    }
+}
