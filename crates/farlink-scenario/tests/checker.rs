@@ -144,8 +144,8 @@ fn slow_link_justifies_an_error_only_below_the_stated_rate() {
         let fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::Slow(rate.parse().unwrap()) };
         Recording::new().add_fault(fault, 1.0, None).add_failure(0, LINK, 13.0)
     };
-    fail_on_slow_link("10 Mbps").assert_violations(&[Promise::NoSpuriousErrors]);
-    fail_on_slow_link("9.9 Mbps").assert_violations(&[]);
+    fail_on_slow_link("308 kbps").assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_on_slow_link("307 kbps").assert_violations(&[]);
 }
 
 #[test]

@@ -24,6 +24,8 @@ const MIN_CONTROL_FRAME_LIMIT: u32 = 2;
 const MAX_EXPIRED_COUNT: usize = 1024;
 /// A lane is failing after this many consecutive timeouts. One or two can be a slow link or a relay's failure.
 const FAILING_TIMEOUT_COUNT: u32 = 3;
+/// A resend that waits longer than this for its grant shows a slow link, and that time does not count as a failure.
+const MAX_RESEND_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Transmission {
     pub lane: Lane,
@@ -51,6 +53,12 @@ struct LaneState {
     unacknowledged_since: Option<Time>,
     /// The relay that carried the last of them.
     failed_link: Option<usize>,
+}
+
+impl LaneState {
+    fn has_waited(&self, now: Time) -> bool {
+        self.frame_count == 0 && now - self.last_timeout_time > MAX_RESEND_WAIT
+    }
 }
 
 pub(super) struct Flight {
@@ -112,11 +120,20 @@ impl Flight {
         state.failed_link.filter(|_| state.failure_count >= 2)
     }
 
-    /// Returns since when a lane's transmissions have been timing out repeatedly.
-    pub fn get_failing_since(&self) -> Option<Time> {
-        let failing =
-            self.lanes.iter().filter(|state| state.failure_count >= FAILING_TIMEOUT_COUNT && state.timeout_count > 0);
-        failing.filter_map(|state| state.unacknowledged_since).min()
+    /// Returns since when a lane's transmissions have been timing out repeatedly. Waiting for a grant is no failure.
+    pub fn get_failing_since(&self, now: Time) -> Option<Time> {
+        let is_failing = |state: &&LaneState| {
+            state.failure_count >= FAILING_TIMEOUT_COUNT && state.timeout_count > 0 && !state.has_waited(now)
+        };
+        self.lanes.iter().filter(is_failing).filter_map(|state| state.unacknowledged_since).min()
+    }
+
+    /// Forgets the timeouts before `time`, until which the link was too slow for its load.
+    pub fn excuse_failures(&mut self, time: Time) {
+        self.lanes
+            .iter_mut()
+            .flat_map(|state| &mut state.unacknowledged_since)
+            .for_each(|since| *since = time.max(*since));
     }
 
     /// Returns the early deadline and the deadline of a new transmission.
@@ -148,8 +165,13 @@ impl Flight {
 
     /// Records a transmission and returns its number.
     pub fn add_transmission(&mut self, transmission: Transmission) -> u64 {
-        self.lanes[transmission.lane as usize].bytes += transmission.length;
-        self.lanes[transmission.lane as usize].frame_count += 1;
+        let state = &mut self.lanes[transmission.lane as usize];
+        if state.has_waited(transmission.send_time) {
+            let wait = transmission.send_time - state.last_timeout_time;
+            state.unacknowledged_since = state.unacknowledged_since.map(|since| since + wait);
+        }
+        state.bytes += transmission.length;
+        state.frame_count += 1;
         self.next_transmission += 1;
         self.pending.insert(self.next_transmission, transmission);
         self.next_transmission

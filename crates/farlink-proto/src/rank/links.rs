@@ -85,6 +85,9 @@ impl RankEngine {
                 && (old.disruption_count != status.disruption_count
                     || !status.routes.reachable.contains_all(&old.routes.reachable))
         });
+        for (time, report) in self.overload_times.iter_mut().zip(&status.links) {
+            *time = report.overload_age.map_or(*time, |age| (now - age).max(*time));
+        }
         let mut needs_heartbeat = previous.is_none();
         if let Some(run) = self.run.as_mut().filter(|_| status.run_id == run_id) {
             if let Some(send_time) = status.timestamp.get_send_time(now) {

@@ -58,6 +58,8 @@ pub struct RankEngine {
     reachable: RankSet,
     /// Until this time, transmissions get their early deadline.
     disruption_end: Time,
+    /// For each site, when a relay last discarded frames because the link is slow.
+    overload_times: Vec<Time>,
     next_timeout: Time,
 
     phase: Phase,
@@ -107,6 +109,7 @@ impl RankEngine {
             links: relays.map(|(link, relay)| RelayLink::new(relay, link, options.incarnation)).collect(),
             reachable: RankSet::default(),
             disruption_end: now,
+            overload_times: vec![Time(0); job.sites.len()],
             next_timeout: now,
             phase: Phase::Joining(Joining::new(now)),
             join: Join::new(&job, &options),

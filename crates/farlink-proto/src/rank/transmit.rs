@@ -189,12 +189,14 @@ impl RankEngine {
     pub(super) fn run_pair_timers(&mut self, now: Time) {
         for peer in std::mem::take(&mut self.active_pairs) {
             let has_route = [Lane::Control, Lane::Bulk].map(|lane| self.find_best_rating(now, lane, peer).is_some());
+            let overload_time = self.overload_times[self.job.find_site_of_rank(peer)];
             let Some(pair) = self.pairs.get_mut(&peer) else { continue };
             let deadline = pair.expire_transmissions(now, &mut self.shared);
+            pair.flight.excuse_failures(overload_time);
             let is_unroutable =
                 pair.is_active() && (!has_route[0] || (!has_route[1] && pair.outbound.get_backlog() > 0));
             pair.unroutable_since = is_unroutable.then(|| pair.unroutable_since.unwrap_or(now));
-            let failing_since = pair.unroutable_since.into_iter().chain(pair.flight.get_failing_since()).min();
+            let failing_since = pair.unroutable_since.into_iter().chain(pair.flight.get_failing_since(now)).min();
             self.schedule_timeout(deadline);
             self.schedule_pair(peer);
 

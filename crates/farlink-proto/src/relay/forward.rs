@@ -65,10 +65,10 @@ impl RelayEngine {
         let needs_copy = route.is_redundant && self.links[site].controller.is_serving_alone();
         let second = rated.filter(|(_, relay)| needs_copy && *relay != best).min_by_key(|(rating, _)| *rating);
         if let Some((_, relay)) = second {
-            self.batch_peer_control(now, relay, frame.clone(), true);
+            self.queue_peer_control(now, relay, frame.clone(), true);
         }
         self.statistics.control_frames += 1;
-        self.batch_peer_control(now, best, frame, route.is_redundant);
+        self.queue_peer_control(now, best, frame, route.is_redundant);
     }
 
     fn deliver_frame(&mut self, now: Time, route: Route, mut frame: Frame) -> Result<(), WireError> {

@@ -171,6 +171,14 @@ impl RelayEngine {
 
     fn send_peer_reports(&mut self, now: Time) {
         for site in self.list_remote_sites() {
+            let link = &mut self.links[site];
+            // Reports repeat, so a slow link only delays what a skipped one would have said.
+            if now < link.next_report_time {
+                continue;
+            }
+            let period = link.get_heartbeat_period();
+            link.next_report_time = if period > REPORT_INTERVAL / 2 { now + period - REPORT_INTERVAL / 2 } else { now };
+            link.next_heartbeat_time = link.next_heartbeat_time.max(now + period);
             self.send_peer_heartbeats(now, site, true);
             for relay in self.job.sites[site].relays.clone() {
                 let timestamp = self.peers[relay].session.clock.create_timestamp(now);
@@ -236,6 +244,7 @@ impl RelayEngine {
             round_trip_time: link.round_trip_time + link.queue_delay,
             capacity: link.controller.estimate_capacity() as u64,
             progress_age: link.progress_time.map(|time| now - time),
+            overload_age: link.overload.time.map(|time| now - time),
         };
         let status = Status {
             timestamp: attachment.clock.create_timestamp(now),

@@ -1,16 +1,18 @@
 //! The engine of a relay.
 //!
-//! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `membership` and `drain` each implement
-//! one part of [`RelayEngine`]. The others are data structures that do not know the engine.
+//! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `control_lane`, `overload`, `membership`
+//! and `drain` each implement one part of [`RelayEngine`]. The others are data structures that do not know the engine.
 
 pub(crate) mod api;
 mod attachment;
+mod control_lane;
 mod drain;
 mod forward;
 mod grants;
 mod listener;
 mod measure;
 mod membership;
+mod overload;
 mod peer;
 mod peering;
 mod rate;
@@ -122,11 +124,7 @@ impl RelayEngine {
         let site = job.relays[relay].site;
         let unit = job.relay_memory / 32;
         let link_count = (job.sites.len() as u64 - 1).max(1);
-        let create_link = |other| {
-            let mut link = SiteLink::default();
-            link.max_rate = job.get_max_rate(site, other).map(|rate| rate.get_bits_per_second() as f64 / 8.0);
-            link
-        };
+        let create_link = |other| SiteLink::new(&job, site, other);
         Self {
             relay,
             site,
@@ -236,6 +234,7 @@ impl RelayEngine {
             }
             self.send_probe(now, site);
             self.detect_overflow(now, site);
+            self.discard_queue_backlog(now, site);
             let link = &mut self.links[site];
             if link.next_heartbeat_time <= now {
                 link.next_heartbeat_time = now + link.get_heartbeat_interval(now);
@@ -304,8 +303,10 @@ impl Engine for RelayEngine {
             self.run_periodic_work(now);
         }
         self.pacer_time = None;
-        (0..self.peers.len()).for_each(|relay| self.flush_control_batch(now, relay));
-        self.list_remote_sites().for_each(|site| self.dispatch_frames(now, site));
+        for site in self.list_remote_sites() {
+            self.flush_control_queue(now, site);
+            self.dispatch_frames(now, site);
+        }
     }
 
     fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {

@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use super::Role;
 use super::measure::{DelayFilter, DeliveryFilter};
+use super::site_link::SiteLink;
 use super::unconfirmed::Unconfirmed;
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
 use crate::wire::hop::{PeerHeartbeat, RunReport};
-use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, RankSet, Time};
+use crate::{Action, ConnectError, ConnectionId, Lane, Network, RankSet, Time};
 
-pub(super) const MIN_STREAM_COUNT: usize = 4;
+pub(super) const MIN_STREAM_COUNT: usize = 2;
 pub(super) const MAX_STREAM_COUNT: usize = 64;
 const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval between attempts that are not urgent, such as those that a firewall blocks while the peer can dial.
 const SLOW_DIAL_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A peer that has not dialed for this long after it was heard cannot dial.
 const INBOUND_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -43,6 +45,7 @@ pub(super) struct Stream {
 pub(super) struct ControlConnection {
     pub id: ConnectionId,
     pub is_inbound: bool,
+    pub start_time: Time,
     pub input_time: Time,
 }
 
@@ -89,14 +92,9 @@ pub(super) struct Peer {
     /// When the peer last confirmed bulk bytes beyond a stream's handshake.
     pub confirmation_time: Time,
     pub unconfirmed_bytes: u64,
-    /// The number of streams that this relay needs. The peer may need more.
-    pub stream_count: usize,
     /// How often the stall timeout has doubled, and when it last did.
     pub stall_backoff: (u32, Time),
     pub logged_error: Option<ConnectError>,
-    /// Control frames that wait for `control_flush_time`, each with whether it is redundant.
-    pub control_batch: Vec<(Frame, bool)>,
-    pub control_flush_time: Time,
     /// The connection whose congestion control was last restarted, and when the next one is due.
     restart_cursor: (ConnectionId, Time),
 }
@@ -119,11 +117,10 @@ impl Peer {
             bulk_input_time: Time(0),
             confirmation_time: Time(0),
             unconfirmed_bytes: 0,
-            stream_count: MIN_STREAM_COUNT,
+
             stall_backoff: (0, Time(0)),
             logged_error: None,
-            control_batch: Vec::new(),
-            control_flush_time: Time(0),
+
             restart_cursor: (ConnectionId(0), Time(0)),
         }
     }
@@ -185,23 +182,30 @@ impl Peer {
     }
 
     /// Dials this relay's half of the connections, or all of them if the peer cannot dial.
-    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<Role>) -> Option<Time> {
+    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<Role>, link: &SiteLink) -> Option<Time> {
         if self.controls.iter().any(|control| control.is_inbound) {
             self.is_sole_dialer = false;
-        } else if self.live_since.is_some_and(|since| now - since > INBOUND_TIMEOUT + 3 * self.get_round_trip_time()) {
+        } else if self.live_since.is_some_and(|since| {
+            now - since > INBOUND_TIMEOUT + 3 * (self.get_round_trip_time() + link.get_heartbeat_period())
+        }) {
             self.is_sole_dialer = true;
         }
         let divisor = if self.is_sole_dialer { 1 } else { 2 };
         let can_dial = self.dialers[Lane::Control as usize].iter().any(Dialer::is_authenticated);
-        let requested = self.session.heartbeat.as_ref().map_or(0, |heartbeat| heartbeat.stream_count);
-        let stream_count = if can_dial { self.stream_count.max(requested).min(MAX_STREAM_COUNT) } else { 0 };
+        // On a slow link, the handshakes of the streams that the peer needs would overflow the queue.
+        let requested =
+            self.session.heartbeat.as_ref().filter(|_| !link.is_slow()).map_or(0, |heartbeat| heartbeat.stream_count);
+        let stream_count = if can_dial { link.get_stream_count().max(requested).min(MAX_STREAM_COUNT) } else { 0 };
         let is_urgent = can_dial || self.live_since.is_none_or(|since| now - since < SLOW_DIAL_INTERVAL);
-        let control_interval = if is_urgent { CONTROL_DIAL_INTERVAL } else { SLOW_DIAL_INTERVAL };
+        let period = link.get_heartbeat_period();
+        let control_interval =
+            if is_urgent { period.clamp(CONTROL_DIAL_INTERVAL, SLOW_DIAL_INTERVAL) } else { SLOW_DIAL_INTERVAL };
 
         let mut next_time = None;
-        for (lane, count, interval) in
-            [(Lane::Control, 2 / divisor, control_interval), (Lane::Bulk, stream_count / divisor, SLOW_DIAL_INTERVAL)]
-        {
+        for (lane, count, interval) in [
+            (Lane::Control, 2 / divisor, control_interval),
+            (Lane::Bulk, stream_count / divisor, SLOW_DIAL_INTERVAL.max(2 * period)),
+        ] {
             let dialers = &mut self.dialers[lane as usize];
             dialers.resize_with(count.max(dialers.len()), || Dialer::new(self.relay, Network::Wan, lane));
             for (slot, dialer) in dialers.iter_mut().enumerate().filter(|(_, dialer)| dialer.established.is_none()) {

@@ -29,12 +29,14 @@ const PROGRESS_LENGTH: u64 = 4 << 10;
 pub(super) const PROBE_LENGTH: u64 = 9216;
 /// Heartbeats that arrive closer together than this were held up on the way.
 const HEARTBEAT_BURST_GAP: Duration = Duration::from_millis(1);
-/// Control frames for a connection that has this many bytes unwritten are dropped.
-const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
-/// TCP counts its window in packets, so a packet for each small frame would exhaust it.
-const CONTROL_BATCH_INTERVAL: Duration = Duration::from_micros(750);
 
 impl RelayEngine {
+    /// Returns the unit of the timeouts for a peer: the round trip, and on a slow link the wait for its heartbeat.
+    fn estimate_response_time(&self, relay: usize) -> Duration {
+        let peer = &self.peers[relay];
+        let period = peer.session.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| heartbeat.heartbeat_period);
+        peer.get_round_trip_time() + 2 * period.max(self.links[peer.site].get_heartbeat_period())
+    }
     /// Returns a stream id that the peer cannot also choose.
     fn create_stream_id(&self, relay: usize, connection: ConnectionId) -> u64 {
         connection.0 * 2 + u64::from(self.relay > relay)
@@ -49,8 +51,8 @@ impl RelayEngine {
         let stream_id = self.create_stream_id(relay, connection);
         let client = Client::Relay { relay: self.relay, incarnation: self.incarnation, lane, stream_id };
         let hello = encode_hello(&self.job, relay, client);
+        let timeout = (STALL_TIMEOUT + 4 * self.estimate_response_time(relay)).min(HANDSHAKE_TIMEOUT);
         let peer = &mut self.peers[relay];
-        let timeout = (STALL_TIMEOUT + 4 * peer.get_round_trip_time()).min(HANDSHAKE_TIMEOUT);
         peer.get_dialer(lane, slot).handle_connected(now, &mut self.table, connection, hello, timeout);
         self.schedule_tick(now);
     }
@@ -72,8 +74,9 @@ impl RelayEngine {
         let peer = &mut self.peers[relay];
         match lane {
             Lane::Control => {
-                peer.controls.push(ControlConnection { id: connection, is_inbound, input_time: now });
+                peer.controls.push(ControlConnection { id: connection, is_inbound, start_time: now, input_time: now });
                 self.links[peer.site].next_heartbeat_time = now;
+                self.links[peer.site].next_report_time = now;
                 self.needs_report = true;
             }
             Lane::Bulk => {
@@ -228,10 +231,11 @@ impl RelayEngine {
     }
 
     fn replace_stalled_streams(&mut self, now: Time, relay: usize, heartbeat_time: Time) {
+        let response_time = self.estimate_response_time(relay);
         let peer = &mut self.peers[relay];
         let (backoff, backoff_time) = peer.stall_backoff;
         let backoff = if now - backoff_time < STALL_BACKOFF_LIFETIME { backoff } else { 0 };
-        let timeout = (STALL_TIMEOUT + 4 * peer.get_round_trip_time()) * (1 << backoff);
+        let timeout = (STALL_TIMEOUT + 4 * response_time) * (1 << backoff);
         let is_stalled =
             |stream: &Stream| stream.unconfirmed.get_bytes() > 0 && heartbeat_time - stream.progress_time > timeout;
         // If no stream works, a firewall may have forgotten them all, and probes would find the idle ones too slowly.
@@ -248,40 +252,6 @@ impl RelayEngine {
         for connection in stalled {
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
-        }
-    }
-
-    /// Forwards a control frame: at once on an idle lane, and otherwise with the next batch.
-    pub(super) fn batch_peer_control(&mut self, now: Time, relay: usize, frame: Frame, is_redundant: bool) {
-        self.peers[relay].control_batch.push((frame, is_redundant));
-        self.flush_control_batch(now, relay);
-    }
-
-    pub(super) fn flush_control_batch(&mut self, now: Time, relay: usize) {
-        let peer = &mut self.peers[relay];
-        if peer.control_batch.is_empty() {
-            return;
-        }
-        if now < peer.control_flush_time {
-            return self.schedule_pacer(self.peers[relay].control_flush_time);
-        }
-        peer.control_flush_time = now + CONTROL_BATCH_INTERVAL;
-        for (frame, is_redundant) in std::mem::take(&mut peer.control_batch) {
-            self.send_peer_control(relay, frame, is_redundant);
-        }
-    }
-
-    /// Queues a frame on each control connection of the peer, or with `is_redundant` false on the least busy one.
-    pub(super) fn send_peer_control(&mut self, relay: usize, mut frame: Frame, is_redundant: bool) {
-        let connections = self.peers[relay].controls.iter().map(|control| control.id);
-        if is_redundant {
-            self.hop_sequence += 1;
-            frame.hop_sequence = self.hop_sequence;
-            for connection in connections {
-                self.table.try_send_frame(connection, frame.clone(), CONTROL_QUEUE_LIMIT);
-            }
-        } else if let Some(connection) = connections.min_by_key(|id| self.table.get_queued_bytes(*id)) {
-            self.table.try_send_frame(connection, frame, CONTROL_QUEUE_LIMIT);
         }
     }
 
@@ -322,7 +292,8 @@ impl RelayEngine {
                 stream_counts,
                 is_complete,
                 window,
-                stream_count: peer.stream_count,
+                stream_count: self.links[site].get_stream_count(),
+                heartbeat_period: self.links[site].get_heartbeat_period(),
                 capacity: self.links[site].controller.get_capacity() as u64,
                 sources: sources.clone(),
             };
@@ -336,6 +307,14 @@ impl RelayEngine {
     pub(super) fn close_peer_connection(&mut self, now: Time, connection: ConnectionId, error: ConnectError) {
         let Some(Role::Peer { relay, lane, slot }) = self.get_role(connection) else { return };
         let peer = &mut self.peers[relay];
+        let link = &mut self.links[peer.site];
+        let has_payload = |stream: &Stream| stream.unconfirmed.iter_routes().next().is_some();
+        if link.is_slow()
+            && (peer.streams.get(&connection).is_some_and(has_payload)
+                || peer.controls.iter().any(|control| control.id == connection))
+        {
+            link.overload.time = Some(now);
+        }
         match slot {
             Some(slot) => peer.get_dialer(lane, slot).handle_failure(now, &mut self.table, connection, error),
             None => self.table.close_connection(connection),
@@ -377,25 +356,26 @@ impl RelayEngine {
     pub(super) fn run_peer_timers(&mut self, now: Time, relay: usize) {
         self.peers[relay].quarantine_end.take_if(|end| *end <= now);
         let peer = &self.peers[relay];
-        let round_trip_time = peer.get_round_trip_time();
-        if peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + round_trip_time) {
+        let (site, response_time) = (peer.site, self.estimate_response_time(relay));
+        if peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + response_time) {
             self.suspect_peer(now, relay);
         }
-        let mut timeout = DISCONNECTION_TIMEOUT + 3 * round_trip_time;
+        let mut timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
         if now - self.peers[relay].bulk_input_time < timeout {
             timeout += CONGESTION_ALLOWANCE;
         }
         let is_silent = |control: &&ControlConnection| now - control.input_time > timeout;
-        for connection in
-            self.peers[relay].controls.iter().filter(is_silent).map(|control| control.id).collect::<Vec<_>>()
-        {
+        let silent =
+            self.peers[relay].controls.iter().filter(is_silent).map(|control| (control.id, control.start_time));
+        for (connection, start_time) in silent.collect::<Vec<_>>() {
+            self.detect_collapse(now, site, start_time);
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
 
         let peer = &mut self.peers[relay];
         peer.restart_congestion_control(now, &mut self.table);
-        let dial_time = peer.run_dialers(now, &mut self.table);
+        let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site]);
         if peer.get_error() != peer.logged_error.as_ref() {
             peer.logged_error = peer.get_error().cloned();
             if let Some(error) = peer.logged_error.clone() {

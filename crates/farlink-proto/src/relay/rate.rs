@@ -11,7 +11,10 @@ use crate::Time;
 
 /// In bytes per second, like every rate here.
 const INITIAL_RATE: f64 = 5e5;
-const MIN_RATE: f64 = 2e4;
+const MIN_RATE: f64 = 2e3;
+/// A collapse divides the rate by this, and lowers it at least to that.
+const COLLAPSE_DIVISOR: f64 = 3.0;
+const MAX_COLLAPSED_RATE: f64 = 5e4;
 /// The ratio of the rate to the delivery rate, until the first queue appears. The excess lasts for more than a
 /// round trip, and must fit a queue of one round trip.
 const STARTUP_GAIN: f64 = 1.6;
@@ -149,6 +152,10 @@ impl RateController {
         self.episode_count >= CONVERGENCE_EPISODE_COUNT
     }
 
+    pub fn repeat_convergence(&mut self) {
+        self.episode_count = 0;
+    }
+
     /// Takes an equal share of the capacity, which the other relays of the site do at the same events.
     pub fn take_equal_share(&mut self) {
         if !self.is_in_startup() {
@@ -179,6 +186,19 @@ impl RateController {
         self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
         self.plateau = self.plateau.min(2.0 * self.base_rate);
         (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, INITIAL_STEP);
+    }
+
+    /// Reacts to a link that does not even carry new connections. The capacity is then unknown, so probing is fast.
+    pub fn handle_collapse(&mut self) {
+        let rate = (self.base_rate / COLLAPSE_DIVISOR).clamp(MIN_RATE, MAX_COLLAPSED_RATE);
+        *self = Self {
+            mode: Mode::Tracking { queued_round_count: 0 },
+            base_rate: rate,
+            previous_rate: rate,
+            capacity: rate * self.serving_count as f64,
+            serving_count: self.serving_count,
+            ..Self::default()
+        };
     }
 
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {

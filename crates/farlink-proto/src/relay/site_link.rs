@@ -4,16 +4,19 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use farlink_config::Job;
 
 use super::RelayEngine;
+use super::control_lane::ControlQueue;
 use super::grants::GrantScheduler;
+use super::overload::Overload;
 use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT, Peer};
 use super::peering::PROBE_LENGTH;
 use super::rate::{Feedback, RateController};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{PeerMessage, encode_hop_message};
 use crate::wire::routed::Route;
-use crate::{ConnectError, ConnectionId, Frame, Time};
+use crate::{ConnectionId, Frame, Time};
 
 const MIN_CHUNK_LENGTH: u64 = 8 << 10;
 /// A chunk takes this long at the pacing rate, within the limits of its length.
@@ -24,21 +27,26 @@ const BURST_DURATION: Duration = Duration::from_millis(2);
 const GRANT_HORIZON: Duration = Duration::from_millis(25);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
 const WINDOW_GAIN: f64 = 3.0;
-const MIN_WINDOW: u64 = 32 << 10;
+pub(super) const MIN_WINDOW: u64 = 32 << 10;
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const STREAM_WINDOW: f64 = 2e6;
 /// A lost packet stalls its stream, so there is also one for each `STREAM_RATE` in bytes per second, up to this count.
 /// On a slow link, the handshakes of that many would overflow the queue.
 const LOSS_STREAM_COUNT: f64 = 16.0;
 const STREAM_RATE: f64 = 1e6;
-/// Streams that hold more than this much transmission time during a lasting overflow are replaced.
-const MAX_OVERFLOW_BACKLOG: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Heartbeats are this far apart in bytes of the link's capacity, within the following limits.
 const HEARTBEAT_SPACING: f64 = 1e5;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// On a slow link, the heartbeats of one pair of relays are this far apart in bytes of the capacity, and probes that far.
+/// Each then takes about a tenth of it.
+const PAIR_HEARTBEAT_SPACING: f64 = 6e3;
+const PROBE_SPACING: f64 = 7e4;
+/// However slow the link is, `failure_timeout` spans this many heartbeats, and that many probes.
+const MIN_HEARTBEAT_COUNT: u32 = 20;
+const MIN_PROBE_COUNT: u32 = 6;
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
 /// many rounds. That also opens the streams' congestion windows before the first exchange.
 const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
@@ -55,22 +63,24 @@ pub(super) struct SiteLink {
     pub queued_bytes: u64,
     pub scheduler: GrantScheduler,
     pub controller: RateController,
+    pub control: ControlQueue,
+    pub overload: Overload,
+    pair_count: usize,
+    failure_timeout: Duration,
     /// The configured cap in bytes per second, packet headers included.
-    pub max_rate: Option<f64>,
+    max_rate: Option<f64>,
     pub segment_size: Option<u32>,
     /// The pacer permits the next frame at this time.
     send_time: Time,
     pub next_heartbeat_time: Time,
+    pub next_report_time: Time,
     activity_time: Time,
     pub round_trip_time: Duration,
     pub queue_delay: Duration,
     pub delivery_rate: f64,
     /// A lower bound of the last time at which this site's bulk bytes were confirmed.
     pub progress_time: Option<Time>,
-    /// Since when bulk bytes have passed while heartbeats have not, or when the rate was last reduced for that.
-    overflow_since: Option<Time>,
-    /// How often the rate has been reduced in this overflow.
-    reduction_count: u32,
+    pub stream_count: usize,
     probe_time: Time,
     probe_count: usize,
     bytes_since_probe: u64,
@@ -80,13 +90,22 @@ pub(super) struct SiteLink {
 }
 
 impl SiteLink {
+    pub fn new(job: &Job, own_site: usize, site: usize) -> Self {
+        Self {
+            max_rate: job.get_max_rate(own_site, site).map(|rate| rate.get_bits_per_second() as f64 / 8.0),
+            pair_count: job.sites[own_site].relays.len() * job.sites[site].relays.len(),
+            failure_timeout: job.failure_timeout,
+            ..Self::default()
+        }
+    }
+
     pub fn get_rate(&self) -> f64 {
         let segment_size = f64::from(self.segment_size.unwrap_or(1448));
         let efficiency = FRAMING_EFFICIENCY * segment_size / (segment_size + PACKET_OVERHEAD);
         self.controller.get_rate(self.max_rate.map_or(f64::INFINITY, |rate| rate * efficiency))
     }
 
-    fn convert_to_bytes(&self, duration: Duration) -> u64 {
+    pub fn convert_to_bytes(&self, duration: Duration) -> u64 {
         (self.get_rate() * duration.as_secs_f64()) as u64
     }
 
@@ -99,10 +118,31 @@ impl SiteLink {
         self.convert_to_bytes(GRANT_HORIZON).max(2 * self.get_chunk_length())
     }
 
+    /// Returns the time in which the link carries `length` bytes, but at most one `count`th of `failure_timeout`.
+    fn compute_spacing(&self, length: f64, count: u32) -> Duration {
+        let capacity = self.controller.get_capacity();
+        let seconds = if capacity > 0.0 { length / capacity.max(self.delivery_rate) } else { 0.0 };
+        Duration::from_secs_f64(seconds).min(self.failure_timeout / count)
+    }
+
+    /// Returns the shortest interval of heartbeats, reports and connection attempts that the link can afford.
+    pub fn get_heartbeat_period(&self) -> Duration {
+        self.compute_spacing(PAIR_HEARTBEAT_SPACING * self.pair_count as f64, MIN_HEARTBEAT_COUNT)
+    }
+
+    /// Returns whether the link cannot afford the usual heartbeats.
+    pub fn is_slow(&self) -> bool {
+        self.get_heartbeat_period() > MAX_HEARTBEAT_INTERVAL
+    }
+
+    fn get_probe_interval(&self) -> Duration {
+        self.compute_spacing(PROBE_SPACING, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
+    }
+
     fn get_active_heartbeat_interval(&self) -> Duration {
         let interval =
             Duration::from_secs_f64(HEARTBEAT_SPACING / self.controller.estimate_capacity().max(self.delivery_rate));
-        interval.clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+        interval.clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL).max(self.get_heartbeat_period())
     }
 
     pub fn get_heartbeat_interval(&self, now: Time) -> Duration {
@@ -110,7 +150,7 @@ impl SiteLink {
         self.get_active_heartbeat_interval().max(if is_active { Duration::ZERO } else { IDLE_HEARTBEAT_INTERVAL })
     }
 
-    fn get_round_duration(&self) -> Duration {
+    pub fn get_round_duration(&self) -> Duration {
         self.round_trip_time + 2 * self.get_active_heartbeat_interval() + MIN_HEARTBEAT_INTERVAL
     }
 
@@ -121,6 +161,36 @@ impl SiteLink {
 
     fn is_warming_up(&self) -> bool {
         !self.is_warmed_up && self.warm_up_start.is_some()
+    }
+
+    pub fn start_warm_up(&mut self, now: Time) {
+        (self.warm_up_start, self.is_warmed_up) = (Some(now), false);
+        self.controller.repeat_convergence();
+    }
+
+    pub fn end_warm_up(&mut self) {
+        self.is_warmed_up = true;
+    }
+
+    /// Control frames exceed the rate. Only bulk bytes can show that it is too low.
+    pub fn handle_control_overload(&mut self, now: Time) {
+        self.overload.time = Some(now);
+        if !self.is_warming_up() {
+            self.start_warm_up(now);
+        }
+    }
+
+    /// Returns the number of streams to each peer. Any one pair of relays can carry the whole link, in case the others
+    /// fail. The count only falls on a link that is too slow for their handshakes.
+    pub fn get_stream_count(&self) -> usize {
+        self.stream_count.max(MIN_STREAM_COUNT)
+    }
+
+    fn update_stream_count(&mut self, base_round_trip_time: Duration) {
+        let capacity = self.controller.estimate_capacity();
+        let needed = capacity * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
+        let needed = needed.max((capacity / STREAM_RATE).min(LOSS_STREAM_COUNT));
+        self.stream_count = self.stream_count.max((needed as usize).next_multiple_of(4).min(MAX_STREAM_COUNT));
     }
 
     fn update_warm_up(&mut self, now: Time) {
@@ -199,53 +269,7 @@ impl RelayEngine {
             (round_trip_time, feedback.queue_delay, site_rate);
         link.controller.handle_feedback(now, &feedback);
         link.update_warm_up(now);
-        // Any one pair of relays can carry the whole link, in case the others fail.
-        let needed = link.controller.estimate_capacity() * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
-        let needed = needed.max((link.controller.estimate_capacity() / STREAM_RATE).min(LOSS_STREAM_COUNT));
-        let stream_count = (needed as usize).next_multiple_of(4).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT);
-        for peer in &mut self.peers[self.job.sites[site].relays.clone()] {
-            peer.stream_count = peer.stream_count.max(stream_count);
-        }
-    }
-
-    /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
-    pub(super) fn detect_overflow(&mut self, now: Time, site: usize) {
-        let own_index = self.relay - self.job.sites[self.site].relays.start;
-        let round_duration = self.links[site].get_round_duration();
-        let is_recent = |time: Time| now - time < round_duration;
-        let is_overflowing = self.get_site_peers(site).iter().any(|peer| {
-            let own_report = peer.session.heartbeat.as_ref().and_then(|heartbeat| heartbeat.sources.get(own_index));
-            let is_suspected = own_report.is_some_and(|report| !report.is_serving) && !self.drain.is_requested();
-            peer.unconfirmed_bytes > 2 * PROBE_LENGTH
-                && match peer.is_live() {
-                    true => is_suspected && is_recent(peer.confirmation_time),
-                    false => is_recent(peer.bulk_input_time),
-                }
-        });
-        let link = &mut self.links[site];
-        link.overflow_since = is_overflowing.then(|| link.overflow_since.unwrap_or(now));
-        link.reduction_count *= u32::from(is_overflowing);
-        // The wait exceeds `is_recent`, so the last bytes before a cut or a pause are not taken for an overflow.
-        if link.overflow_since.is_some_and(|since| now - since > round_duration) {
-            (link.overflow_since, link.is_warmed_up) = (Some(now), true);
-            link.reduction_count += 1;
-            link.controller.handle_overflow();
-            let backlog_limit = link.convert_to_bytes(MAX_OVERFLOW_BACKLOG).max(MIN_WINDOW);
-            if link.reduction_count > 1 && self.sum_unconfirmed_bytes(site) > backlog_limit {
-                self.discard_stream_backlog(now, site);
-            }
-        }
-    }
-
-    /// Replaces the busy streams. TCP would keep the queue full with what was written to them at the earlier rate.
-    fn discard_stream_backlog(&mut self, now: Time, site: usize) {
-        let streams = self.get_site_peers(site).iter().flat_map(|peer| &peer.streams);
-        let busy: Vec<_> =
-            streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() > 0).map(|(id, _)| *id).collect();
-        for connection in busy {
-            self.statistics.replaced_connections += 1;
-            self.close_peer_connection(now, connection, ConnectError::Timeout);
-        }
+        link.update_stream_count(base_round_trip_time);
     }
 
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
@@ -348,10 +372,11 @@ impl RelayEngine {
         if now < link.probe_time {
             return;
         }
-        let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + PROBE_INTERVAL)
+        let interval = link.get_probe_interval();
+        let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + interval)
             || link.bytes_since_probe < PROBE_LENGTH;
         // A peer that has yet to confirm earlier bytes gets probes at half the rate.
-        let is_overdue = now - link.probe_time > PROBE_INTERVAL;
+        let is_overdue = now - link.probe_time > interval;
         let peers = &self.peers[self.job.sites[site].relays.clone()];
         let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
         let stream = rotation.find_map(|peer| {
@@ -362,7 +387,7 @@ impl RelayEngine {
             streams.find(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| (peer.relay, *id))
         });
         let Some(stream) = stream else { return };
-        link.probe_time = now + PROBE_INTERVAL;
+        link.probe_time = now + interval;
         if is_needed || peers.iter().any(|peer| peer.is_live() && peer.needs_probe) {
             link.probe_count += 1;
             self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH), None);

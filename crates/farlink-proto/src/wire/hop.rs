@@ -96,6 +96,8 @@ pub(crate) struct LinkReport {
     /// The estimated capacity in bytes per second.
     pub capacity: u64,
     pub progress_age: Option<Duration>,
+    /// The time since the relay last discarded frames because the link is slow.
+    pub overload_age: Option<Duration>,
 }
 
 /// What may keep a rank from joining.
@@ -135,6 +137,9 @@ pub(crate) struct PeerHeartbeat {
     pub window: u64,
     /// The number of bulk streams that the sender needs.
     pub stream_count: usize,
+    /// The shortest interval of heartbeats that the link from the sender can afford.
+    #[serde(deserialize_with = "deserialize_delay")]
+    pub heartbeat_period: Duration,
     /// The sender's capacity estimate toward the receiver's site in bytes per second, or 0.
     pub capacity: u64,
     /// The sender's view of each relay of the receiver's site, through which these relays share the link.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::intervals::{Intervals, NEVER};
 use super::operations::Records;
-use crate::fault::{Fault, LinkEffect, LinkScope, Target};
+use crate::fault::{Fault, LinkEffect, Target};
 use crate::history::{FaultRecord, History, Operation};
 use crate::scenario::Scenario;
 
@@ -24,12 +24,12 @@ const RECONNECTION_TIME: Duration = Duration::from_secs(1);
 const RECONNECTION_ROUND_TRIPS: u32 = 6;
 /// A path that loses or corrupts more than this fraction may make no progress.
 const MAX_TOLERATED_PROBABILITY: f64 = 0.2;
-/// The least rate, in bits per second for each pair of relays, on which a link can show progress. Heartbeats and probes
-/// alone take about this much.
-const MIN_PAIR_RATE: u64 = 500_000;
-/// Below this rate, packet loss in a full queue stalls TCP for seconds, which a [`SHORT_TIMEOUT`] takes for a cut.
-const MIN_SHORT_TIMEOUT_PAIR_RATE: u64 = 2_500_000;
-const SHORT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The least rate, in bits per second, on which a link can show progress: one jumbo frame then takes over a second.
+const MIN_RATE: u64 = 64_000;
+/// The link must also carry this many bits before an error is due: the handshakes of a reconnection, and a probe.
+const MIN_BIT_COUNT: f64 = 4e6;
+/// Competing traffic leaves at least the rate divided by this, as a shared queue does.
+const COMPETING_SHARE_DIVISOR: u64 = 10;
 
 /// The effect of a fault on the path between two relays.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -259,11 +259,10 @@ fn list_starved_times(
     relay_sites: &[usize],
     path: [usize; 2],
 ) -> Vec<Range<Duration>> {
-    let [first_count, second_count] = path.map(|relay| scenario.sites[relay_sites[relay]].relays);
-    let pair_rate = if scenario.failure_timeout < SHORT_TIMEOUT { MIN_SHORT_TIMEOUT_PAIR_RATE } else { MIN_PAIR_RATE };
+    let min_rate = MIN_RATE.max((MIN_BIT_COUNT / (scenario.failure_timeout + ERROR_SLACK).as_secs_f64()) as u64);
     let mut starved = Vec::new();
     for [source, destination] in [path, [path[1], path[0]]] {
-        // Each fault with its rate limit, its competing rate and the count of relay pairs that share its bottleneck.
+        // Each fault with its rate limit and its competing rate.
         let describe_limit = |record: &FaultRecord| {
             let Fault::Link { scope, effect } = record.fault else { return None };
             let rates = match effect {
@@ -271,22 +270,16 @@ fn list_starved_times(
                 LinkEffect::CompetingTraffic(rate) => (u64::MAX, rate.get_bits_per_second()),
                 _ => return None,
             };
-            let pair_count = match scope {
-                LinkScope::Gateway(relay) => relay_sites.iter().filter(|site| **site != relay_sites[relay]).count(),
-                _ => first_count * second_count,
-            };
-            scope
-                .contains_path(relay_sites, source, destination)
-                .then(|| (get_interval(record), rates, pair_count as u64))
+            scope.contains_path(relay_sites, source, destination).then(|| (get_interval(record), rates))
         };
         let limits: Vec<_> = history.faults.iter().filter_map(describe_limit).collect();
         let mut times: Vec<_> = limits.iter().flat_map(|(interval, ..)| [interval.start, interval.end]).collect();
         times.sort();
         starved.extend(times.windows(2).map(|span| span[0]..span[1]).filter(|span| {
             let active = || limits.iter().filter(|(interval, ..)| interval.contains(&span.start));
-            let rate = active().map(|(_, rates, _)| rates.0).fold(scenario.link.rate.get_bits_per_second(), u64::min);
-            let available = active().fold(rate, |rate, (_, rates, _)| rate.saturating_sub(rates.1));
-            active().any(|(.., pair_count)| available < pair_count * pair_rate)
+            let rate = active().map(|(_, rates)| rates.0).fold(scenario.link.rate.get_bits_per_second(), u64::min);
+            let available = active().fold(rate, |rate, (_, rates)| rate.saturating_sub(rates.1));
+            available.max(rate / COMPETING_SHARE_DIVISOR) < min_rate
         }));
     }
     starved

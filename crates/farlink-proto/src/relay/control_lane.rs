@@ -1,0 +1,90 @@
+//! Control frames toward another site: batching, redundant copies, and a rate limit that protects the heartbeats.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::RelayEngine;
+use crate::{Frame, Time};
+
+/// Control frames for a connection that has this many bytes unwritten are dropped.
+const CONNECTION_QUEUE_LIMIT: u64 = 4 << 20;
+/// TCP counts its window in packets, so a packet for each small frame would exhaust it.
+const BATCH_INTERVAL: Duration = Duration::from_micros(750);
+/// Routed frames may use as much of the link as this relay's bulk frames, in bursts of this duration.
+const BURST_DURATION: Duration = Duration::from_millis(20);
+/// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
+const MAX_WAIT: Duration = Duration::from_millis(800);
+const MIN_QUEUE_LIMIT: u64 = 4 << 10;
+
+/// The routed control frames that wait for the next batch.
+#[derive(Default)]
+pub(super) struct ControlQueue {
+    /// Each with its peer relay, and whether it is redundant.
+    frames: VecDeque<(usize, Frame, bool)>,
+    bytes: u64,
+    flush_time: Time,
+    /// When the frames that have left will have used up their share of the link.
+    send_time: Time,
+}
+
+impl RelayEngine {
+    /// Forwards a control frame: at once on an idle lane, and otherwise with the next batch.
+    pub(super) fn queue_peer_control(&mut self, now: Time, relay: usize, frame: Frame, is_redundant: bool) {
+        let site = self.peers[relay].site;
+        let link = &mut self.links[site];
+        let is_limited = link.control.send_time > now;
+        if is_limited && link.control.bytes > link.convert_to_bytes(MAX_WAIT).max(MIN_QUEUE_LIMIT) {
+            self.statistics.dropped_frames += 1;
+            return link.handle_control_overload(now);
+        }
+        link.control.bytes += frame.get_length() as u64;
+        link.control.frames.push_back((relay, frame, is_redundant));
+        self.flush_control_queue(now, site);
+    }
+
+    pub(super) fn flush_control_queue(&mut self, now: Time, site: usize) {
+        let link = &mut self.links[site];
+        if link.control.frames.is_empty() {
+            return;
+        }
+        if now >= link.control.flush_time {
+            link.control.flush_time = now + BATCH_INTERVAL;
+            self.send_control_batch(now, site);
+        }
+        let queue = &self.links[site].control;
+        if !queue.frames.is_empty() {
+            self.schedule_pacer(queue.flush_time.max(queue.send_time));
+        }
+    }
+
+    fn send_control_batch(&mut self, now: Time, site: usize) {
+        let link = &self.links[site];
+        let rate = if link.controller.get_capacity() > 0.0 { link.get_rate() } else { f64::INFINITY };
+        while let queue = &mut self.links[site].control
+            && queue.send_time <= now
+            && let Some((relay, frame, is_redundant)) = queue.frames.pop_front()
+        {
+            // A copy is worth its bytes only while no other frame has to wait for them.
+            let is_redundant = is_redundant && (queue.bytes as f64) < rate * BURST_DURATION.as_secs_f64() / 2.0;
+            let length = frame.get_length() as u64;
+            queue.bytes -= length;
+            let cost = Duration::from_secs_f64((length << u8::from(is_redundant)) as f64 / rate);
+            queue.send_time = queue.send_time.max(now - BURST_DURATION) + cost;
+            self.send_peer_control(relay, frame, is_redundant);
+        }
+    }
+
+    /// Queues a frame on each control connection of the peer, or with `is_redundant` false on the least busy one.
+    pub(super) fn send_peer_control(&mut self, relay: usize, mut frame: Frame, is_redundant: bool) {
+        let connections = self.peers[relay].controls.iter().map(|control| control.id);
+        if is_redundant {
+            self.hop_sequence += 1;
+            frame.hop_sequence = self.hop_sequence;
+            for connection in connections {
+                self.table.try_send_frame(connection, frame.clone(), CONNECTION_QUEUE_LIMIT);
+            }
+        } else if let Some(connection) = connections.min_by_key(|id| self.table.get_queued_bytes(*id)) {
+            self.table.try_send_frame(connection, frame, CONNECTION_QUEUE_LIMIT);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A link that has become so slow that its queue drops the heartbeats, which would otherwise report that queue.
+//!
+//! An overflow is the mild case: bulk bytes still arrive. A collapse looks like a cut, because no TLS record completes.
+//! The first reconnection therefore resumes at the old rate, and only its failure shows that the link is slow.
+
+use std::time::Duration;
+
+use super::RelayEngine;
+use super::peering::PROBE_LENGTH;
+use super::site_link::MIN_WINDOW;
+use crate::{ConnectError, Time};
+
+/// Streams and queues that hold more than this much transmission time during a lasting overflow are discarded.
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+/// A connection that has lasted this long, and this many heartbeat periods, shows that the link carries its load.
+const STABLE_DURATION: Duration = Duration::from_secs(3);
+const STABLE_PERIOD_COUNT: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Overload {
+    /// Since when bulk bytes have passed while heartbeats have not, or when the rate was last reduced for that.
+    overflow_since: Option<Time>,
+    /// How often the rate has been reduced in this overflow.
+    reduction_count: u32,
+    collapse_time: Time,
+    /// When this relay last discarded frames because the link is slow.
+    pub time: Option<Time>,
+}
+
+impl RelayEngine {
+    /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
+    pub(super) fn detect_overflow(&mut self, now: Time, site: usize) {
+        let own_index = self.relay - self.job.sites[self.site].relays.start;
+        let round_duration = self.links[site].get_round_duration();
+        let is_recent = |time: Time| now - time < round_duration;
+        let is_overflowing = self.get_site_peers(site).iter().any(|peer| {
+            let own_report = peer.session.heartbeat.as_ref().and_then(|heartbeat| heartbeat.sources.get(own_index));
+            let is_suspected = own_report.is_some_and(|report| !report.is_serving) && !self.drain.is_requested();
+            peer.unconfirmed_bytes > 2 * PROBE_LENGTH
+                && match peer.is_live() {
+                    true => is_suspected && is_recent(peer.confirmation_time),
+                    false => is_recent(peer.bulk_input_time),
+                }
+        });
+        let link = &mut self.links[site];
+        let overload = &mut link.overload;
+        overload.overflow_since = is_overflowing.then(|| overload.overflow_since.unwrap_or(now));
+        overload.reduction_count *= u32::from(is_overflowing);
+        // The wait exceeds `is_recent`, so the last bytes before a cut or a pause are not taken for an overflow.
+        if overload.overflow_since.is_some_and(|since| now - since > round_duration) {
+            overload.overflow_since = Some(now);
+            overload.reduction_count += 1;
+            link.end_warm_up();
+            link.controller.handle_overflow();
+            if link.overload.reduction_count > 1 {
+                self.discard_stream_backlog(now, site);
+            }
+        }
+    }
+
+    /// Handles the timeout of a control connection that was authenticated at `start_time`.
+    pub(super) fn detect_collapse(&mut self, now: Time, site: usize, start_time: Time) {
+        let link = &self.links[site];
+        let stable_duration = STABLE_DURATION + STABLE_PERIOD_COUNT * link.get_heartbeat_period();
+        let is_stable = |since: Time| now - since > stable_duration;
+        // A connection from before the last collapse says nothing about the rate that was chosen then.
+        if is_stable(start_time)
+            || start_time < link.overload.collapse_time
+            || self.get_site_peers(site).iter().any(|peer| peer.live_since.is_some_and(is_stable))
+        {
+            return;
+        }
+        let link = &mut self.links[site];
+        (link.overload.collapse_time, link.overload.time) = (now, Some(now));
+        link.controller.handle_collapse();
+        link.start_warm_up(now);
+        link.stream_count = 0;
+        self.discard_stream_backlog(now, site);
+    }
+
+    /// Replaces the busy streams. TCP would keep the queue full with what was written to them at the earlier rate.
+    fn discard_stream_backlog(&mut self, now: Time, site: usize) {
+        if self.sum_unconfirmed_bytes(site) <= self.links[site].convert_to_bytes(MAX_BACKLOG).max(MIN_WINDOW) {
+            return;
+        }
+        self.links[site].overload.time = Some(now);
+        let streams = self.get_site_peers(site).iter().flat_map(|peer| &peer.streams);
+        let busy: Vec<_> =
+            streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() > 0).map(|(id, _)| *id).collect();
+        for connection in busy {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
+        }
+    }
+
+    /// Drops the frames that were granted at a far higher rate. Their senders resend them in shorter chunks.
+    pub(super) fn discard_queue_backlog(&mut self, now: Time, site: usize) {
+        while let link = &mut self.links[site]
+            && link.queued_bytes > link.convert_to_bytes(MAX_BACKLOG).max(4 * link.get_grant_target())
+            && let Some((route, frame)) = link.queue.pop_front()
+        {
+            link.queued_bytes -= frame.get_length() as u64;
+            link.overload.time = Some(now);
+            self.drop_frame(now, route, false);
+        }
+    }
+}
