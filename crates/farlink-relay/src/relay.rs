@@ -176,6 +176,7 @@ impl Relay {
         let process_id = std::process::id();
         Ok(self.driver.with_engine(|inner, now| Sample {
             monotonic_nanoseconds: now.0,
+            unix_nanoseconds: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
             process_id,
             resident_bytes,
             socket_bytes,

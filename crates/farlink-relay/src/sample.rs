@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct Sample {
     /// The reading of `CLOCK_MONOTONIC`.
     pub monotonic_nanoseconds: u64,
+    /// The reading of the wall clock.
+    pub unix_nanoseconds: u64,
     /// The process id. Counters restart from zero with each process.
     pub process_id: u32,
     /// The resident set size.

@@ -39,6 +39,8 @@ pub enum LinkKind {
     Proxy,
     /// The simulator's model, in virtual time.
     Simulated,
+    /// The network between separate machines. The scenario only describes it.
+    Real,
 }
 
 /// The checker's result.

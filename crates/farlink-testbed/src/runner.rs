@@ -9,7 +9,7 @@ mod gateway;
 mod links;
 mod process;
 mod ranks;
-mod report;
+pub(crate) mod report;
 mod sensors;
 
 use std::path::PathBuf;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
-use farlink_scenario::workload::{Message, MessageKind};
+use farlink_scenario::workload::Message;
 use farlink_scenario::{ExchangeRecord, Scenario};
 use parking_lot::{Condvar, Mutex};
 
@@ -85,16 +85,15 @@ impl Coordinator {
     ) -> Result<Self, Error> {
         let plan = scenario.create_plan()?;
         let mut ranks: Vec<_> = (0..scenario.get_world_size()).map(|_| RankState::default()).collect();
-        let mut bulk_operation_count = 0;
+
         for message in plan.get_messages() {
             for rank in [message.source, message.destination] {
                 ranks[rank as usize].messages.get_or_insert_default().push(*message);
-                bulk_operation_count += u64::from(message.kind == MessageKind::Bulk);
             }
         }
         let socket_path = directory.join("coordinator.socket");
         let state = State {
-            builder: Some(RecordingBuilder::new(ranks.len(), bulk_operation_count)),
+            builder: Some(RecordingBuilder::new(ranks.len(), &plan)),
             ranks,
             commands: Vec::new(),
             last_exchange_end: None,
@@ -137,7 +136,7 @@ impl Coordinator {
         state.callback = None;
         for stream in state.ranks.iter().filter_map(|rank| rank.stream.as_ref()) {
             // A failure means that the rank is exiting, which its serving thread records.
-            let _ = write_value(stream, &Command::Stop);
+            let _ = write_value(&**stream, &Command::Stop);
         }
         let is_running = |state: &mut State| state.ranks.iter().any(|rank| rank.stream.is_some() && !rank.is_ignored);
         self.shared.rank_exited.wait_while_for(&mut state, is_running, STOP_TIMEOUT);
@@ -155,7 +154,7 @@ impl Drop for Coordinator {
 
 impl Shared {
     fn serve_rank(&self, stream: Arc<UnixStream>) {
-        let Ok(rank) = read_value::<u32>(&stream).map(|rank| rank as usize) else { return };
+        let Ok(rank) = read_value::<u32>(&*stream).map(|rank| rank as usize) else { return };
         let messages = match self.state.lock().ranks.get_mut(rank) {
             Some(state) if state.stream.is_none() && !state.has_exited => state.messages.take().unwrap_or_default(),
             // A second process of one rank gets no assignment, and exits with an error.
@@ -178,15 +177,15 @@ impl Shared {
             compute_time: self.compute_time,
             messages,
         };
-        write_value(stream, &assignment)?;
+        write_value(&**stream, &assignment)?;
         self.state.lock().ranks[rank].stream = Some(stream.clone());
         loop {
-            let update = read_value(stream)?;
+            let update = read_value(&**stream)?;
             let mut state = self.state.lock();
             let Some(builder) = &mut state.builder else { return Ok(()) };
             match update {
                 Update::Log(log) => builder.add_log(rank, log),
-                Update::BulkFinished { index, success_count, end } => {
+                Update::BulkFinished { index, success_count, end, .. } => {
                     builder.add_bulk_result(index, success_count, end)
                 }
                 Update::Waiting => {
@@ -217,7 +216,7 @@ impl Shared {
             {
                 rank.sent_command_count += 1;
                 // At most one command is unread, so this cannot block. After a failure the serving thread ends.
-                let _ = write_value(stream, command);
+                let _ = write_value(&**stream, command);
             }
         }
     }

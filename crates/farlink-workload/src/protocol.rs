@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
-use std::os::unix::net::UnixStream;
+
 use std::time::Duration;
 
 use farlink_scenario::workload::{Message, Workload};
@@ -43,10 +43,12 @@ pub(crate) enum Command {
 pub(crate) enum Update {
     /// The rank has finished all commands so far.
     Waiting,
-    /// `success_count` bulk sends and receives of the exchange `index` succeeded, the last one at `end`.
+    /// `success_count` bulk sends and receives of the exchange `index`, which began at `start`, succeeded, the last one
+    /// at `end`.
     BulkFinished {
         index: u32,
         success_count: u64,
+        start: Duration,
         end: Duration,
     },
     Log(Log),
@@ -66,17 +68,20 @@ pub(crate) struct Log {
     pub counters: BTreeMap<String, u64>,
 }
 
-pub(crate) fn write_value(mut stream: &UnixStream, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn write_value(mut stream: impl Write, value: &impl Serialize) -> io::Result<()> {
     let mut bytes = postcard::to_extend(value, vec![0; 4]).map_err(io::Error::other)?;
     let length = u32::try_from(bytes.len() - 4).map_err(io::Error::other)?;
     bytes[..4].copy_from_slice(&length.to_le_bytes());
     stream.write_all(&bytes)
 }
 
-pub(crate) fn read_value<T: DeserializeOwned>(mut stream: &UnixStream) -> io::Result<T> {
+pub(crate) fn read_value<T: DeserializeOwned>(mut stream: impl Read) -> io::Result<T> {
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
     let mut bytes = Vec::new();
-    stream.take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
+    let length = u32::from_le_bytes(length);
+    if stream.take(length.into()).read_to_end(&mut bytes)? < length as usize {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }

@@ -1,8 +1,10 @@
-//! The main function of a rank process.
+//! What every rank process does, and the main function of one that a coordinator directs.
 
+use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, mpsc};
-use std::{io, process, thread};
+use std::time::Duration;
+use std::{process, thread};
 
 use farlink::Session;
 use farlink_config::{Job, RankEnvironment};
@@ -17,11 +19,13 @@ use crate::failure::{describe_failure, describe_join_failure};
 use crate::protocol::{Assignment, Command, SOCKET_VARIABLE, Update, read_value, write_value};
 use crate::recorder::{FINALIZE_ID, JOIN_ID, Recorder};
 
-struct Rank {
-    clock: Clock,
-    stream: UnixStream,
-    /// Its lock also serializes the writes to `stream`.
+pub(crate) struct Rank {
+    rank: u32,
+    assignment: Assignment,
+    pub clock: Clock,
     recorder: Mutex<Recorder>,
+    /// Receives the [`Update`]s.
+    output: Mutex<Box<dyn Write + Send>>,
 }
 
 /// Runs the rank that the environment describes, as its [`Coordinator`](crate::Coordinator) directs.
@@ -35,53 +39,80 @@ pub fn run_rank() -> Result<(), Error> {
     let rank = environment.find_world_rank(&job)?;
     let stream = UnixStream::connect(socket_path)?;
     write_value(&stream, &rank)?;
-    let assignment: Assignment = read_value(&stream)?;
-
-    let payloads = PayloadGenerator::new(&assignment.workload, assignment.seed)?;
-    let recorder = Mutex::new(Recorder::new(rank, assignment.messages.clone(), payloads));
-    let clock = Clock::from_monotonic_launch(assignment.monotonic_launch);
-    let process = Arc::new(Rank { clock, stream, recorder });
+    let process = Rank::new(rank, read_value(&stream)?, stream.try_clone()?)?;
     let (sender, commands) = mpsc::channel();
     let reader = process.clone();
-    thread::Builder::new().name("commands".into()).spawn(move || reader.forward_commands(&sender))?;
-
-    process.recorder.lock().prepare_buffers(0);
-    let join = || Session::join_job().map_err(|error| describe_join_failure(&error));
-    if let Some(session) = process.record_call(JOIN_ID, Operation::Join, join) {
-        process.send_log()?;
-        process.run_commands(&session, &assignment, &commands)?;
-        let finalize = || session.finalize_job().map_err(|error| describe_failure(&error, &job, rank, None));
-        process.record_call(FINALIZE_ID, Operation::Finalize, finalize);
-    }
-    Ok(process.send_log()?)
+    thread::Builder::new().name("commands".into()).spawn(move || reader.forward_commands(&stream, &sender))?;
+    Ok(process.run_session(&job, |session| process.run_commands(session, &commands))?)
 }
 
 impl Rank {
-    fn forward_commands(&self, sender: &mpsc::Sender<Command>) {
-        while let Ok(command) = read_value(&self.stream) {
-            if command == Command::Stop {
-                // The process exits next, whether or not the coordinator still listens.
-                let _ = self.send_log();
-                break;
-            }
-            if sender.send(command).is_err() {
-                return;
-            }
+    pub(crate) fn new(
+        rank: u32,
+        assignment: Assignment,
+        output: impl Write + Send + 'static,
+    ) -> Result<Arc<Self>, Error> {
+        let payloads = PayloadGenerator::new(&assignment.workload, assignment.seed)?;
+        let recorder = Mutex::new(Recorder::new(rank, assignment.messages.clone(), payloads));
+        let clock = Clock::from_monotonic_launch(assignment.monotonic_launch);
+        Ok(Arc::new(Self { rank, assignment, clock, recorder, output: Mutex::new(Box::new(output)) }))
+    }
+
+    /// Joins, calls `run_exchanges` if that succeeded, and finalizes.
+    pub(crate) fn run_session(
+        &self,
+        job: &Job,
+        run_exchanges: impl FnOnce(&Session) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.recorder.lock().prepare_buffers(0);
+        let join = || Session::join_job().map_err(|error| describe_join_failure(&error));
+        if let Some(session) = self.record_call(JOIN_ID, Operation::Join, join) {
+            self.send_log()?;
+            run_exchanges(&session)?;
+            let finalize = || session.finalize_job().map_err(|error| describe_failure(&error, job, self.rank, None));
+            self.record_call(FINALIZE_ID, Operation::Finalize, finalize);
         }
-        process::exit(1);
+        self.send_log()
     }
 
-    fn send_update(&self, update: &Update) -> io::Result<()> {
-        let _recorder = self.recorder.lock();
-        write_value(&self.stream, update)
+    /// Runs the exchange `index` from the time `start`.
+    pub(crate) fn run_exchange(&self, session: &Session, index: u32, start: Duration) -> io::Result<()> {
+        let exchange = Exchange {
+            session,
+            world: session.get_world(),
+            recorder: &self.recorder,
+            messages: &self.assignment.messages,
+            compute_time: self.assignment.compute_time,
+            clock: self.clock,
+            index,
+            start,
+        };
+        let (success_count, end) = exchange.run_operations();
+        self.send_update(&Update::BulkFinished { index, success_count, start, end })
     }
 
-    fn send_log(&self) -> io::Result<()> {
-        let mut recorder = self.recorder.lock();
-        write_value(&self.stream, &Update::Log(recorder.take_log()))
+    /// Verifies the last exchange's payloads, sends the log, and generates the payloads of `next_index`.
+    pub(crate) fn verify_exchange(&self, session: &Session, next_index: Option<u32>) -> io::Result<()> {
+        let statistics = session.get_statistics();
+        self.recorder.lock().record_statistics(self.clock.read_time(), &statistics);
+        self.send_log()?;
+        next_index.into_iter().for_each(|index| self.recorder.lock().prepare_buffers(index));
+        Ok(())
     }
 
-    fn record_call<T>(&self, id: u64, operation: Operation, call: impl FnOnce() -> Result<T, Outcome>) -> Option<T> {
+    /// Sends the log, with the operations that are still pending, and exits with status 1.
+    pub(crate) fn stop_process(&self) -> ! {
+        // The process exits whether or not the output still accepts the log.
+        let _ = self.send_log();
+        process::exit(1)
+    }
+
+    pub(crate) fn record_call<T>(
+        &self,
+        id: u64,
+        operation: Operation,
+        call: impl FnOnce() -> Result<T, Outcome>,
+    ) -> Option<T> {
         self.recorder.lock().record_event(self.clock.read_time(), id, EventKind::Post(operation));
         let result = call();
         let outcome = result.as_ref().err().cloned().unwrap_or(Outcome::Done);
@@ -89,38 +120,32 @@ impl Rank {
         result.ok()
     }
 
+    fn send_update(&self, update: &Update) -> io::Result<()> {
+        write_value(&mut *self.output.lock(), update)
+    }
+
+    fn send_log(&self) -> io::Result<()> {
+        // The lock is held during the write, so that logs arrive in order.
+        let mut recorder = self.recorder.lock();
+        self.send_update(&Update::Log(recorder.take_log()))
+    }
+
+    fn forward_commands(&self, stream: &UnixStream, sender: &mpsc::Sender<Command>) {
+        while let Some(command) = read_value(stream).ok().filter(|command| *command != Command::Stop) {
+            if sender.send(command).is_err() {
+                return;
+            }
+        }
+        self.stop_process()
+    }
+
     /// Runs commands until the coordinator asks for finalization.
-    fn run_commands(
-        &self,
-        session: &Session,
-        assignment: &Assignment,
-        commands: &mpsc::Receiver<Command>,
-    ) -> io::Result<()> {
+    fn run_commands(&self, session: &Session, commands: &mpsc::Receiver<Command>) -> io::Result<()> {
         loop {
             self.send_update(&Update::Waiting)?;
             match commands.recv().map_err(io::Error::other)? {
-                Command::RunExchange { index, start } => {
-                    let exchange = Exchange {
-                        session,
-                        world: session.get_world(),
-                        recorder: &self.recorder,
-                        messages: &assignment.messages,
-                        compute_time: assignment.compute_time,
-                        clock: self.clock,
-                        index,
-                        start,
-                    };
-                    let (success_count, end) = exchange.run_operations();
-                    self.send_update(&Update::BulkFinished { index, success_count, end })?;
-                }
-                Command::Verify { next_index } => {
-                    let statistics = session.get_statistics();
-                    self.recorder.lock().record_statistics(self.clock.read_time(), &statistics);
-                    self.send_log()?;
-                    if let Some(index) = next_index {
-                        self.recorder.lock().prepare_buffers(index);
-                    }
-                }
+                Command::RunExchange { index, start } => self.run_exchange(session, index, start)?,
+                Command::Verify { next_index } => self.verify_exchange(session, next_index)?,
                 Command::Finalize | Command::Stop => return Ok(()),
             }
         }

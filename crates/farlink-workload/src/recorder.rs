@@ -19,6 +19,11 @@ pub(crate) const JOIN_ID: u64 = u64::MAX - 1;
 /// The operation id of the finalization.
 pub(crate) const FINALIZE_ID: u64 = u64::MAX;
 
+/// Returns the operation id of the reduction that precedes `exchange`. No message has an index this large.
+pub(crate) fn compute_reduction_id(exchange: u32) -> u64 {
+    u64::from(exchange) << 32 | (1 << 31)
+}
+
 /// Identifies a message of an exchange. It serves as the digest of the send, and a receive gets it only after a
 /// comparison of every value. It is also the operation id, because no rank sends to itself.
 pub(crate) fn compute_message_id(exchange: u32, message: &Message) -> u64 {

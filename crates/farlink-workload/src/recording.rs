@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use farlink_scenario::workload::{MessageKind, Plan};
 use farlink_scenario::{Event, ExchangeRecord, Measurements, ProcessMemory};
 
 use crate::protocol::Log;
@@ -30,7 +31,9 @@ pub(crate) struct RecordingBuilder {
 }
 
 impl RecordingBuilder {
-    pub(crate) fn new(rank_count: usize, bulk_operation_count: u64) -> Self {
+    pub(crate) fn new(rank_count: usize, plan: &Plan) -> Self {
+        let bulk_messages = plan.get_messages().iter().filter(|message| message.kind == MessageKind::Bulk);
+        let bulk_operation_count = 2 * bulk_messages.count() as u64;
         let recording = Recording {
             ranks: vec![Vec::new(); rank_count],
             rank_memory: vec![ProcessMemory::default(); rank_count],

@@ -12,6 +12,7 @@ mod rank;
 mod relay;
 mod run;
 mod sim;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,7 @@ pub enum Command {
     Run(run::Arguments),
     Bench(Box<bench::Arguments>),
     Rank(rank::Arguments),
+    Verify(verify::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -44,6 +46,7 @@ impl Command {
             Self::Sim(arguments) => sim::run_command(arguments),
             Self::Run(arguments) => run::run_command(arguments),
             Self::Bench(arguments) => bench::run_command(*arguments),
+            Self::Verify(arguments) => verify::run_command(arguments),
             Self::Rank(arguments) => rank::run_command(arguments),
             Self::Completions(arguments) => completions::run_command(arguments),
         }

@@ -50,6 +50,7 @@ pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind, has_exchanges: b
     let carrier = match link_kind {
         LinkKind::Emulator => "packet emulator",
         LinkKind::Proxy => "TCP PROXY, which hides congestion control and loss",
+        LinkKind::Real => "separate machines",
         LinkKind::Simulated => "SIMULATED in virtual time",
     };
     [

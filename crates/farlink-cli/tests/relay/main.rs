@@ -5,3 +5,4 @@ mod drain;
 mod fixture;
 mod operator;
 mod ranks;
+mod verify;

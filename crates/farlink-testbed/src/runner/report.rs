@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use farlink_relay::Sample;
 use farlink_scenario::{
-    ExpectedOutcome, History, LinkKind, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report, Violation,
+    ExpectedOutcome, History, LinkKind, Measurements, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report,
+    Scenario, Violation,
 };
 
 use super::deployment::Deployment;
@@ -15,26 +16,18 @@ use super::event_loop::Observations;
 use crate::Backend;
 
 /// How late a rank may record an operation's result, when hundreds of ranks share the cores.
-const TIME_TOLERANCE: Duration = Duration::from_millis(250);
+pub const TIME_TOLERANCE: Duration = Duration::from_millis(250);
 /// A fault hit a program's traffic if relays forwarded bulk data both this long before and after it began.
 const TRAFFIC_WINDOW: Duration = Duration::from_millis(150);
 const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10;
 
-pub fn create_report(deployment: &Deployment<'_>, observations: Observations) -> anyhow::Result<Report> {
+pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observations) -> anyhow::Result<Report> {
     let Observations { recording, schedule, relay_samples, monotonic_launch, rank_failures, end, .. } = observations;
     let (scenario, is_program) = (deployment.scenario, recording.is_none());
     let recording = recording.unwrap_or_default();
 
     let mut measurements = recording.measurements;
-    for (name, incarnations) in scenario.list_relay_names().into_iter().zip(&relay_samples) {
-        measurements.relays.push(RelayTimeline { name, samples: merge_incarnations(incarnations, monotonic_launch) });
-    }
-    for sample in relay_samples.iter().flatten().filter_map(|samples| samples.last()) {
-        let counters: BTreeMap<String, u64> = serde_json::from_value(serde_json::to_value(&sample.statistics)?)?;
-        for (name, value) in counters.into_iter().filter(|(name, _)| !name.ends_with("held_bytes")) {
-            *measurements.counters.entry(format!("relay_{name}")).or_default() += value;
-        }
-    }
+    let relay_memory = add_relay_samples(&mut measurements, scenario, &relay_samples, monotonic_launch)?;
     let link = deployment.network.get_statistics();
     measurements.emulator_lateness_p99 = Some(link.p99_lateness);
     measurements.emulator_late_fraction = Some(link.get_late_fraction());
@@ -48,12 +41,10 @@ pub fn create_report(deployment: &Deployment<'_>, observations: Observations) ->
     ];
     measurements.counters.extend(link_counters.map(|(name, value)| (name.to_owned(), value)));
 
-    let get_peak_memory =
-        |relay: &RelayTimeline| relay.samples.iter().map(|sample| sample.memory_bytes).max().unwrap_or(0);
     let mut history = History {
         ranks: recording.ranks,
         faults: schedule.get_records().to_vec(),
-        relay_memory: measurements.relays.iter().map(get_peak_memory).collect(),
+        relay_memory,
         rank_memory: recording.rank_memory,
         end,
         has_exact_completion_order: false,
@@ -119,7 +110,7 @@ fn judge_program(report: &mut Report, failures: &[(Duration, String)]) {
 }
 
 /// Adds a case that the history does not show to the verdict of `promise`.
-fn add_case(report: &mut Report, promise: Promise, time: Duration, violation: Option<String>) {
+pub fn add_case(report: &mut Report, promise: Promise, time: Duration, violation: Option<String>) {
     for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise == promise) {
         verdict.checked_count += 1;
         if let Some(message) = violation.clone() {
@@ -129,6 +120,26 @@ fn add_case(report: &mut Report, promise: Promise, time: Duration, violation: Op
             }
         }
     }
+}
+
+/// Adds the timeline and the counters of each incarnation of each relay, and returns each relay's peak memory.
+pub fn add_relay_samples(
+    measurements: &mut Measurements,
+    scenario: &Scenario,
+    relay_samples: &[Vec<Vec<Sample>>],
+    monotonic_launch: Duration,
+) -> anyhow::Result<Vec<u64>> {
+    for (name, incarnations) in scenario.list_relay_names().into_iter().zip(relay_samples) {
+        measurements.relays.push(RelayTimeline { name, samples: merge_incarnations(incarnations, monotonic_launch) });
+    }
+    for sample in relay_samples.iter().flatten().filter_map(|samples| samples.last()) {
+        let counters: BTreeMap<String, u64> = serde_json::from_value(serde_json::to_value(&sample.statistics)?)?;
+        for (name, value) in counters.into_iter().filter(|(name, _)| !name.ends_with("held_bytes")) {
+            *measurements.counters.entry(format!("relay_{name}")).or_default() += value;
+        }
+    }
+    let get_peak_memory = |relay: &RelayTimeline| relay.samples.iter().map(|sample| sample.memory_bytes).max();
+    Ok(measurements.relays.iter().map(|relay| get_peak_memory(relay).unwrap_or(0)).collect())
 }
 
 fn merge_incarnations(incarnations: &[Vec<Sample>], monotonic_launch: Duration) -> Vec<RelaySample> {

@@ -1,0 +1,102 @@
+//! `farlink rank` without a coordinator, and `farlink verify`.
+
+use std::fs;
+use std::process::{Child, Command};
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::{Deployment, FARLINK, assert_contains, expect_output, wait_until};
+
+const RANK_ARGUMENTS: [&str; 6] = [FARLINK, "rank", "--scenario", "run.toml", "--history-directory", "run"];
+
+fn create_deployment(expected_outcome: &str, exchange_count: u32) -> Deployment {
+    let mut deployment = Deployment::new([2, 2], [1, 1]);
+    deployment.job.failure_timeout = Duration::from_secs(10);
+    let scenario = format!(
+        "expect = '{expected_outcome}'
+         site = [{{ name = 'ocean', ranks = 2, relays = 1 }}, {{ name = 'atmosphere', ranks = 2, relays = 1 }}]
+         link = {{ rate = '200 Mbps', round_trip = '1ms' }}
+         workload = {{ exchanges = {exchange_count}, bytes = '1 MB', control_messages = 10, local_messages = 10 }}"
+    );
+    fs::write(deployment.directory.path().join("run.toml"), scenario).unwrap();
+    fs::write(deployment.directory.path().join("job.toml"), deployment.job.to_toml()).unwrap();
+    fs::create_dir(deployment.directory.path().join("run")).unwrap();
+    deployment
+}
+
+fn create_command(deployment: &Deployment, arguments: &[&str]) -> Command {
+    let mut command = Command::new(FARLINK);
+    command
+        .args(arguments)
+        .current_dir(&deployment.directory)
+        .env("FARLINK_CONFIG", "job.toml")
+        .env("TMPDIR", deployment.directory.path());
+    command
+}
+
+fn create_rank_command(deployment: &Deployment, rank: u32) -> Command {
+    let mut command = create_command(deployment, &["exec", "--site", ["ocean", "atmosphere"][rank as usize / 2], "--"]);
+    command.args(RANK_ARGUMENTS).env("FARLINK_RANK", (rank % 2).to_string());
+    command
+}
+
+fn start_ranks(deployment: &Deployment) -> Vec<Child> {
+    (0..4).map(|rank| create_rank_command(deployment, rank).spawn().unwrap()).collect()
+}
+
+fn list_exit_codes(ranks: Vec<Child>) -> Vec<Option<i32>> {
+    ranks.into_iter().map(|mut rank| rank.wait().unwrap().code()).collect()
+}
+
+#[track_caller]
+fn verify_run(deployment: &Deployment, faults: &str, expected_code: i32) -> String {
+    fs::write(deployment.directory.path().join("faults.toml"), faults).unwrap();
+    expect_output(create_command(deployment, &["verify", "run.toml", "run", "--faults", "faults.toml"]), expected_code)
+}
+
+#[test]
+fn complete_run_passes_and_a_truncated_history_fails() {
+    let deployment = create_deployment("survives", 3);
+    let _relays = [
+        deployment.start_relay_with(&deployment.job, 0, &["--statistics-file", "run/ocean-1.jsonl"]),
+        deployment.start_relay(1),
+    ];
+    assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
+    let report = verify_run(&deployment, "", 0);
+    // Each exchange has 4 pairs with 3 bulk messages, 10 control messages and 10 local ones, at each of two sites.
+    for expected in ["separate machines", "Peak relay memory", " 192 "] {
+        assert_contains(&report, expected);
+    }
+    assert_contains(&expect_output(create_rank_command(&deployment, 0), 1), "rank-0.history: File exists");
+
+    let file = fs::OpenOptions::new().write(true).open(deployment.directory.path().join("run/rank-3.history")).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    assert_contains(&verify_run(&deployment, "", 1), "the history of rank 3 ends before its finalize");
+}
+
+#[test]
+fn errors_pass_only_with_the_fault_that_caused_them() {
+    let deployment = create_deployment("fails", 30);
+    let _relays = deployment.start_relays();
+    let ranks = start_ranks(&deployment);
+    let path = deployment.directory.path().join("run/rank-3.history");
+    wait_until(|| fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 1000));
+    let kill_time = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    kill_process(Pid::from_child(&ranks[3]), Signal::TERM).unwrap();
+    assert_eq!(list_exit_codes(ranks), [Some(0), Some(0), Some(0), Some(1)]);
+
+    assert_contains(&verify_run(&deployment, "", 1), "no fault justifies this error");
+    let describe_kill = |time| format!("fault = [{{ action = 'kill', rank = 3, at = '{time}ms' }}]");
+    assert_contains(&verify_run(&deployment, &describe_kill(kill_time), 0), "kill rank 3");
+    assert_contains(&verify_run(&deployment, &describe_kill(5), 2), "`at` of fault 1 must be a Unix time");
+}
+
+#[test]
+fn job_that_differs_from_the_scenario_is_refused() {
+    let mut deployment = create_deployment("survives", 1);
+    deployment.job.failure_timeout = Duration::from_secs(11);
+    fs::write(deployment.directory.path().join("job.toml"), deployment.job.to_toml()).unwrap();
+    let output = expect_output(create_rank_command(&deployment, 0), 2);
+    assert_contains(&output, "failure_timeout is 11s in the job file, but 10s in the scenario");
+}
