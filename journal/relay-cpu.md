@@ -68,6 +68,10 @@ machine both variants were limited by drops while the rank was descheduled.
 ## Entropy
 
 A process that made one TLS connection used 52 ms of CPU, against 3 ms without the connection. AWS-LC seeds its generator
-from CPU jitter by default: 49 ms in each of 960 ranks, and before a restarted relay's first handshake. `.cargo/config.toml` builds it
-with the kernel's generator instead, and the same process uses 5.4 ms. Cargo reads that file only for builds in a
-checkout; elsewhere, set `AWS_LC_SYS_NO_JITTER_ENTROPY=1` for the build.
+from CPU jitter by default: 49 ms in each of 960 ranks, and before a restarted relay's first handshake.
+
+| Option | Result |
+| --- | --- |
+| `AWS_LC_SYS_NO_JITTER_ENTROPY=1` in `.cargo/config.toml` | 5.4 ms, but Cargo reads that file only in a checkout: `cargo install --git` and users of the library kept the 52 ms |
+| `ring` instead of AWS-LC | No jitter source, but AES-128-GCM on 16 KiB records runs at 4.8 GB/s instead of 8.6 GB/s |
+| **The kernel's generator for the two things that rustls draws: handshake randoms and X25519 keys** | Chosen: AWS-LC's generator is never seeded, however the crate is built |

@@ -19,6 +19,7 @@ mod credentials;
 mod driver;
 mod operator;
 mod quic;
+mod random;
 mod resolver;
 mod shared;
 mod socket;
