@@ -14,16 +14,21 @@ wrong result rather than an error.
 | Cargo's artifact dependencies | They need a nightly Cargo |
 | Preload from a memory file, through `/proc/self/fd` | The path breaks in a subprocess that closes its descriptors |
 | Extract a private copy for each rank | Ranks on one node share no pages, and SIGKILL leaves the copy behind |
-| **Build it with a nested Cargo, embed it, and extract it once for each user and node** | Chosen |
+| Build it with a nested Cargo in a build script, embed it, and extract it once for each user and node | Used first; see below |
+| **Depend on the library's crate, and embed the file that Cargo builds for that dependency** | Chosen |
 
-Only the last was built; the others were rejected by reasoning.
+Only the last two were built; the others were rejected by reasoning.
 
 ## Details that mattered
 
-- The nested build has one target directory beside the build script's `OUT_DIR`. Inside it, `cargo check`, `clippy` and
-  `build` would each compile TLS and the runtime again. It still doubles the compilation of those crates, so
-  `FARLINK_MPI_LIBRARY` can name a prebuilt library instead.
-- The file's name contains its hash, and `exec` compares the contents on every start. Two versions can run at once,
+- The nested build compiled TLS and the runtime twice, and needed the workspace: built from its `cargo package` archive,
+  `farlink-cli` failed. A variable could name a prebuilt library instead, and a wrong file there made an MPI program
+  run on one site alone.
+- A crate of types `cdylib` and `rlib` is an ordinary dependency, and Cargo writes both files side by side, for any
+  target and from any source. A build script runs too early to see them, and their names have a hash. A procedural
+  macro runs inside the compiler, whose `--extern` argument has the exact path: `farlink-embed` is that macro. The
+  executable never names the crate, so it does not link it.
+- The file's name contains its checksum, and `exec` compares the contents on every start. Two versions can run at once,
   concurrent ranks rename identical files, and a damaged file is replaced.
 - `exec` refuses the cases in which the loader would skip the library: a `noexec` mount, and a path that contains a
   separator of `LD_PRELOAD`.

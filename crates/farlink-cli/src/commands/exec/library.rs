@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rustix::fs::{Mode, StatVfsMountFlags};
 
-const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libfarlink_mpi.so"));
-const FILE_NAME: &str = concat!("libfarlink_mpi-", env!("MPI_LIBRARY_DIGEST"), ".so");
+const LIBRARY: &[u8] = farlink_embed::include_shared_library!(farlink_mpi);
 
 /// Returns the library's path. All ranks of a user on one node share the file, and may extract it concurrently.
 pub fn extract_library() -> anyhow::Result<PathBuf> {
@@ -20,7 +19,8 @@ pub fn extract_library() -> anyhow::Result<PathBuf> {
 }
 
 fn extract_into(parent: &Path) -> anyhow::Result<PathBuf> {
-    let path = create_private_directory(&parent.canonicalize()?)?.join(FILE_NAME);
+    let file_name = format!("libfarlink_mpi-{:08x}-{}.so", farlink_codec::compute_crc(LIBRARY), LIBRARY.len());
+    let path = create_private_directory(&parent.canonicalize()?)?.join(file_name);
     if !fs::read(&path).is_ok_and(|contents| contents == LIBRARY) {
         let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
         file.write_all(LIBRARY)?;
@@ -47,10 +47,33 @@ fn create_private_directory(parent: &Path) -> anyhow::Result<PathBuf> {
             ancestor.display()
         );
     }
-    let directory = parent.join(format!("farlink-{user_id}"));
+    let directory = select_directory(parent, user_id);
     DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
     let metadata = directory.symlink_metadata()?;
     let is_private = metadata.is_dir() && metadata.uid() == user_id && metadata.mode() & 0o077 == 0;
     ensure!(is_private, "{} is not a directory of user {user_id} with mode 0700", directory.display());
     Ok(directory)
+}
+
+/// Skips the names that other users have taken, as happens when several are user 0 in their own user namespaces.
+fn select_directory(parent: &Path, user_id: u32) -> PathBuf {
+    let names = (0..).map(|index| if index == 0 { format!("farlink-{user_id}") } else { format!("farlink-{user_id}.{index}") });
+    let is_foreign = |path: &PathBuf| path.symlink_metadata().is_ok_and(|metadata| metadata.uid() != user_id);
+    names.map(|name| parent.join(name)).find(|path| !is_foreign(path)).expect("a directory has finitely many entries")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_of_another_user_is_never_selected() {
+        let parent = tempfile::tempdir().unwrap();
+        let owner = rustix::process::geteuid().as_raw();
+        for (user_id, expected_suffix) in [(owner, ""), (owner + 1, ".1")] {
+            fs::create_dir(parent.path().join(format!("farlink-{user_id}"))).unwrap();
+            let expected = parent.path().join(format!("farlink-{user_id}{expected_suffix}"));
+            assert_eq!(select_directory(parent.path(), user_id), expected);
+        }
+    }
 }

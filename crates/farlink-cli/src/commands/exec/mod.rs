@@ -1,7 +1,7 @@
 //! `farlink exec`: starts ranks with the MPI library preloaded, and reports their exits to the relays.
 
 mod launcher;
-mod library;
+pub mod library;
 #[allow(unsafe_code)]
 mod supervisor;
 
