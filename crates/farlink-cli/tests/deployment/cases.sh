@@ -14,6 +14,8 @@ if [[ $$ != 1 ]]; then
   exit 1
 fi
 
+# shellcheck source=output.sh
+source "${0%/*}/output.sh"
 # shellcheck source=network.sh
 source "${0%/*}/network.sh"
 
@@ -27,6 +29,7 @@ test_one_way_firewall() {
   start_relays
   wait_for_output '^0 of .* checks failed' run_farlink atmosphere-node1 check --site atmosphere
   expect_output 'atmosphere-1 reaches relay ocean-2: only ocean-2 can dial'
+  expect_output 'measured [1-9][0-9.]* Mbps from atmosphere to ocean'
   local run
   for run in 1 2 3; do
     start_job
@@ -117,6 +120,35 @@ test_blocked_port() {
     add rule inet firewall input tcp dport 7400 drop'
   wait_for_output 'relay ocean-1 gives no status: lan_address 10.1.0.1:7400: no answer .*firewall' \
     run_farlink ocean-node1 check --site ocean
+}
+
+test_blocked_udp_port() {
+  nft add rule inet firewall forward udp dport 7401 drop
+  create_ipv4_job
+  sed -i 's/^bulk_transport = .*/bulk_transport = "udp"/' ./*/job.toml
+  start_relays
+  wait_for_output 'relays ocean-1 and atmosphere-2 connect by TCP but not by UDP .*10.2.0.2:7401' \
+    run_farlink ocean-node1 check --site ocean
+  expect_output 'TCP passes but UDP does not'
+  nft flush chain inet firewall forward
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-node1 check --site ocean
+  expect_output 'measured [1-9][0-9.]* Mbps from ocean to atmosphere'
+}
+
+# The path slows down after the relays have estimated its capacity, so only a new transfer can show the rate.
+test_throughput_measurement() {
+  create_ipv4_job
+  start_relays
+  wait_for_output '^OK +measured [2-4][0-9]\.[0-9] Mbps from ocean to atmosphere' run_farlink ocean-node1 check
+  expect_output 'measured [1-9][0-9.]* Mbps from atmosphere to ocean'
+  nft add rule inet firewall forward iifname ocean oifname atmosphere meta length '>' 1000 \
+    limit rate over 1 mbytes/second drop
+  wait_for_output '^WARNING +measured 1?[0-9]\.[0-9] Mbps from ocean to atmosphere, below half of max_rate' \
+    run_farlink ocean-node1 check --site ocean
+  nft flush chain inet firewall forward
+  start_job
+  wait_for_output '^WARNING +throughput is not measured' run_farlink ocean-node1 check --site ocean
+  finish_job
 }
 
 test_dead_relay_and_missing_ranks() {

@@ -26,7 +26,7 @@ pub enum Refusal {
     #[error("the protocol versions differ: the relay has version {relay} and its client has version {client}")]
     VersionMismatch { relay: u32, client: u32 },
     /// The job files differ.
-    #[error("the job files differ in name, sites, rank counts, relay names or failure_timeout")]
+    #[error("the job files differ in name, sites, rank counts, relay names, failure_timeout or bulk_transport")]
     JobMismatch,
     /// The address leads to another relay, or to the other address of this one.
     #[error("the address leads to the wrong listener, which belongs to relay {relay:?}")]
@@ -67,7 +67,7 @@ impl ConnectError {
     }
 }
 
-/// A request from `farlink status`, `drain` or `exec`. The relay answers each with its [`RelayStatus`].
+/// A request from `farlink status`, `check`, `drain` or `exec`. The relay answers each with its [`RelayStatus`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
     /// Changes nothing.
@@ -83,6 +83,8 @@ pub enum OperatorRequest {
         /// A description, such as `exit status 3`.
         status: String,
     },
+    /// Fills every link with padding for this long, at most 10 s, or until the relay forwards a rank's payload.
+    SendPadding(Duration),
 }
 
 /// A change that is worth a log line.
@@ -146,6 +148,10 @@ pub struct PeerStatus {
     pub outbound_connections: usize,
     /// Established connections that the peer dialed.
     pub inbound_connections: usize,
+    /// The bulk streams among those connections.
+    pub stream_count: usize,
+    /// Bulk bytes, padding included, that the peer's current process has read from this relay.
+    pub delivered_bytes: u64,
     /// The last failure to dial it, unless a later attempt succeeded.
     pub error: Option<ConnectError>,
 }

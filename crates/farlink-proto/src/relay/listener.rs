@@ -81,6 +81,7 @@ impl RelayEngine {
                 match request {
                     OperatorRequest::GetStatus => {}
                     OperatorRequest::SetDrain(is_requested) => self.set_operator_drain(now, is_requested),
+                    OperatorRequest::SendPadding(duration) => self.start_padding(now, duration),
                     OperatorRequest::ReportExit { rank, supervisor, status } => {
                         self.report_exit(now, rank, supervisor, status)
                     }
@@ -109,6 +110,8 @@ impl RelayEngine {
                     .map(|control| control.is_inbound)
                     .chain(peer.streams.values().map(|stream| stream.is_inbound))
             };
+            let own_index = self.relay - self.job.sites[self.site].relays.start;
+            let own_report = peer.session.heartbeat.as_ref().and_then(|heartbeat| heartbeat.sources.get(own_index));
             PeerStatus {
                 relay: peer.relay,
                 is_live: peer.is_live(),
@@ -116,6 +119,8 @@ impl RelayEngine {
                 round_trip_time: peer.round_trip_time,
                 outbound_connections: directions().filter(|is_inbound| !is_inbound).count(),
                 inbound_connections: directions().filter(|is_inbound| *is_inbound).count(),
+                stream_count: peer.streams.len(),
+                delivered_bytes: own_report.map_or(0, |report| report.read_bytes),
                 error: peer.get_error().cloned(),
             }
         };

@@ -50,6 +50,8 @@ const MIN_PROBE_COUNT: u32 = 6;
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
 /// many rounds. That also opens the streams' congestion windows before the first exchange.
 const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
+/// The longest padding that an operator can request.
+const MAX_PADDING_DURATION: Duration = Duration::from_secs(10);
 /// Packet headers and Ethernet framing for each TCP segment, with timestamps, over IPv4.
 const PACKET_OVERHEAD: f64 = 90.0;
 /// The share of TLS records and frame headers that is payload, less a margin for the control lane.
@@ -87,6 +89,8 @@ pub(super) struct SiteLink {
     warm_up_start: Option<Time>,
     is_warmed_up: bool,
     has_carried_payload: bool,
+    /// Until this time, padding fills the link for an operator's measurement.
+    padding_end: Time,
 }
 
 impl SiteLink {
@@ -325,7 +329,7 @@ impl RelayEngine {
         loop {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
-            if route.is_none() && !link.is_warming_up() {
+            if route.is_none() && !link.is_warming_up() && now >= link.padding_end {
                 break;
             }
             if link.send_time > now {
@@ -346,6 +350,7 @@ impl RelayEngine {
             let length = frame.get_length() as u64;
             if route.is_some() {
                 link.queued_bytes -= length;
+                link.padding_end = now;
             }
             let Ok(stream) = selection else {
                 route.into_iter().for_each(|route| self.drop_frame(now, route, false));
@@ -362,6 +367,14 @@ impl RelayEngine {
             self.record_bulk_activity(now, site, 2 * length);
         }
         self.issue_grants(now, site);
+    }
+
+    pub(super) fn start_padding(&mut self, now: Time, duration: Duration) {
+        for site in self.list_remote_sites() {
+            self.links[site].padding_end = now + duration.min(MAX_PADDING_DURATION);
+            self.links[site].controller.repeat_probing();
+        }
+        self.schedule_pacer(now);
     }
 
     /// Sends a full-size probe on the next stream of the next peer, unless other frames have served that purpose.

@@ -6,7 +6,7 @@ mod tests;
 
 use std::time::Duration;
 
-use farlink_config::{BitRate, Job, format_duration};
+use farlink_config::{BitRate, BulkTransport, Job, format_duration};
 use farlink_proto::{DrainState, Network, PeerStatus, RankSet, RelayStatus, RunStatus, RunTotals};
 use serde::Serialize;
 
@@ -80,6 +80,8 @@ pub struct LinkHealth {
     pub backlog_bytes: u64,
     /// The time since the last two-way progress, if there was any.
     pub progress_age_seconds: Option<f64>,
+    /// Whether it has made no progress for 2 s.
+    pub is_stalled: bool,
     /// The time until the run fails, while the link is stalled.
     pub seconds_left: Option<u64>,
 }
@@ -170,6 +172,11 @@ pub(crate) fn find_silent_ranks(job: &Job, run: &RunStatus) -> RankSet {
     ranks
 }
 
+/// Heartbeats use TCP, so a peer that is heard and has no QUIC stream is unreachable by UDP.
+fn is_udp_blocked(job: &Job, peer: &PeerStatus) -> bool {
+    job.bulk_transport == BulkTransport::Udp && peer.is_live && peer.stream_count == 0
+}
+
 /// Formats world ranks site by site, as in `ranks 0-3 of site ocean`.
 pub fn describe_ranks(job: &Job, ranks: &RankSet) -> String {
     let parts = job.sites.iter().map(|site| (ranks.intersect_with(&site.ranks.clone().into()), &site.name));
@@ -224,7 +231,8 @@ impl<'a> Evaluator<'a> {
         let sites = [source, destination].map(|site| job.sites[site].name.clone());
         let max_rate = job.get_max_rate(source, destination).map_or(u64::MAX, BitRate::get_bits_per_second);
         let mut seconds_left = None;
-        if progress_age.is_none_or(|age| age > STALL_THRESHOLD) {
+        let is_stalled = progress_age.is_none_or(|age| age > STALL_THRESHOLD);
+        if is_stalled {
             let mut message = format!("the link from {} to {} has made no progress", sites[0], sites[1]);
             if let Some(age) = progress_age {
                 let format_seconds = |seconds| format_duration(Duration::from_secs(seconds));
@@ -235,9 +243,11 @@ impl<'a> Evaluator<'a> {
                     seconds_left.map(|seconds| format!(", {} before failure_timeout", format_seconds(seconds))),
                 );
             }
-            if peers().next().is_some() {
-                message +=
-                    "; small packets pass but large packets are lost (lower the gateways' MTU to that of the path)";
+            if peers().any(|peer| !is_udp_blocked(job, peer)) {
+                message += "; small packets pass but large packets are lost (lower the MTU of both sites' gateways to \
+                            that of the path, or set net.ipv4.tcp_mtu_probing = 1 on them)";
+            } else if peers().next().is_some() {
+                message += "; TCP passes but UDP does not";
             }
             self.add_finding(Condition::Stalled, Subject::Link, message);
             if self.list_site_statuses(destination).is_empty() {
@@ -251,6 +261,7 @@ impl<'a> Evaluator<'a> {
             capacity_bits_per_second: capacity.saturating_mul(8).min(max_rate),
             backlog_bytes: links.iter().map(|link| link.backlog_bytes).sum(),
             progress_age_seconds: progress_age.map(|age| age.as_secs_f64()),
+            is_stalled,
             seconds_left,
         })
     }
@@ -291,6 +302,15 @@ impl<'a> Evaluator<'a> {
             let mut message = format!("relay {} cannot reach relay {name}", job.relays[*observer].name);
             message.extend(
                 view.error.iter().map(|error| format!(": {}", describe_dial_error(job, relay, Network::Wan, error))),
+            );
+            self.add_finding(Condition::Degraded, Subject::Relay, message);
+        }
+        for (observer, _) in views.iter().filter(|(_, view)| is_udp_blocked(job, view)) {
+            let [first, second] = [relay.min(*observer), relay.max(*observer)].map(|index| &job.relays[index]);
+            let message = format!(
+                "relays {} and {} connect by TCP but not by UDP (open wan_address {} or {} for UDP in the firewalls, \
+                 or set bulk_transport = \"tcp\" in the job file)",
+                first.name, second.name, first.wan_address, second.wan_address
             );
             self.add_finding(Condition::Degraded, Subject::Relay, message);
         }

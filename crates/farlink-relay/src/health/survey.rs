@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farlink_config::{Job, Secret};
 use farlink_net::OperatorClient;
-use farlink_proto::{CloseReason, ConnectError, Network, OperatorRequest, RelayStatus};
+use farlink_proto::{CloseReason, ConnectError, Network, OperatorRequest, Refusal, RelayStatus};
 
 /// A relay's status, or a description of why neither of its addresses gave one.
 pub type Answer = Result<RelayStatus, RequestError>;
@@ -37,7 +37,12 @@ impl Surveyor {
     /// Asks all relays at once. The result is indexed like `Job::relays`, with `None` for those outside `site`.
     pub fn collect_answers(&self) -> Vec<Option<Answer>> {
         let is_selected = |relay: usize| self.site.is_none_or(|site| self.job.relays[relay].site == site);
-        let start_request = |relay| is_selected(relay).then(|| self.start_request(relay, &OperatorRequest::GetStatus));
+        self.ask_relays(&OperatorRequest::GetStatus, is_selected)
+    }
+
+    /// Sends `request` to every address of the selected relays at once, so a relay may receive it twice.
+    pub fn ask_relays(&self, request: &OperatorRequest, is_selected: impl Fn(usize) -> bool) -> Vec<Option<Answer>> {
+        let start_request = |relay| is_selected(relay).then(|| self.start_request(relay, request));
         let pending: Vec<_> = (0..self.job.relays.len()).map(start_request).collect();
         pending.into_iter().map(|wait_for_answer| wait_for_answer.map(|wait_for_answer| wait_for_answer())).collect()
     }
@@ -105,10 +110,17 @@ pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, err
         Network::Wan => ("wan_address", &job.relays[relay].wan_address),
     };
     let advice = match error {
-        ConnectError::Closed(CloseReason::Authentication) => " (copy one secret file to every site)",
-        ConnectError::Closed(CloseReason::Transport(cause)) if cause.contains("refused") => " (is the relay running?)",
-        ConnectError::Timeout => " (does a firewall drop this port, or is the relay or its gateway down?)",
-        _ => "",
+        ConnectError::Closed(CloseReason::Authentication) => "copy one secret file to every site",
+        ConnectError::Closed(CloseReason::Transport(cause)) if cause.contains("refused") => {
+            "is the relay running? Start `farlink relay` on its gateway, or correct this address in the job file"
+        }
+        ConnectError::Timeout => "does a firewall drop this port, or is the relay or its gateway down?",
+        ConnectError::Refused(Refusal::VersionMismatch { .. }) => "install the same release at every site",
+        ConnectError::Refused(Refusal::JobMismatch) => {
+            "compare the output of `farlink check --offline` at the sites, and restart the relays after a change"
+        }
+        ConnectError::Refused(_) => "correct this address in the job file",
+        ConnectError::Closed(_) => "check this address in the job file, the route to it, and that its gateway is up",
     };
-    format!("{key} {address}: {error}{advice}")
+    format!("{key} {address}: {error} ({advice})")
 }

@@ -23,6 +23,8 @@ fn create_status(relay: usize) -> RelayStatus {
         round_trip_time: Some(Duration::from_millis(45)),
         outbound_connections: 9,
         inbound_connections: 9,
+        stream_count: 16,
+        delivered_bytes: 0,
         error: None,
     };
     let link = LinkStatus {

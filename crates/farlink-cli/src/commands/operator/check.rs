@@ -8,7 +8,7 @@ use farlink_proto::{PeerStatus, RankSet};
 use farlink_relay::health::{JobHealth, Subject, Surveyor, describe_ranks};
 use serde::Serialize;
 
-use super::{ConnectionArguments, escape_controls, format_rate, host};
+use super::{ConnectionArguments, escape_controls, host, throughput};
 
 /// A relay that has just started needs this long to connect to its peers and to measure the link.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
@@ -20,6 +20,8 @@ Examples:
   farlink check --config job.toml --name ocean-1     On that relay's gateway, once all relays run
   farlink check --config job.toml --site ocean       On a compute node of the site
   farlink check --config job.toml --site ocean --wait-for atmosphere
+
+Unless a job is running, the relays fill the link for 3.5 s to measure its throughput.
 
 Exit status: 0 if nothing failed, 1 if a check failed, 2 on a bad file.";
 
@@ -86,9 +88,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let health = survey_settled_relays(&surveyor);
     check_network(job, &health, &mut report);
+    throughput::check_throughput(&surveyor, &health, &mut report);
     match relay {
         Some(relay) => host::check_gateway(job, relay, &health, &mut report),
-        None => host::check_mpi(&mut report),
+        None => host::check_compute_node(&mut report),
     }
     if relay.is_none() && surveyor.site.is_none() {
         let message = "a relay that answers only on its wan_address passes; to test the lan_address that ranks dial, \
@@ -121,7 +124,9 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
         let is_hopeless =
             answers.iter().flatten().all(|answer| answer.as_ref().is_err_and(|error| error.is_misconfiguration));
         if is_hopeless || Instant::now() >= deadline {
-            return report.add_check(Outcome::Failure, format!("did not see {} start", describe_ranks(job, &missing)));
+            let advice = "check that site's batch queue and its relays, or raise join_timeout in the job file";
+            let message = format!("did not see {} start; {advice}", describe_ranks(job, &missing));
+            return report.add_check(Outcome::Failure, message);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -151,10 +156,6 @@ fn check_network(job: &Job, health: &JobHealth, report: &mut Report) {
         for peer in status.peers.iter().filter(|peer| peer.is_live) {
             report.add_check(Outcome::Ok, describe_connection(name, &job.relays[peer.relay].name, peer));
         }
-    }
-    for link in health.links.iter().filter(|link| link.round_trip_seconds.and(link.progress_age_seconds).is_some()) {
-        let ([source, destination], capacity) = (&link.sites, format_rate(link.capacity_bits_per_second));
-        report.add_check(Outcome::Ok, format!("the relays estimate {capacity} from {source} to {destination}"));
     }
     for site in job.sites.iter().filter(|site| site.relays.len() == 1) {
         let message = format!("site {} has one relay, so its loss cuts the site off; add a [[site.relay]]", site.name);

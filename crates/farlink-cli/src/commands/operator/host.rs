@@ -8,6 +8,7 @@ use farlink_relay::{DescriptorLimit, count_required_descriptors, read_sensor};
 
 use super::check::{Outcome, Report};
 use super::format_rate;
+use crate::commands::exec::library::extract_library;
 
 /// The most bulk streams between two relays.
 const MAX_STREAM_COUNT: f64 = 64.0;
@@ -35,7 +36,10 @@ pub(super) fn check_gateway(job: &Job, relay: usize, health: &JobHealth, report:
     for sensor in job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&job.relays[relay].name)) {
         match read_sensor(sensor) {
             Ok(reading) => report.add_check(Outcome::Ok, format!("sensor {} reads {reading}", sensor.name)),
-            Err(error) => report.add_check(Outcome::Failure, format!("sensor {} is unreadable: {error}", sensor.name)),
+            Err(error) => {
+                let advice = "correct its [[sensor]] table in the job file, or limit its `relays`";
+                report.add_check(Outcome::Failure, format!("sensor {} is unreadable: {error}; {advice}", sensor.name));
+            }
         }
     }
 }
@@ -66,7 +70,12 @@ fn check_socket_buffers(job: &Job, site: usize, health: &JobHealth, report: &mut
     }
 }
 
-pub(super) fn check_mpi(report: &mut Report) {
+pub(super) fn check_compute_node(report: &mut Report) {
+    match extract_library() {
+        Ok(path) => report.add_check(Outcome::Ok, format!("the MPI library is extracted to {}", path.display())),
+        Err(error) => report.add_check(Outcome::Failure, format!("{error:#}")),
+    }
+
     let Ok(output) = Command::new("mpirun").arg("--version").stdin(Stdio::null()).output() else {
         let message = "mpirun is not in PATH; load the site's MPI module, unless srun starts the ranks";
         return report.add_check(Outcome::Warning, message.to_owned());

@@ -4,6 +4,7 @@ pub mod check;
 pub mod drain;
 mod host;
 pub mod status;
+mod throughput;
 
 use std::path::PathBuf;
 use std::sync::Arc;
