@@ -31,7 +31,8 @@ fn find_shared_library(arguments: &[String], crate_name: &str) -> Option<PathBuf
 
 /// Cargo always names the outputs with `--emit`. An argument file (`@PATH`) may hide that option.
 fn is_analysis_only(arguments: &[String]) -> bool {
-    let may_link = |argument: &String| argument.starts_with('@') || argument.starts_with("--emit") && argument.contains("link");
+    let may_link =
+        |argument: &String| argument.starts_with('@') || argument.starts_with("--emit") && argument.contains("link");
     !arguments.iter().any(may_link)
 }
 

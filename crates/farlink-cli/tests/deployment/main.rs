@@ -24,4 +24,14 @@ macro_rules! test_cases {
     )*};
 }
 
-test_cases!(one_way_firewall, ipv6, nat, gateway_replacement, wrong_secret, blocked_port, blocked_udp_port, throughput_measurement, dead_relay_and_missing_ranks);
+test_cases!(
+    one_way_firewall,
+    ipv6,
+    nat,
+    gateway_replacement,
+    wrong_secret,
+    blocked_port,
+    blocked_udp_port,
+    throughput_measurement,
+    dead_relay_and_missing_ranks
+);

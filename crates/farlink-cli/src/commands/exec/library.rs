@@ -57,7 +57,8 @@ fn create_private_directory(parent: &Path) -> anyhow::Result<PathBuf> {
 
 /// Skips the names that other users have taken, as happens when several are user 0 in their own user namespaces.
 fn select_directory(parent: &Path, user_id: u32) -> PathBuf {
-    let names = (0..).map(|index| if index == 0 { format!("farlink-{user_id}") } else { format!("farlink-{user_id}.{index}") });
+    let names =
+        (0..).map(|index| if index == 0 { format!("farlink-{user_id}") } else { format!("farlink-{user_id}.{index}") });
     let is_foreign = |path: &PathBuf| path.symlink_metadata().is_ok_and(|metadata| metadata.uid() != user_id);
     names.map(|name| parent.join(name)).find(|path| !is_foreign(path)).expect("a directory has finitely many entries")
 }

@@ -39,7 +39,8 @@ pub(super) fn check_throughput(surveyor: &Surveyor, health: &JobHealth, report: 
         let rate = sum_delivery_rates(job, [source, destination], [&first, &last]);
         let message = format!("measured {} from {} to {}", format_rate(rate), link.sites[0], link.sites[1]);
         let max_rate = job.get_max_rate(source, destination).map_or(0, |rate| rate.get_bits_per_second());
-        let advice = "check the link's other traffic, the gateways' interfaces and CPU load, and `check --name` on each";
+        let advice =
+            "check the link's other traffic, the gateways' interfaces and CPU load, and `check --name` on each";
         match rate {
             0 => report.add_check(Outcome::Failure, format!("{message}; {advice}")),
             _ if rate < max_rate / 2 => {

@@ -1,0 +1,136 @@
+# shellcheck shell=bash disable=SC2154
+# The cases that use a one-node Slurm cluster. Both sites run in it, each as one job for its relay and one for its ranks.
+
+declare -A job_ids
+
+start_slurm() {
+  mungekey --create --keyfile munge.key
+  munged --force --key-file "$PWD/munge.key" --socket "$PWD/munge.socket" --pid-file "$PWD/munge.pid" \
+    --log-file "$PWD/munge.log" --seed-file "$PWD/munge.seed"
+  # These two plugins give a job the variables of PBS, such as PBS_O_WORKDIR.
+  echo 'required spank_pbs.so' > plugstack.conf
+  export SLURM_CONF=$PWD/slurm.conf
+  cat > "$SLURM_CONF" <<END
+JobSubmitPlugins=pbs
+ClusterName=test
+SlurmctldHost=localhost
+SlurmUser=user
+SlurmdUser=user
+AuthInfo=socket=$PWD/munge.socket
+StateSaveLocation=$PWD/state
+SlurmdSpoolDir=$PWD/spool
+SlurmctldPidFile=$PWD/slurmctld.pid
+SlurmdPidFile=$PWD/slurmd.pid
+SlurmctldLogFile=$PWD/slurmctld.log
+SlurmdLogFile=$PWD/slurmd.log
+TmpFS=$PWD
+MailProg=/bin/true
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
+SchedulerParameters=batch_sched_delay=0
+MpiDefault=pmix
+SlurmdParameters=config_overrides
+NodeName=localhost CPUs=16
+PartitionName=all Nodes=localhost Default=YES
+END
+  mkdir spool
+  slurmctld
+  slurmd
+  wait_for_output '^idle$' sinfo --noheader --format %T
+  mpicc.openmpi -O1 -o run/model "$checkout/crates/farlink-cli/tests/deployment/model.c"
+  # Polling ranks would otherwise starve the relays on a small machine.
+  export OMPI_MCA_mpi_yield_when_idle=1
+  cd run || return
+}
+
+# Submits the example $2 with further arguments. $1 names the job and its log.
+submit_job() {
+  : > "../$1.log"
+  job_ids[$1]=$(sbatch --parsable --output "../$1.log" "${@:2}")
+}
+
+start_slurm_job() {
+  local site
+  start_slurm
+  for site in ocean atmosphere; do
+    submit_job $site-1 --nodelist localhost "$examples/relay.sbatch" $site-1
+    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site ./model stop
+  done
+  wait_for_progress
+}
+
+# Waits until a step has both started and ended after this call.
+wait_for_progress() {
+  local step_count
+  step_count=$(grep -c 'rank 0 of 4 verified' ../ocean.log) || true
+  wait_for_output "rank 0 of 4 verified step $((step_count + 3))\$" cat ../ocean.log
+}
+
+wait_for_state() {
+  wait_for_output "JobState=$2 " scontrol show job "${job_ids[$1]}"
+}
+
+# Each site has one relay, so the job continues only if the relay is restarted.
+crash_relay_and_finish() {
+  kill -KILL "$(find_relay ocean-1)"
+  wait_for_output '^2$' grep -c 'relay is listening' ../ocean-1.log
+  wait_for_progress
+  touch stop
+  wait_for_state ocean COMPLETED
+  wait_for_state atmosphere COMPLETED
+  wait_for_output '^ocean +[0-9].*%\) +[1-9][0-9]* ' cat ../ocean.log
+}
+
+# failure_timeout is 10 minutes, so the atmosphere's job ends in time only if the ocean reports its exit.
+expect_failure_of_other_site() {
+  wait_for_state ocean "$1"
+  wait_for_state atmosphere FAILED
+  wait_for_output '^FAILED: .*rank [01]' cat ../atmosphere.log
+}
+
+test_slurm_relay_crash() {
+  start_slurm_job
+  crash_relay_and_finish
+  scancel "${job_ids[ocean-1]}"
+  wait_for_state ocean-1 CANCELLED
+  wait_for_output 'relay stopped after a complete drain' cat ../ocean-1.log
+  expect_status 1 find_relay ocean-1
+}
+
+# The same relays then serve the next pair of jobs.
+test_slurm_cancellation() {
+  start_slurm_job
+  scancel "${job_ids[ocean]}"
+  expect_failure_of_other_site CANCELLED
+  local site
+  for site in ocean atmosphere; do
+    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site ./model stop
+  done
+  wait_for_progress
+  touch stop
+  wait_for_state ocean COMPLETED
+  wait_for_state atmosphere COMPLETED
+}
+
+# Slurm enforces time limits every 30 s.
+test_slurm_time_limit() {
+  start_slurm_job
+  scontrol update "JobId=${job_ids[ocean]}" EndTime=now+1
+  expect_failure_of_other_site TIMEOUT
+}
+
+# Slurm's qsub stands in for PBS, which Debian lacks. mpiexec is Open MPI's, which reads the allocation.
+test_pbs() {
+  start_slurm
+  local site
+  printf '#!/bin/sh\nexec ./model stop\n' > program
+  chmod +x program
+  for site in ocean atmosphere; do
+    : > ../$site.log
+    job_ids[$site-1]=$(qsub -j oe -o ../$site-1.log -V -v RELAY=$site-1 "$examples/relay.pbs")
+    job_ids[$site]=$(qsub -j oe -o ../$site.log -l nodes=1:ppn=2 -V -v SITE=$site,PROGRAM=./program "$examples/ranks.pbs")
+  done
+  wait_for_progress
+  crash_relay_and_finish
+}
