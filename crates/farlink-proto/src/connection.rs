@@ -138,6 +138,8 @@ pub(crate) struct Dialer {
     /// Each with its deadline.
     attempts: VecDeque<(ConnectionId, Time)>,
     is_awaiting_answer: bool,
+    /// Whether attempts continue beside the established connection.
+    is_suspected: bool,
     next_attempt_time: Time,
     pub established: Option<ConnectionId>,
     pub last_error: Option<ConnectError>,
@@ -153,6 +155,7 @@ impl Dialer {
             lane,
             attempts: VecDeque::new(),
             is_awaiting_answer: false,
+            is_suspected: false,
             next_attempt_time: Time(0),
             established: None,
             last_error: None,
@@ -162,6 +165,15 @@ impl Dialer {
 
     pub fn is_authenticated(&self) -> bool {
         self.is_awaiting_answer || self.established.is_some()
+    }
+
+    /// While the established connection is suspected, attempts run beside it. One that authenticates first shows that
+    /// the connection is in TCP's backoff or forgotten by a firewall, and the caller then closes it.
+    pub fn set_suspected<R>(&mut self, table: &mut ConnectionTable<R>, is_suspected: bool) {
+        self.is_suspected = is_suspected;
+        if self.established.is_some() && !is_suspected {
+            self.attempts.drain(..).for_each(|(id, _)| table.close_connection(id));
+        }
     }
 
     /// Expires attempts, starts one every `interval`, and returns when to call again.
@@ -177,7 +189,7 @@ impl Dialer {
         {
             self.handle_failure(now, table, id, ConnectError::Timeout);
         }
-        if self.is_authenticated() {
+        if self.is_awaiting_answer || (self.established.is_some() && !self.is_suspected) {
             return self.attempts.front().map(|(_, deadline)| *deadline);
         }
         if self.next_attempt_time <= now {
@@ -213,6 +225,7 @@ impl Dialer {
         self.attempts.clear();
         self.is_awaiting_answer = false;
         self.established = Some(id);
+        self.is_suspected = false;
         self.last_error = None;
     }
 
@@ -226,6 +239,9 @@ impl Dialer {
     ) {
         table.close_connection(id);
         self.attempts.retain(|(attempt, _)| *attempt != id);
+        if self.established.is_some_and(|established| established != id) {
+            return;
+        }
         self.is_awaiting_answer = false;
         self.established = None;
         if error.is_misconfiguration() || matches!(error, ConnectError::Refused(_)) {

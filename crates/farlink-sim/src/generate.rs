@@ -1,7 +1,8 @@
 //! Derives a scenario from a seed.
 //!
 //! This is swarm testing: each seed enables a random subset of the features and fault kinds, which reaches states that
-//! a uniform mix rarely does. Links are slow and payloads small, so that transfers span faults at little cost.
+//! a uniform mix rarely does. Most links are slow and payloads small, so that transfers span faults at little
+//! cost.
 
 use std::time::Duration;
 
@@ -42,7 +43,9 @@ const ACTIONS: [Action; 20] = [
 pub fn generate_scenario(seed: u64) -> Scenario {
     let mut generator = Generator { random: create_random(seed, RandomStream::Scenario) };
     let site_count = generator.choose(&[2, 2, 2, 2, 2, 3, 3, 4]);
-    let failure_timeout = generator.draw_milliseconds(1000, 4000);
+    // TCP's backoff and the engines' own exceed the slack of a verdict only after a long outage.
+    let max_timeout = if generator.draw_bool(0.1) { 12_000 } else { 4000 };
+    let failure_timeout = generator.draw_milliseconds(1000, max_timeout);
     let mut scenario = Scenario {
         name: format!("seed-{seed}"),
         // TOML integers are signed.
@@ -102,8 +105,8 @@ impl Generator {
     }
 
     fn generate_link(&mut self) -> Link {
-        // Relays fill a new link to measure it, so the cost of a seed grows with the rate.
-        let rates: &[u64] = if self.draw_bool(0.1) { &[100, 100, 1000] } else { &[10, 10, 20, 20, 50] };
+        // On a slow link, transfers last long enough to meet the faults. A fast one has many streams and large chunks.
+        let rates: &[u64] = if self.draw_bool(0.3) { &[100, 100, 1000, 1000, 10_000] } else { &[10, 10, 20, 20, 50] };
         let rate = BitRate::from_bits_per_second(1_000_000 * self.choose(rates));
         Link {
             rate,
@@ -156,7 +159,7 @@ impl Generator {
         for _ in 0..self.choose(&[0, 1, 1, 2, 2, 3, 4, 6, 8]) {
             let mut entry = FaultEntry { action: self.choose(&actions), ..FaultEntry::default() };
             entry.duration = self.draw_fault_duration(scenario.failure_timeout, may_be_fatal);
-            self.choose_time(&mut entry, faults.last(), span);
+            self.choose_time(&mut entry, faults.last(), span, scenario.link.round_trip);
             self.choose_parameters(&mut entry, scenario, may_be_fatal);
             faults.push(entry);
         }
@@ -175,14 +178,24 @@ impl Generator {
         }
     }
 
-    /// Puts the fault in the join, near the beginning or the end of the previous one, or anywhere in the workload.
-    fn choose_time(&mut self, entry: &mut FaultEntry, previous: Option<&FaultEntry>, span: Duration) {
+    /// Puts the fault in the join, near the beginning or the end of the previous one, just late enough after it to be
+    /// a separate outage, or anywhere in the workload.
+    fn choose_time(
+        &mut self,
+        entry: &mut FaultEntry,
+        previous: Option<&FaultEntry>,
+        span: Duration,
+        round_trip: Duration,
+    ) {
         (entry.from_launch, entry.at) = match (self.random.random_range(0..10), previous) {
             (0, _) => (Some(true), Some(self.draw_milliseconds(0, 1000))),
             (1..=4, Some(previous)) => {
                 let offset = previous.duration.filter(|_| self.draw_bool(0.5)).unwrap_or_default();
                 let time = previous.at.unwrap_or_default() + offset + self.draw_milliseconds(0, 300);
                 (previous.from_launch, Some(time.saturating_sub(Duration::from_millis(50))))
+            }
+            (5, Some(&FaultEntry { at: Some(at), duration: Some(duration), from_launch, .. })) => {
+                (from_launch, Some(at + duration + 6 * round_trip + self.draw_milliseconds(501, 600)))
             }
             // The margin covers the finalize.
             _ => (None, Some(self.draw_time(span + Duration::from_millis(300)))),

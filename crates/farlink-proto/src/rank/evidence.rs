@@ -1,5 +1,6 @@
 //! The last times at which ranks, links and relays were known to work, and the verdicts that follow from them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use farlink_config::Job;
@@ -14,9 +15,18 @@ use crate::{Cause, Ledger, RankSet, Time, Verdict};
 pub(super) const VERDICT_SLACK: Duration = Duration::from_secs(2);
 /// Added for a link's progress, which resumes several round trips after the reports about ranks, once the streams are
 /// dialed again. Unlike those reports it never follows the failure, so the verdict is still in time.
-const LINK_ALLOWANCE: Duration = Duration::from_millis(400);
-/// Silent ranks are attributed to a link or to the relays if that outage began at most this much later.
+const LINK_ALLOWANCE: Duration = Duration::from_millis(600);
+/// Silent ranks are attributed to a link if that outage began at most this much later.
 const ATTRIBUTION_MARGIN: Duration = Duration::from_millis(800);
+/// A rank excludes itself only if it has heard no relay for this much longer than `failure_timeout`, which exceeds a
+/// heartbeat interval and a reconnection. A shorter loss of its relays is no failure, whatever else has failed.
+const ISOLATION_SLACK: Duration = Duration::from_millis(1300);
+/// Statuses that are this far apart show an interruption of the contact with the relays.
+const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(750);
+/// The other ranks of the site reconnect within this time after such an interruption.
+const RECONNECTION_DURATION: Duration = Duration::from_millis(400);
+/// Evidence is older than this only during an outage.
+const MAX_HEALTHY_AGE: Duration = Duration::from_millis(1200);
 /// The first evidence is dated this much after the commit, because other sites commit later.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(500);
 
@@ -26,6 +36,10 @@ pub(super) struct Evidence {
     /// Indexed by site.
     link_times: Vec<Time>,
     relay_time: Time,
+    /// When the contact with the relays last resumed.
+    contact_start: Time,
+    /// Like `relay_time`, but without contacts that are too short for other ranks to reconnect.
+    stable_relay_time: Time,
     /// When this rank last resumed. It has missed the reports of the time before.
     pub pause_end: Time,
 }
@@ -34,11 +48,24 @@ impl Evidence {
     pub fn new(now: Time, job: &Job) -> Self {
         let start = now + COMMIT_ALLOWANCE;
         let rank_times = RangeMap::from_iter([(0..job.get_world_size(), start)]);
-        Self { rank_times, link_times: vec![start; job.sites.len()], relay_time: start, pause_end: Time(0) }
+        Self {
+            rank_times,
+            link_times: vec![start; job.sites.len()],
+            relay_time: start,
+            contact_start: Time(0),
+            stable_relay_time: start,
+            pause_end: Time(0),
+        }
     }
 
     pub fn record_status(&mut self, send_time: Time, status: &Status) {
+        if send_time - self.relay_time > MAX_STATUS_INTERVAL {
+            self.contact_start = send_time;
+        }
         self.relay_time = self.relay_time.max(send_time);
+        if self.relay_time - self.contact_start >= RECONNECTION_DURATION {
+            self.stable_relay_time = self.relay_time;
+        }
         for (time, link) in self.link_times.iter_mut().zip(&status.links) {
             *time = link.progress_age.map_or(*time, |age| (send_time - age).max(*time));
         }
@@ -57,6 +84,12 @@ impl Evidence {
     pub fn find_last_heard_time(&self, ranks: &RankSet) -> Option<Time> {
         let find_latest = |range| self.rank_times.overlapping(range).map(|(_, time)| *time).max();
         ranks.iter_ranges().filter_map(find_latest).max()
+    }
+
+    /// Returns the time since the last evidence of `peer` or of its link, if that is long enough to show an outage.
+    pub fn find_outage(&self, now: Time, job: &Job, peer: u32) -> Option<Range<Time>> {
+        let time = self.link_times[job.find_site_of_rank(peer)].min(*self.rank_times.get(&peer)?);
+        (now - time > MAX_HEALTHY_AGE).then_some(time..now)
     }
 
     /// Returns the verdict that is due, or else the time at which one may be due.
@@ -97,14 +130,16 @@ impl Evidence {
         }
 
         let site = &job.sites[index];
-        let is_attributable = |outage_time: Time| outage_time <= time + ATTRIBUTION_MARGIN;
-        if is_attributable(self.relay_time - ATTRIBUTION_MARGIN / 2) {
+        // A rank that was paused and then without relays must not blame its own site's ranks, which are reconnecting.
+        let was_paused = time < self.pause_end;
+        let relay_time = if was_paused && index == own_index { self.stable_relay_time } else { self.relay_time };
+        if now - relay_time > timeout + ISOLATION_SLACK {
             let cause = Cause::Isolated { rank, site: own_site.name.clone(), timeout, detail: describe_relay_errors() };
             return Ok(Verdict { first: rank.into(), second: world, cause });
         }
         // The silence may be partly this rank's own pause, which is no outage for any other rank.
-        let narrow_scope = |ranks: RankSet| if time < self.pause_end { rank.into() } else { ranks };
-        if index != own_index && is_attributable(self.link_times[index]) {
+        let narrow_scope = |ranks: RankSet| if was_paused { rank.into() } else { ranks };
+        if index != own_index && self.link_times[index] <= time + ATTRIBUTION_MARGIN {
             let cause = Cause::LinkDown { sites: [own_site.name.clone(), site.name.clone()], timeout };
             return Ok(Verdict {
                 first: narrow_scope(own_site.ranks.clone().into()),

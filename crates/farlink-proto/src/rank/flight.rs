@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::outbound::Piece;
-use crate::wire::routed::Notice;
+use crate::wire::routed::{Notice, PROBING_FAILURE_COUNT};
 use crate::{Lane, Time};
 
 /// The part of the resend timeout that covers scheduling delays in ranks and relays.
@@ -12,8 +12,8 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(120);
 /// Added to the timeout while nothing suggests a loss. Relays report the usual causes of one, so a missing receipt is
 /// then far more likely to be late.
 const UNDISTURBED_MARGIN: Duration = Duration::from_millis(800);
-/// Backoff adds at most this much, which fits the slack of a verdict.
-const MAX_BACKOFF: Duration = Duration::from_millis(800);
+/// The length of the only control frame in flight from [`PROBING_FAILURE_COUNT`] on, which is copied to every relay.
+const PROBING_CONTROL_LENGTH: u64 = 1 << 10;
 /// However high the delay estimate is, a control lane that has timed out gets two attempts within the slack of its verdict.
 const MAX_FAILING_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_WINDOW: u64 = 64 << 10;
@@ -51,8 +51,8 @@ struct LaneState {
     failure_count: u32,
     /// The send time of the first of these transmissions.
     unacknowledged_since: Option<Time>,
-    /// The relay that carried the last of them.
-    failed_link: Option<usize>,
+    /// The relays that have carried one of them in this rotation, as bits by index modulo 64.
+    failed_links: u64,
 }
 
 impl LaneState {
@@ -103,7 +103,9 @@ impl Flight {
     pub fn get_allowance(&self, lane: Lane) -> u64 {
         let state = &self.lanes[lane as usize];
         match lane {
-            _ if state.timeout_count >= 2 => u64::from(state.bytes == 0) * MIN_WINDOW,
+            _ if state.timeout_count >= PROBING_FAILURE_COUNT && state.bytes > 0 => 0,
+            Lane::Control if state.timeout_count >= PROBING_FAILURE_COUNT => PROBING_CONTROL_LENGTH,
+            Lane::Bulk if state.timeout_count >= PROBING_FAILURE_COUNT => MIN_WINDOW,
             Lane::Control if state.frame_count >= self.control_frame_limit => 0,
             Lane::Control => CONTROL_WINDOW.saturating_sub(state.bytes),
             Lane::Bulk => self.window.saturating_sub(state.bytes),
@@ -114,10 +116,10 @@ impl Flight {
         self.lanes[lane as usize].failure_count
     }
 
-    /// Returns the relay that the next bulk frame should avoid, because resends through it have timed out too.
-    pub fn find_failing_link(&self) -> Option<usize> {
-        let state = &self.lanes[Lane::Bulk as usize];
-        state.failed_link.filter(|_| state.failure_count >= 2)
+    /// Returns whether the next frame should avoid the relay with index `link`, so that resends try each in turn.
+    pub fn has_link_failed(&self, lane: Lane, link: usize) -> bool {
+        let state = &self.lanes[lane as usize];
+        state.failure_count >= PROBING_FAILURE_COUNT && state.failed_links & (1 << (link % 64)) != 0
     }
 
     /// Returns since when a lane's transmissions have been timing out repeatedly. Waiting for a grant is no failure.
@@ -157,10 +159,13 @@ impl Flight {
     }
 
     fn compute_timeout(&self, lane: Lane, expected_delay: Duration) -> Duration {
-        let backoff = TIMEOUT_MARGIN * ((1 << self.lanes[lane as usize].timeout_count.min(4)) - 1);
-        let timeout = expected_delay.max(self.peak_delay) * 3 / 2 + TIMEOUT_MARGIN + backoff.min(MAX_BACKOFF);
-        let is_failing = self.lanes[lane as usize].failure_count > 0;
-        if is_failing && lane == Lane::Control { timeout.min(MAX_FAILING_TIMEOUT) } else { timeout }
+        let state = &self.lanes[lane as usize];
+        let backoff = TIMEOUT_MARGIN * state.timeout_count.min(1);
+        // A longer interval would miss the gap between two outages. A late receipt still counts.
+        let is_probing = state.failure_count >= PROBING_FAILURE_COUNT;
+        let delay = if is_probing { expected_delay } else { expected_delay.max(self.peak_delay) };
+        let timeout = delay * 3 / 2 + TIMEOUT_MARGIN + backoff;
+        if state.failure_count > 0 && lane == Lane::Control { timeout.min(MAX_FAILING_TIMEOUT) } else { timeout }
     }
 
     /// Records a transmission and returns its number.
@@ -190,7 +195,7 @@ impl Flight {
             None => self.expired.remove(&number)?,
         };
         let state = &mut self.lanes[transmission.lane as usize];
-        (state.timeout_count, state.failure_count, state.unacknowledged_since) = (0, 0, None);
+        (state.timeout_count, state.failure_count, state.failed_links, state.unacknowledged_since) = (0, 0, 0, None);
         if transmission.lane == Lane::Control {
             let delay = now - transmission.send_time;
             self.min_delay = self.min_delay.min(delay);
@@ -243,7 +248,8 @@ impl Flight {
             if transmission.send_time >= state.last_timeout_time {
                 state.timeout_count += 1;
                 state.failure_count += 1;
-                state.failed_link = transmission.link;
+                let bit = transmission.link.map_or(0, |link| 1 << (link % 64));
+                state.failed_links = if state.failed_links & bit == 0 { state.failed_links | bit } else { bit };
                 state.last_timeout_time = now;
                 state.unacknowledged_since.get_or_insert(transmission.send_time);
             }

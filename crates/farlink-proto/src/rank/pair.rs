@@ -1,6 +1,7 @@
 //! Everything that a rank knows about one peer, and the frames that it builds from that.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::flight::{Flight, Transmission};
@@ -8,7 +9,7 @@ use super::inbound::{Inbound, get_guaranteed_credit};
 use super::outbound::{Batch, Outbound, SEGMENT_OVERHEAD};
 use super::shared::Shared;
 use crate::defect::Defect;
-use crate::wire::routed::{Body, Notice, Receipt, Route, Transfer, encode_routed_frame};
+use crate::wire::routed::{Body, Notice, PROBING_FAILURE_COUNT, Receipt, Route, Transfer, encode_routed_frame};
 use crate::{Error, Frame, Lane, Time};
 
 /// The target size of a control frame.
@@ -35,9 +36,13 @@ pub(super) struct Pair {
     pub flight: Flight,
     /// Receipts that wait for the control lane. They are not resent: the peer's resend gets a new one.
     receipts: Vec<Receipt>,
+    /// The highest `Route::failure_count` of the frames that `receipts` acknowledge. Earlier receipts may have been lost.
+    receipt_failure_count: u32,
     recent_transmissions: VecDeque<u64>,
     /// Since when the pair has had something to transmit and no route for it.
     pub unroutable_since: Option<Time>,
+    /// The longest time, while the pair was failing, without evidence of the peer or of its link.
+    outage: Range<Time>,
 }
 
 impl Pair {
@@ -48,7 +53,9 @@ impl Pair {
             flight: Flight::default(),
             receipts: Vec::new(),
             recent_transmissions: VecDeque::new(),
+            receipt_failure_count: 0,
             unroutable_since: None,
+            outage: Time(0)..Time(0),
         }
     }
 
@@ -72,12 +79,29 @@ impl Pair {
         self.has_reliable_output() || self.outbound.get_backlog() > 0 || !self.flight.is_empty()
     }
 
+    /// Returns the `Route::failure_count` of the next frame on `lane`.
+    pub fn get_failure_count(&self, lane: Lane) -> u32 {
+        self.flight.get_failure_count(lane).max(if lane == Lane::Control { self.receipt_failure_count } else { 0 })
+    }
+
+    /// Returns since when the pair has been failing. It excludes the longest `outage`, which has a verdict of its own:
+    /// otherwise a failure just before it would shorten its timeout.
+    pub fn update_failing_since(&mut self, now: Time, outage: Option<Range<Time>>) -> Option<Time> {
+        let since = self.unroutable_since.into_iter().chain(self.flight.get_failing_since(now)).min()?;
+        let measure_overlap = |outage: &Range<Time>| outage.end - outage.start.max(since);
+        if let Some(outage) = outage.filter(|outage| measure_overlap(outage) > measure_overlap(&self.outage)) {
+            self.outage = outage;
+        }
+        Some(since + measure_overlap(&self.outage))
+    }
+
     /// Returns whether the transmission is a redundant copy of one that has just been handled.
     pub fn is_recent_transmission(&self, transmission: u64) -> bool {
         self.recent_transmissions.contains(&transmission)
     }
 
-    pub fn add_receipt(&mut self, receipt: Receipt) {
+    pub fn add_receipt(&mut self, receipt: Receipt, failure_count: u32) {
+        self.receipt_failure_count = self.receipt_failure_count.max(failure_count);
         self.recent_transmissions.truncate(RECENT_TRANSMISSION_COUNT - 1);
         self.recent_transmissions.push_front(receipt.transmission);
         self.receipts.push(receipt);
@@ -125,15 +149,18 @@ impl Pair {
     ) -> (Frame, Route, Option<Time>) {
         let mut transfer = Transfer { receipts: std::mem::take(&mut self.receipts), ..Transfer::default() };
         let mut batch = Batch::default();
+        self.receipt_failure_count = 0;
         if self.flight.get_allowance(Lane::Control) > 0 {
             let notices = &mut self.inbound.notices;
             notices.extend(self.outbound.history.releases.drain(..).map(Notice::Released));
             transfer.notices = notices.split_off(notices.len().saturating_sub(MAX_NOTICE_COUNT));
-            batch = self.outbound.take_envelopes(shared, CONTROL_FRAME_LENGTH);
+            batch = self
+                .outbound
+                .take_envelopes(shared, CONTROL_FRAME_LENGTH.min(self.flight.get_allowance(Lane::Control)));
         }
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
         departure.route.is_redundant =
-            self.flight.get_failure_count(Lane::Control) >= 2 || batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
+            departure.route.failure_count >= PROBING_FAILURE_COUNT || batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
         self.build_frame(shared, departure, transfer, batch)
     }
 

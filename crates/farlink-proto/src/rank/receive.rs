@@ -68,7 +68,7 @@ impl RankEngine {
             }
         }
         if let Some(transmission) = route.transmission {
-            pair.add_receipt(Receipt { transmission, deferred });
+            pair.add_receipt(Receipt { transmission, deferred }, route.failure_count);
         }
         if transfer.segments.is_empty() {
             self.schedule_pair(peer);

@@ -84,14 +84,14 @@ impl RelayLink {
         self.dialers[Lane::Control as usize].last_error.as_ref()
     }
 
-    /// Rates the path to `destination`: 0 is best, and `None` means that there is no path.
+    /// Rates the path to `destination`: 0 is best, and `None` means that there is no path. The caller may add 4.
     pub fn rate_route(&self, now: Time, run_id: Option<u64>, lane: Lane, destination: u32) -> Option<u8> {
         self.get_connection(lane)?;
         let routes = &self.status.as_ref().filter(|status| status.run_id == run_id)?.routes;
         let is_suspected = self.unanswered_since.is_some_and(|since| now - since > SUSPICION_TIMEOUT);
         let is_preferred = routes.preferred.contains(destination);
         (is_preferred || routes.reachable.contains(destination))
-            .then_some(4 * u8::from(is_suspected) + 2 * u8::from(now < self.quarantine_end) + u8::from(!is_preferred))
+            .then_some(8 * u8::from(is_suspected) + 2 * u8::from(now < self.quarantine_end) + u8::from(!is_preferred))
     }
 
     /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.

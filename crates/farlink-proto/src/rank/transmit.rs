@@ -7,7 +7,7 @@ use super::evidence::VERDICT_SLACK;
 use super::pair::Departure;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{Grant, LinkReport, RankMessage, encode_hop_message};
-use crate::wire::routed::Route;
+use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
 use crate::{Cause, ConnectionId, Lane, Time, Verdict};
 
 /// Control frames for a relay that has this many unwritten are dropped. The resend timer recovers them.
@@ -51,9 +51,10 @@ impl RankEngine {
     }
 
     fn rate_route(&self, now: Time, link: usize, lane: Lane, peer: u32) -> Option<u8> {
-        let is_failing = lane == Lane::Bulk
-            && self.pairs.get(&peer).is_some_and(|pair| pair.flight.find_failing_link() == Some(link));
-        Some(self.links[link].rate_route(now, self.get_run_id(), lane, peer)? | (2 * u8::from(is_failing)))
+        let has_failed = self.pairs.get(&peer).is_some_and(|pair| pair.flight.has_link_failed(lane, link));
+        self.links[link]
+            .rate_route(now, self.get_run_id(), lane, peer)
+            .map(|rating| rating | (4 * u8::from(has_failed)))
     }
 
     fn find_best_rating(&self, now: Time, lane: Lane, peer: u32) -> Option<u8> {
@@ -73,7 +74,7 @@ impl RankEngine {
             transmission: None,
             lane,
             is_redundant: false,
-            failure_count: self.pairs.get(&peer).map_or(0, |pair| pair.flight.get_failure_count(lane)),
+            failure_count: self.pairs.get(&peer).map_or(0, |pair| pair.get_failure_count(lane)),
         };
         Departure { now, route, link, expected_delay, is_disrupted: now < self.disruption_end }
     }
@@ -83,8 +84,7 @@ impl RankEngine {
         while let Some(peer) = self.control_queue.pop_first() {
             let Some(pair) = self.pairs.get(&peer) else { continue };
             // Pairs start at different relays, and move on after a timeout.
-            let rotation =
-                (self.options.rank ^ peer).wrapping_add(pair.flight.get_failure_count(Lane::Control)) as usize;
+            let rotation = (self.options.rank ^ peer).wrapping_add(pair.get_failure_count(Lane::Control)) as usize;
             let rate_link = |link| {
                 let rating = self.rate_route(now, link, Lane::Control, peer)?;
                 Some((
@@ -105,7 +105,9 @@ impl RankEngine {
                 let departure = self.create_departure(now, link, Lane::Control, peer, expected_delay);
                 let pair = self.pairs.get_mut(&peer).expect("the pair exists");
                 let (frame, route, deadline) = pair.build_control_frame(&mut self.shared, departure);
-                for (_, _, _, connection) in candidates.iter().take(if route.is_redundant { 2 } else { 1 }) {
+                let is_probing = route.failure_count >= PROBING_FAILURE_COUNT;
+                let copy_count = if is_probing { candidates.len() } else { 1 + usize::from(route.is_redundant) };
+                for (_, _, _, connection) in candidates.iter().take(copy_count) {
                     self.table.try_send_frame(*connection, frame.clone(), CONTROL_QUEUE_LIMIT);
                 }
                 self.schedule_timeout(deadline);
@@ -190,13 +192,14 @@ impl RankEngine {
         for peer in std::mem::take(&mut self.active_pairs) {
             let has_route = [Lane::Control, Lane::Bulk].map(|lane| self.find_best_rating(now, lane, peer).is_some());
             let overload_time = self.overload_times[self.job.find_site_of_rank(peer)];
+            let outage = self.run.as_ref().and_then(|run| run.evidence.find_outage(now, &self.job, peer));
             let Some(pair) = self.pairs.get_mut(&peer) else { continue };
             let deadline = pair.expire_transmissions(now, &mut self.shared);
             pair.flight.excuse_failures(overload_time);
             let is_unroutable =
                 pair.is_active() && (!has_route[0] || (!has_route[1] && pair.outbound.get_backlog() > 0));
             pair.unroutable_since = is_unroutable.then(|| pair.unroutable_since.unwrap_or(now));
-            let failing_since = pair.unroutable_since.into_iter().chain(pair.flight.get_failing_since(now)).min();
+            let failing_since = pair.update_failing_since(now, outage);
             self.schedule_timeout(deadline);
             self.schedule_pair(peer);
 

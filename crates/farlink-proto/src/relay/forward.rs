@@ -6,7 +6,7 @@ use farlink_codec::ByteOrder;
 use super::RelayEngine;
 use crate::defect::Defect;
 use crate::wire::pool::PooledBuffer;
-use crate::wire::routed::{Body, Receipt, Route, Transfer, encode_routed_frame, locate_chunks};
+use crate::wire::routed::{Body, PROBING_FAILURE_COUNT, Receipt, Route, Transfer, encode_routed_frame, locate_chunks};
 use crate::{Frame, Lane, Time, WireError};
 
 /// Control frames for a rank that has this many bytes unwritten are dropped.
@@ -54,7 +54,7 @@ impl RelayEngine {
     }
 
     /// Each relay of a site prefers another peer, so the two copies of a frame share no relay. A relay that
-    /// serves its site alone makes the second copy itself.
+    /// serves its site alone makes the second copy itself, as does every relay for a pair that keeps timing out.
     fn forward_control_frame(&mut self, now: Time, site: usize, route: Route, frame: Frame) {
         let peers = self.get_site_peers(site);
         let own_index = self.relay - self.job.sites[self.site].relays.start;
@@ -62,8 +62,14 @@ impl RelayEngine {
         let rated = rotated.filter_map(|peer| Some((peer.rate_route(route.destination)?, peer.relay)));
         let best = rated.clone().min_by_key(|(rating, _)| *rating).map(|(_, relay)| relay);
         let Some(best) = best else { return self.statistics.dropped_frames += 1 };
-        let needs_copy = route.is_redundant && self.links[site].controller.is_serving_alone();
-        let second = rated.filter(|(_, relay)| needs_copy && *relay != best).min_by_key(|(rating, _)| *rating);
+        let mut others = rated.filter(|(_, relay)| *relay != best);
+        let second = if route.failure_count >= PROBING_FAILURE_COUNT {
+            (route.failure_count as usize).checked_rem(others.clone().count()).and_then(|index| others.nth(index))
+        } else if route.is_redundant && self.links[site].controller.is_serving_alone() {
+            others.min_by_key(|(rating, _)| *rating)
+        } else {
+            None
+        };
         if let Some((_, relay)) = second {
             self.queue_peer_control(now, relay, frame.clone(), true);
         }

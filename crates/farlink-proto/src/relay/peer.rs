@@ -94,6 +94,8 @@ pub(super) struct Peer {
     pub unconfirmed_bytes: u64,
     /// How often the stall timeout has doubled, and when it last did.
     pub stall_backoff: (u32, Time),
+    /// When a stream was last replaced so that a probe need not wait for TCP's backoff.
+    pub probe_replacement_time: Time,
     pub logged_error: Option<ConnectError>,
     /// The connection whose congestion control was last restarted, and when the next one is due.
     restart_cursor: (ConnectionId, Time),
@@ -119,6 +121,7 @@ impl Peer {
             unconfirmed_bytes: 0,
 
             stall_backoff: (0, Time(0)),
+            probe_replacement_time: Time(0),
             logged_error: None,
 
             restart_cursor: (ConnectionId(0), Time(0)),
@@ -181,8 +184,15 @@ impl Peer {
         }
     }
 
-    /// Dials this relay's half of the connections, or all of them if the peer cannot dial.
-    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<Role>, link: &SiteLink) -> Option<Time> {
+    /// Dials this relay's half of the connections, or all of them if the peer cannot dial. If the peer `is_silent`,
+    /// it also dials replacements for a control connection and a stream.
+    pub fn run_dialers(
+        &mut self,
+        now: Time,
+        table: &mut ConnectionTable<Role>,
+        link: &SiteLink,
+        is_silent: bool,
+    ) -> Option<Time> {
         if self.controls.iter().any(|control| control.is_inbound) {
             self.is_sole_dialer = false;
         } else if self.live_since.is_some_and(|since| {
@@ -200,19 +210,28 @@ impl Peer {
         let period = link.get_heartbeat_period();
         let control_interval =
             if is_urgent { period.clamp(CONTROL_DIAL_INTERVAL, SLOW_DIAL_INTERVAL) } else { SLOW_DIAL_INTERVAL };
+        // Only a stream can show progress. After an outage one is dialed together with the control connection, which
+        // saves two round trips.
+        let is_stream_urgent = (is_silent || self.needs_probe || self.streams.is_empty())
+            && period <= CONTROL_DIAL_INTERVAL * 2
+            && (can_dial
+                || (self.controls.is_empty() && !self.get_error().is_some_and(ConnectError::is_misconfiguration)));
 
         let mut next_time = None;
         for (lane, count, interval) in [
             (Lane::Control, 2 / divisor, control_interval),
-            (Lane::Bulk, stream_count / divisor, SLOW_DIAL_INTERVAL.max(2 * period)),
+            (Lane::Bulk, (stream_count / divisor).max(is_stream_urgent.into()), SLOW_DIAL_INTERVAL.max(2 * period)),
         ] {
             let dialers = &mut self.dialers[lane as usize];
             dialers.resize_with(count.max(dialers.len()), || Dialer::new(self.relay, Network::Wan, lane));
-            for (slot, dialer) in dialers.iter_mut().enumerate().filter(|(_, dialer)| dialer.established.is_none()) {
+            for (slot, dialer) in dialers.iter_mut().enumerate() {
+                let is_first = slot == 0 && is_stream_urgent;
+                dialer.set_suspected(table, is_first && is_silent);
                 if slot < count {
                     let role = Role::Peer { relay: self.relay, lane, slot: Some(slot) };
+                    let interval = if is_first { control_interval } else { interval };
                     next_time = next_time.into_iter().chain(dialer.run_timers(now, table, role, interval)).min();
-                } else {
+                } else if dialer.established.is_none() {
                     dialer.reset_dialer(table);
                 }
             }

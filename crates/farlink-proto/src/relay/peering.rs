@@ -48,6 +48,12 @@ impl RelayEngine {
         connection: ConnectionId,
         (relay, lane, slot): (usize, Lane, usize),
     ) {
+        if let Some(suspected) = self.peers[relay].get_dialer(lane, slot).established {
+            if lane == Lane::Control {
+                self.close_silent_controls(now, relay, SUSPICION_TIMEOUT + self.estimate_response_time(relay));
+            }
+            self.close_peer_connection(now, suspected, ConnectError::Timeout);
+        }
         let stream_id = self.create_stream_id(relay, connection);
         let client = Client::Relay { relay: self.relay, incarnation: self.incarnation, lane, stream_id };
         let hello = encode_hello(&self.job, relay, client);
@@ -113,7 +119,10 @@ impl RelayEngine {
                 .for_each(|control| control.input_time = now),
             Lane::Bulk => {
                 peer.read_bytes += byte_count;
-                peer.bulk_input_time = now;
+                // A new stream's handshake does not show that bulk bytes pass.
+                if self.table.get_counts(Some(connection)).read >= PROGRESS_LENGTH {
+                    peer.bulk_input_time = now;
+                }
                 let site = peer.site;
                 self.record_bulk_activity(now, site, byte_count);
             }
@@ -210,6 +219,10 @@ impl RelayEngine {
         self.disruption_count += u64::from(has_lost_source);
         peer.session.heartbeat = Some(heartbeat);
         if has_progress {
+            // The streams were stalled by an outage, not by a slow link, so those that still are can be replaced.
+            if peer.needs_probe && !self.links[site].is_slow() {
+                peer.stall_backoff.0 = 0;
+            }
             (peer.confirmation_time, peer.needs_probe) = (now, false);
         }
         if has_lost_source || peer.rate_path() != old_rating {
@@ -224,6 +237,7 @@ impl RelayEngine {
                 self.record_progress(now, site, send_time);
             }
             self.replace_stalled_streams(now, relay, send_time);
+            self.free_stream_for_probe(now, relay, send_time);
         }
         self.update_rate(now, site);
         self.dispatch_frames(now, site);
@@ -250,6 +264,26 @@ impl RelayEngine {
             self.invalidate_routes(now);
         }
         for connection in stalled {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
+        }
+    }
+
+    /// Replaces one stream at a time while none makes progress. If large packets are dropped, every stream is soon in
+    /// TCP's backoff, and only a new one shows in time that they pass again.
+    fn free_stream_for_probe(&mut self, now: Time, relay: usize, heartbeat_time: Time) {
+        let interval = self.links[self.peers[relay].site].get_probe_interval();
+        let timeout = interval + 2 * self.estimate_response_time(relay);
+        let peer = &mut self.peers[relay];
+        if heartbeat_time - peer.confirmation_time < 2 * timeout
+            || now - peer.probe_replacement_time < interval
+            || peer.streams.values().any(|stream| stream.unconfirmed.get_bytes() == 0)
+        {
+            return;
+        }
+        let oldest = peer.streams.iter().map(|(connection, stream)| (stream.progress_time, *connection)).min();
+        if let Some((_, connection)) = oldest.filter(|(time, _)| heartbeat_time - *time > timeout) {
+            peer.probe_replacement_time = now;
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
@@ -353,29 +387,36 @@ impl RelayEngine {
         }
     }
 
+    fn close_silent_controls(&mut self, now: Time, relay: usize, timeout: Duration) {
+        let silent = self.peers[relay].controls.iter().filter(|control| now - control.input_time > timeout);
+        for (connection, start_time) in silent.map(|control| (control.id, control.start_time)).collect::<Vec<_>>() {
+            self.detect_collapse(now, self.peers[relay].site, start_time);
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, connection, ConnectError::Timeout);
+        }
+    }
+
     pub(super) fn run_peer_timers(&mut self, now: Time, relay: usize) {
         self.peers[relay].quarantine_end.take_if(|end| *end <= now);
         let peer = &self.peers[relay];
         let (site, response_time) = (peer.site, self.estimate_response_time(relay));
-        if peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + response_time) {
+        let is_suspected =
+            peer.controls.iter().all(|control| now - control.input_time > SUSPICION_TIMEOUT + response_time);
+        let bulk_silence = now - peer.bulk_input_time;
+        let is_silent = is_suspected && !peer.controls.is_empty() && bulk_silence > SUSPICION_TIMEOUT + response_time;
+        if is_suspected {
             self.suspect_peer(now, relay);
         }
-        let mut timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
-        if now - self.peers[relay].bulk_input_time < timeout {
-            timeout += CONGESTION_ALLOWANCE;
-        }
-        let is_silent = |control: &&ControlConnection| now - control.input_time > timeout;
-        let silent =
-            self.peers[relay].controls.iter().filter(is_silent).map(|control| (control.id, control.start_time));
-        for (connection, start_time) in silent.collect::<Vec<_>>() {
-            self.detect_collapse(now, site, start_time);
-            self.statistics.replaced_connections += 1;
-            self.close_peer_connection(now, connection, ConnectError::Timeout);
-        }
+        let timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
+        self.close_silent_controls(
+            now,
+            relay,
+            if bulk_silence < timeout { timeout + CONGESTION_ALLOWANCE } else { timeout },
+        );
 
         let peer = &mut self.peers[relay];
         peer.restart_congestion_control(now, &mut self.table);
-        let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site]);
+        let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site], is_silent);
         if peer.get_error() != peer.logged_error.as_ref() {
             peer.logged_error = peer.get_error().cloned();
             if let Some(error) = peer.logged_error.clone() {

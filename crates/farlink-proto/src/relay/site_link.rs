@@ -15,7 +15,7 @@ use super::peering::PROBE_LENGTH;
 use super::rate::{Feedback, RateController};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{PeerMessage, encode_hop_message};
-use crate::wire::routed::Route;
+use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectionId, Frame, Time};
 
 const MIN_CHUNK_LENGTH: u64 = 8 << 10;
@@ -139,7 +139,7 @@ impl SiteLink {
         self.get_heartbeat_period() > MAX_HEARTBEAT_INTERVAL
     }
 
-    fn get_probe_interval(&self) -> Duration {
+    pub fn get_probe_interval(&self) -> Duration {
         self.compute_spacing(PROBE_SPACING, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
     }
 
@@ -278,11 +278,18 @@ impl RelayEngine {
 
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
     fn select_stream(&self, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
-        let rate_peer = |peer: &Peer| route.map_or(peer.rate_peer(), |route| peer.rate_route(route.destination));
-        // The sender changes its own relay with each timeout, so changing the peer with every second one tries all paths.
+        // The sender changes its own relay with each timeout, so this sequence of peers tries every path.
         let relays = &self.job.sites[site].relays;
-        let failure_count = route.map(|route| route.failure_count as usize).filter(|count| *count > 0);
-        let retry_relay = failure_count.map(|count| relays.start + count.div_ceil(2) % relays.len());
+        let period = relays.len().max(self.job.sites[self.site].relays.len());
+        let failure_count = route.map_or(0, |route| route.failure_count as usize);
+        let retry_relay =
+            (failure_count > 0).then(|| relays.start + (failure_count + failure_count / period) % relays.len());
+        let rate_peer = |peer: &Peer| {
+            let rating = route.map_or(peer.rate_peer(), |route| peer.rate_route(route.destination))?;
+            // The best-rated peer may be the one that damages payloads, which only the receiving rank notices.
+            let is_due = failure_count > PROBING_FAILURE_COUNT as usize && retry_relay == Some(peer.relay);
+            Some(if is_due && peer.is_live() && !peer.needs_probe { 0 } else { rating })
+        };
         let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
         let link = &self.links[site];
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);

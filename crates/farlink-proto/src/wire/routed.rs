@@ -11,6 +11,9 @@ use crate::{Frame, Lane};
 /// The most message data in one frame, before compression.
 pub(crate) const MAX_DECODED_LENGTH: u64 = 2 << 20;
 
+/// From this [`Route::failure_count`] on, a pair has one frame in flight on the lane, and searches for a working path.
+pub(crate) const PROBING_FAILURE_COUNT: u32 = 2;
+
 /// The prefix of a routed frame's metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Route {
@@ -23,8 +26,8 @@ pub(crate) struct Route {
     pub lane: Lane,
     /// Whether relays copy the frame to each of their control connections.
     pub is_redundant: bool,
-    /// The sender's consecutive timeouts on this lane. Relays vary the path with it, because only ranks notice a relay
-    /// that damages payloads.
+    /// The sender's consecutive timeouts on this lane, or those of a frame that this one acknowledges. Relays vary the
+    /// path with it, because only ranks notice a relay that damages payloads.
     pub failure_count: u32,
 }
 

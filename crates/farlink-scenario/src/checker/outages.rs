@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 /// Errors are due this long after `failure_timeout`.
 pub const ERROR_SLACK: Duration = Duration::from_secs(3);
 /// Two outages count as one if at most this time plus [`RECONNECTION_ROUND_TRIPS`] separates them.
-const RECONNECTION_TIME: Duration = Duration::from_secs(1);
+const RECONNECTION_TIME: Duration = Duration::from_millis(500);
 /// TCP, TLS, a greeting and a full-size probe each take a round trip, and each may follow a queue.
 const RECONNECTION_ROUND_TRIPS: u32 = 6;
 /// A path that loses or corrupts more than this fraction may make no progress.
@@ -97,8 +97,9 @@ impl Outages {
 
         let mut classes: Vec<(RankFaults, u32)> = Vec::new();
         let mut rank_classes = Vec::new();
+        let site_ranks = scenario.list_site_ranks();
         for (rank, site) in (0..).zip(scenario.list_rank_sites()) {
-            let faults = derive_rank_faults(history, records, rank, site, &all_outages);
+            let faults = derive_rank_faults(history, records, rank, (site, site_ranks[site].start), &all_outages);
             rank_classes.push(classes.iter().position(|(known, _)| *known == faults).unwrap_or_else(|| {
                 classes.push((faults, rank));
                 classes.len() - 1
@@ -164,7 +165,7 @@ fn derive_rank_faults(
     history: &History,
     records: &Records,
     rank: u32,
-    site: usize,
+    (site, first_rank): (usize, u32),
     all_outages: &Intervals,
 ) -> RankFaults {
     let pauses = history
@@ -182,11 +183,10 @@ fn derive_rank_faults(
         joins.clone().any(|join| join.has_succeeded() && kill.end.is_some_and(|restart| restart <= join.begin))
     };
     let failed_join = last_join.filter(|join| join.get_cause().is_some()).map(|join| join.get_end());
-    // A restart during the join can leave the sites in different runs. The ranks that then never join are unreachable.
-    let is_rank_kill =
-        |record: &&FaultRecord| matches!(&record.fault, Fault::Kill(target) if target.get_relay().is_none());
+    // Only a site's first rank has the table of its site. If it dies in the join, the site's other ranks cannot join.
+    let is_first_rank_kill = |record: &&FaultRecord| matches!(&record.fault, Fault::Kill(target) if target.get_ranks().contains(&first_rank));
     let broken_join =
-        history.faults.iter().find(is_rank_kill).filter(|_| !last_join.is_some_and(|join| join.has_succeeded()));
+        history.faults.iter().find(is_first_rank_kill).filter(|_| !last_join.is_some_and(|join| join.has_succeeded()));
     let obstacles =
         Intervals::merge(all_outages.iter_ranges().chain(broken_join.map(|kill| kill.begin..NEVER)), Duration::ZERO);
     let join_end = last_join.map_or(NEVER, |join| join.get_end());
