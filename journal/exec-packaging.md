@@ -34,3 +34,16 @@ Only the last two were built; the others were rejected by reasoning.
   separator of `LD_PRELOAD`.
 - `exec` stays as the program's parent instead of replacing itself, so that it can report the exit to the relays. It
   installs handlers rather than ignoring signals, because an ignored signal stays ignored in the program.
+
+## A preload without effect
+
+A statically linked MPI program ran on its own site and exited with 0.
+
+| Option | Result |
+| --- | --- |
+| Inspect the executable's ELF headers and symbols | Not built: it sees only the wrapper script, and a stripped static MPI in a dynamic executable has no symbol to find |
+| Watch `/proc` for descendants that map `libmpi` but not Farlink | Not built: it misses the static case, and would kill a tool that merely links MPI |
+| Fail a rank that exits without having joined | Built. It covers every case, but only after the run, which may take a week |
+| **Make the native `MPI_Init` fail unless the library has run** | Built, with the previous row for the message. Open MPI fails on an unknown `hook` component, and MPICH on an unparsable boolean setting. `MPIR_CVAR_DEFAULT_THREAD_LEVEL` was rejected because `MPI_Init_thread` does not read it |
+
+`MPI_T_init_thread` and `MPI_Session_init` read the same settings, so they remove the guard too.

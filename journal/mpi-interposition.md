@@ -42,13 +42,6 @@ The rejected options were ruled out by reasoning, not built.
 - **A finalized peer is not an error.** The engine fails a receive that can no longer match, but an MPI program may test
   or cancel such a receive, and a wildcard may still match locally. It now fails only a wait that nothing else can end.
 
-## Open
-
-A wide-area match of a wildcard receive is tentative until a program thread cancels the native half. A thread that is
-blocked in a site-local collective cannot, so a synchronous send to it waits. Blocking point-to-point calls are turned
-into polling while a wildcard is posted; collectives cannot be, because blocking and non-blocking ones do not match.
-A helper thread would need `MPI_THREAD_MULTIPLE`.
-
 ## Overhead
 
 The target is 50 ns or 5% for a site-local message. NetPIPE could not resolve that on the shared 32-core AMD EPYC

@@ -17,7 +17,10 @@ fn main() {
         let argument_count: usize = argument_count.parse().expect("the second column is the argument count");
         let body = match *action {
             "native" => continue,
-            "refuse_comm" | "refuse_group" | "refuse_requests" => format!("call.{action}(&[{}])", operands.join(", ")),
+            "without_arguments" => format!("{}(call)", operands[0]),
+            "refuse_comm" | "refuse_connection" | "refuse_group" | "refuse_requests" => {
+                format!("call.{action}(&[{}])", operands.join(", "))
+            }
             "run_blocking" | "start_request" | "create_persistent_request" => {
                 // The later forms append a request, and the persistent form also an info, to the blocking arguments.
                 let extra_count = usize::from(*action != "run_blocking") + usize::from(action.starts_with("create"));

@@ -8,6 +8,7 @@ import shlex
 import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -41,6 +42,7 @@ class Outcome:
     has_succeeded: bool
     has_timed_out: bool
     output: str
+    seconds: float
     report: dict[str, Any] = field(default_factory=dict)
 
 
@@ -81,10 +83,11 @@ class Launcher:
     def run_natively(self, programs: Sequence[tuple[int, Sequence[str]]], directory: Path, timeout: float) -> Outcome:
         """Runs one job of several programs, each with its rank count."""
         parts = " : ".join(f"-np {rank_count} {shlex.join(program)}" for rank_count, program in programs)
+        start = time.monotonic()
         status, output, errors = self.run_process(
             shlex.split(f"{LAUNCHERS[self.implementation]} {parts}"), directory, timeout
         )
-        return Outcome(status == 0, status is None, output + errors)
+        return Outcome(status == 0, status is None, output + errors, time.monotonic() - start)
 
     def run_across_sites(
         self,
@@ -107,5 +110,6 @@ class Launcher:
             launcher = f"{LAUNCHERS[self.implementation]} -np {{ranks}}"
             command = [str(self.farlink), "run", scenario.name, "--json", "--launcher", launcher]
             command += ["--directory", site_directory, "--", *program]
+            start = time.monotonic()
             status, report, output = self.run_process(command, directory, timeout)
-        return Outcome(status == 0, status is None, output, json.loads(report or "{}"))
+        return Outcome(status == 0, status is None, output, time.monotonic() - start, json.loads(report or "{}"))

@@ -33,8 +33,13 @@ QUICK_MODULES = (
     "test_group",
     "test_pack",
 )
-# Some ranks wait for a connection whose other end, on MPI_COMM_WORLD, is refused.
-DYNAMIC_PROCESS_MODULES = ("test_dynproc", "test_spawn")
+# A refused connection aborts the job, so each of these tests runs by itself.
+CONNECTION_TESTS = tuple(
+    f"test_dynproc.TestDPM.test{name}" for name in ("AcceptConnect", "ConnectAccept", "Join", "NamePublishing")
+)
+# In seconds.
+NATIVE_TIMEOUT = 120
+CROSS_SITE_TIMEOUT = 400
 REFUSAL = re.compile(r"(MPIX?_\w+)(?: failed)?: not supported")
 
 
@@ -59,6 +64,7 @@ def compare_runs(
     launcher: Launcher,
     cases: Sequence[Case],
     list_passes: Callable[[Outcome], set[str]],
+    is_refused: Callable[[Outcome, str], bool],
     output_directory: Path,
     options: Options,
 ) -> str:
@@ -68,21 +74,29 @@ def compare_runs(
         case_launcher = replace(launcher, environment={**launcher.environment, **case.environment})
         log = output_directory / re.sub(r"[^\w=-]+", "_", case.name)[:200]
         if not log.with_suffix(".json").exists():
-            native = case_launcher.run_natively([(case.rank_count, case.program)], case.directory, 120)
-            log.with_suffix(".json").write_text(json.dumps(sorted(list_passes(native))))
-        expected = set(json.loads(log.with_suffix(".json").read_text()))
+            native = case_launcher.run_natively([(case.rank_count, case.program)], case.directory, NATIVE_TIMEOUT)
+            log.with_suffix(".json").write_text(json.dumps([native.seconds, sorted(list_passes(native))]))
+        native_seconds, expected = json.loads(log.with_suffix(".json").read_text())
         if not expected:
             return Counter(["cases without a native pass"])
         rank_counts = ((case.rank_count + 1) // 2, case.rank_count // 2)
-        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, 900)
+        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, CROSS_SITE_TIMEOUT)
         log.with_suffix(".log").write_text(outcome.output)
-        missing, refusals = expected - list_passes(outcome), sorted(set(REFUSAL.findall(outcome.output)))
-        verdict = "hung" if outcome.has_timed_out else "refused" if refusals else "failed"
-        if missing:
-            print(
-                f"  {verdict}: {case.name} ({len(missing)}) {' '.join(refusals) or log.with_suffix('.log')}", flush=True
-            )
-        return Counter({"passed": len(expected - missing), verdict: len(missing)})
+        if outcome.seconds > CROSS_SITE_TIMEOUT / 10:
+            print(f"  slow: {case.name}: {outcome.seconds:.0f} s, natively {native_seconds:.0f} s", flush=True)
+        passes = list_passes(outcome)
+
+        def classify_test(test: str) -> str:
+            if outcome.has_timed_out:
+                return "hung"
+            return "passed" if test in passes else "refused" if is_refused(outcome, test) else "failed"
+
+        counts = Counter(map(classify_test, expected))
+        for verdict in counts.keys() - {"passed"}:
+            calls = " ".join(sorted(set(REFUSAL.findall(outcome.output))))
+            detail = calls if verdict == "refused" else log.with_suffix(".log")
+            print(f"  {verdict}: {case.name} ({counts[verdict]}) {detail}", flush=True)
+        return counts
 
     output_directory.mkdir(exist_ok=True)
     with ThreadPoolExecutor(options.job_count) as executor:
@@ -148,7 +162,10 @@ def check_mpich_suite(launcher: Launcher, directory: Path, options: Options) -> 
     def list_passes(outcome: Outcome) -> set[str]:
         return {"test"} if outcome.has_succeeded and "No Errors" in outcome.output else set()
 
-    return compare_runs(launcher, list(cases.values()), list_passes, suite / "results", options)
+    def is_refused(outcome: Outcome, _test: str) -> bool:
+        return bool(REFUSAL.search(outcome.output))
+
+    return compare_runs(launcher, list(cases.values()), list_passes, is_refused, suite / "results", options)
 
 
 def check_mpi4py(launcher: Launcher, directory: Path, python: Path, options: Options) -> str:
@@ -167,12 +184,18 @@ def check_mpi4py(launcher: Launcher, directory: Path, python: Path, options: Opt
             (source / "libmpi.so.12").symlink_to(next(Path("/usr/lib").glob("*/libmpich.so.12")))
         environment["LD_LIBRARY_PATH"] = str(source)
     modules = QUICK_MODULES if options.is_quick else sorted(path.stem for path in source.glob("test/test_*.py"))
-    modules = [module for module in modules if module not in DYNAMIC_PROCESS_MODULES]
+    names = [name for module in modules for name in (CONNECTION_TESTS if module == "test_dynproc" else [module])]
     runner = str(Path(__file__).resolve().with_name("mpi4py_module.py"))
-    cases = [Case(module, 3, [str(python), runner, module], source / "test", environment) for module in modules]
+    cases = [Case(name, 3, [str(python), runner, name], source / "test", environment) for name in names]
 
     def list_passes(outcome: Outcome) -> set[str]:
         counts = Counter(re.findall(r"passed: ([\w.]+);", outcome.output))
         return {name for name, count in counts.items() if count == 3}
 
-    return compare_runs(launcher, cases, list_passes, source / f"results-{launcher.implementation}", options)
+    def is_refused(outcome: Outcome, test: str) -> bool:
+        # The failure of a setUpClass method has the class's name.
+        names = re.findall(r"refused: ([\w.]+);", outcome.output)
+        is_aborted = test in CONNECTION_TESTS and REFUSAL.search(outcome.output)
+        return bool(is_aborted) or test in names or test.rpartition(".")[0] in names
+
+    return compare_runs(launcher, cases, list_passes, is_refused, source / f"results-{launcher.implementation}", options)

@@ -12,6 +12,9 @@ use rustix::process::{Pid, Signal, geteuid, kill_process, kill_process_group};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
+/// What a shell command does in place of a join.
+const JOIN: &str = "rm $FARLINK_JOIN_MARKER";
+
 /// A job whose site `ocean` has 3 ranks.
 struct Fixture {
     directory: TempDir,
@@ -75,6 +78,7 @@ fn starts_each_rank_with_its_environment_and_the_library() {
     let fixture = Fixture::new();
     let script =
         "cd / && test -f $FARLINK_CONFIG && grep -q libfarlink_mpi /proc/$$/maps && echo $FARLINK_SITE $FARLINK_RANK";
+    let script = &format!("{JOIN} && {script}");
     let lines = expect_exit(&mut fixture.build_command(&["-n", "3", "--", "sh", "-c", script]), 0, "");
     assert_eq!(lines, ["ocean 0", "ocean 1", "ocean 2"]);
 }
@@ -88,7 +92,7 @@ fn takes_the_rank_from_the_innermost_launcher() {
         [("PMI_RANK", "2"), ("PMI_SIZE", "3")],
         [("SLURM_PROCID", "2"), ("SLURM_STEP_NUM_TASKS", "3")],
     ] {
-        let mut command = fixture.build_command(&["printenv", "FARLINK_RANK"]);
+        let mut command = fixture.build_command(&["sh", "-c", &format!("{JOIN}; echo $FARLINK_RANK")]);
         assert_eq!(expect_exit(command.envs(slurm_daemon).envs(launcher), 0, ""), ["2"]);
     }
 }
@@ -105,11 +109,18 @@ fn refuses_a_rank_count_that_differs_from_the_job_file() {
 #[test]
 fn passes_on_the_status_of_a_failed_rank_and_lets_the_others_finish() {
     let fixture = Fixture::new();
-    let script = "test $FARLINK_RANK = 1 && exit 3; sleep 0.2; echo finished";
+    let script = &format!("{JOIN}; test $FARLINK_RANK = 1 && exit 3; sleep 0.2; echo finished");
     assert_eq!(expect_exit(&mut fixture.build_command(&["-n", "3", "sh", "-c", script]), 3, "").len(), 2);
     let mut command = fixture.build_command(&["sh", "-c", "kill -KILL $$"]);
     expect_exit(command.env("FARLINK_RANK", "1"), 137, "rank 4 of site ocean ended with signal: 9");
     expect_exit(&mut fixture.build_command(&["-n", "3", "./missing"]), 127, "cannot run \"./missing\"");
+}
+
+#[test]
+fn fails_a_program_that_never_joins_and_leaves_no_marker() {
+    let fixture = Fixture::new();
+    expect_exit(&mut fixture.build_command(&["-n", "3", "true"]), 1, "(exit status: 0) without joining the job");
+    assert_eq!(fs::read_dir(fixture.get_library_directory()).unwrap().count(), 1);
 }
 
 #[test]
@@ -144,7 +155,7 @@ fn ranks_end_when_the_supervisor_is_killed() {
 #[test]
 fn replaces_a_damaged_library() {
     let fixture = Fixture::new();
-    let mut command = fixture.build_command(&["-n", "3", "printenv", "LD_PRELOAD"]);
+    let mut command = fixture.build_command(&["-n", "3", "sh", "-c", &format!("{JOIN}; echo $LD_PRELOAD")]);
     let library_path = expect_exit(&mut command, 0, "").remove(0);
     fs::write(&library_path, "damaged").unwrap();
     expect_exit(&mut command, 0, "");

@@ -20,6 +20,7 @@ mod environment;
 mod error;
 mod job;
 mod job_file;
+pub mod preload;
 mod secret;
 mod sensor;
 mod values;

@@ -10,7 +10,7 @@ use crate::abi::{
 };
 use crate::communicator::{Communicator, find_cached_communicator};
 use crate::error::{Error, Result, check_code, check_count};
-use crate::{error_handler, group, request};
+use crate::{abort, error_handler, group, request};
 
 /// The call that a handler serves.
 pub struct Call<'a> {
@@ -95,6 +95,19 @@ impl<'a> Call<'a> {
         // SAFETY: guaranteed by the caller.
         let is_spanning = indexes.iter().any(|index| unsafe { self.decode_argument::<Spanning>(*index) }.is_some());
         self.refuse_if(is_spanning, "a communicator that spans sites")
+    }
+
+    /// The other end of a connection waits in a native call that nothing can interrupt, so this refusal is always fatal.
+    ///
+    /// # Safety
+    ///
+    /// The arguments at `indexes` must be communicators.
+    pub unsafe fn refuse_connection(&self, indexes: &[usize]) -> Result<()> {
+        // SAFETY: guaranteed by the caller.
+        match unsafe { self.refuse_comm(indexes) } {
+            Err(error @ Error::Invalid { .. }) => abort::abort_with_error(self.name, &error),
+            result => result,
+        }
     }
 
     /// # Safety
@@ -187,7 +200,12 @@ impl Statuses<'_> {
     /// Replaces the source in a status that the native library wrote.
     #[inline]
     pub fn replace_source(self, source: i32) -> Result<()> {
-        self.0.map_or(Ok(()), |slot| slot.write(slot.read()?.map_source(|_| source)))
+        self.replace_source_at(0, source)
+    }
+
+    #[inline]
+    pub fn replace_source_at(self, index: usize, source: i32) -> Result<()> {
+        self.0.map_or(Ok(()), |slot| slot.write_at(index, slot.read_at(index)?.map_source(|_| source)))
     }
 }
 

@@ -13,6 +13,7 @@ use crate::call::Call;
 use crate::communicator::Communicator;
 use crate::error::{Error, Result, check_code};
 use crate::native::{self, Variable};
+use crate::point_to_point::arbiter;
 use crate::request::progress;
 use crate::{abort, collective, error_handler, exports};
 
@@ -43,6 +44,11 @@ pub struct Agreement {
     pub long_doubles_differ: bool,
 }
 
+const THREAD_SINGLE: i32 = 0;
+const THREAD_MULTIPLE: i32 = 3;
+
+/// The thread level that the program has asked for, if Farlink has initialized the native library with its own.
+static THREAD_LEVEL: OnceLock<i32> = OnceLock::new();
 static SESSION: OnceLock<Session> = OnceLock::new();
 static FINALIZE_CODE: AtomicI32 = AtomicI32::new(0);
 
@@ -167,6 +173,7 @@ extern "C-unwind" fn leave_job() -> i32 {
     endpoint.begin_finalize();
     progress::wait_until(false, || endpoint.get_finalize_report());
     let report = endpoint.finalize();
+    arbiter::stop_arbiter();
     if report.unreceived_message_count > 0 {
         abort::print_line(&format!(
             "warning: rank {} did not receive {} messages",
@@ -182,9 +189,23 @@ extern "C-unwind" fn leave_job() -> i32 {
     0
 }
 
-pub fn initialize(call: &Call, _argument_count: Address, _arguments: Address) -> Result<()> {
+/// Initializes the native library and joins the job.
+fn initialize_job(call: &Call, argument_count: Address, arguments: Address, required: i32) -> Result<()> {
     hide_missing_functions();
-    call.forward()?;
+    native::remove_initialization_guard();
+    if is_launched() && arbiter::needs_thread() {
+        let provided = native::initialize_library(argument_count, arguments, THREAD_MULTIPLE)?;
+        if provided < THREAD_MULTIPLE {
+            let cause = format!(
+                "the MPI library provides thread level {provided}, but Farlink needs MPI_THREAD_MULTIPLE under the MPICH \
+                 ABI; with Cray MPICH, set MPICH_MAX_THREAD_SAFETY=multiple"
+            );
+            abort::abort_with_error(call.name, &Error::new(ErrorClass::Other, cause));
+        }
+        THREAD_LEVEL.get_or_init(|| required.clamp(THREAD_SINGLE, THREAD_MULTIPLE));
+    } else {
+        call.forward()?;
+    }
     // A spawned process may inherit the environment, but is not a rank of the job.
     if is_launched() && native::get_parent()? == get_abi().comm_null {
         join_job().unwrap_or_else(|error| abort::abort_with_error(call.name, &error));
@@ -192,14 +213,30 @@ pub fn initialize(call: &Call, _argument_count: Address, _arguments: Address) ->
     Ok(())
 }
 
+pub fn initialize(call: &Call, argument_count: Address, arguments: Address) -> Result<()> {
+    initialize_job(call, argument_count, arguments, THREAD_SINGLE)
+}
+
 pub fn initialize_with_threads(
     call: &Call,
     argument_count: Address,
     arguments: Address,
-    _required: i32,
-    _provided: Slot<i32>,
+    required: i32,
+    provided: Slot<i32>,
 ) -> Result<()> {
-    initialize(call, argument_count, arguments)
+    initialize_job(call, argument_count, arguments, required)?;
+    THREAD_LEVEL.get().map_or(Ok(()), |level| provided.write(*level))
+}
+
+pub fn get_thread_level(call: &Call, provided: Slot<i32>) -> Result<()> {
+    call.forward()?;
+    THREAD_LEVEL.get().map_or(Ok(()), |level| provided.write(*level))
+}
+
+/// Serves the other functions that read the native library's settings.
+pub fn forward_without_guard(call: &Call) -> Result<()> {
+    native::remove_initialization_guard();
+    call.forward()
 }
 
 /// A module that is loaded after `MPI_Init` calls this first.

@@ -32,8 +32,10 @@ impl JoinOptions {
         Self { job, secret, rank, supervisor: None, local_interface: None, local_addresses: None, host_name: None }
     }
 
-    /// Reads the [`RankEnvironment`], the files that it names, and the optional `FARLINK_LOCAL_INTERFACE`.
+    /// Reads the [`RankEnvironment`], the files that it names, and the optional `FARLINK_LOCAL_INTERFACE`. It also
+    /// tells `farlink exec` that the program is a rank.
     pub fn from_environment() -> Result<Self, StartError> {
+        farlink_config::preload::remove_join_marker()?;
         let environment = RankEnvironment::read_variables()?;
         let job = Job::load(&environment.config)?;
         let (secret, rank) = (Secret::load(&job.secret_file)?, environment.find_world_rank(&job)?);

@@ -57,7 +57,7 @@ fn table_covers_every_function_that_takes_a_translated_handle() {
             };
             assert_eq!(row[1], parameters.len().to_string(), "the argument count of {name}");
             assert!(row[2] == "_c" || !name.ends_with("_c"), "{name} is missing from functions.txt");
-            if row[3] == "refuse_comm" {
+            if ["refuse_comm", "refuse_connection"].contains(&row[3]) {
                 assert!(
                     parameters[row[4].parse::<usize>().unwrap()].starts_with("MPI_Comm "),
                     "the communicator of {name}"

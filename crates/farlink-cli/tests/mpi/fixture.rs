@@ -62,9 +62,17 @@ impl Fixture {
             if source.ends_with(".c") { ("mpicc", "-pthread") } else { ("mpifort", "-fallow-argument-mismatch") };
         for (site, implementation) in SITES.iter().zip(implementations) {
             let mut command = Command::new(implementation.get_tool(compiler));
-            run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).args(flags).arg(&source_path));
+            run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).arg(&source_path).args(flags));
         }
         Self { directory, link_rate: "1 Gbps", launcher_options: "", prologue: "", implementations }
+    }
+
+    /// Checks that every rank of a self-checking program passes.
+    #[track_caller]
+    pub fn expect_success(&self, scenario_head: &str, arguments: &[&str]) -> Outcome {
+        let outcome = self.run_program(scenario_head, arguments);
+        assert!(outcome.report.check.has_passed() && outcome.count_lines(" passed") == 4, "{}", outcome.output);
+        outcome
     }
 
     /// `scenario_head` has the scenario's top-level keys and faults.

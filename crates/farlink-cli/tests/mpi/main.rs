@@ -4,16 +4,11 @@
 mod exports;
 mod failures;
 mod fixture;
+mod preload;
 
 use fixture::{Fixture, Mpi};
 
-/// Checks that every rank of a self-checking program passes.
-#[track_caller]
-fn expect_success(implementations: [Mpi; 2], source: &str, flags: &[&str]) {
-    let outcome = Fixture::new(implementations, source, flags).run_program("", &[]);
-    assert!(outcome.report.check.has_passed(), "{}", outcome.output);
-    assert_eq!(outcome.count_lines(" passed"), 4, "{}", outcome.output);
-}
+const SMALL_BUDGETS: &str = "send_buffer = '4 MiB'\nreceive_buffer = '4 MiB'";
 
 macro_rules! test_program {
     ($($name:ident: $source:literal $(with $flag:literal)?,)*) => {$(
@@ -22,12 +17,12 @@ macro_rules! test_program {
 
             #[test]
             fn passes_under_open_mpi() {
-                expect_success([Mpi::OpenMpi; 2], $source, &[$($flag)?]);
+                Fixture::new([Mpi::OpenMpi; 2], $source, &[$($flag)?]).expect_success("", &[]);
             }
 
             #[test]
             fn passes_under_mpich() {
-                expect_success([Mpi::Mpich; 2], $source, &[$($flag)?]);
+                Fixture::new([Mpi::Mpich; 2], $source, &[$($flag)?]).expect_success("", &[]);
             }
         }
     )*};
@@ -48,15 +43,23 @@ test_program! {
 #[test]
 fn sites_may_use_different_implementations() {
     for source in ["point_to_point.c", "communicators.c", "collectives.c", "topologies.c", "bindings.F90"] {
-        expect_success([Mpi::OpenMpi, Mpi::Mpich], source, &[]);
+        Fixture::new([Mpi::OpenMpi, Mpi::Mpich], source, &[]).expect_success("", &[]);
     }
 }
 
 #[test]
+fn operations_advance_while_open_mpi_blocks() {
+    Fixture::new([Mpi::OpenMpi; 2], "progress.c", &[]).expect_success(SMALL_BUDGETS, &[]);
+}
+
+#[test]
+fn operations_advance_while_mpich_blocks() {
+    Fixture::new([Mpi::Mpich; 2], "progress.c", &[]).expect_success(SMALL_BUDGETS, &[]);
+}
+
+#[test]
 fn fast_sender_stays_within_the_budgets() {
-    let budgets = "send_buffer = '4 MiB'\nreceive_buffer = '4 MiB'";
-    let outcome = Fixture::new([Mpi::OpenMpi; 2], "flood.c", &[]).run_program(budgets, &[]);
-    assert!(outcome.report.check.has_passed() && outcome.count_lines(" passed") == 4, "{}", outcome.output);
+    Fixture::new([Mpi::OpenMpi; 2], "flood.c", &[]).expect_success(SMALL_BUDGETS, &[]);
 }
 
 #[test]
@@ -64,6 +67,5 @@ fn fast_sender_stays_within_the_budgets() {
 fn messages_cross_the_32_bit_boundaries() {
     let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "large.c", &[]);
     fixture.link_rate = "10 Gbps";
-    let outcome = fixture.run_program("", &[]);
-    assert!(outcome.report.check.has_passed() && outcome.count_lines(" passed") == 4, "{}", outcome.output);
+    fixture.expect_success("", &[]);
 }

@@ -8,6 +8,9 @@ use tempfile::TempDir;
 
 use crate::{FARLINK, create_run_command, expect_report};
 
+/// What a shell command does in place of a join.
+const JOIN: &str = "rm $FARLINK_JOIN_MARKER";
+
 /// Returns a directory that holds a scenario, which has 4 + 4 ranks by default, and the command that runs it there.
 fn create_fixture(scenario_text: &str) -> (TempDir, Command) {
     let directory = TempDir::new().unwrap();
@@ -36,7 +39,14 @@ fn each_rank_runs_in_the_directory_of_its_site() {
     let sites = ["ocean", "atmosphere"];
     sites.iter().for_each(|site| fs::create_dir(directory.path().join(site)).unwrap());
     expect_report(
-        command.args(["--directory", "{site}", "--", "sh", "-c", "echo {ranks} $FARLINK_SITE | tee $FARLINK_RANK"]),
+        command.args([
+            "--directory",
+            "{site}",
+            "--",
+            "sh",
+            "-c",
+            &format!("{JOIN}; echo {{ranks}} $FARLINK_SITE | tee $FARLINK_RANK"),
+        ]),
         0,
     );
     for (site, rank) in sites.iter().flat_map(|site| (0..4).map(move |rank| (site, rank))) {
@@ -48,7 +58,10 @@ fn each_rank_runs_in_the_directory_of_its_site() {
 fn launcher_runs_once_for_each_site() {
     let (directory, mut command) = create_fixture("version = 1");
     let launcher = r#"sh -c 'for rank in $(seq 0 $(({ranks} - 1))); do FARLINK_RANK=$rank "$@"; done' launcher"#;
-    expect_report(command.args(["--launcher", launcher, "--", "sh", "-c", "echo $FARLINK_RANK >> {site}"]), 0);
+    expect_report(
+        command.args(["--launcher", launcher, "--", "sh", "-c", &format!("{JOIN}; echo $FARLINK_RANK >> {{site}}")]),
+        0,
+    );
     for site in ["ocean", "atmosphere"] {
         assert_eq!(fs::read_to_string(directory.path().join(site)).unwrap(), "0\n1\n2\n3\n");
     }
@@ -56,11 +69,11 @@ fn launcher_runs_once_for_each_site() {
 
 #[test]
 fn exit_statuses_are_compared_with_the_expected_outcome() {
-    let failing_program = ["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere1 ] || exit 3"];
+    let failing_program = ["--", "sh", "-c", &format!("{JOIN}; [ {{site}}$FARLINK_RANK != atmosphere1 ] || exit 3")];
     let report = run_program("version = 1", &failing_program, 1);
     assert_violation(&report, Promise::ExpectedOutcome, "rank 5 ended with exit status: 3");
     run_program("expect = 'fails'", &failing_program, 0);
-    let report = run_program("expect = 'fails'", &["--", "true"], 1);
+    let report = run_program("expect = 'fails'", &["--", "sh", "-c", JOIN], 1);
     assert_violation(&report, Promise::ExpectedOutcome, "no process failed");
 }
 
@@ -68,8 +81,15 @@ fn exit_statuses_are_compared_with_the_expected_outcome() {
 fn rank_kill_spares_its_supervisor() {
     let (_directory, mut command) =
         create_fixture("[[fault]]\naction = 'kill'\nrank = 6\nfrom_launch = true\nat = '2s'");
-    let report =
-        expect_report(command.args(["--", "sh", "-c", "[ {site}$FARLINK_RANK != atmosphere2 ] || exec sleep 600"]), 1);
+    let report = expect_report(
+        command.args([
+            "--",
+            "sh",
+            "-c",
+            &format!("{JOIN}; [ {{site}}$FARLINK_RANK != atmosphere2 ] || exec sleep 600"),
+        ]),
+        1,
+    );
     assert_violation(&report, Promise::ExpectedOutcome, "rank 6 ended with exit status: 137");
 }
 

@@ -4,7 +4,7 @@ use super::{Data, Route, STANDARD, post_receive, post_send, route_receive, route
 use crate::abi::{Address, Datatype, Request, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
 use crate::error::{Error, Result};
-use crate::request::progress::{has_background_work, wait_operation};
+use crate::request::progress::wait_operation;
 use crate::request::{self, Completion, Operation};
 
 /// One side of an exchange.
@@ -85,7 +85,7 @@ fn run_exchange(
     is_in_place: bool,
 ) -> Result<()> {
     // Open MPI's MPI_Sendrecv_replace calls PMPI_Sendrecv, which would translate the ranks again.
-    let may_forward = !(has_background_work() || is_in_place && comm.spanning.is_some());
+    let may_forward = !(is_in_place && comm.spanning.is_some());
     match (route_send(comm, outgoing.rank, outgoing.tag)?, route_receive(comm, incoming.rank, incoming.tag)?) {
         (Route::Native(destination), Route::Native(source)) if may_forward => {
             let result = call.forward_with_ranks(peer_indexes, [destination, source]);

@@ -1,5 +1,6 @@
 //! Sends and receives. A message within the site is native; any other is a wide-area transfer.
 
+pub mod arbiter;
 mod exchange;
 mod native_calls;
 pub mod probe;
@@ -11,7 +12,6 @@ use std::sync::Arc;
 pub use exchange::{exchange, exchange_in_place, start_exchange, start_exchange_in_place};
 use farlink_proto::Pattern;
 pub use transfer::{receive_bytes, send_bytes};
-pub use wildcard::arbitrate_wildcards;
 
 use self::transfer::{Receive, Send};
 use self::wildcard::{PersistentReceive, Wildcard};
@@ -20,7 +20,7 @@ use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
 use crate::communicator::Peer;
 use crate::datatype::Buffer;
 use crate::error::{Error, Result};
-use crate::request::progress::{has_background_work, wait_operation};
+use crate::request::progress::wait_operation;
 use crate::request::{self, NativeOperation, Operation};
 use crate::session::get_session;
 
@@ -152,7 +152,7 @@ pub fn send<const MODE: usize>(
     comm: AnyCommunicator,
 ) -> Result<()> {
     match route_send(&comm, destination, tag)? {
-        Route::Native(rank) if !has_background_work() => call.forward_with_ranks([PEER_INDEX], [rank]),
+        Route::Native(rank) => call.forward_with_ranks([PEER_INDEX], [rank]),
         _ => {
             wait_operation(&mut *post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, true)?)
                 .result
@@ -172,7 +172,7 @@ pub fn receive(
     status: Statuses,
 ) -> Result<()> {
     match route_receive(&comm, source, tag)? {
-        Route::Native(rank) if !has_background_work() => {
+        Route::Native(rank) => {
             let result = call.forward_with_ranks([PEER_INDEX], [rank]);
             if rank == source { result } else { status.replace_source(source).and(result) }
         }

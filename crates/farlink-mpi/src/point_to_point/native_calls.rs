@@ -1,4 +1,4 @@
-//! The native non-blocking sends and receives, which stand in for blocking ones while Farlink has work to do.
+//! The native non-blocking sends and receives, for calls that also use the wide area.
 
 use super::Data;
 use crate::abi::{Address, Comm, Datatype, Request};

@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::handle_table::HandleTable;
 use crate::native::{self, Variable};
 use crate::request;
-use crate::request::progress::{self, has_background_work, wait_operation};
+use crate::request::progress::{self, wait_operation};
 use crate::session::get_session;
 
 #[derive(Clone)]
@@ -126,7 +126,7 @@ fn run_probe(
     status: Statuses,
 ) -> Result<()> {
     let route = route_receive(&comm, source, tag)?;
-    if matches!(route, Route::Native(rank) if rank == source) && !has_background_work() {
+    if matches!(route, Route::Native(rank) if rank == source) {
         return call.forward();
     }
     let poll = || find_message(route, source, tag, &comm, output, flag.is_none()).transpose();

@@ -1,33 +1,22 @@
 //! A receive from `MPI_ANY_SOURCE`, which is posted both natively and on the wide area.
 //!
-//! The native library matches by itself. A wide-area match is tentative until a thread of the program has cancelled
-//! the native receive, so exactly one path writes to the buffer.
+//! The native library matches by itself. A wide-area match is tentative until the [`arbiter`] has cancelled the
+//! native receive, so exactly one path writes to the buffer.
 
 use std::sync::{Arc, Weak};
 
 use farlink_proto::{Claim, Envelope, MatchGate};
 use parking_lot::Mutex;
 
-use super::create_pattern;
 use super::transfer::Receive;
+use super::{arbiter, create_pattern};
 use crate::abi::Request;
 use crate::call::Spanning;
 use crate::datatype::Buffer;
 use crate::error::Result;
 use crate::native::{self, Variable};
-use crate::request::progress::BackgroundWork;
 use crate::request::{Completion, NativeOperation, Operation};
 use crate::session::get_session;
-
-/// The gates for which the wide area holds a tentative match.
-static TENTATIVE_GATES: Mutex<Vec<Arc<Gate>>> = Mutex::new(Vec::new());
-
-/// Decides the tentative matches.
-pub fn arbitrate_wildcards() {
-    let mut gates = std::mem::take(&mut *TENTATIVE_GATES.lock());
-    gates.retain(|gate| gate.poll_native(true).is_none());
-    TENTATIVE_GATES.lock().append(&mut gates);
-}
 
 /// The native half of a persistent wildcard receive.
 pub struct PersistentReceive(pub Request);
@@ -46,11 +35,11 @@ impl Drop for PersistentReceive {
 }
 
 enum NativeState {
-    Posted { operation: NativeOperation, is_withdrawn: bool, _work: BackgroundWork },
+    Posted { operation: NativeOperation, is_withdrawn: bool },
     Finished(Completion),
 }
 
-struct Gate {
+pub(super) struct Gate {
     this: Weak<Gate>,
     context: u64,
     native: Mutex<NativeState>,
@@ -60,12 +49,12 @@ struct Gate {
 
 impl Gate {
     /// Returns the outcome of the native receive, which `withdraw` cancels if it has not matched.
-    fn poll_native(&self, withdraw: bool) -> Option<Completion> {
-        // The holder is another thread that polls, or this thread, inside an error handler.
+    pub(super) fn poll_native(&self, withdraw: bool) -> Option<Completion> {
+        // The holder is another thread that polls, or this thread, inside a callback of the native library.
         let mut state = self.native.try_lock()?;
         let completion = match &mut *state {
             NativeState::Finished(completion) => return Some(completion.clone()),
-            NativeState::Posted { operation, is_withdrawn, .. } => {
+            NativeState::Posted { operation, is_withdrawn } => {
                 if withdraw && !std::mem::replace(is_withdrawn, true) {
                     operation.cancel();
                 }
@@ -86,8 +75,7 @@ impl MatchGate for Gate {
     fn claim_receive(&self, _envelope: &Envelope) -> Claim {
         let (claim, has_asked) = &mut *self.decision.lock();
         if *claim == Claim::Pending && !std::mem::replace(has_asked, true) {
-            TENTATIVE_GATES.lock().extend(self.this.upgrade());
-            get_session().endpoint.notify_waiters();
+            arbiter::request_decision(self.this.upgrade().expect("the caller holds the gate"));
         }
         *claim
     }
@@ -117,11 +105,12 @@ impl Wildcard {
         {
             return Ok(Box::new(Receive::post_claimed(buffer, &message, communicator)));
         }
+        arbiter::start_arbiter();
         let operation = NativeOperation::new(start_native()?, None);
         let gate = Arc::new_cyclic(|this| Gate {
             this: this.clone(),
             context: communicator.context,
-            native: Mutex::new(NativeState::Posted { operation, is_withdrawn: false, _work: BackgroundWork::new() }),
+            native: Mutex::new(NativeState::Posted { operation, is_withdrawn: false }),
             decision: Mutex::new((Claim::Pending, false)),
         });
         let wide_area = Receive::post(buffer, None, tag, communicator, Some(gate.clone()));

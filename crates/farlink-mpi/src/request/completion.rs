@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::progress::{self, has_background_work};
-use super::{Completion, Entry, OwnRequest, REQUESTS};
+use super::native_sources::NativeSources;
+use super::{Completion, Entry, OwnRequest, REQUESTS, progress};
 use crate::abi::{Array, ErrorClass, Request, Slot, Status, get_abi};
 use crate::call::{Call, Statuses};
 use crate::error::{Error, Result, check_count};
@@ -47,12 +47,7 @@ struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    /// Returns `None` if the native library can serve the call by itself.
-    #[inline]
-    fn collect(call: &'a Call, selection: Selection, count: i32, handles: Slot<'a, Request>) -> Result<Option<Self>> {
-        if REQUESTS.is_empty() && !has_background_work() {
-            return Ok(None);
-        }
+    fn collect(call: &'a Call, selection: Selection, count: i32, handles: Slot<'a, Request>) -> Result<Self> {
         let values = handles.read_all(check_count("count", count)?)?;
         let (mut own, mut native_entries) = (Vec::new(), Vec::new());
         REQUESTS.update(|entries| {
@@ -67,12 +62,9 @@ impl<'a> Batch<'a> {
                 }
             }
         });
-        if own.is_empty() && native_entries.iter().all(|(_, source)| source.is_none()) && !has_background_work() {
-            return Ok(None);
-        }
         let native = Array::from_values(native_entries.iter().map(|(index, _)| values[*index]));
         let (native_statuses, native_indexes) = (Array::new(native_entries.len()), Array::new(native_entries.len()));
-        Ok(Some(Self {
+        Ok(Self {
             call,
             selection,
             handles,
@@ -82,7 +74,7 @@ impl<'a> Batch<'a> {
             native_entries,
             native_statuses,
             native_indexes,
-        }))
+        })
     }
 
     /// Completes the selected requests. Returns `None` if they are pending, unless `is_blocking`.
@@ -171,7 +163,7 @@ impl<'a> Batch<'a> {
         let (requests, indexes, statuses) = (&mut self.native, &mut self.native_indexes, &mut self.native_statuses);
         // A flag, or the number of completed requests.
         let mut output = Variable::new(i32::from(self.selection != Selection::Some));
-        let result = match (self.selection, may_block && !has_background_work()) {
+        let result = match (self.selection, may_block) {
             (Selection::Any, true) => wait_native_any(count, requests, indexes, statuses),
             (Selection::Any, false) => test_native_any(count, requests, indexes, &mut output, statuses),
             (Selection::All, true) => wait_native_all(count, requests, statuses),
@@ -214,7 +206,14 @@ impl<'a> Batch<'a> {
     }
 }
 
+/// Returns the flag of a Test, or true for a Wait, which has none.
+#[inline]
+fn is_set(flag: Option<Slot<i32>>) -> Result<bool> {
+    flag.map_or(Ok(true), |flag| Ok(flag.read()? != 0))
+}
+
 /// Serves the calls that return one status. `flag` is `None` for a Wait.
+#[inline]
 fn complete_any(
     call: &Call,
     count: i32,
@@ -223,8 +222,13 @@ fn complete_any(
     flag: Option<Slot<i32>>,
     status: Statuses,
 ) -> Result<()> {
-    let Some(batch) = Batch::collect(call, Selection::Any, count, handles)? else { return call.forward() };
-    let completions = batch.complete(flag.is_none())?;
+    if let Some(sources) = NativeSources::take(count, handles) {
+        return sources.forward_call(call, |request_index, source| {
+            let is_complete = index.map_or_else(|| is_set(flag), |index| Ok(index.read()? == request_index as i32))?;
+            if is_complete { status.replace_source(source) } else { Ok(()) }
+        });
+    }
+    let completions = Batch::collect(call, Selection::Any, count, handles)?.complete(flag.is_none())?;
     flag.map_or(Ok(()), |flag| flag.write(completions.is_some().into()))?;
     let completion = completions.map(|mut completions| completions.pop());
     let completed_index =
@@ -263,7 +267,11 @@ fn complete_all(
     flag: Option<Slot<i32>>,
     statuses: Statuses,
 ) -> Result<()> {
-    let Some(batch) = Batch::collect(call, Selection::All, count, handles)? else { return call.forward() };
+    if let Some(sources) = NativeSources::take(count, handles) {
+        // A Test that fails may complete some requests without setting the flag.
+        return sources.forward_call(call, |request_index, source| statuses.replace_source_at(request_index, source));
+    }
+    let batch = Batch::collect(call, Selection::All, count, handles)?;
     let Some(completions) = batch.complete(flag.is_none())? else { return flag.map_or(Ok(()), |flag| flag.write(0)) };
     let pending = ErrorClass::Pending.get_code();
     let is_complete = !completions
@@ -282,7 +290,10 @@ pub fn complete_some<const IS_BLOCKING: bool>(
     indexes: Slot<i32>,
     statuses: Statuses,
 ) -> Result<()> {
-    let Some(batch) = Batch::collect(call, Selection::Some, count, handles)? else { return call.forward() };
+    if let Some(sources) = NativeSources::take(count, handles) {
+        return sources.forward_some(call, completed_count, indexes, statuses);
+    }
+    let batch = Batch::collect(call, Selection::Some, count, handles)?;
     let Some(mut completions) = batch.complete(IS_BLOCKING)? else { return completed_count.write(0) };
     completions.sort_by_key(|(index, _)| *index);
     completed_count.write(if completions.is_empty() { get_abi().undefined } else { completions.len() as i32 })?;
@@ -291,15 +302,6 @@ pub fn complete_some<const IS_BLOCKING: bool>(
 }
 
 pub fn wait_one(call: &Call, handle: Slot<Request>, status: Statuses) -> Result<()> {
-    // The common end of a site-local receive, without the allocations of a batch.
-    if let (Some(Entry::Source(source)), false) = (REQUESTS.find(handle.read()?), has_background_work()) {
-        REQUESTS.remove(handle.read()?);
-        let result = call.forward();
-        if handle.read()? != get_abi().request_null {
-            super::set_source(handle.read()?, source);
-        }
-        return status.replace_source(source).and(result);
-    }
     complete_any(call, 1, handle, None, None, status)
 }
 

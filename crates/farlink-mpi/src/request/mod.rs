@@ -3,6 +3,7 @@
 
 pub mod completion;
 mod native_operation;
+mod native_sources;
 pub mod progress;
 
 use std::sync::Arc;
@@ -43,7 +44,7 @@ pub trait Operation: Send {
         None
     }
 
-    /// Returns whether the operation advances only when it is polled. Every MPI wait then polls it.
+    /// Returns whether the operation advances only when it is polled. Every wait of Farlink's then polls it.
     fn needs_polling(&self) -> bool {
         false
     }
@@ -187,7 +188,6 @@ pub fn is_registered(handle: Request) -> bool {
 }
 
 pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuses) -> Result<()> {
-    progress::advance_background_work();
     match REQUESTS.find(handle) {
         None => call.forward(),
         Some(Entry::Source(source)) => {
@@ -195,8 +195,7 @@ pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuse
             if flag.read()? == 0 { Ok(()) } else { status.replace_source(source) }
         }
         Some(Entry::Own(request)) => {
-            progress::advance_paths();
-            if request.poll_is_pending() {
+            if progress::test_once(|| request.poll_is_pending()) {
                 return flag.write(0);
             }
             let completion = request.get_completion();

@@ -1,7 +1,6 @@
 //! The loop in which a thread of the program waits, and the work that only such threads can do.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,7 +8,7 @@ use parking_lot::Mutex;
 use super::{Completion, Operation, OwnRequest};
 use crate::abi::get_abi;
 use crate::native;
-use crate::point_to_point::arbitrate_wildcards;
+use crate::point_to_point::arbiter::decide_matches;
 use crate::session::get_session;
 
 /// For this long, a wait that the native library may end polls without sleeping.
@@ -21,48 +20,26 @@ const NATIVE_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// The longest sleep of any other wait. Local peers may depend on this rank's calls of the native library.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-static BACKGROUND_COUNT: AtomicUsize = AtomicUsize::new(0);
-static BACKGROUND_REQUESTS: Mutex<Vec<(Arc<OwnRequest>, BackgroundWork)>> = Mutex::new(Vec::new());
+static BACKGROUND_REQUESTS: Mutex<Vec<Arc<OwnRequest>>> = Mutex::new(Vec::new());
 
-/// While one of these exists, point-to-point calls and waits poll instead of blocking inside the native library.
-pub struct BackgroundWork(());
-
-impl BackgroundWork {
-    pub fn new() -> Self {
-        BACKGROUND_COUNT.fetch_add(1, Ordering::Relaxed);
-        Self(())
-    }
-}
-
-impl Drop for BackgroundWork {
-    fn drop(&mut self) {
-        BACKGROUND_COUNT.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
-#[inline]
-pub fn has_background_work() -> bool {
-    BACKGROUND_COUNT.load(Ordering::Relaxed) > 0
-}
-
+/// Makes every wait poll `request`, which the program may have freed. No other rank depends on these polls.
 pub(super) fn add_background_request(request: Arc<OwnRequest>) {
-    BACKGROUND_REQUESTS.lock().push((request, BackgroundWork::new()));
+    BACKGROUND_REQUESTS.lock().push(request);
 }
 
 /// Decides tentative wildcard matches, and polls the operations that need it.
-#[inline]
-pub fn advance_background_work() {
-    if has_background_work() {
-        arbitrate_wildcards();
-        // The operations may call back into the program, so the list is not locked meanwhile.
-        let mut requests = std::mem::take(&mut *BACKGROUND_REQUESTS.lock());
-        requests.retain(|(request, _)| request.poll_is_pending());
+fn advance_background_work() {
+    decide_matches();
+    // The operations may call back into the program, so the list is not locked meanwhile.
+    let mut requests = std::mem::take(&mut *BACKGROUND_REQUESTS.lock());
+    if !requests.is_empty() {
+        requests.retain(|request| request.poll_is_pending());
         BACKGROUND_REQUESTS.lock().append(&mut requests);
     }
 }
 
 /// Lets the native library and Farlink's local path advance their transfers.
-pub fn advance_paths() {
+fn advance_paths() {
     let session = get_session();
     // Any probe that finds nothing drives the native library. An error on the private communicator is fatal.
     let _ = native::probe_message(get_abi().any_source, 0, session.private_world);

@@ -5,6 +5,7 @@ pub mod library;
 #[allow(unsafe_code)]
 mod supervisor;
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{self, PathBuf};
@@ -12,6 +13,7 @@ use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 use std::{env, io, thread};
 
+use farlink_config::preload::{JOIN_MARKER_VARIABLE, list_guarded_variables};
 use farlink_config::{Job, RankEnvironment, Secret};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest};
@@ -24,10 +26,17 @@ Examples:
   srun farlink exec --config job.toml --site atmosphere -- ./atmosphere_model --restart
   farlink exec --config job.toml --site ocean -n 4 -- ./rust_program
 
-Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.";
+Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.
+A program that ends without joining the job has failed, also with status 0.";
 
 /// How long a relay that does not answer delays the exit. The launcher learns of a failure only after it.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The time that the other ranks of a site give its first rank to explain a failure that they share.
+const STAGGER_DELAY: Duration = Duration::from_secs(1);
+
+const PRELOAD_CAUSES: &str = "If it called MPI_Init, the preloaded library had no effect: the program links its MPI \
+    statically, loads it with dlsym or is set-user-ID, or a wrapper replaced LD_PRELOAD";
 
 /// Run one rank under mpirun or srun, or start all ranks of a site on this machine
 #[derive(clap::Args)]
@@ -54,7 +63,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let secret = Secret::load(&job.secret_file)?;
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let launch = launcher::plan_launch(&job.sites[site], arguments.rank_count)?;
-    let mut preload = library::extract_library()?.into_os_string();
+    let library_path = library::extract_library()?;
+    let mut preload = library_path.clone().into_os_string();
     // Libraries that the user preloads come first, so that a profiler's PMPI_ calls reach Farlink.
     if let Some(existing) = env::var_os("LD_PRELOAD").filter(|existing| !existing.is_empty()) {
         preload = [existing, preload].join(":".as_ref());
@@ -62,6 +72,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let supervisor_id = rand::random();
     let mut supervisor = Supervisor::new(!launch.has_launcher)?;
+    let mut join_markers = HashMap::new();
     for rank in launch.ranks.clone() {
         let environment = RankEnvironment {
             config: config.clone(),
@@ -72,6 +83,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let world_rank = environment.find_world_rank(&job)?;
         let mut command = Command::new(&arguments.program[0]);
         command.args(&arguments.program[1..]).envs(environment.to_variables()).env("LD_PRELOAD", &preload);
+        let marker = tempfile::Builder::new().prefix("rank-").tempfile_in(library_path.with_file_name(""))?;
+        command.envs(list_guarded_variables()).env(JOIN_MARKER_VARIABLE, marker.path());
+        join_markers.insert(world_rank, marker.into_temp_path());
         if rank != launch.ranks.start {
             command.stdin(Stdio::null());
         }
@@ -83,13 +97,23 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let client = &OperatorClient::new(&job, &secret, REPORT_TIMEOUT);
     thread::scope(|scope| {
-        let mut exit_code = 0;
+        let (mut exit_code, mut has_reported_preload) = (0, false);
         while let Some((rank, status)) = supervisor.wait_for_exit()? {
             if status.signal().is_some() {
                 eprintln!("farlink: rank {rank} of site {} ended with {status}", arguments.site);
             }
+            let is_outside_job = join_markers[&rank].exists() && status.code().is_some();
+            if is_outside_job && !std::mem::replace(&mut has_reported_preload, true) {
+                // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.
+                if !(launch.has_launcher && launch.ranks.start > 0 && supervisor.wait_for_signal(STAGGER_DELAY)) {
+                    let site = &arguments.site;
+                    eprintln!(
+                        "farlink: rank {rank} of site {site} ended ({status}) without joining the job. {PRELOAD_CAUSES}"
+                    );
+                }
+            }
             if exit_code == 0 {
-                exit_code = convert_exit_status(status);
+                exit_code = convert_exit_status(status).max(is_outside_job.into());
             }
             // Status 0 is reported too: only the relays know whether the rank had finalized.
             for relay in job.sites[site].relays.clone() {

@@ -2,7 +2,8 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
-use std::{io, mem, ptr};
+use std::time::Duration;
+use std::{io, mem, ptr, thread};
 
 use libc::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU, c_int};
 use rustix::io::Errno;
@@ -39,6 +40,12 @@ impl Supervisor {
         unsafe { command.pre_exec(set_death_signal) };
         self.children.push((world_rank, command.spawn()?));
         Ok(())
+    }
+
+    /// Sleeps for `duration`, and returns whether a signal for the job has arrived. That signal is not forwarded.
+    pub fn wait_for_signal(&mut self, duration: Duration) -> bool {
+        thread::sleep(duration);
+        self.signals.pending().any(|information| information.si_signo != SIGCHLD)
     }
 
     /// Blocks until a child ends and returns its world rank and status, or `None` if no child is left.

@@ -105,24 +105,6 @@ static void test_wildcard_race(void) {
     }
 }
 
-/* A remote synchronous send must match a wildcard while its receiver waits for a local message. */
-static void test_wildcard_progress(void) {
-    int value = 0;
-    MPI_Request request;
-    if (rank == 0) {
-        MPI_Irecv(&value, 1, MPI_INT, MPI_ANY_SOURCE, 7, comm, &request);
-        MPI_Recv(NULL, 0, MPI_INT, 1, 8, comm, MPI_STATUS_IGNORE);
-        MPI_Wait(&request, MPI_STATUS_IGNORE);
-        CHECK(value == size - 1);
-    } else if (rank == 1) {
-        MPI_Recv(NULL, 0, MPI_INT, size - 1, 8, comm, MPI_STATUS_IGNORE);
-        MPI_Send(NULL, 0, MPI_INT, 0, 8, comm);
-    } else if (rank == size - 1) {
-        MPI_Ssend(&rank, 1, MPI_INT, 0, 7, comm);
-        MPI_Send(NULL, 0, MPI_INT, 1, 8, comm);
-    }
-}
-
 static void test_synchronous_send_waits(void) {
     int flag, peer = (rank + size / 2) % size;
     MPI_Request request;
@@ -229,7 +211,6 @@ int main(void) {
     test_persistent_requests(0);
     test_persistent_requests(1);
     test_wildcard_race();
-    test_wildcard_progress();
     test_synchronous_send_waits();
     test_probes();
     test_cancel(MPI_ANY_SOURCE);

@@ -1,0 +1,12 @@
+/* Accepts any rank count. With an argument, it starts the tool interface first. */
+#include <mpi.h>
+#include <stdio.h>
+
+int main(int argument_count, char **arguments) {
+    int size, provided;
+    if (argument_count > 1 && MPI_T_init_thread(MPI_THREAD_SINGLE, &provided) != MPI_SUCCESS) return 1;
+    MPI_Init(NULL, NULL);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    printf("initialized with %d ranks\n", size);
+    return MPI_Finalize();
+}
