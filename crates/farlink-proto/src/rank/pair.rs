@@ -17,6 +17,7 @@ const CONTROL_FRAME_LENGTH: u64 = 16 << 10;
 /// A control frame with more envelopes is part of a flood, and is not copied to further relays and connections.
 const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
 const MAX_NOTICE_COUNT: usize = 4096;
+const MAX_UNROUTED_RECEIPT_COUNT: usize = 256;
 const RECENT_TRANSMISSION_COUNT: usize = 8;
 
 /// The path and time of a transmission.
@@ -207,8 +208,8 @@ impl Pair {
         (Frame { byte_order: shared.byte_order, ..frame }, route, deadline)
     }
 
-    /// Discards the receipts that have no route.
-    pub fn discard_receipts(&mut self) {
-        self.receipts.clear();
+    /// Keeps only the newest receipts while they have no route.
+    pub fn limit_receipts(&mut self) {
+        self.receipts.drain(..self.receipts.len().saturating_sub(MAX_UNROUTED_RECEIPT_COUNT));
     }
 }

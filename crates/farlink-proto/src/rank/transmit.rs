@@ -97,7 +97,9 @@ impl RankEngine {
             let mut candidates: Vec<_> = (0..self.links.len()).filter_map(rate_link).collect();
             candidates.sort_unstable();
             let Some(&(_, _, link, _)) = candidates.first() else {
-                self.pairs.entry(peer).and_modify(|pair| pair.discard_receipts());
+                // The first frame after a peer's reconnection overtakes the report of its route.
+                self.pairs.entry(peer).and_modify(|pair| pair.limit_receipts());
+                self.active_pairs.insert(peer);
                 continue;
             };
             let expected_delay = self.get_link_report(peer).round_trip_time;

@@ -184,14 +184,14 @@ impl Peer {
         }
     }
 
-    /// Dials this relay's half of the connections, or all of them if the peer cannot dial. If the peer `is_silent`,
-    /// it also dials replacements for a control connection and a stream.
+    /// Dials this relay's half of the connections, or all of them if the peer cannot dial. For each lane that
+    /// `is_silent`, it also dials a replacement for the first connection.
     pub fn run_dialers(
         &mut self,
         now: Time,
         table: &mut ConnectionTable<Role>,
         link: &SiteLink,
-        is_silent: bool,
+        is_silent: [bool; 2],
     ) -> Option<Time> {
         if self.controls.iter().any(|control| control.is_inbound) {
             self.is_sole_dialer = false;
@@ -212,7 +212,7 @@ impl Peer {
             if is_urgent { period.clamp(CONTROL_DIAL_INTERVAL, SLOW_DIAL_INTERVAL) } else { SLOW_DIAL_INTERVAL };
         // Only a stream can show progress. After an outage one is dialed together with the control connection, which
         // saves two round trips.
-        let is_stream_urgent = (is_silent || self.needs_probe || self.streams.is_empty())
+        let is_stream_urgent = (is_silent[Lane::Control as usize] || self.needs_probe || self.streams.is_empty())
             && period <= CONTROL_DIAL_INTERVAL * 2
             && (can_dial
                 || (self.controls.is_empty() && !self.get_error().is_some_and(ConnectError::is_misconfiguration)));
@@ -226,7 +226,7 @@ impl Peer {
             dialers.resize_with(count.max(dialers.len()), || Dialer::new(self.relay, Network::Wan, lane));
             for (slot, dialer) in dialers.iter_mut().enumerate() {
                 let is_first = slot == 0 && is_stream_urgent;
-                dialer.set_suspected(table, is_first && is_silent);
+                dialer.set_suspected(table, is_first && is_silent[lane as usize]);
                 if slot < count {
                     let role = Role::Peer { relay: self.relay, lane, slot: Some(slot) };
                     let interval = if is_first { control_interval } else { interval };

@@ -49,8 +49,9 @@ impl RelayEngine {
         (relay, lane, slot): (usize, Lane, usize),
     ) {
         if let Some(suspected) = self.peers[relay].get_dialer(lane, slot).established {
-            if lane == Lane::Control {
-                self.close_silent_controls(now, relay, SUSPICION_TIMEOUT + self.estimate_response_time(relay));
+            let timeout = SUSPICION_TIMEOUT + self.estimate_response_time(relay);
+            if lane == Lane::Control && now - self.peers[relay].bulk_input_time > timeout {
+                self.close_silent_controls(now, relay, timeout);
             }
             self.close_peer_connection(now, suspected, ConnectError::Timeout);
         }
@@ -408,6 +409,8 @@ impl RelayEngine {
             self.suspect_peer(now, relay);
         }
         let timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
+        let controls = &self.peers[relay].controls;
+        let is_stalled = !controls.is_empty() && controls.iter().all(|control| now - control.input_time > timeout);
         self.close_silent_controls(
             now,
             relay,
@@ -416,7 +419,7 @@ impl RelayEngine {
 
         let peer = &mut self.peers[relay];
         peer.restart_congestion_control(now, &mut self.table);
-        let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site], is_silent);
+        let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site], [is_silent || is_stalled, is_silent]);
         if peer.get_error() != peer.logged_error.as_ref() {
             peer.logged_error = peer.get_error().cloned();
             if let Some(error) = peer.logged_error.clone() {
