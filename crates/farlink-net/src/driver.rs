@@ -97,7 +97,8 @@ impl<E: Engine + Send + 'static> Driver<E> {
     }
 }
 
-pub(crate) fn spawn_thread(name: String, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+/// Starts a thread whose panic aborts the process.
+pub fn spawn_thread(name: String, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     let run_body = || std::panic::catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
     std::thread::Builder::new().name(name).spawn(run_body)
 }

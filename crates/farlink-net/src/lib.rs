@@ -30,7 +30,7 @@ mod worker;
 
 pub use acceptor::{AcceptStatistics, MAX_HANDSHAKE_COUNT};
 pub use credentials::Credentials;
-pub use driver::{Driver, DriverOptions};
+pub use driver::{Driver, DriverOptions, spawn_thread};
 pub use operator::OperatorClient;
 pub use shared::read_clock;
 pub use socket::{Listener, probe_congestion_control};

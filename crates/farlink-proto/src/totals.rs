@@ -22,6 +22,8 @@ pub struct RunTotals {
     pub sent_messages: u64,
     /// Payload bytes transmitted for the first time, before compression.
     pub sent_bytes: u64,
+    /// The part of `sent_bytes` that compression removed.
+    pub saved_bytes: u64,
     /// Payload bytes transmitted again.
     pub resent_bytes: u64,
     /// Episodes of lost relays, connections or routes. For a site, the maximum over its ranks.
@@ -37,6 +39,7 @@ impl RunTotals {
             waiting_milliseconds: sum.waiting_milliseconds.saturating_add(rank.waiting_milliseconds),
             sent_messages: sum.sent_messages.saturating_add(rank.sent_messages),
             sent_bytes: sum.sent_bytes.saturating_add(rank.sent_bytes),
+            saved_bytes: sum.saved_bytes.saturating_add(rank.saved_bytes),
             resent_bytes: sum.resent_bytes.saturating_add(rank.resent_bytes),
             disruption_count: sum.disruption_count.max(rank.disruption_count),
         })?;
@@ -80,6 +83,7 @@ impl RunMeter {
             waiting_milliseconds: self.waiting_time.as_millis() as u64,
             sent_messages: statistics.sent_messages,
             sent_bytes: statistics.sent_bytes,
+            saved_bytes: statistics.saved_bytes,
             resent_bytes: statistics.resent_bytes,
             disruption_count: self.disruption_count,
         }
@@ -100,11 +104,11 @@ mod tests {
             meter.incomplete_operation_count = operation_count;
         }
         [101, 103, 107, 119].into_iter().for_each(|seconds| meter.record_disruption(convert_seconds(seconds)));
-        let statistics = RankStatistics { sent_bytes: 7, ..RankStatistics::default() };
+        let statistics = RankStatistics { sent_bytes: 7, saved_bytes: 3, ..RankStatistics::default() };
         let rank = meter.compute_totals(convert_seconds(120), &statistics);
         assert_eq!((rank.elapsed_milliseconds, rank.waiting_milliseconds, rank.disruption_count), (20_000, 5_000, 2));
 
         let site = RunTotals::combine_ranks([rank, RunTotals { waiting_milliseconds: 1_000, ..rank }].iter());
-        assert_eq!(site, Some(RunTotals { waiting_milliseconds: 3_000, sent_bytes: 14, ..rank }));
+        assert_eq!(site, Some(RunTotals { waiting_milliseconds: 3_000, sent_bytes: 14, saved_bytes: 6, ..rank }));
     }
 }

@@ -87,6 +87,7 @@ impl SummaryLogger {
                 waiting_seconds = totals.waiting_milliseconds as f64 / 1e3,
                 sent_messages = totals.sent_messages,
                 sent_bytes = totals.sent_bytes,
+                saved_bytes = totals.saved_bytes,
                 resent_bytes = totals.resent_bytes,
                 disruptions = totals.disruption_count,
                 "the run ended"

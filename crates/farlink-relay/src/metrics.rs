@@ -62,6 +62,7 @@ impl Snapshot {
         let (engine, accept) = (&self.status.statistics, &self.accept_statistics);
         for (name, help, value) in [
             ("outbound_bytes", "Bulk bytes forwarded to other sites.", engine.outbound_bytes),
+            ("saved_bytes", "Bytes that compression removed from outbound frames.", engine.saved_bytes),
             ("inbound_bytes", "Bulk bytes forwarded to this site's ranks.", engine.inbound_bytes),
             ("converted_bytes", "Bytes whose byte order was converted.", engine.converted_bytes),
             ("control_frames", "Control frames forwarded.", engine.control_frames),

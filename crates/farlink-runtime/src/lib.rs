@@ -21,6 +21,7 @@
 
 mod collective;
 mod completion_queue;
+mod encoder;
 mod endpoint;
 mod local;
 mod notifier;

@@ -13,6 +13,7 @@ use farlink_proto::{
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::encoder::EncoderThread;
 use crate::notifier::Notifier;
 use crate::request::{Path, Request};
 use crate::signals::spawn_with_blocked_signals;
@@ -50,10 +51,14 @@ struct Shared {
     /// Whether a thread waits for a relay to confirm its abort.
     is_aborting: AtomicBool,
     notifier: Arc<Notifier>,
+    encoder: EncoderThread,
 }
 
 impl Shared {
     fn drain_events(&self, engine: &mut RankEngine) {
+        if engine.may_have_encoding_job() {
+            self.encoder.wake_thread();
+        }
         if self.is_aborting.load(Ordering::Relaxed) && engine.is_ledger_published() {
             self.is_aborting.store(false, Ordering::Relaxed);
             self.notifier.notify_all();
@@ -94,11 +99,11 @@ impl Shared {
 
 /// A rank's path to the ranks of other sites. The methods correspond to those of [`RankEngine`].
 ///
-/// Its progress thread sends, acknowledges and heartbeats while the application computes. That thread blocks all
-/// signals, and calls nothing of the application's but its buffers, gates and wakers.
+/// Its progress thread sends, acknowledges and heartbeats while the application computes, and a second thread compresses.
+/// Both block all signals, and call nothing of the application's but its buffers, gates and wakers.
 pub struct WideAreaEndpoint {
     rank: u32,
-    driver: Driver<RankEngine>,
+    driver: Arc<Driver<RankEngine>>,
     shared: Arc<Shared>,
 }
 
@@ -113,12 +118,12 @@ impl WideAreaEndpoint {
         let rank_options =
             RankOptions { rank, incarnation: rand::random(), supervisor, byte_order: ByteOrder::NATIVE, contact };
         let engine = RankEngine::new(read_clock(), job.clone(), rank_options);
-        let (outcomes, verdict_count, is_aborting) = Default::default();
-        let shared = Arc::new(Shared { outcomes, verdict_count, is_aborting, notifier });
+        let (outcomes, verdict_count, is_aborting, encoder) = Default::default();
+        let shared = Arc::new(Shared { outcomes, verdict_count, is_aborting, notifier, encoder });
         let hook_shared = shared.clone();
         let hook = move |engine: &mut RankEngine, _: Time| hook_shared.drain_events(engine);
         let driver_options = DriverOptions::new(job.clone(), &secret);
-        let driver = spawn_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?;
+        let driver = Arc::new(spawn_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?);
 
         let site = &job.sites[job.find_site_of_rank(rank)];
         let mut result = None;
@@ -133,6 +138,9 @@ impl WideAreaEndpoint {
             result.is_some()
         });
         let run = result.expect("the wait has no deadline")?;
+        if job.compression {
+            spawn_with_blocked_signals(|| shared.encoder.start_thread(driver.clone()))?;
+        }
         Ok((Self { rank, driver, shared }, run))
     }
 
@@ -244,6 +252,7 @@ impl WideAreaEndpoint {
 
     /// Writes the queued frames, and stops the progress thread.
     pub(crate) fn stop_endpoint(&self) {
+        self.shared.encoder.stop_thread();
         self.driver.shut_down(EXIT_TIMEOUT);
     }
 
@@ -258,6 +267,7 @@ impl WideAreaEndpoint {
 
 impl Drop for WideAreaEndpoint {
     fn drop(&mut self) {
+        self.shared.encoder.stop_thread();
         self.driver.shut_down(Duration::ZERO);
         let outcomes = self.shared.outcomes.lock();
         let has_pending_requests = !(outcomes.sends.is_empty() && outcomes.receives.is_empty());

@@ -163,6 +163,8 @@ pub struct OperationMix {
     pub unbuffered: f64,
     /// The probability that the receive is posted after the send, by up to `duration`.
     pub late_receive: f64,
+    /// Whether every message is a compressible field, mostly with the length of the previous one on its tag.
+    pub fields: bool,
     /// A random rank calls `revoke` at this time.
     #[serde(with = "humantime_serde")]
     pub revoke_at: Option<Duration>,
@@ -352,6 +354,7 @@ impl Default for OperationMix {
             synchronous: 0.0,
             unbuffered: 0.0,
             late_receive: 0.0,
+            fields: false,
             revoke_at: None,
         }
     }

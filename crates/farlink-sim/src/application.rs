@@ -16,6 +16,7 @@ use farlink_scenario::{Endianness, FailureCause, Operation, Outcome};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
+use crate::encoder::EncoderThread;
 use crate::link::Host;
 use crate::payload::{DigestBuffer, Payload, scramble_bits};
 use crate::process::{Environment, Process};
@@ -78,6 +79,7 @@ pub struct Application {
     /// The gate that wildcard receives get, if this rank uses one. It opens for one call of `resume_matching`.
     gate: Option<Arc<Gate>>,
     gate_time: Option<Duration>,
+    encoder: EncoderThread,
     /// Whether a wildcard receive has failed, which leaves messages of live peers unmatched. Two such ranks that waited
     /// for their sends would deadlock, so the rank finalizes without waiting, which rejects those messages.
     has_lost_wildcard: bool,
@@ -116,6 +118,7 @@ impl Application {
             pending_receive_count: 0,
             gate: environment.random.random::<bool>().then(Arc::default),
             gate_time: None,
+            encoder: EncoderThread::default(),
             has_lost_wildcard: false,
             round_start: None,
             wake_time: None,
@@ -130,9 +133,10 @@ impl Application {
     /// Handles completions and posts the steps that are due, until nothing changes.
     pub fn run_until_idle(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
         loop {
-            let has_progressed = self.advance_program(environment, recorder);
+            let mut has_progressed = self.advance_program(environment, recorder);
             self.answer_gate(environment, recorder);
             self.process.flush_output(environment);
+            has_progressed |= self.encoder.run_jobs(environment, self.rank, &mut self.process);
             recorder.observe_rank(self.rank, &self.process.engine);
             let mut has_event = false;
             while let Some(event) = self.process.engine.poll_event() {

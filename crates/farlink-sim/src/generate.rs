@@ -147,6 +147,7 @@ impl Generator {
             synchronous: self.draw_probability(),
             unbuffered: self.draw_probability(),
             late_receive: self.draw_probability(),
+            fields: false,
             revoke_at: self.draw_bool(0.03).then(|| self.draw_time(duration)),
         }
     }

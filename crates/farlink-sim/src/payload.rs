@@ -24,6 +24,8 @@ pub enum Typing {
     Float64,
     /// Each tag has the next type, starting at this index.
     ByTag(u64),
+    /// Compressible 8-byte values.
+    Fields,
 }
 
 /// An index into [`ELEMENT_TYPES`].
@@ -34,6 +36,7 @@ impl Typing {
     pub fn get_element_type(self, tag: u32) -> ElementType {
         match self {
             Self::Float64 => ElementType(0),
+            Self::Fields => ElementType(FIELD_TYPE_INDEXES[0]),
             Self::ByTag(first) => ElementType((first.wrapping_add(tag.into()) % ELEMENT_TYPES.len() as u64) as usize),
         }
     }

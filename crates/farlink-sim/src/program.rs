@@ -100,7 +100,7 @@ struct Incoming {
 
 fn generate_program(scenario: &Scenario, mix: &OperationMix) -> Program {
     let random = &mut create_random(scenario.seed, RandomStream::Program);
-    let typing = Typing::ByTag(random.random());
+    let typing = if mix.fields { Typing::Fields } else { Typing::ByTag(random.random()) };
     let sites = scenario.list_site_ranks();
     let pairs: Vec<_> = (0..mix.pairs)
         .map(|_| {
@@ -148,6 +148,7 @@ fn generate_send(mix: &OperationMix, typing: Typing, destination: u32, random: &
     let element_size = typing.get_element_type(tag).get_size();
     // Powers of two and their neighbors are where chunk sizes and thresholds lie.
     let length = match random.random_range(0..8) {
+        2.. if mix.fields => mix.max_length / u64::from(tag + 1),
         0 => (max_length.next_power_of_two() + element_size * random.random_range(0..3)).saturating_sub(element_size),
         _ => random.random_range(max_length / 2..=max_length),
     };

@@ -242,6 +242,10 @@ pub struct RankStatistics {
     pub resent_bytes: u64,
     /// Payload bytes that compression removed from transmitted chunks.
     pub saved_bytes: u64,
+    /// Payload bytes that were transmitted with a reference to earlier messages, before compression.
+    pub predicted_bytes: u64,
+    /// Copies of earlier chunks that were released because no later message used them.
+    pub evicted_blocks: u64,
     /// Receives that completed successfully.
     pub received_messages: u64,
     /// Payload bytes that arrived more than once, including redundant copies of small messages.

@@ -2,15 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use farlink_codec::compression::ChunkFormat;
-use farlink_codec::compute_canonical_crc;
 use rangemap::RangeSet;
 
 use super::api::{Error, OperationId, RankEvent, ReceiveBuffer};
-use super::history_pool::select_range;
+use super::compression::{ReceivedHistory, VerifiedChunk};
 use super::shared::{Shared, fits_budget};
 use crate::defect::Defect;
-use crate::wire::pool::PooledBuffer;
+
 use crate::wire::routed::{Notice, Segment};
 use crate::{Envelope, WireError};
 
@@ -46,8 +44,7 @@ struct Message {
     envelope: Envelope,
     is_synchronous: bool,
     missing: RangeSet<u64>,
-    /// The copy that the sender asked for, while it fills.
-    copy: Option<Vec<u8>>,
+
     destination: Destination,
 }
 
@@ -62,8 +59,7 @@ pub(super) struct Inbound {
     /// The number of messages that were matched or rejected.
     consumed_count: u64,
     credit: u64,
-    /// Copies of complete messages, kept until the sender releases them.
-    copies: BTreeMap<u64, Vec<u8>>,
+    pub history: ReceivedHistory,
     /// Notices that wait for the control lane.
     pub notices: Vec<Notice>,
 }
@@ -73,63 +69,40 @@ impl Inbound {
         self.consumed_count
     }
 
-    /// Decodes and verifies the data of a segment. Returns the decoded bytes if they differ from `data`.
-    pub fn verify_chunk(
+    /// Decodes and verifies the data of a segment.
+    pub fn verify_chunk<'a>(
         &self,
         shared: &mut Shared,
         segment: &Segment,
-        data: &[u8],
-    ) -> Result<Option<PooledBuffer>, WireError> {
-        let Some(chunk) = &segment.chunk else { return Ok(None) };
-        let format = ChunkFormat { layout: &segment.class.layout, offset: chunk.offset, byte_order: shared.byte_order };
-        let mut decoded = None;
-        if let Some(encoding) = &chunk.encoding {
-            // A late duplicate can name copies that are released. Its data is not needed.
-            let is_needed = match self.messages.get(&segment.sequence) {
-                Some(message) => message.missing.overlaps(&chunk.get_range()),
-                None => segment.sequence >= self.next_sequence,
-            };
-            if !is_needed {
-                return Ok(Some(PooledBuffer::default()));
-            }
-            let select = |sequence| Some(select_range(self.copies.get(sequence)?, chunk.offset, chunk.length as usize));
-            let references: Option<Vec<_>> = encoding.references.iter().map(select).collect();
-            let output = decoded.insert(PooledBuffer::allocate(chunk.length as usize)).as_mut();
-            references
-                .and_then(|references| shared.decoder.decode_chunk(format, data, &references, output).ok())
-                .ok_or(WireError("a chunk cannot be decoded"))?;
+        data: &'a [u8],
+    ) -> Result<VerifiedChunk<'a>, WireError> {
+        let Some(chunk) = &segment.chunk else { return Ok(VerifiedChunk::default()) };
+        let is_needed = || match self.messages.get(&segment.sequence) {
+            Some(message) => message.missing.overlaps(&chunk.get_range()),
+            None => segment.sequence >= self.next_sequence,
+        };
+        // A late duplicate can name blocks that are released, and its own block would never be.
+        if (chunk.reference.is_some() || chunk.retained_step_count > 0) && !is_needed() {
+            shared.statistics.duplicate_bytes += u64::from(chunk.length);
+            return Ok(VerifiedChunk::default());
         }
-        let values = decoded.as_ref().map_or(data, AsRef::as_ref);
-        if chunk.crc != compute_canonical_crc(format.layout, format.offset, values, format.byte_order)
-            && !(Defect::SkipChecksum.is_active() || Defect::ConvertTwice.is_active())
-        {
-            return Err(WireError("a chunk fails its CRC"));
-        }
-        Ok(decoded)
+        self.history.verify_chunk(shared, (segment, chunk), data)
     }
 
     /// Records the envelope of a segment, unless it is known.
-    pub fn add_envelope(&mut self, shared: &mut Shared, source: u32, segment: &Segment) {
+    pub fn add_envelope(&mut self, source: u32, segment: &Segment) {
         if segment.sequence < self.next_sequence || self.messages.contains_key(&segment.sequence) {
             return;
         }
         let length = segment.message_length;
-        let copy = segment.class.is_retained.then(|| shared.received_history.allocate_buffer(length));
-        if let Some(None) = copy {
-            self.notices.push(Notice::Retained(segment.sequence, false));
-        }
         let message = Message {
             envelope: Envelope { source, context: segment.class.context, tag: segment.tag, length },
             is_synchronous: segment.class.is_synchronous,
             missing: (length > 0).then_some(0..length).into_iter().collect(),
-            copy: copy.flatten(),
+
             destination: Destination::Undecided,
         };
         self.messages.insert(segment.sequence, message);
-    }
-
-    pub fn release_copy(&mut self, shared: &mut Shared, sequence: u64) {
-        self.copies.remove(&sequence).into_iter().for_each(|copy| shared.received_history.release_buffer(copy));
     }
 
     /// Returns the next envelope in send order, if it has arrived.
@@ -173,7 +146,7 @@ impl Inbound {
             let start = missing.start.max(range.start);
             let part = &data[(start - offset) as usize..(missing.end.min(range.end) - offset) as usize];
             duplicate_length -= part.len();
-            message.copy.iter_mut().for_each(|copy| copy.write_range(start, part));
+
             match &mut message.destination {
                 Destination::Matched { buffer, .. } => buffer.write_range(start, part),
                 Destination::Stored(bytes) => {
@@ -187,10 +160,6 @@ impl Inbound {
         }
         shared.statistics.duplicate_bytes += duplicate_length as u64;
         message.missing.remove(range);
-        if let Some(copy) = message.copy.take_if(|_| message.missing.is_empty()) {
-            self.copies.insert(sequence, copy);
-            self.notices.push(Notice::Retained(sequence, true));
-        }
         self.complete_messages(shared, sequence);
         true
     }
@@ -246,8 +215,8 @@ impl Inbound {
     }
 
     fn remove_message(&mut self, shared: &mut Shared, sequence: u64, error: Option<&Error>) {
-        let Some(Message { envelope, destination, copy, .. }) = self.messages.remove(&sequence) else { return };
-        copy.into_iter().for_each(|copy| shared.received_history.release_buffer(copy));
+        let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
+
         match destination {
             Destination::Matched { operation, buffer, .. } => {
                 self.completion_order.remove(&(envelope.context, envelope.tag, sequence));
@@ -270,7 +239,7 @@ impl Inbound {
         while let Some(&sequence) = self.messages.keys().next() {
             self.remove_message(shared, sequence, Some(error));
         }
-        std::mem::take(&mut self.copies).into_values().for_each(|copy| shared.received_history.release_buffer(copy));
+
         self.notices.clear();
     }
 

@@ -120,6 +120,7 @@ impl RankEngine {
                 lane: Lane::Control,
                 is_redundant: true,
                 failure_count: 0,
+                saved_length: 0,
             };
             let frame = encode_routed_frame(route, &Body::Join(message), Bytes::new());
             for connection in self.links.iter().filter_map(|link| link.get_connection(Lane::Control)) {

@@ -53,7 +53,11 @@ impl RankEngine {
             frame.decode_message().map(|message| match message {
                 RelayMessage::Status(status) => self.handle_status(now, role.link, status),
                 RelayMessage::Grant(grant) => {
-                    self.links[role.link].bulk.grants.push_back(grant);
+                    self.shared.encoder.handle_grant(&grant);
+                    self.links[role.link].bulk.grants.push_back((grant, now + grant.slack));
+                    if grant.slack.is_zero() {
+                        self.resume_grants();
+                    }
                     self.table.wake_connection(connection);
                 }
             })

@@ -4,10 +4,9 @@
 //! [`RankEngine`]. The others are data structures that do not know the engine.
 
 pub(crate) mod api;
+mod compression;
 mod evidence;
 mod flight;
-mod history;
-mod history_pool;
 mod inbound;
 mod inline_budget;
 mod join;
@@ -30,6 +29,7 @@ use std::time::Duration;
 use farlink_config::Job;
 
 use self::api::{RankEvent, RankOptions, RankStatistics};
+pub use self::compression::EncodingJob;
 use self::inline_budget::InlineBudget;
 use self::join::Join;
 use self::lifecycle::{Joining, Phase, Run};
@@ -208,6 +208,7 @@ impl Engine for RankEngine {
         self.run_pair_timers(now);
         self.run_credit_timer(now);
         self.run_history_timer(now);
+        self.resume_grants();
         self.run_verdict_timer(now);
         self.advance_finalize(now);
     }

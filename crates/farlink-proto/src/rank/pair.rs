@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::compression::FramePolicy;
 use super::flight::{Flight, Transmission};
 use super::inbound::{Inbound, get_guaranteed_credit};
 use super::outbound::{Batch, Outbound, SEGMENT_OVERHEAD};
@@ -109,9 +110,12 @@ impl Pair {
     }
 
     pub fn handle_receipt(&mut self, now: Time, shared: &mut Shared, receipt: &Receipt) {
-        for piece in
-            self.flight.acknowledge_transmission(now, receipt.transmission).into_iter().flat_map(|sent| sent.pieces)
-        {
+        let pieces =
+            self.flight.acknowledge_transmission(now, receipt.transmission).into_iter().flat_map(|sent| sent.pieces);
+        for (index, piece) in pieces.enumerate() {
+            if let Some(&step_count @ 1..) = receipt.retained_step_counts.get(index) {
+                self.outbound.confirm_block(&piece, step_count);
+            }
             let is_deferred = receipt.deferred.contains(&piece.0);
             self.outbound.acknowledge_piece(shared, piece, is_deferred);
         }
@@ -124,10 +128,7 @@ impl Pair {
                 self.outbound.remove_message(shared, sequence, Err(Error::PeerFinalized { rank: peer }));
             }
             Notice::Credit(credit) => self.outbound.raise_credit(shared, credit),
-            Notice::Retained(sequence, is_retained) => {
-                self.outbound.history.handle_answer(&mut shared.sent_history, sequence, is_retained)
-            }
-            Notice::Released(sequence) => self.inbound.release_copy(shared, sequence),
+            Notice::Released(position) => self.inbound.history.release_block(position),
         }
     }
 
@@ -171,9 +172,9 @@ impl Pair {
         shared: &mut Shared,
         departure: Departure,
         capacity: u64,
-        may_compress: bool,
+        policy: FramePolicy,
     ) -> (Frame, Option<Time>) {
-        let batch = self.outbound.take_chunks(shared, capacity, may_compress);
+        let batch = self.outbound.take_chunks(shared, capacity, policy);
         let (frame, _, deadline) = self.build_frame(shared, departure, Transfer::default(), batch);
         (frame, deadline)
     }
@@ -183,9 +184,9 @@ impl Pair {
         shared: &mut Shared,
         Departure { now, mut route, link, expected_delay, is_disrupted }: Departure,
         mut transfer: Transfer,
-        Batch { pieces, segments, payload, .. }: Batch,
+        Batch { pieces, segments, payload, saved_length, .. }: Batch,
     ) -> (Frame, Route, Option<Time>) {
-        transfer.segments = segments;
+        (transfer.segments, route.saved_length) = (segments, saved_length);
         if Defect::FreeEarly.is_active() {
             pieces.iter().for_each(|piece| self.outbound.acknowledge_piece(shared, piece.clone(), false));
         }

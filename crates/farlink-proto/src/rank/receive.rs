@@ -43,9 +43,9 @@ impl RankEngine {
         // The whole frame is verified before any part of it has an effect.
         let ranges =
             locate_chunks(&transfer.segments, frame.payload.len()).ok_or(WireError("a chunk is out of bounds"))?;
-        let segments = || transfer.segments.iter().zip(ranges.iter().map(|range| &frame.payload[range.clone()]));
-        let decoded = segments().map(|(segment, data)| pair.inbound.verify_chunk(&mut self.shared, segment, data));
-        let decoded = decoded.collect::<Result<Vec<_>, _>>()?;
+        let segments = transfer.segments.iter().zip(ranges.into_iter().map(|range| &frame.payload[range]));
+        let chunks = segments.map(|(segment, data)| pair.inbound.verify_chunk(&mut self.shared, segment, data));
+        let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
 
         for receipt in &transfer.receipts {
             pair.handle_receipt(now, &mut self.shared, receipt);
@@ -54,21 +54,23 @@ impl RankEngine {
             pair.handle_notice(&mut self.shared, peer, *notice);
         }
         for segment in &transfer.segments {
-            pair.inbound.add_envelope(&mut self.shared, peer, segment);
+            pair.inbound.add_envelope(peer, segment);
         }
         self.offer_envelopes(peer);
 
         let pair = self.pairs.get_mut(&peer).expect("the pair was created above");
-        let mut deferred = Vec::new();
-        for ((segment, data), decoded) in segments().zip(&decoded) {
-            let data = decoded.as_ref().map_or(data, AsRef::as_ref);
+        let (mut deferred, mut retained_step_counts) = (Vec::new(), Vec::new());
+        for (index, (segment, chunk)) in transfer.segments.iter().zip(chunks).enumerate() {
             let offset = segment.chunk.as_ref().map_or(0, |chunk| chunk.offset);
-            if !pair.inbound.accept_data(&mut self.shared, segment.sequence, offset, data) {
+            if !pair.inbound.accept_data(&mut self.shared, segment.sequence, offset, chunk.get_values()) {
                 deferred.push(segment.sequence);
+            } else if let step_count @ 1.. = pair.inbound.history.retain_chunk(&mut self.shared, segment, chunk) {
+                retained_step_counts.resize(index, 0);
+                retained_step_counts.push(step_count);
             }
         }
         if let Some(transmission) = route.transmission {
-            pair.add_receipt(Receipt { transmission, deferred }, route.failure_count);
+            pair.add_receipt(Receipt { transmission, deferred, retained_step_counts }, route.failure_count);
         }
         if transfer.segments.is_empty() {
             self.schedule_pair(peer);

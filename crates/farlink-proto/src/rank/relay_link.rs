@@ -29,7 +29,8 @@ pub(super) struct LinkRole {
 /// The state of the grant protocol, which starts anew on each bulk connection.
 #[derive(Default)]
 pub(super) struct BulkState {
-    pub grants: VecDeque<Grant>,
+    /// Each with the time until which it may wait for the encoder.
+    pub grants: VecDeque<(Grant, Time)>,
     pub finished_grant_count: u64,
     /// The last announced backlog, by site.
     pub backlogs: Vec<u64>,

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use farlink_codec::ByteOrder;
-use farlink_codec::compression::{Decoder, Encoder};
+use farlink_codec::compression::Decoder;
 use farlink_config::Job;
 
 use super::api::{Error, RankEvent, RankStatistics};
-use super::history_pool::HistoryPool;
+use super::compression::{BlockPool, EncoderSchedule};
 
 /// A non-blocking send is copied at once up to this length. It also has priority over longer messages.
 pub(super) const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
@@ -21,12 +21,10 @@ pub(super) struct Shared {
     pub late_error: Option<Error>,
     pub events: VecDeque<RankEvent>,
     pub statistics: RankStatistics,
-    /// Absent if compression is off.
-    pub encoder: Option<Encoder>,
-    pub encoded: Vec<u8>,
+    pub encoder: EncoderSchedule,
     pub decoder: Decoder,
-    pub sent_history: HistoryPool,
-    pub received_history: HistoryPool,
+    pub sent_history: BlockPool,
+    pub received_history: BlockPool,
 }
 
 impl Shared {
@@ -40,11 +38,10 @@ impl Shared {
             late_error: None,
             events: VecDeque::new(),
             statistics: RankStatistics::default(),
-            encoder: job.compression.then(Encoder::default),
-            encoded: Vec::new(),
+            encoder: EncoderSchedule::new(job.compression, job.sites.len()),
             decoder: Decoder::default(),
-            sent_history: HistoryPool::new(history_budget),
-            received_history: HistoryPool::new(history_budget),
+            sent_history: BlockPool::new(history_budget),
+            received_history: BlockPool::new(history_budget),
         }
     }
 }

@@ -31,6 +31,7 @@ impl RankEngine {
         }
         if has_demand {
             self.bulk_queue.insert(peer);
+            self.shared.encoder.request_job(self.job.find_site_of_rank(peer));
             self.wake_connections(Lane::Bulk);
         } else {
             self.bulk_queue.remove(&peer);
@@ -75,6 +76,7 @@ impl RankEngine {
             lane,
             is_redundant: false,
             failure_count: self.pairs.get(&peer).map_or(0, |pair| pair.get_failure_count(lane)),
+            saved_length: 0,
         };
         Departure { now, route, link, expected_delay, is_disrupted: now < self.disruption_end }
     }
@@ -119,13 +121,21 @@ impl RankEngine {
 
     /// Queues the next frame of the oldest grant, and a report if the relay's view is out of date.
     pub(super) fn fill_bulk_connection(&mut self, now: Time, link: usize, connection: ConnectionId) {
-        while let Some(mut grant) = self.links[link].bulk.grants.pop_front() {
-            let length = self.send_bulk_frame(now, link, connection, grant);
+        while let Some((mut grant, encoding_deadline)) = self.links[link].bulk.grants.pop_front() {
+            let ready_peer = self.select_bulk_peer(now, link, grant.site, now < encoding_deadline);
+            let peer = ready_peer.or_else(|| self.select_bulk_peer(now, link, grant.site, false));
+            if ready_peer.is_none() && peer.is_some() {
+                self.links[link].bulk.grants.push_front((grant, encoding_deadline));
+                self.shared.encoder.await_job(grant.site);
+                self.schedule_timeout(encoding_deadline);
+                break;
+            }
+            let length = peer.and_then(|peer| self.send_bulk_frame(now, link, connection, grant, peer));
             let min_remainder = MIN_GRANT_LENGTH.max(grant.length / 4);
             grant.length = length.map_or(0, |length| grant.length.saturating_sub(length));
             let bulk = &mut self.links[link].bulk;
             if grant.length >= min_remainder {
-                bulk.grants.push_front(grant);
+                bulk.grants.push_front((grant, encoding_deadline));
                 return;
             }
             bulk.finished_grant_count += 1;
@@ -137,18 +147,31 @@ impl RankEngine {
         self.send_bulk_report(now, link, connection);
     }
 
-    /// Serves the site's pairs in rotation, and returns the length of the frame if any pair had demand.
-    fn send_bulk_frame(&mut self, now: Time, link: usize, connection: ConnectionId, grant: Grant) -> Option<u32> {
-        let ranks = &self.job.sites.get(grant.site)?.ranks;
+    /// Returns the site's next pair in rotation that has demand. If `may_wait`, it skips those that need the encoder.
+    fn select_bulk_peer(&self, now: Time, link: usize, site: usize, may_wait: bool) -> Option<u32> {
+        let (ranks, policy) = (&self.job.sites.get(site)?.ranks, self.shared.encoder.policies[site]);
+        let is_ready =
+            |peer| !(may_wait && policy.is_encoding) || self.pairs[&peer].outbound.can_fill_frame(policy.frame_length);
         let split = (self.bulk_cursor + 1).clamp(ranks.start, ranks.end);
-        let mut peers = self.bulk_queue.range(split..ranks.end).chain(self.bulk_queue.range(ranks.start..split));
-        let peer = *peers.find(|peer| self.is_bulk_route(now, link, **peer))?;
-        self.bulk_cursor = peer;
+        let peers = self.bulk_queue.range(split..ranks.end).chain(self.bulk_queue.range(ranks.start..split));
+        peers.copied().find(|peer| self.is_bulk_route(now, link, *peer) && is_ready(*peer))
+    }
 
+    /// Returns the length of the frame.
+    fn send_bulk_frame(
+        &mut self,
+        now: Time,
+        link: usize,
+        connection: ConnectionId,
+        grant: Grant,
+        peer: u32,
+    ) -> Option<u32> {
+        self.bulk_cursor = peer;
         let departure = self.create_departure(now, link, Lane::Bulk, peer, grant.expected_delay);
         let pair = self.pairs.get_mut(&peer)?;
         let capacity = grant.length.clamp(MIN_GRANT_LENGTH, MAX_PAYLOAD_LENGTH as u32);
-        let (frame, deadline) = pair.build_bulk_frame(&mut self.shared, departure, capacity.into(), grant.is_link_busy);
+        let policy = self.shared.encoder.policies[grant.site];
+        let (frame, deadline) = pair.build_bulk_frame(&mut self.shared, departure, capacity.into(), policy);
         let length = frame.get_length() as u32;
         self.table.send_frame(connection, frame);
         self.schedule_timeout(deadline);
@@ -183,7 +206,7 @@ impl RankEngine {
             for peer in self.pairs.keys().copied().collect::<Vec<_>>() {
                 self.pairs
                     .entry(peer)
-                    .and_modify(|pair| pair.outbound.history.release_stale_entries(now, &mut self.shared.sent_history));
+                    .and_modify(|pair| pair.outbound.history.evict_stale_blocks(now, &mut self.shared));
                 self.schedule_pair(peer);
             }
         }

@@ -111,6 +111,8 @@ pub enum RelayEvent {
 pub struct RelayStatistics {
     /// Bulk bytes forwarded to other sites.
     pub outbound_bytes: u64,
+    /// Bytes that compression had removed from the frames for other sites.
+    pub saved_bytes: u64,
     /// Bulk bytes forwarded to this site's ranks.
     pub inbound_bytes: u64,
     /// Control frames forwarded in either direction.

@@ -188,6 +188,7 @@ impl RelayEngine {
         let convert_to_duration = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate);
         let expected_delay = convert_to_duration(target)
             + convert_to_duration(unconfirmed_bytes).max(link.round_trip_time + link.queue_delay);
+        let slack = link.scheduler.slack.compute_slack(now, convert_to_duration(link.queued_bytes));
         while link.queued_bytes + link.scheduler.granted_bytes < target
             && let Some(rank) = link.scheduler.select_rank(length, target)
         {
@@ -195,8 +196,7 @@ impl RelayEngine {
             let bulk = bulk.expect("a rank with demand has a bulk connection");
             bulk.grants.push_back(OpenGrant { site, length, deadline: now + GRANT_LIFETIME });
             self.grant_deadlines.push_back((now + GRANT_LIFETIME, rank));
-            let grant =
-                Grant { site, length: length as u32, expected_delay, is_link_busy: link.queued_bytes >= target / 8 };
+            let grant = Grant { site, length: length as u32, full_length: length as u32, expected_delay, slack };
             self.table.send_frame(bulk.connection, encode_hop_message(&RelayMessage::Grant(grant)));
         }
     }

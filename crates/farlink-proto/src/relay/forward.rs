@@ -35,7 +35,7 @@ impl RelayEngine {
         let length = frame.get_length() as u64;
         if Defect::AcknowledgeAtRelay.is_active() {
             self.answer_source(now, route, |transmission| {
-                let receipts = vec![Receipt { transmission, deferred: Vec::new() }];
+                let receipts = vec![Receipt { transmission, deferred: Vec::new(), retained_step_counts: Vec::new() }];
                 Body::Transfer(Transfer { receipts, ..Transfer::default() })
             });
         }
@@ -44,6 +44,9 @@ impl RelayEngine {
             // Only frames of expired grants can exceed the budget.
             Lane::Bulk if self.links[site].queued_bytes > 2 * self.budget.grants => self.drop_frame(now, route, false),
             Lane::Bulk => {
+                let rate = self.links[site].get_rate();
+                self.links[site].scheduler.slack.record_frame(now, length + u64::from(route.saved_length), rate);
+                self.statistics.saved_bytes += u64::from(route.saved_length);
                 self.links[site].queued_bytes += length;
                 self.links[site].queue.push_back((route, frame));
                 self.record_held_bytes();
@@ -155,7 +158,7 @@ fn convert_byte_order(frame: &mut Frame, byte_order: ByteOrder) -> Result<u64, W
     let mut converted_length = 0;
     for (segment, range) in transfer.segments.iter().zip(ranges) {
         if let Some(chunk) = &segment.chunk
-            && chunk.encoding.is_none()
+            && chunk.encoded_length.is_none()
             && segment.class.layout.get_uniform_width() != Some(1)
         {
             converted_length += range.len() as u64;

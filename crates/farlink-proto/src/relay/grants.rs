@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::slack::SlackMeter;
+
 /// Alternates between rotation, which bounds every rank's wait, and the largest backlog, which lets all ranks finish
 /// together: otherwise the last ranks would each have to fill the link alone.
 #[derive(Default)]
@@ -14,6 +16,7 @@ pub(super) struct GrantScheduler {
     prefers_largest: bool,
     /// The bytes of grants that are neither finished nor expired.
     pub granted_bytes: u64,
+    pub slack: SlackMeter,
 }
 
 #[derive(Clone, Copy, Default)]

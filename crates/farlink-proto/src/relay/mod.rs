@@ -17,6 +17,7 @@ mod peer;
 mod peering;
 mod rate;
 mod site_link;
+mod slack;
 mod unconfirmed;
 
 use std::collections::{BTreeMap, VecDeque};

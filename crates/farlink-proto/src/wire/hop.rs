@@ -47,11 +47,14 @@ pub(crate) enum RelayMessage {
 pub(crate) struct Grant {
     pub site: usize,
     pub length: u32,
+    /// The length of a grant at the link's rate, for a rank with a large backlog.
+    pub full_length: u32,
     /// The expected time from transmission to acknowledgment, with the relay's current queues.
     #[serde(deserialize_with = "deserialize_delay")]
     pub expected_delay: Duration,
-    /// Whether frames wait for the link. Otherwise the ranks are the bottleneck, and compression would cost time.
-    pub is_link_busy: bool,
+    /// How long the grant may wait for the encoder. If it is zero, the link is not the bottleneck, and ranks do not encode.
+    #[serde(deserialize_with = "deserialize_delay")]
+    pub slack: Duration,
 }
 
 /// The byte counts of one end of a connection.

@@ -29,6 +29,8 @@ pub(crate) struct Route {
     /// The sender's consecutive timeouts on this lane, or those of a frame that this one acknowledges. Relays vary the
     /// path with it, because only ranks notice a relay that damages payloads.
     pub failure_count: u32,
+    /// The bytes that compression removed from the payload.
+    pub saved_length: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +63,8 @@ pub(crate) struct Transfer {
 pub(crate) struct Receipt {
     pub transmission: u64,
     pub deferred: Vec<u64>,
+    /// For each segment, the number of steps in the block that its chunk has become. Trailing zeros are omitted.
+    pub retained_step_counts: Vec<u8>,
 }
 
 /// A statement about messages, resent until it is acknowledged.
@@ -72,10 +76,8 @@ pub(crate) enum Notice {
     Rejected(u64),
     /// Envelopes below this sequence number may be sent.
     Credit(u64),
-    /// Whether the receiver holds a copy of this complete message, as its class asked.
-    Retained(u64, bool),
-    /// From the sender: the copy of this message is no longer needed.
-    Released(u64),
+    /// From the sender: this block is no longer needed.
+    Released(Position),
 }
 
 /// The envelope fields that consecutive messages usually have in common.
@@ -84,8 +86,6 @@ pub(crate) struct MessageClass {
     pub context: u64,
     pub layout: Layout,
     pub is_synchronous: bool,
-    /// Asks the receiver to keep a copy, from which later messages can be predicted.
-    pub is_retained: bool,
 }
 
 /// An envelope, with or without a range of the message's data. Any segment can be the first to arrive.
@@ -98,7 +98,7 @@ pub(crate) struct Segment {
     pub chunk: Option<Chunk>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     pub offset: u64,
     pub length: u32,
@@ -106,14 +106,26 @@ pub(crate) struct Chunk {
     #[serde(with = "postcard::fixint::le")]
     pub crc: u32,
     /// Present if the data is compressed. That form has no byte order, and the CRC covers the decoded values.
-    pub encoding: Option<Encoding>,
+    pub encoded_length: Option<u32>,
+    pub reference: Option<Reference>,
+    /// Asks the receiver to keep a block of this many steps: the chunk, and the newest steps of `reference`.
+    pub retained_step_count: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Encoding {
-    pub length: u32,
-    /// The sequence numbers of the retained messages that predict the chunk, newest first.
-    pub references: Vec<u64>,
+/// A byte of a message. A block, which is a retained chunk with its earlier steps, is named after its first byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub sequence: u64,
+    pub offset: u64,
+}
+
+/// The retained data that predicts a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reference {
+    /// All steps of a block of the chunk's length. The chunk's own block replaces it.
+    Block(Position),
+    /// The newest steps of a range of consecutive blocks, padded with zeros to the chunk's length.
+    Range { start: Position, length: u32, step_count: u8 },
 }
 
 impl Chunk {
@@ -133,7 +145,7 @@ pub(crate) fn locate_chunks(segments: &[Segment], payload_length: usize) -> Opti
                 return None;
             }
             decoded_length += u64::from(chunk.length);
-            end += chunk.encoding.as_ref().map_or(chunk.length, |encoding| encoding.length) as usize;
+            end += chunk.encoded_length.unwrap_or(chunk.length) as usize;
         }
         ranges.push(start..end);
     }
@@ -195,7 +207,6 @@ mod tests {
                 context: u64::MAX - index / 500,
                 layout: Layout::primitive(8),
                 is_synchronous: false,
-                is_retained: false,
             },
             tag: 300,
             message_length: 8000,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
+use farlink_codec::compression::Encoder;
 use farlink_config::{Job, Link};
 use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, RankEngine, RankOptions, RelayEngine, Time};
 
@@ -20,6 +21,8 @@ pub struct Cluster {
     pub now: Time,
     pub ranks: Vec<RankEngine>,
     pub relays: Vec<RelayEngine>,
+    /// Absent while the ranks' encoder threads do not run.
+    pub encoder: Option<Encoder>,
     peers: BTreeMap<Endpoint, Endpoint>,
     writable: BTreeSet<Endpoint>,
     /// Frames by destination. `None` is the close of the connection.
@@ -29,7 +32,11 @@ pub struct Cluster {
 impl Cluster {
     /// The second site is big-endian, so its frames are converted.
     pub fn new() -> Self {
-        let mut job = Job::new("fuzz", "unused");
+        Self::from_job(Job::new("fuzz", "unused"), "50 Mbps")
+    }
+
+    /// Adds the sites, and a link of `max_rate`, to `job`.
+    pub fn from_job(mut job: Job, max_rate: &str) -> Self {
         for (site, relay_count) in [("ocean", 2), ("atmosphere", 1)] {
             job.add_site(site, RANK_COUNT as u32 / 2);
             for index in 0..relay_count {
@@ -37,7 +44,7 @@ impl Cluster {
                 job.add_relay(format!("{site}-{index}"), lan_address, wan_address);
             }
         }
-        job.links.push(Link { sites: [0, 1], max_rate: "50 Mbps".parse().ok() });
+        job.links.push(Link { sites: [0, 1], max_rate: max_rate.parse().ok() });
         let (job, now) = (Arc::new(job), Time(1 << 40));
         let create_rank = |rank: u32| {
             let byte_order = if job.find_site_of_rank(rank) == 0 { ByteOrder::Little } else { ByteOrder::Big };
@@ -50,6 +57,7 @@ impl Cluster {
             relays: (0..job.relays.len())
                 .map(|relay| RelayEngine::new(now, job.clone(), relay, relay as u64))
                 .collect(),
+            encoder: Some(Encoder::default()),
             peers: BTreeMap::new(),
             writable: BTreeSet::new(),
             in_flight: VecDeque::new(),
@@ -83,6 +91,12 @@ impl Cluster {
             while let Some(frame) = self.get_engine(index).poll_frame(now, connection) {
                 self.in_flight.push_back((peer, Some(frame)));
                 assert!(self.in_flight.len() < MAX_OUTPUT_COUNT, "engine {index} produces frames without end");
+            }
+            while let (Some(encoder), Some(rank)) = (&mut self.encoder, self.ranks.get_mut(index))
+                && let Some(mut job) = rank.take_encoding_job()
+            {
+                job.encode_chunk(encoder);
+                rank.finish_encoding_job(now, job);
             }
             self.execute_actions(index);
         }

@@ -50,6 +50,9 @@ pub struct Arguments {
     /// Relays at each site
     #[arg(long, value_name = "N", default_value_t = 2)]
     relays: usize,
+    /// Set compression = false in the job
+    #[arg(long)]
+    no_compression: bool,
     /// Seeds the pairs, sizes, payloads, faults and packet loss
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
@@ -202,7 +205,7 @@ impl Arguments {
     }
 
     pub fn create_scenario(&self) -> Result<Scenario, ConfigError> {
-        let mut scenario = Scenario { seed: self.seed, ..create_main_job("bench") };
+        let mut scenario = Scenario { seed: self.seed, compression: !self.no_compression, ..create_main_job("bench") };
         for site in &mut scenario.sites {
             site.ranks = self.ranks.unwrap_or(if self.has_mpi_mode() { MPI_RANK_COUNT } else { MAIN_JOB_RANK_COUNT });
             site.relays = self.relays;

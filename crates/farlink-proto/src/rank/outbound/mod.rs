@@ -1,20 +1,22 @@
 //! The messages that a rank sends to one peer: what to transmit next, and what is acknowledged.
 
+mod encoding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use farlink_codec::compression::ChunkFormat;
 use farlink_codec::compute_canonical_crc;
 use rangemap::RangeSet;
 
 use super::api::{Error, OperationId, RankEvent, SendBuffer, SendMode, SendRequest};
-use super::history::{History, Plan};
+use super::compression::{EncodedChunk, FramePolicy, History, Pipeline};
 use super::inline_budget::ALWAYS_INLINE_LENGTH;
 use super::shared::{SMALL_MESSAGE_LENGTH, Shared, fits_budget};
 use crate::Time;
 use crate::defect::Defect;
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::pool::PooledBuffer;
-use crate::wire::routed::{Chunk, Encoding, MAX_DECODED_LENGTH, MessageClass, Segment};
+use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, MessageClass, Segment};
 
 /// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
 /// the send half a round trip before the acknowledgment could.
@@ -43,7 +45,7 @@ struct Message {
     mode: SendMode,
     source: Source,
     /// Present if the data looks compressible.
-    plan: Option<Plan>,
+    pipeline: Option<Box<Pipeline>>,
     /// Whether the data travels with the envelope on the control lane.
     is_inline: bool,
     is_envelope_acknowledged: bool,
@@ -87,6 +89,15 @@ impl Message {
         }
     }
 
+    fn read_range(&self, start: u64, destination: &mut [u8]) {
+        match &self.source {
+            Source::Caller { buffer, .. } => buffer.read_range(start, destination),
+            Source::Copy { offset, bytes } => {
+                destination.copy_from_slice(&bytes.as_ref()[(start - offset) as usize..][..destination.len()]);
+            }
+        }
+    }
+
     fn create_segment(&self, sequence: u64, chunk: Option<Chunk>) -> Segment {
         Segment { sequence, class: self.class.clone(), tag: self.tag, message_length: self.length, chunk }
     }
@@ -113,6 +124,8 @@ pub(super) struct Batch {
     pub pieces: Vec<Piece>,
     pub segments: Vec<Segment>,
     pub payload: PooledBuffer,
+    /// The bytes that compression removed from the payload.
+    pub saved_length: u32,
     payload_length: usize,
 }
 
@@ -164,17 +177,15 @@ impl Outbound {
         request: SendRequest,
         is_inline: bool,
     ) {
-        let history = (&mut shared.sent_history, shared.byte_order);
-        let is_candidate = shared.encoder.is_some() && !is_inline;
-        let plan =
-            is_candidate.then(|| self.history.plan_message(now, history, self.next_sequence, &request)).flatten();
-        let is_retained = plan.as_ref().is_some_and(|plan| plan.is_retained);
+        let is_candidate = shared.encoder.is_enabled && !is_inline;
+        let pipeline =
+            is_candidate.then(|| self.history.add_message(now, shared, self.next_sequence, &request)).flatten();
         let SendRequest { context, tag, layout, mode, buffer, .. } = request;
         let length = buffer.get_length();
         let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
         let message = Message {
-            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous, is_retained },
-            plan,
+            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous },
+            pipeline,
             tag,
             length,
             mode,
@@ -250,7 +261,9 @@ impl Outbound {
         self.envelope_queue.remove(&sequence);
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
         shared.outstanding_send_count -= 1;
-        message.plan.inspect(|plan| self.history.finish_message(&mut shared.sent_history, plan));
+        if let Some(pipeline) = message.pipeline {
+            self.history.finish_message(sequence, *pipeline);
+        }
         release_source(message.source, shared, result);
     }
 
@@ -258,7 +271,6 @@ impl Outbound {
         while let Some(&sequence) = self.messages.keys().next() {
             self.remove_message(shared, sequence, Err(error.clone()));
         }
-        self.history.release_all_entries(&mut shared.sent_history);
     }
 
     pub fn acknowledge_piece(&mut self, shared: &mut Shared, (sequence, range): Piece, is_deferred: bool) {
@@ -269,6 +281,9 @@ impl Outbound {
                 message.is_deferred = !message.is_matched;
                 message.is_inline = false;
                 message.transmitted_end = 0;
+                if let Some(pipeline) = message.pipeline.as_mut().filter(|_| message.is_deferred) {
+                    pipeline.discard_chunks();
+                }
                 message.queue_unacknowledged(&range);
             } else if !range.is_empty() {
                 message.unacknowledged.remove(range.clone());
@@ -306,74 +321,67 @@ impl Outbound {
             pieces.push((sequence, 0..length));
         }
         let mut batch = Batch { payload: PooledBuffer::allocate(payload_length as usize), ..Batch::default() };
-        pieces.into_iter().for_each(|piece| self.append_piece(shared, &mut batch, piece, false));
+        pieces.into_iter().for_each(|piece| self.append_piece(shared, &mut batch, piece, None));
         batch
     }
 
-    /// Removes data from the backlog until it fills most of `capacity`.
-    pub fn take_chunks(&mut self, shared: &mut Shared, capacity: u64, may_compress: bool) -> Batch {
+    /// Removes data from the backlog until it fills most of `capacity`. A first chunk that is already encoded may exceed
+    /// the remainder of a grant, but not a whole one.
+    pub fn take_chunks(&mut self, shared: &mut Shared, capacity: u64, policy: FramePolicy) -> Batch {
+        let max_length = capacity.max(policy.get_block_length());
         let mut batch =
-            Batch { payload: PooledBuffer::allocate(capacity.min(self.backlog) as usize), ..Batch::default() };
-        let (mut room, mut decoded_length) = (capacity, 0);
+            Batch { payload: PooledBuffer::allocate(max_length.min(self.backlog) as usize), ..Batch::default() };
+        let mut room = capacity;
         while room >= MIN_CHUNK_LENGTH.max(capacity / 8)
-            && decoded_length + room <= MAX_DECODED_LENGTH
+            && batch.payload_length as u64 + u64::from(batch.saved_length) + MAX_PAYLOAD_LENGTH as u64
+                <= MAX_DECODED_LENGTH
             && batch.pieces.len() < MAX_SEGMENT_COUNT
             && let Some(&(_, sequence)) = self.bulk_queue.first()
         {
-            let mut range = 0..0;
+            let mut next = None;
             self.update_message(shared, sequence, |message, _| {
-                range = message.unsent.first().expect("a queued message has unsent data").clone();
-                if range.end - range.start > room {
-                    range.end =
-                        message.class.layout.align_down((range.start + room) / CHUNK_ALIGNMENT * CHUNK_ALIGNMENT);
-                }
-                message.unsent.remove(range.clone());
+                next = message.take_chunk(room, batch.pieces.is_empty(), policy);
             });
-            decoded_length += range.end - range.start;
-            self.append_piece(shared, &mut batch, (sequence, range), may_compress);
+            let Some((range, encoded)) = next else { break };
+            self.append_piece(shared, &mut batch, (sequence, range), encoded);
             room = capacity.saturating_sub(batch.payload_length as u64 + batch.pieces.len() as u64 * SEGMENT_OVERHEAD);
         }
         batch.payload.truncate(batch.payload_length);
         batch
     }
 
-    /// Reads and checksums a piece, and compresses it unless it is a resend: a resend depends on nothing.
-    fn append_piece(&mut self, shared: &mut Shared, batch: &mut Batch, (sequence, range): Piece, may_compress: bool) {
+    /// Appends `encoded`, or else reads and checksums the piece.
+    fn append_piece(
+        &mut self,
+        shared: &mut Shared,
+        batch: &mut Batch,
+        (sequence, range): Piece,
+        encoded: Option<EncodedChunk>,
+    ) {
         let message = self.messages.get_mut(&sequence).expect("a piece belongs to an outstanding message");
         batch.pieces.push((sequence, range.clone()));
         if range.is_empty() {
             return batch.segments.push(message.create_segment(sequence, None));
         }
         let length = range.end - range.start;
-        let data = &mut batch.payload.as_mut()[batch.payload_length..][..length as usize];
-        match &message.source {
-            Source::Caller { buffer, .. } => buffer.read_range(range.start, data),
-            Source::Copy { offset, bytes } => {
-                data.copy_from_slice(&bytes.as_ref()[(range.start - offset) as usize..][..data.len()]);
-            }
-        }
-        let format = ChunkFormat { layout: &message.class.layout, offset: range.start, byte_order: shared.byte_order };
-        let crc = compute_canonical_crc(format.layout, format.offset, data, format.byte_order);
-        let resent_length = message.transmitted_end.clamp(range.start, range.end) - range.start;
-        let mut encoding = None;
-        if let (Some(plan), Some(encoder)) = (&message.plan, &mut shared.encoder) {
-            self.history.store_chunk(sequence, range.start, data);
-            let references = self.history.select_references(plan, range.start, data.len());
-            shared.encoded.clear();
-            if may_compress
-                && resent_length == 0
-                && encoder.encode_chunk(format, data, &references, &mut shared.encoded)
-            {
-                data[..shared.encoded.len()].copy_from_slice(&shared.encoded);
-                shared.statistics.saved_bytes += length - shared.encoded.len() as u64;
-                encoding = Some(Encoding { length: shared.encoded.len() as u32, references: plan.references.clone() });
-            }
-        }
-        batch.payload_length += encoding.as_ref().map_or(data.len(), |encoding| encoding.length as usize);
-        batch.segments.push(
-            message.create_segment(sequence, Some(Chunk { offset: range.start, length: length as u32, crc, encoding })),
-        );
+        let payload_length = encoded.as_ref().map_or(length as usize, |chunk| chunk.bytes.len());
+        let data = &mut batch.payload.as_mut()[batch.payload_length..][..payload_length];
+        let chunk = if let Some(EncodedChunk { header, bytes }) = encoded {
+            data.copy_from_slice(&bytes);
+            shared.encoder.recycle_output_buffer(bytes);
+            batch.saved_length += header.length - payload_length as u32;
+            shared.statistics.saved_bytes += length - payload_length as u64;
+            shared.statistics.predicted_bytes += header.reference.map_or(0, |_| length);
+            header
+        } else {
+            message.read_range(range.start, data);
+            let crc = compute_canonical_crc(&message.class.layout, range.start, data, shared.byte_order);
+            Chunk { offset: range.start, length: length as u32, crc, ..Chunk::default() }
+        };
+        batch.payload_length += payload_length;
+        batch.segments.push(message.create_segment(sequence, Some(chunk)));
 
+        let resent_length = message.transmitted_end.clamp(range.start, range.end) - range.start;
         shared.statistics.resent_bytes += resent_length;
         shared.statistics.sent_bytes += length - resent_length;
         message.transmitted_end = message.transmitted_end.max(range.end);

@@ -1,0 +1,287 @@
+//! A sender's blocks for one peer. The sender alone decides when both ends release one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use farlink_codec::Layout;
+use farlink_codec::compression::{ChunkFormat, MAX_REFERENCE_COUNT, estimate_size_fraction};
+
+use super::block::BlockStore;
+use super::job::{EarlierSteps, EncodingJob};
+use super::pipeline::{EncodedChunk, Pipeline, Unconfirmed};
+use crate::Time;
+use crate::rank::api::SendRequest;
+use crate::rank::shared::{SMALL_MESSAGE_LENGTH, Shared};
+use crate::wire::routed::{Chunk, Position, Reference};
+
+const MIN_MESSAGE_LENGTH: u64 = 4 << 10;
+const SAMPLE_LENGTH: u64 = 2 << 10;
+const MAX_SAMPLE_COUNT: u64 = 8;
+const BYTES_PER_SAMPLE: u64 = 64 << 10;
+/// After this many consecutive messages of noise, only one in this many small messages is sampled.
+const NOISE_SAMPLING_INTERVAL: u64 = 16;
+/// Data that its neighboring values do not predict to this fraction of its size is noise.
+const MAX_SPATIAL_FRACTION: f32 = 0.97;
+/// A chunk that reaches this ratio without history, such as a constant region, is not retained.
+const SUFFICIENT_RATIO: usize = 32;
+/// An unused block is released after this many coupling periods, or after `MIN_LIFETIME` if that is longer.
+const LIFETIME_IN_PERIODS: u32 = 8;
+const MIN_LIFETIME: Duration = Duration::from_mins(10);
+/// The coupling period that is assumed until a block has been used.
+const DEFAULT_PERIOD: Duration = Duration::from_mins(1);
+/// Messages that are closer in time than the lower limit are always of one step, and beyond the upper limit never.
+const STEP_DURATION_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
+
+/// A compressible message that is outstanding or has blocks.
+pub(super) struct Entry {
+    pub channel: (u64, u32),
+    pub layout: Layout,
+    pub length: u64,
+    /// The number of earlier compressible messages.
+    pub index: u64,
+    /// The messages before this sequence number belong to earlier steps.
+    pub step_start: u64,
+    post_time: Time,
+    is_outstanding: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// The blocks that the receiver has confirmed.
+    pub(super) store: BlockStore,
+    pub(super) entries: BTreeMap<u64, Entry>,
+    /// The entries, as `(channel, sequence)`.
+    pub(super) channel_index: BTreeSet<((u64, u32), u64)>,
+    /// The sequence number of each entry, by its `index`.
+    pub(super) sequences: BTreeMap<u64, u64>,
+    message_count: u64,
+    /// The expected difference between the `index` of a message and that of its previous step.
+    pub(super) lag: u64,
+    /// The `index` of the last message that followed a pause.
+    first_index_of_step: u64,
+    /// The message that last predicted a chunk.
+    pub(super) last_source: u64,
+    /// The longest time after which a block was used.
+    period: Option<Duration>,
+    step_start: u64,
+    last_post_time: Option<Time>,
+    /// Half of the longest recent interval between two messages, and when that interval ended.
+    step_duration: (Duration, Time),
+    consecutive_noise_count: u64,
+    /// Blocks that the receiver must be told to release.
+    pub releases: Vec<Position>,
+}
+
+impl History {
+    /// Returns `None` if the message is not worth compressing. Pass a pipeline to `finish_message` in the end.
+    pub fn add_message(
+        &mut self,
+        now: Time,
+        shared: &Shared,
+        sequence: u64,
+        request: &SendRequest,
+    ) -> Option<Box<Pipeline>> {
+        let (layout, length) = (request.layout.get_period(), request.buffer.get_length());
+        if length < MIN_MESSAGE_LENGTH {
+            return None;
+        }
+        let noise_count = self.consecutive_noise_count;
+        self.consecutive_noise_count += 1;
+        let is_sampled = length > SMALL_MESSAGE_LENGTH
+            || noise_count < NOISE_SAMPLING_INTERVAL
+            || noise_count.is_multiple_of(NOISE_SAMPLING_INTERVAL);
+        let sample_count = (length / BYTES_PER_SAMPLE).clamp(1, MAX_SAMPLE_COUNT);
+        let estimate_sample = |index: u64| {
+            let offset = layout.align_down((length - SAMPLE_LENGTH) / (2 * sample_count) * (2 * index + 1) / 8 * 8);
+            let mut buffer = [0; 2 * SAMPLE_LENGTH as usize];
+            let sample = &mut buffer[..(layout.align_down(offset + SAMPLE_LENGTH) - offset) as usize];
+            request.buffer.read_range(offset, sample);
+            estimate_size_fraction(ChunkFormat { layout, offset, byte_order: shared.byte_order }, sample, &[])
+        };
+        if !is_sampled
+            || (0..sample_count).map(estimate_sample).sum::<f32>() > MAX_SPATIAL_FRACTION * sample_count as f32
+        {
+            return None;
+        }
+        self.consecutive_noise_count = 0;
+        let index = self.message_count;
+        self.message_count += 1;
+        self.advance_step(now, index);
+        let (channel, layout, step_start) = ((request.context, request.tag), layout.clone(), self.step_start);
+        self.entries.insert(
+            sequence,
+            Entry { channel, layout, length, index, step_start, post_time: now, is_outstanding: true },
+        );
+        self.channel_index.insert((channel, sequence));
+        self.sequences.insert(index, sequence);
+        Some(Box::default())
+    }
+
+    /// Finds the messages of earlier steps. A similar field of the same step, such as the next vertical level, would
+    /// predict a message too, but would consume the blocks that predict its own next step far better.
+    fn advance_step(&mut self, now: Time, index: u64) {
+        let interval = self.last_post_time.replace(now).map_or(Duration::ZERO, |time| now - time);
+        let duration = (interval / 2).clamp(STEP_DURATION_RANGE.0, STEP_DURATION_RANGE.1);
+        if duration >= self.step_duration.0 || now - self.step_duration.1 > 2 * self.step_duration.0 {
+            self.step_duration = (duration, now);
+        }
+        if interval >= self.step_duration.0 {
+            self.lag = index - std::mem::replace(&mut self.first_index_of_step, index);
+        }
+        let entries = self.entries.range(self.step_start..);
+        let earlier = entries.take_while(|(_, entry)| now - entry.post_time >= self.step_duration.0);
+        self.step_start = earlier.last().map_or(self.step_start, |(sequence, _)| sequence + 1);
+    }
+
+    /// Chooses the reference for `values`, the next chunk of a message.
+    pub fn create_job(
+        &mut self,
+        shared: &mut Shared,
+        pipeline: &mut Pipeline,
+        (peer, sequence): (u32, u64),
+        values: Vec<u8>,
+    ) -> EncodingJob {
+        let (entry, offset) = (&self.entries[&sequence], pipeline.encoded_end);
+        let (layout, byte_order) = (entry.layout.clone(), shared.byte_order);
+        let format = ChunkFormat { layout: &layout, offset, byte_order };
+        let spatial_fraction = estimate_size_fraction(format, &values, &[]);
+        let source = self.find_source(entry, &mut pipeline.search, (format, &values, spatial_fraction));
+        let (reference, earlier) = match source {
+            Some(start) => {
+                let earlier = &self.entries[&start.sequence];
+                (self.last_source, self.lag) = (start.sequence, entry.index - earlier.index);
+                self.period = self.period.max(Some(entry.post_time - earlier.post_time));
+                let (reference, earlier) = self.take_steps(pipeline, start, values.len());
+                (Some(reference), earlier)
+            }
+            None => (None, EarlierSteps::Copied(Vec::new())),
+        };
+        EncodingJob {
+            peer,
+            position: Position { sequence, offset },
+            layout,
+            byte_order,
+            values,
+            reference,
+            earlier,
+            is_noise: reference.is_none() && spatial_fraction > MAX_SPATIAL_FRACTION,
+            crc: None,
+            output: shared.encoder.take_output_buffer(),
+        }
+    }
+
+    /// Consumes the block at `start` if it has the chunk's length and no other chunk needs it. Otherwise copies.
+    fn take_steps(&mut self, pipeline: &mut Pipeline, start: Position, length: usize) -> (Reference, EarlierSteps) {
+        let block = self.store.blocks.get(&start);
+        if block.is_some_and(|block| block.get_length() == length as u64 && block.reader_count == 0) {
+            let block = self.store.blocks.remove(&start).expect("the block exists");
+            self.remove_unused_entry(start.sequence);
+            return (Reference::Block(start), EarlierSteps::Consumed(block));
+        }
+        let (mut copied_length, mut step_count, first_index) = (0, MAX_REFERENCE_COUNT, pipeline.pinned.len());
+        for (position, block, part) in self.store.iter_parts(start, length as u64) {
+            copied_length += part.len() as u32;
+            step_count = step_count.min(block.get_steps().len());
+            pipeline.pinned.push(position);
+        }
+        for position in &pipeline.pinned[first_index..] {
+            self.store.blocks.entry(*position).and_modify(|block| block.reader_count += 1);
+        }
+        let steps = self.store.copy_steps(start, copied_length, step_count as u8, length);
+        let reference = Reference::Range { start, length: copied_length, step_count: step_count as u8 };
+        (reference, EarlierSteps::Copied(steps.expect("a source starts in a block")))
+    }
+
+    /// Queues the chunk of a job in `pipeline`, unless its message has ended or its data has been transmitted raw.
+    pub fn finish_job(&mut self, now: Time, shared: &mut Shared, pipeline: Option<&mut Pipeline>, job: EncodingJob) {
+        let EncodingJob { position: Position { offset, .. }, values, reference, output, .. } = job;
+        let source = if let Some(Reference::Block(start)) = reference { Some(start) } else { None };
+        let Some((pipeline, crc)) = pipeline.filter(|pipeline| pipeline.encoded_end == offset).zip(job.crc) else {
+            return self.releases.extend(source);
+        };
+        let earlier = match job.earlier {
+            EarlierSteps::Consumed(block) => block.into_steps(),
+            EarlierSteps::Copied(steps) => steps,
+        };
+        let length = values.len();
+        let is_retained = !job.is_noise && (reference.is_some() || length < SUFFICIENT_RATIO * output.len());
+        let max_step_count = if is_retained { MAX_REFERENCE_COUNT.min(earlier.len() + 1) } else { 0 };
+        if shared.sent_history.get_free_bytes() < (max_step_count * length) as u64 {
+            self.evict_blocks(now, shared, 2 * self.period.unwrap_or(DEFAULT_PERIOD));
+        }
+        let block = shared.sent_history.create_block(values, earlier, max_step_count);
+        let header = Chunk {
+            offset,
+            length: length as u32,
+            crc,
+            encoded_length: (output.len() < length).then_some(output.len() as u32),
+            reference,
+            retained_step_count: block.as_ref().map_or(0, |block| block.get_steps().len() as u8),
+        };
+        pipeline.unconfirmed.insert(offset, Unconfirmed { block, source });
+        pipeline.push_chunk(EncodedChunk { header, bytes: output });
+    }
+
+    /// Handles the receiver's statement that it holds `step_count` steps of the chunk at `position`, at least one.
+    pub fn confirm_block(&mut self, pipeline: &mut Pipeline, position: Position, step_count: u8) {
+        if let Some(Unconfirmed { block: Some(mut block), .. }) = pipeline.unconfirmed.remove(&position.offset) {
+            block.split_off_steps(step_count.into());
+            self.store.blocks.insert(position, block);
+        }
+    }
+
+    /// Releases what the message has replaced, and what the receiver may hold without the sender's knowledge.
+    pub fn finish_message(&mut self, sequence: u64, pipeline: Pipeline) {
+        for (offset, Unconfirmed { block, source }) in pipeline.unconfirmed {
+            self.releases.extend(block.map(|_| Position { sequence, offset }).into_iter().chain(source));
+        }
+        for position in pipeline.pinned {
+            self.store.blocks.entry(position).and_modify(|block| block.reader_count -= 1);
+            self.release_block(position);
+        }
+        let get_shape = |sequence| self.entries.get(&sequence).map(|entry| (entry.channel, entry.length));
+        if let Some(source) = pipeline.search.get_source().filter(|source| get_shape(*source) == get_shape(sequence)) {
+            self.release_message(source);
+        }
+        self.entries.entry(sequence).and_modify(|entry| entry.is_outstanding = false);
+        self.remove_unused_entry(sequence);
+    }
+
+    /// Releases the block unless a chunk needs it, and returns whether it did.
+    fn release_block(&mut self, position: Position) -> bool {
+        let is_released = self.store.blocks.get(&position).is_some_and(|block| block.reader_count == 0);
+        if is_released {
+            self.store.blocks.remove(&position);
+            self.releases.push(position);
+            self.remove_unused_entry(position.sequence);
+        }
+        is_released
+    }
+
+    /// Returns the number of released blocks.
+    fn release_message(&mut self, sequence: u64) -> usize {
+        let positions: Vec<_> = self.store.iter_message_blocks(sequence).map(|(position, _)| *position).collect();
+        positions.into_iter().filter(|position| self.release_block(*position)).count()
+    }
+
+    fn remove_unused_entry(&mut self, sequence: u64) {
+        if let Some(entry) = self.entries.get(&sequence).filter(|entry| !entry.is_outstanding)
+            && self.store.iter_message_blocks(sequence).next().is_none()
+        {
+            self.channel_index.remove(&(entry.channel, sequence));
+            self.sequences.remove(&entry.index);
+            self.entries.remove(&sequence);
+        }
+    }
+
+    pub fn evict_stale_blocks(&mut self, now: Time, shared: &mut Shared) {
+        self.evict_blocks(now, shared, MIN_LIFETIME.max(LIFETIME_IN_PERIODS * self.period.unwrap_or_default()));
+    }
+
+    fn evict_blocks(&mut self, now: Time, shared: &mut Shared, lifetime: Duration) {
+        let stale = self.entries.iter().take_while(|(_, entry)| now - entry.post_time > lifetime);
+        for sequence in stale.map(|(sequence, _)| *sequence).collect::<Vec<_>>() {
+            shared.statistics.evicted_blocks += self.release_message(sequence) as u64;
+        }
+    }
+}

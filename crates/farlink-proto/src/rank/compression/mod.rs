@@ -1,0 +1,23 @@
+//! Compression in the rank engine: which earlier data predicts a chunk, and when the chunk is encoded.
+//!
+//! A compressible message is cut into chunks on a fixed grid. Both ends keep each chunk as a *block*, together with the
+//! previous steps of the same values. A chunk that a block predicts *consumes* that block: it inherits the newer steps,
+//! and the oldest is freed. So in a steady state nothing is copied, allocated or released.
+//!
+//! The sender refers only to blocks that a receipt has confirmed, and encodes each range at most once. A resend is raw
+//! and depends on nothing.
+
+mod block;
+mod history;
+mod job;
+mod pipeline;
+mod received;
+mod schedule;
+mod search;
+
+pub(super) use self::block::BlockPool;
+pub(super) use self::history::History;
+pub use self::job::EncodingJob;
+pub(super) use self::pipeline::{EncodedChunk, Pipeline};
+pub(super) use self::received::{ReceivedHistory, VerifiedChunk};
+pub(super) use self::schedule::{EncoderSchedule, FramePolicy};

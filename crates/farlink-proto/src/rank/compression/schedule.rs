@@ -1,0 +1,154 @@
+//! When a rank encodes: a little ahead of its grants, and only while the relays report that the link is the bottleneck.
+
+use super::job::EncodingJob;
+use crate::rank::RankEngine;
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::hop::Grant;
+use crate::{Lane, Time};
+
+/// A chunk and its references fit the L2 cache, and the allocator serves this length without a system call.
+const MAX_BLOCK_LENGTH: u64 = 120 << 10;
+const MIN_BLOCK_LENGTH: u64 = MAX_BLOCK_LENGTH / 16;
+/// The encoder fills one frame for each grant that the rank holds and this many more, up to the following limit.
+const LOOKAHEAD_FRAME_COUNT: u64 = 1;
+const MAX_READY_FRAME_COUNT: u64 = 16;
+const MAX_OUTPUT_BUFFER_COUNT: usize = 32;
+
+/// How the next bulk frame for a site treats compressible data.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FramePolicy {
+    /// Whether data that is not yet encoded is left for the encoder, if the frame has anything else.
+    pub is_encoding: bool,
+    /// The length of a full grant.
+    pub frame_length: u64,
+}
+
+impl FramePolicy {
+    /// Returns the spacing of the chunk grid. It has few values, so that consecutive steps have the same one.
+    pub fn get_block_length(self) -> u64 {
+        MIN_BLOCK_LENGTH << (self.frame_length.clamp(MIN_BLOCK_LENGTH, MAX_BLOCK_LENGTH) / MIN_BLOCK_LENGTH).ilog2()
+    }
+}
+
+pub(crate) struct EncoderSchedule {
+    /// Whether the job allows compression.
+    pub is_enabled: bool,
+    /// By site.
+    pub policies: Vec<FramePolicy>,
+    /// Whether something has changed since `take_encoding_job` last returned `None`.
+    may_have_job: bool,
+    is_job_running: bool,
+    /// Whether a grant waits for the encoder.
+    is_awaited: bool,
+    output_buffers: Vec<Vec<u8>>,
+}
+
+impl EncoderSchedule {
+    pub fn new(is_enabled: bool, site_count: usize) -> Self {
+        Self {
+            is_enabled,
+            policies: vec![FramePolicy::default(); site_count],
+            may_have_job: false,
+            is_job_running: false,
+            is_awaited: false,
+            output_buffers: Vec::new(),
+        }
+    }
+
+    pub fn handle_grant(&mut self, grant: &Grant) {
+        if let Some(policy) = self.policies.get_mut(grant.site) {
+            let is_encoding = self.is_enabled && !grant.slack.is_zero();
+            *policy = FramePolicy {
+                is_encoding,
+                frame_length: u64::from(grant.full_length).clamp(1, MAX_PAYLOAD_LENGTH as u64),
+            };
+        }
+    }
+
+    /// Makes the engine look for a job for `site`.
+    pub fn request_job(&mut self, site: usize) {
+        self.may_have_job |= self.policies[site].is_encoding;
+    }
+
+    /// Records that a grant for `site` waits for the encoder.
+    pub fn await_job(&mut self, site: usize) {
+        self.is_awaited = true;
+        self.request_job(site);
+    }
+
+    pub(super) fn take_output_buffer(&mut self) -> Vec<u8> {
+        self.output_buffers.pop().unwrap_or_default()
+    }
+
+    pub fn recycle_output_buffer(&mut self, buffer: Vec<u8>) {
+        if self.output_buffers.len() < MAX_OUTPUT_BUFFER_COUNT {
+            self.output_buffers.push(buffer);
+        }
+    }
+}
+
+impl RankEngine {
+    /// Returns whether [`take_encoding_job`](Self::take_encoding_job) may return a job. It takes constant time.
+    pub fn may_have_encoding_job(&self) -> bool {
+        self.shared.encoder.may_have_job && !self.shared.encoder.is_job_running
+    }
+
+    /// Returns the next chunk to compress, unless an earlier job is unfinished.
+    ///
+    /// Delivery never depends on a job: if a grant has waited for its slack, the data goes raw.
+    pub fn take_encoding_job(&mut self) -> Option<EncodingJob> {
+        if !self.may_have_encoding_job() {
+            return None;
+        }
+        let next = self.select_message_to_encode();
+        (self.shared.encoder.may_have_job, self.shared.encoder.is_job_running) = (next.is_some(), next.is_some());
+        let (peer, sequence, policy) = next?;
+        let outbound = &mut self.pairs.get_mut(&peer).expect("a queued pair exists").outbound;
+        Some(outbound.create_encoding_job(&mut self.shared, (peer, sequence), policy.get_block_length()))
+    }
+
+    /// Visits the pairs in the order in which grants serve them.
+    fn select_message_to_encode(&self) -> Option<(u32, u64, FramePolicy)> {
+        let peers = self.bulk_queue.range(self.bulk_cursor + 1..).chain(self.bulk_queue.range(..=self.bulk_cursor));
+        let grant_count: usize = self.links.iter().map(|link| link.bulk.grants.len()).sum();
+        let target_count = (grant_count as u64 + LOOKAHEAD_FRAME_COUNT).min(MAX_READY_FRAME_COUNT);
+        let frame_count = (target_count / self.bulk_queue.len().max(1) as u64).max(1);
+        let mut ready_frame_count = 0.0;
+        for &peer in peers {
+            let policy = self.shared.encoder.policies[self.job.find_site_of_rank(peer)];
+            let Some(pair) = self.pairs.get(&peer).filter(|_| policy.is_encoding) else { continue };
+            match pair.outbound.find_unencoded_message(frame_count * policy.frame_length) {
+                Ok(sequence) => return Some((peer, sequence, policy)),
+                Err(ready_length) => ready_frame_count += ready_length as f32 / policy.frame_length as f32,
+            }
+            // A grant may wait for a pair further on, if those before it have no route through its relay.
+            if ready_frame_count >= target_count as f32 && !self.shared.encoder.is_awaited {
+                break;
+            }
+        }
+        None
+    }
+
+    /// Accepts a job from [`take_encoding_job`](Self::take_encoding_job). If it has not run, it is repeated.
+    pub fn finish_encoding_job(&mut self, now: Time, job: EncodingJob) {
+        let peer = job.peer;
+        self.shared.encoder.is_job_running = false;
+        if let Some(pair) = self.pairs.get_mut(&peer) {
+            pair.outbound.finish_encoding_job(now, &mut self.shared, job);
+            if !pair.outbound.history.releases.is_empty() {
+                self.schedule_pair(peer);
+            }
+        }
+        let policy = self.shared.encoder.policies[self.job.find_site_of_rank(peer)];
+        if self.pairs.get(&peer).is_none_or(|pair| pair.outbound.can_fill_frame(policy.frame_length)) {
+            self.resume_grants();
+        }
+    }
+
+    /// Lets the grants that wait for the encoder try again.
+    pub(crate) fn resume_grants(&mut self) {
+        if std::mem::take(&mut self.shared.encoder.is_awaited) {
+            self.wake_connections(Lane::Bulk);
+        }
+    }
+}

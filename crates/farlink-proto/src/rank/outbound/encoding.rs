@@ -1,0 +1,106 @@
+//! The backlog as the encoder sees it, and the choice between an encoded chunk and raw data.
+
+use std::ops::Range;
+
+use super::{CHUNK_ALIGNMENT, Message, Outbound, Piece};
+use crate::Time;
+use crate::rank::compression::{EncodedChunk, EncodingJob, FramePolicy};
+use crate::rank::shared::Shared;
+use crate::wire::routed::Position;
+
+impl Message {
+    /// Removes the next chunk for a frame with `room` free bytes. Returns `None`, unless the chunk `is_first` in the
+    /// frame, if the next frame can carry the data in less space.
+    pub(super) fn take_chunk(
+        &mut self,
+        room: u64,
+        is_first: bool,
+        policy: FramePolicy,
+    ) -> Option<(Range<u64>, Option<EncodedChunk>)> {
+        let mut range = self.unsent.first().expect("a queued message has unsent data").clone();
+        let (block_length, mut alignment) = (policy.get_block_length(), CHUNK_ALIGNMENT);
+        if let Some(pipeline) = &mut self.pipeline {
+            if let Some(chunk) = pipeline.peek_chunk().filter(|chunk| chunk.header.offset == range.start) {
+                if chunk.bytes.len() as u64 <= if is_first { room.max(block_length) } else { room } {
+                    let range = chunk.header.get_range();
+                    self.unsent.remove(range.clone());
+                    return Some((range, pipeline.pop_chunk()));
+                }
+                if !is_first {
+                    return None;
+                }
+                // The link has slowed down since the chunk was encoded.
+                pipeline.discard_chunks();
+            }
+            if range.start < pipeline.get_raw_end() {
+                range.end = range.end.min(pipeline.get_raw_end());
+            } else if !is_first && policy.is_encoding {
+                return None;
+            } else if pipeline.find_chunk_end(&self.class.layout, block_length) < range.start + room {
+                // Raw data ends on the grid, so that the encoder can continue with a whole block.
+                alignment = block_length;
+            } else if !is_first && range.end - range.start > room {
+                return None;
+            }
+        }
+        if range.end - range.start > room {
+            range.end = self.class.layout.align_down((range.start + room) / alignment * alignment);
+        }
+        self.pipeline.iter_mut().for_each(|pipeline| pipeline.skip_data(range.end));
+        self.unsent.remove(range.clone());
+        Some((range, None))
+    }
+}
+
+impl Outbound {
+    /// Returns the first message in the backlog that needs the encoder, if less than `length` bytes of frames precede
+    /// its unencoded data. Otherwise returns how much of `length` can be transmitted now.
+    pub fn find_unencoded_message(&self, length: u64) -> Result<u64, u64> {
+        let mut ready_length = 0;
+        for (_, sequence) in &self.bulk_queue {
+            let message = &self.messages[sequence];
+            let (backlog, pipeline) = (message.get_backlog(), message.pipeline.as_ref());
+            ready_length += pipeline.map_or(backlog, |pipeline| pipeline.get_ready_length(backlog, message.length));
+            if ready_length >= length {
+                return Err(length);
+            }
+            if pipeline.is_some_and(|pipeline| pipeline.get_encoded_end() < message.length) {
+                return Ok(*sequence);
+            }
+        }
+        Err(ready_length)
+    }
+
+    /// Returns whether waiting for the encoder would add little to a frame of `frame_length` bytes.
+    pub fn can_fill_frame(&self, frame_length: u64) -> bool {
+        self.find_unencoded_message(frame_length * 3 / 4).is_err()
+    }
+
+    /// Copies the next chunk of a message from `find_unencoded_message`.
+    pub fn create_encoding_job(
+        &mut self,
+        shared: &mut Shared,
+        (peer, sequence): (u32, u64),
+        block_length: u64,
+    ) -> EncodingJob {
+        let message = self.messages.get_mut(&sequence).expect("the message is outstanding");
+        let pipeline = message.pipeline.take().expect("the message is compressible");
+        let start = pipeline.get_encoded_end();
+        let end = pipeline.find_chunk_end(&message.class.layout, block_length).min(message.length);
+        let mut values = shared.sent_history.allocate_buffer((end - start) as usize);
+        message.read_range(start, &mut values);
+        self.history.create_job(shared, message.pipeline.insert(pipeline), (peer, sequence), values)
+    }
+
+    pub fn finish_encoding_job(&mut self, now: Time, shared: &mut Shared, job: EncodingJob) {
+        let pipeline = self.messages.get_mut(&job.get_sequence()).and_then(|message| message.pipeline.as_deref_mut());
+        self.history.finish_job(now, shared, pipeline, job);
+    }
+
+    /// Call it before `acknowledge_piece`, which may end the message.
+    pub fn confirm_block(&mut self, (sequence, range): &Piece, step_count: u8) {
+        if let Some(pipeline) = self.messages.get_mut(sequence).and_then(|message| message.pipeline.as_deref_mut()) {
+            self.history.confirm_block(pipeline, Position { sequence: *sequence, offset: range.start }, step_count);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Measures how long ranks may spend on compression without making a transfer later than it would be raw.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// With less, the link is not the bottleneck.
+const MIN_SLACK: Duration = Duration::from_millis(2);
+/// Well within the lifetime of a grant.
+const MAX_SLACK: Duration = Duration::from_millis(40);
+/// A transfer starts without a lead. If the previous one had a lead, it gets this long to build its own.
+const GRACE_PERIOD: Duration = Duration::from_millis(20);
+/// Savings that are older than this do not justify a slow encoder now.
+const MAX_LEAD: Duration = Duration::from_secs(1);
+
+/// Follows a hypothetical link that carries the same frames uncompressed.
+///
+/// A short queue does not show that compression costs time: it is also the result of compression that works. But while
+/// the hypothetical link is behind, the ranks deliver data faster than any raw transfer could.
+#[derive(Default)]
+pub(super) struct SlackMeter {
+    raw_finish_time: Time,
+    /// Whether there was slack within the last `GRACE_PERIOD` of traffic.
+    had_slack: bool,
+    /// When the first frame arrived that left no slack, if no later one has.
+    no_slack_since: Option<Time>,
+}
+
+impl SlackMeter {
+    /// Records a frame of `raw_length` bytes before compression, for a link of `rate` bytes per second.
+    pub fn record_frame(&mut self, now: Time, raw_length: u64, rate: f64) {
+        let duration = Duration::from_secs_f64((raw_length as f64 / rate).min(MAX_LEAD.as_secs_f64()));
+        self.raw_finish_time = (self.raw_finish_time.max(now) + duration).min(now + MAX_LEAD);
+        self.no_slack_since = (self.raw_finish_time - now < 2 * MIN_SLACK).then(|| self.no_slack_since.unwrap_or(now));
+        self.had_slack = self.no_slack_since.is_none_or(|since| self.had_slack && now - since < GRACE_PERIOD);
+    }
+
+    /// Returns half of the time for which either link stays busy. The other half covers the frame's way to the relay.
+    pub fn compute_slack(&self, now: Time, queue_duration: Duration) -> Duration {
+        let slack = queue_duration.max(self.raw_finish_time - now) / 2;
+        if slack >= MIN_SLACK || self.had_slack { slack.clamp(MIN_SLACK, MAX_SLACK) } else { Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the slack after a second in which ranks deliver `raw_rate` bytes per second to a link of 1e9.
+    fn run_transfer(meter: &mut SlackMeter, mut now: Time, raw_rate: u64) -> Duration {
+        for _ in 0..1000 {
+            now = now + Duration::from_millis(1);
+            meter.record_frame(now, raw_rate / 1000, 1e9);
+        }
+        meter.compute_slack(now, Duration::ZERO)
+    }
+
+    #[test]
+    fn empty_queue_has_slack_only_if_ranks_exceed_the_raw_link_rate() {
+        let (mut meter, get_time) = (SlackMeter::default(), |seconds| Time(0) + Duration::from_secs(seconds));
+        assert_eq!(run_transfer(&mut meter, get_time(0), 1_100_000_000), MAX_SLACK);
+        assert_eq!(meter.compute_slack(get_time(20), Duration::ZERO), MIN_SLACK);
+        assert_eq!(run_transfer(&mut meter, get_time(20), 990_000_000), Duration::ZERO);
+        assert_eq!(meter.compute_slack(get_time(40), Duration::ZERO), Duration::ZERO);
+    }
+}
