@@ -19,6 +19,8 @@ OASIS_WEIGHTS = "rmp_lmdz_to_torc_BILINEAR.nc"
 # The tutorial is lengthened by this factor, so that a relay can die in mid-run.
 OASIS_LENGTH_FACTOR = 100
 NO_YIELD = {"OMPI_MCA_mpi_yield_when_idle": "0"}
+# A shell expression that gives the two ranks of a site a processor each.
+RANK_PROCESSOR = f"$(({max(os.sched_getaffinity(0))} - ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} % 2))"
 RELAY_KILL = "[[fault]]\naction = 'kill'\nrelay = 'ocean-1'\nat = '8s'\n"
 
 
@@ -149,11 +151,10 @@ def measure_netpipe(launcher: Launcher, directory: Path) -> str:
         run_tool([f"mpicc.{launcher.implementation}", "-O2", "-shared", "-fPIC", *flags, "-o", name, shim], run)
     executable = {"openmpi": "NPopenmpi", "mpich": "NPmpich2"}[launcher.implementation]
     launcher = replace(launcher, environment=NO_YIELD)
-    processor = f"$(({max(os.sched_getaffinity(0))} - ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} % 2))"
     summary = "one-way time in ns, median (range) of 5 alternating runs"
     for library, (size, repeat_count) in itertools.product(("world", "local"), ((8, 100_000), (1 << 20, 500))):
         netpipe = f"{executable} -p 0 -n {repeat_count} -l {size} -u {size} -o times"
-        program = ["sh", "-c", f'LD_PRELOAD="$PWD/{library}.so $LD_PRELOAD" exec taskset -c {processor} {netpipe}']
+        program = ["sh", "-c", f'LD_PRELOAD="$PWD/{library}.so $LD_PRELOAD" exec taskset -c {RANK_PROCESSOR} {netpipe}']
         times: dict[str, list[float]] = {"native": [], "Farlink": []}
         for name in list(times) * 5:
             if name == "native":
@@ -173,5 +174,6 @@ def measure_overhead(launcher: Launcher, directory: Path) -> str:
     source = Path(__file__).resolve().with_name("overhead.c")
     run_tool([f"mpicc.{launcher.implementation}", "-O2", "-o", "overhead", source], run)
     launcher = replace(launcher, environment=NO_YIELD)
-    outputs = [require_success(launcher.run_across_sites((2, 1), ["./overhead"], run, 600)).output for _ in range(3)]
+    program = ["sh", "-c", f"exec taskset -c {RANK_PROCESSOR} ./overhead"]
+    outputs = [require_success(launcher.run_across_sites((2, 1), program, run, 600)).output for _ in range(3)]
     return "one-way time in ns of 3 runs\n  " + "\n  ".join(sorted(re.findall("median: (.*)", "".join(outputs))))

@@ -187,6 +187,8 @@ def check_mpi4py(launcher: Launcher, directory: Path, python: Path, options: Opt
     names = [name for module in modules for name in (CONNECTION_TESTS if module == "test_dynproc" else [module])]
     runner = str(Path(__file__).resolve().with_name("mpi4py_module.py"))
     cases = [Case(name, 3, [str(python), runner, name], source / "test", environment) for name in names]
+    threads = str(Path(__file__).resolve().with_name("mpi4py_threads.py"))
+    cases.append(Case("threads", 3, [str(python), threads], source, environment))
 
     def list_passes(outcome: Outcome) -> set[str]:
         counts = Counter(re.findall(r"passed: ([\w.]+);", outcome.output))

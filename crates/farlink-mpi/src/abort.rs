@@ -11,6 +11,7 @@ use farlink_proto::{Cause, Verdict};
 
 use crate::abi::{Comm, get_abi};
 use crate::call::Call;
+use crate::communicator::native_creation::wait_for_stranded_creation;
 use crate::error::{Error, Result};
 use crate::native;
 use crate::session::{Session, find_session, get_session};
@@ -101,6 +102,13 @@ pub fn start_watching() {
                     sleep_until(exit_time);
                     exit_process(convert_code(code));
                 }
+                let failure = wait_for_stranded_creation();
+                sleep_until(exit_time);
+                print_line(&format!(
+                    "rank {}: cannot return from the creation of a communicator: {failure}",
+                    get_session().rank
+                ));
+                exit_process(1)
             });
         }
     });

@@ -1,6 +1,7 @@
 //! Groups. A group within this site is native. Any other is a list of world ranks behind a placeholder handle.
 
 use farlink_collective::Group;
+use farlink_proto::RankSet;
 use rustc_hash::FxHashSet;
 
 use crate::abi::{Array, ErrorClass, GroupHandle, Slot, get_abi};
@@ -220,4 +221,10 @@ pub fn select_ranges<const INCLUDE: bool>(
 pub fn free_group(call: &Call, group: Slot<GroupHandle>) -> Result<()> {
     GROUPS.remove(group.read()?);
     call.forward()
+}
+
+pub fn create_rank_set(members: &[u32]) -> RankSet {
+    let mut set = RankSet::default();
+    members.iter().for_each(|member| set.insert(*member));
+    set
 }

@@ -134,7 +134,7 @@ declare_functions! {
     pub fn create_comm = Comm_create_group(comm: Comm, group: GroupHandle, tag: i32) -> (created: Comm);
     pub fn create_intercomm = Intercomm_create(local: Comm, leader: i32, peer: Comm, remote_leader: i32, tag: i32) -> (created: Comm);
     pub fn free_comm = Comm_free(comm: &mut Variable<Comm>);
-    pub fn broadcast = Bcast(buffer: Address, count: i32, datatype: Datatype, root: i32, comm: Comm);
+    pub fn start_broadcast = Ibcast(buffer: Address, count: i32, datatype: Datatype, root: i32, comm: Comm) -> (request: Request);
 
     pub fn get_group_size = Group_size(group: GroupHandle) -> (size: i32);
     pub fn include_ranks = Group_incl(group: GroupHandle, count: i32, ranks: &mut Array<i32>) -> (created: GroupHandle);

@@ -105,5 +105,6 @@ fn mpi_test_programs_pass_with_one_big_endian_site() {
         let (_, log) =
             run_scenario(scenario, &["--launcher", "mpiexec.mpich -n {ranks}", "--", &format!("./{name}-{{site}}")]);
         assert_eq!(log.matches(" passed").count(), 4, "{name}: {log}");
+        assert!(name != "datatypes" || log.matches("refused long doubles").count() == 4, "{log}");
     }
 }

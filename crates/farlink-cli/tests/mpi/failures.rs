@@ -2,10 +2,10 @@
 
 use crate::fixture::{Fixture, Mpi, Outcome, SITES};
 
-const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
+pub const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
 const CUT: &str = "failure_timeout = '3s'\n[[fault]]\naction = 'cut'\nsites = ['ocean', 'atmosphere']\nat = '5s'";
 
-fn create_fixture() -> Fixture {
+pub fn create_fixture() -> Fixture {
     Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "failures.c", &[])
 }
 
@@ -57,14 +57,30 @@ fn unsupported_call_is_named() {
     assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
 }
 
+/// Under `MPI_ERRORS_RETURN` too, because the other end would wait forever.
+#[test]
+fn refused_connection_ends_both_sites() {
+    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["connection"]);
+    assert_ne!(outcome.count_lines("MPI_Comm_connect failed: not supported"), 0, "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
+}
+
 #[test]
 fn exit_without_finalize_ends_the_other_site() {
-    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["exit"]);
+    expect_exit_without_finalize(&create_fixture());
+}
+
+pub fn expect_exit_without_finalize(fixture: &Fixture) {
+    let outcome = fixture.run_program("failure_timeout = '10m'", &["exit"]);
+    assert_eq!(outcome.exit_code, Some(1), "{}", outcome.output);
+    let mut directories =
+        std::fs::read_dir("/proc").unwrap().flat_map(|process| process?.path().join("cwd").read_link());
+    assert!(!directories.any(|directory| directory == fixture.directory.path()), "a process remains");
     // An ocean rank prints the line for its site only if it learns of the other's exit before its own.
     let [ocean_count, atmosphere_count] = SITES.map(|site| outcome.count_lines(&format!("site {site:?}: rank ")));
     assert!(ocean_count <= 1 && atmosphere_count == 1, "{}", outcome.output);
     assert_eq!(outcome.count_lines("ended without finalizing"), ocean_count + atmosphere_count, "{}", outcome.output);
-    assert_eq!(outcome.get_exit_status("ocean"), 3);
+    assert_eq!(outcome.get_exit_status("ocean"), 3, "{}", outcome.output);
     assert_ne!(outcome.get_exit_status("atmosphere"), 0);
 }
 
@@ -99,12 +115,37 @@ fn abort_signal_triggers_a_checkpoint_before_the_abort() {
     assert_eq!(count_checkpoints(&fixture), 4, "{}", outcome.output);
 }
 
-#[test]
-fn survivors_return_from_a_constructor_in_which_a_rank_dies() {
-    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "failures.c", &[]);
+fn create_recovery_fixture() -> Fixture {
+    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "constructors.c", &["-rdynamic"]);
     fixture.launcher_options = "--enable-recovery";
-    for constructor in ["dup", "split", "intercommunicator"] {
-        let outcome = fixture.run_program(LONG_TIMEOUT, &["constructor", constructor]);
+    fixture
+}
+
+#[track_caller]
+fn expect_survivors(constructors: &[&str], time: &str) {
+    let fixture = create_recovery_fixture();
+    for constructor in constructors {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &[constructor, time]);
         assert_eq!(count_checkpoints(&fixture), 3, "{constructor}: {}", outcome.output);
+    }
+}
+
+#[test]
+fn survivors_return_from_a_constructor_that_a_dead_rank_never_entered() {
+    expect_survivors(&["dup", "split", "intercommunicator", "leader"], "before");
+}
+
+#[test]
+fn survivors_return_from_a_constructor_that_a_death_fails_at_only_some() {
+    expect_survivors(&["dup", "split"], "after");
+}
+
+#[test]
+fn death_inside_the_native_creation_ends_only_the_ranks_that_are_in_it() {
+    let fixture = create_recovery_fixture();
+    for constructor in ["dup", "split", "intercommunicator"] {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &[constructor, "native"]);
+        assert_eq!(outcome.count_lines("rank 2: cannot return from the creation"), 1, "{}", outcome.output);
+        assert_eq!(count_checkpoints(&fixture), 2, "{constructor}: {}", outcome.output);
     }
 }

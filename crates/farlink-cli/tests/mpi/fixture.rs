@@ -42,6 +42,7 @@ pub fn run_tool(command: &mut Command) -> String {
 pub struct Fixture {
     pub directory: TempDir,
     pub link_rate: &'static str,
+    pub timeout: &'static str,
     pub launcher_options: &'static str,
     /// Shell commands that each rank runs before the program.
     pub prologue: &'static str,
@@ -50,6 +51,8 @@ pub struct Fixture {
 
 pub struct Outcome {
     pub report: Report,
+    /// The exit status of `farlink run`.
+    pub exit_code: Option<i32>,
     /// The standard output and error of both sites, which end with their exit statuses.
     pub output: String,
 }
@@ -64,7 +67,7 @@ impl Fixture {
             let mut command = Command::new(implementation.get_tool(compiler));
             run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).arg(&source_path).args(flags));
         }
-        Self { directory, link_rate: "1 Gbps", launcher_options: "", prologue: "", implementations }
+        Self { directory, link_rate: "1 Gbps", timeout: "3m", launcher_options: "", prologue: "", implementations }
     }
 
     /// Checks that every rank of a self-checking program passes.
@@ -81,20 +84,33 @@ impl Fixture {
         for (site, implementation) in SITES.iter().zip(self.implementations) {
             scenario += &format!("[[site]]\nname = '{site}'\nranks = 2\n");
             let launcher = format!("{} {} -np 2", implementation.get_launcher(), self.launcher_options);
-            let script = format!("{launcher} \"$@\"\nstatus=$?\necho \"{site} exited with $status\"\nexit $status\n");
+            let script = format!(
+                "{launcher} \"$@\"\nstatus=$?\ntouch {site}.exited\necho \"{site} exited with $status\"\nexit $status\n"
+            );
             fs::write(self.directory.path().join(format!("{site}.sh")), script).unwrap();
         }
         fs::write(self.directory.path().join("scenario.toml"), scenario).unwrap();
         let output = Command::new(env!("CARGO_BIN_EXE_farlink"))
             .current_dir(&self.directory)
-            .args(["run", "scenario.toml", "--json", "--timeout", "3m", "--launcher", "sh {site}.sh", "--", "sh", "-c"])
+            .args([
+                "run",
+                "scenario.toml",
+                "--json",
+                "--timeout",
+                self.timeout,
+                "--launcher",
+                "sh {site}.sh",
+                "--",
+                "sh",
+                "-c",
+            ])
             .args([&format!("{}\nexec \"$0\" \"$@\"", self.prologue), "./{site}"])
             .args(arguments)
             .output()
             .unwrap();
         let text = String::from_utf8_lossy(&output.stderr).into_owned();
         let report = serde_json::from_slice(&output.stdout).unwrap_or_else(|error| panic!("{error}\n{text}"));
-        Outcome { report, output: text }
+        Outcome { report, exit_code: output.status.code(), output: text }
     }
 }
 

@@ -4,8 +4,10 @@
 mod exports;
 mod failures;
 mod fixture;
+mod full_strength;
 mod preload;
 
+use farlink_scenario::Promise;
 use fixture::{Fixture, Mpi};
 
 const SMALL_BUDGETS: &str = "send_buffer = '4 MiB'\nreceive_buffer = '4 MiB'";
@@ -57,15 +59,15 @@ fn operations_advance_while_mpich_blocks() {
     Fixture::new([Mpi::Mpich; 2], "progress.c", &[]).expect_success(SMALL_BUDGETS, &[]);
 }
 
-#[test]
-fn fast_sender_stays_within_the_budgets() {
-    Fixture::new([Mpi::OpenMpi; 2], "flood.c", &[]).expect_success(SMALL_BUDGETS, &[]);
+/// The program checks the ranks' memory, and the report the relays'.
+fn run_flood(message_count: &str, timeout: &'static str) {
+    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "flood.c", &[]);
+    fixture.timeout = timeout;
+    let verdicts = fixture.expect_success(SMALL_BUDGETS, &[message_count]).report.check.verdicts;
+    assert!(verdicts.iter().any(|verdict| verdict.promise == Promise::BoundedMemory && verdict.checked_count > 0));
 }
 
 #[test]
-#[ignore = "moves 39 GB and needs 9 GB of memory"]
-fn messages_cross_the_32_bit_boundaries() {
-    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "large.c", &[]);
-    fixture.link_rate = "10 Gbps";
-    fixture.expect_success("", &[]);
+fn fast_sender_stays_within_the_budgets() {
+    run_flood("150000", "3m");
 }

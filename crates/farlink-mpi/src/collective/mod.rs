@@ -29,11 +29,14 @@ use crate::call::Spanning;
 use crate::communicator::Communicator;
 use crate::datatype::Buffer;
 use crate::error::{Error, Result};
+use crate::group::create_rank_set;
 use crate::request::{self, Completion, Operation, progress};
 use crate::session::get_session;
 
 /// Marks the context of a communicator's non-blocking collectives. No allocated context has this bit.
 const REQUEST_CONTEXT_BIT: u64 = 1 << 61;
+/// Marks the context in which the members of a site confirm an agreement.
+const SITE_CONTEXT_BIT: u64 = 1 << 60;
 
 /// The collective state of one communicator.
 pub struct State {
@@ -44,6 +47,9 @@ pub struct State {
     participant: Participant,
     /// Both groups of an intercommunicator as one, for Farlink's own agreements.
     all_members: Participant,
+    /// The part of `all_members` at this site. A failure elsewhere does not affect its calls.
+    site_members: Participant,
+    site_channel: CollectiveChannel,
     topology: OnceLock<Arc<Topology>>,
 }
 
@@ -55,8 +61,11 @@ impl State {
         remote_group: Option<&Group>,
         all_members: &Group,
     ) -> Self {
-        let rank = get_session().rank;
+        let (session, rank) = (get_session(), get_session().rank);
+        let site_members = all_members.get_site_members(session.site);
         Self {
+            site_members: Participant::new(rank, session.create_group(site_members.to_vec()), None),
+            site_channel: CollectiveChannel::new(context | SITE_CONTEXT_BIT, Arc::new(create_rank_set(site_members))),
             request_channel: CollectiveChannel::new(context | REQUEST_CONTEXT_BIT, member_set.clone()),
             channel: CollectiveChannel::new(context, member_set),
             participant: Participant::new(rank, group.clone(), remote_group.cloned()),
@@ -238,7 +247,25 @@ pub fn broadcast_bytes(communicator: &Communicator, root: usize, bytes: &mut [u8
     Ok(())
 }
 
-/// Waits until every member of both groups has called this function.
+/// Waits until every member of both groups has called this function, and confirms that within the site.
 pub fn wait_for_members(communicator: &Communicator) -> Result<()> {
-    run_internal_call(communicator, Participant::plan_barrier).map(drop)
+    confirm_within_site(communicator, run_internal_call(communicator, Participant::plan_barrier).map(drop))
+}
+
+/// Returns `result` if it is a success at every member of this site, and an error otherwise. A verdict can fail a call
+/// at one member after it has succeeded at another.
+///
+/// `result` must be that of a call that succeeds only if every member has entered it.
+pub fn confirm_within_site<T>(communicator: &Communicator, result: Result<T>) -> Result<T> {
+    let state = &communicator.collectives;
+    let blocks = vec![describe_bytes(1); state.site_channel.get_members().count_ranks()];
+    let schedule = state.site_members.plan_all_gather(Payload::from_bytes(vec![result.is_ok().into()]), blocks);
+    let votes = PendingBytes(SharedCall::start(state.site_channel.start_call(schedule), None));
+    if result.is_err() {
+        // Other members may never vote, so the background thread continues the call.
+        std::mem::forget(votes);
+    } else if votes.wait_for_bytes()?.contains(&0) {
+        return Err(Error::Failed("the call has failed at another member of this site".into()));
+    }
+    result
 }

@@ -1,18 +1,19 @@
 //! Creates communicators from one that spans sites.
 //!
 //! The members first agree across sites, which fails if one of them has died. Only then do the members of each site
-//! create the native communicator, with a call that nothing can interrupt.
+//! create the native communicator, as `native_creation` describes.
 
 use farlink_collective::Group;
 use farlink_proto::Pattern;
 
+use super::native_creation::run_creation;
 use super::{Communicator, combine_groups};
 use crate::abi::{Comm, ErrorClass, GroupHandle, Info, Request, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::collective::{self, PendingBytes};
 use crate::error::{Error, Result};
 use crate::native::{self, Variable};
-use crate::point_to_point::{receive_bytes, send_bytes};
+use crate::point_to_point::{check_tag, receive_bytes, send_bytes};
 use crate::request::{self, Completion, NativeOperation, Operation};
 use crate::session::get_session;
 use crate::{error_handler, group};
@@ -31,7 +32,7 @@ pub fn create_native_comm(members: &[u32], context: u64) -> Result<Comm> {
 
 fn create_native_subset(parent: Comm, members: &[u32], tag: i32) -> Result<Comm> {
     let group = group::create_native_group(members)?;
-    let comm = native::create_comm(parent, group, tag)?;
+    let comm = run_creation(members, || native::create_comm(parent, group, tag))?;
     group::free_native_group(group).map(|()| comm)
 }
 
@@ -42,8 +43,9 @@ pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_grou
         Some(remote_group) if !all_members.spans_sites() => {
             let local = create_native_comm(group.get_members(), context)?;
             let remote_leader = (remote_group.get_members()[0] - session.site_ranks.start) as i32;
-            let created =
-                native::create_intercomm(local, 0, session.private_world, remote_leader, derive_tag(context))?;
+            let created = run_creation(all_members.get_members(), || {
+                native::create_intercomm(local, 0, session.private_world, remote_leader, derive_tag(context))
+            })?;
             native::free_comm(&mut Variable::new(local)).map(|()| created)?
         }
         _ => create_native_comm(all_members.get_site_members(session.site), context)?,
@@ -76,10 +78,14 @@ fn register_duplicate(parent: &Communicator, handle: Comm, context: u64) {
     duplicate.register();
 }
 
+fn forward_creation(call: &Call, parent: &Communicator) -> Result<()> {
+    run_creation(parent.all_members.get_site_members(get_session().site), || call.forward())
+}
+
 /// The native call copies the attributes, the hints and the error handler.
 pub fn duplicate(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()> {
-    let context = read_context(&propose_context(&parent).wait_for_bytes()?);
-    call.forward()?;
+    let context = read_context(&collective::confirm_within_site(&parent, propose_context(&parent).wait_for_bytes())?);
+    forward_creation(call, &parent)?;
     output.read().map(|handle| register_duplicate(&parent, handle, context))
 }
 
@@ -154,7 +160,8 @@ pub(super) struct Choice {
 pub(super) fn gather_choices(parent: &Communicator, color: i32, key: i32) -> Result<Vec<Choice>> {
     let context = get_session().contexts.allocate_context();
     let record = [context.to_le_bytes(), (u64::from(color as u32) << 32 | u64::from(key as u32)).to_le_bytes()];
-    let records = collective::start_allgather_bytes(parent, record.as_flattened()).wait_for_bytes()?;
+    let records = collective::start_allgather_bytes(parent, record.as_flattened()).wait_for_bytes();
+    let records = collective::confirm_within_site(parent, records)?;
     let read_choice = |(record, &member): (&[u8; 16], &u32)| {
         let (context, arguments) = (read_context(record), read_context(&record[8..]));
         Choice { member, color: (arguments >> 32) as i32, key: arguments as i32, context }
@@ -201,7 +208,7 @@ pub fn split_by_type(
         let cause = format!("not supported with split_type {kind} on a communicator that spans sites");
         return Err(Error::new(ErrorClass::Unsupported, cause));
     }
-    call.forward()?;
+    forward_creation(call, &parent)?;
     if parent.remote_group.is_none() {
         return Ok(());
     }
@@ -251,6 +258,7 @@ pub fn create_among_group(
     output: Slot<Comm>,
 ) -> Result<()> {
     let Some(parent) = find_parent(comm, group)? else { return call.forward() };
+    check_tag(tag)?;
     let (session, group) = (get_session(), get_subgroup(&parent, group)?);
     if group.find_index(session.rank).is_none() {
         return output.write(get_abi().comm_null);

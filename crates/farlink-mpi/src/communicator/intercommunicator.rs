@@ -8,7 +8,8 @@ use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::error::{Error, Result};
 use crate::point_to_point::{Data, STANDARD, post_receive, post_send};
-use crate::request::progress::wait_operation;
+use crate::request::progress::{wait_operation, wait_until};
+use crate::request::{NativeOperation, Operation};
 use crate::session::{find_session, get_session};
 use crate::{collective, group, native};
 
@@ -47,14 +48,24 @@ fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32
     Ok(description)
 }
 
-/// Replaces `words` with those of `leader`.
-fn broadcast_words(comm: &AnyCommunicator, leader: i32, words: &mut [u64]) -> Result<()> {
+/// Replaces `words` with those of `leader`. `group` is that of `comm`, and the failure of a member ends the wait.
+fn broadcast_words(comm: &AnyCommunicator, group: &Group, leader: i32, words: &mut [u64]) -> Result<()> {
     let mut bytes: Vec<[u8; 8]> = words.iter().map(|word| word.to_le_bytes()).collect();
     match &comm.spanning {
         Some(communicator) => collective::broadcast_bytes(communicator, leader as usize, bytes.as_flattened_mut())?,
         None => {
             let data = describe_words(&mut bytes);
-            native::broadcast(data.address, data.count as i32, data.datatype, leader, comm.handle)?
+            let request = native::start_broadcast(data.address, data.count as i32, data.datatype, leader, comm.handle)?;
+            let (mut broadcast, members) =
+                (NativeOperation::new(request, None), group::create_rank_set(group.get_members()));
+            let find_failure = || Some(Err(get_session().endpoint.check_group(&members).err()?.into()));
+            if let Err(error) = wait_until(true, || {
+                broadcast.poll_completion().map(|completion| completion.result).or_else(find_failure)
+            }) {
+                // A native collective cannot be cancelled, so its buffer must stay valid.
+                std::mem::forget(bytes);
+                return Err(error);
+            }
         }
     }
     words.iter_mut().zip(bytes).for_each(|(word, bytes)| *word = u64::from_le_bytes(bytes));
@@ -80,7 +91,7 @@ pub fn create_intercommunicator(
     let is_leader = group::get_member(&group, leader)? == session.rank;
     let outcome = if is_leader { exchange_descriptions(&group, peer, remote_leader, tag) } else { Ok(vec![0, 0]) };
     let mut description = outcome.clone().unwrap_or_else(|_| vec![LEADER_FAILED, 0]);
-    broadcast_words(&local, leader, &mut description[..2])?;
+    broadcast_words(&local, &group, leader, &mut description[..2])?;
     match description[0] {
         FORWARD_NATIVELY if local.spanning.is_none() => return call.forward(),
         FORWARD_NATIVELY => {
@@ -92,7 +103,7 @@ pub fn create_intercommunicator(
         }
         _ => description.resize(2 + description[1] as usize, 0),
     }
-    broadcast_words(&local, leader, &mut description[2..])?;
+    broadcast_words(&local, &group, leader, &mut description[2..])?;
     let members: Vec<u32> = description[2..].iter().map(|member| *member as u32).collect();
     if let Some(member) = members.iter().find(|member| group.find_index(**member).is_some()) {
         return Err(Error::new(ErrorClass::Comm, format!("world rank {member} is in both groups")));

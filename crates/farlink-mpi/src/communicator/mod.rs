@@ -3,6 +3,7 @@
 pub mod attribute;
 pub mod constructors;
 pub mod intercommunicator;
+pub mod native_creation;
 mod registry;
 
 use std::sync::Arc;
@@ -71,9 +72,7 @@ impl Communicator {
             let peer_rank = peers.find_index(*member).inspect(|index| native_ranks[*index] = Some(native_rank));
             peer_ranks.push(peer_rank.map_or(get_abi().undefined, |index| index as i32));
         }
-        let mut member_set = RankSet::default();
-        all_members.get_members().iter().for_each(|member| member_set.insert(*member));
-        let member_set = Arc::new(member_set);
+        let member_set = Arc::new(group::create_rank_set(all_members.get_members()));
         Self {
             handle,
             context,

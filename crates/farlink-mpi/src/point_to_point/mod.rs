@@ -62,7 +62,7 @@ enum Route<'a> {
 }
 
 #[inline(always)]
-fn check_tag(tag: i32) -> Result<()> {
+pub fn check_tag(tag: i32) -> Result<()> {
     let bound = get_session().get_agreement().tag_bound;
     if (0..=bound).contains(&tag) {
         Ok(())

@@ -68,6 +68,12 @@ program bindings
   bounds = [int(attribute), -int(attribute)]
   call MPI_Allreduce(MPI_IN_PLACE, bounds, 2, MPI_INTEGER, MPI_MAX, MPI_COMM_WORLD, error)
   call check(flag .and. bounds(1) == -bounds(2) .and. bounds(1) > 200000, 'MPI_TAG_UB')
+  do index = 1, 3
+    value = rank
+    call MPI_Sendrecv_replace(value, 1, MPI_INTEGER, mod(rank + index, 4), bounds(1), mod(rank + 4 - index, 4), bounds(1), &
+                              MPI_COMM_WORLD, MPI_STATUS_IGNORE, error)
+    call check(value == mod(rank + 4 - index, 4), 'the largest tag')
+  end do
 
   call MPI_Finalize(error)
   print '(a, i0, a)', 'rank ', rank, ' passed'

@@ -1,4 +1,5 @@
 /* Shared by the test programs. Each runs on at least 4 ranks, of which the first half is one site. */
+#include <fcntl.h>
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -27,6 +28,13 @@ static inline int finish_test(void) {
     CHECK(MPI_Finalize() == MPI_SUCCESS);
     printf("rank %d passed\n", rank);
     return 0;
+}
+
+/* Creates the file "checkpoint-RANK". A signal handler may call it. */
+static inline void write_checkpoint(void) {
+    char name[] = "checkpoint-0";
+    name[sizeof name - 2] += rank;
+    close(open(name, O_CREAT | O_WRONLY | O_TRUNC, 0600));
 }
 
 static inline int get_error_class(int code) {

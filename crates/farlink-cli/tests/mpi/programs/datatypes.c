@@ -1,4 +1,5 @@
 /* Sends every kind of derived datatype across sites. The native MPI_Pack on MPI_COMM_SELF gives the expected values. */
+#include <float.h>
 #include <stddef.h>
 
 #include "check.h"
@@ -10,20 +11,20 @@ static void fill_values(int *values, int owner) {
     for (int index = 0; index < LENGTH; index++) values[index] = 0x01020304 * (owner + 1) + index;
 }
 
-/* `datatype` selects ints. It is freed while the operations are in progress. */
-static void check_datatype(MPI_Datatype datatype, int count) {
+/* `datatype` selects the same ints as `reference`. It is freed while the operations are in progress. */
+static void compare_datatypes(MPI_Datatype datatype, MPI_Datatype reference, int count) {
     static int values[LENGTH], packed[LENGTH], expected[LENGTH], received[LENGTH], scattered[LENGTH];
     int position = 0, byte_count;
     MPI_Request requests[4];
     MPI_Status statuses[4];
-    MPI_Type_commit(&datatype);
+    MPI_Type_commit(&datatype), MPI_Type_commit(&reference);
     fill_values(values, peer);
-    MPI_Pack(values + ORIGIN, count, datatype, packed, sizeof packed, &position, MPI_COMM_SELF);
+    MPI_Pack(values + ORIGIN, count, reference, packed, sizeof packed, &position, MPI_COMM_SELF);
     byte_count = position, position = 0;
     memset(expected, 0x55, sizeof expected);
     memset(scattered, 0x55, sizeof scattered);
     fill_values(values, peer);
-    if (byte_count > 0) MPI_Unpack(values, byte_count, &position, expected + ORIGIN, count, datatype, MPI_COMM_SELF);
+    if (byte_count > 0) MPI_Unpack(values, byte_count, &position, expected + ORIGIN, count, reference, MPI_COMM_SELF);
     fill_values(values, rank);
     MPI_Irecv(received, LENGTH, MPI_INT, peer, 0, MPI_COMM_WORLD, &requests[0]);
     MPI_Irecv(scattered + ORIGIN, count, datatype, peer, 1, MPI_COMM_WORLD, &requests[1]);
@@ -34,6 +35,28 @@ static void check_datatype(MPI_Datatype datatype, int count) {
     CHECK(get_count(&statuses[0], MPI_INT) == byte_count / 4);
     CHECK(memcmp(received, packed, byte_count) == 0);
     CHECK(memcmp(scattered, expected, sizeof expected) == 0);
+}
+
+static void check_datatype(MPI_Datatype datatype, int count) { compare_datatypes(datatype, datatype, count); }
+
+/* Lists the elements of a distributed array by the standard's definition, because Debian's MPICH 4.0.2 for s390x packs a
+ * Fortran-order block distribution wrongly. Every distribution is cyclic, with some block length. */
+static MPI_Datatype create_distribution(const int *sizes, const int *block_lengths, const int *grid, int owner, int order) {
+    int total = sizes[0] * sizes[1] * sizes[2], indexes[total], count = 0;
+    int coordinates[] = {owner / grid[2] / grid[1], owner / grid[2] % grid[1], owner % grid[2]};
+    MPI_Datatype elements, resized;
+    for (int index = 0; index < total; index++) {
+        int rest = index, is_owned = 1;
+        for (int step = 0; step < 3; step++) {
+            int dimension = order == MPI_ORDER_C ? 2 - step : step;
+            is_owned &= rest % sizes[dimension] / block_lengths[dimension] % grid[dimension] == coordinates[dimension];
+            rest /= sizes[dimension];
+        }
+        if (is_owned) indexes[count++] = index;
+    }
+    MPI_Type_create_indexed_block(count, 1, indexes, MPI_INT, &elements);
+    MPI_Type_create_resized(elements, 0, total * sizeof(int), &resized);
+    return resized;
 }
 
 static void test_constructors(void) {
@@ -57,12 +80,9 @@ static void test_constructors(void) {
         int order = variant % 2 ? MPI_ORDER_C : MPI_ORDER_FORTRAN, sizes[] = {11, 5, 17};
         int distributions[] = {variant < 12 ? MPI_DISTRIBUTE_BLOCK : MPI_DISTRIBUTE_CYCLIC, MPI_DISTRIBUTE_NONE, MPI_DISTRIBUTE_CYCLIC};
         int arguments[] = {MPI_DISTRIBUTE_DFLT_DARG, MPI_DISTRIBUTE_DFLT_DARG, 3};
-#ifdef MIXED_ARCHITECTURES
-        /* Debian's MPICH 4.0.2 for s390x packs a Fortran-order block distribution wrongly, also without Farlink. */
-        if (order == MPI_ORDER_FORTRAN) distributions[0] = MPI_DISTRIBUTE_CYCLIC;
-#endif
-        MPI_Type_create_darray(6, variant / 2 % 6, 3, sizes, distributions, arguments, (int[]){3, 1, 2}, order, MPI_INT, &type);
-        check_datatype(type, 2);
+        int grid[] = {3, 1, 2}, block_lengths[] = {variant < 12 ? 4 : 1, 5, 3}, owner = variant / 2 % 6;
+        MPI_Type_create_darray(6, owner, 3, sizes, distributions, arguments, grid, order, MPI_INT, &type);
+        compare_datatypes(type, create_distribution(sizes, block_lengths, grid, owner, order), 2);
         if (variant < 2) MPI_Type_create_subarray(3, sizes, (int[]){4, 5, 2}, (int[]){6, 0, 9}, order, MPI_INT, &type), check_datatype(type, 2);
     }
 }
@@ -117,6 +137,27 @@ static void test_bottom_and_partial_element(void) {
     MPI_Type_free(&absolute), MPI_Type_free(&pair);
 }
 
+/* Long doubles cross sites exactly if both have the same format. Otherwise each call that has one is refused. */
+static void test_long_double(void) {
+    int digits = LDBL_MANT_DIG;
+    long double value = 1 + (rank + 1) * LDBL_EPSILON, received = 0, maximum = 0;
+    MPI_Datatype record;
+    MPI_Sendrecv_replace(&digits, 1, MPI_INT, peer, 4, peer, 4, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Type_create_struct(2, (int[]){0, 1}, (MPI_Aint[]){0, 0}, (MPI_Datatype[]){MPI_INT, MPI_LONG_DOUBLE}, &record);
+    MPI_Type_commit(&record);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    int codes[3];
+    codes[0] = MPI_Send(&value, 1, MPI_LONG_DOUBLE, peer, 5, MPI_COMM_WORLD);
+    codes[1] = MPI_Recv(&received, 1, record, peer, 5, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    codes[2] = MPI_Allreduce(&value, &maximum, 1, MPI_LONG_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
+    for (int index = 0; index < 3; index++) {
+        if (digits == LDBL_MANT_DIG) CHECK(codes[index] == MPI_SUCCESS);
+        else CHECK(get_error_class(codes[index]) == MPI_ERR_TYPE && has_error_text(codes[index], "MPI_LONG_DOUBLE"));
+    }
+    if (digits == LDBL_MANT_DIG) CHECK(received == 1 + (peer + 1) * LDBL_EPSILON && maximum == 1 + size * LDBL_EPSILON);
+    else CHECK(received == 0 && maximum == 0), printf("rank %d refused long doubles\n", rank);
+}
+
 int main(void) {
     start_test(MPI_THREAD_SINGLE);
     peer = (rank + size / 2) % size;
@@ -127,5 +168,6 @@ int main(void) {
     test_padded_struct((rank + 1) % size, (rank + size - 1) % size);
 #endif
     test_bottom_and_partial_element();
+    test_long_double();
     return finish_test();
 }

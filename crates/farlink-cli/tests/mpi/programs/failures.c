@@ -1,17 +1,14 @@
 /* Fails in the way that the first argument names. */
-#include <fcntl.h>
 #include <signal.h>
 
 #include "check.h"
 
 static MPI_Comm site;
 
-static void write_checkpoint(int signal_number) {
-    char name[] = "checkpoint-0";
-    name[sizeof name - 2] += rank;
+static void handle_signal(int signal_number) {
     /* Longer than any delay of an abort without a grace period. */
-    if (signal_number != 0) sleep(2);
-    close(open(name, O_CREAT | O_WRONLY, 0600));
+    sleep(2);
+    write_checkpoint();
 }
 
 /* Exchanges messages across sites until that fails, and returns the error code. */
@@ -37,24 +34,9 @@ static void survive_cut(void) {
     CHECK(MPI_Send(&value, 1, MPI_INT, rank ^ 1, 1, MPI_COMM_WORLD) == MPI_SUCCESS);
     CHECK(MPI_Wait(&requests[0], MPI_STATUS_IGNORE) == MPI_SUCCESS && total == (rank ^ 1));
     CHECK(MPI_Barrier(MPI_COMM_WORLD) != MPI_SUCCESS);
-    write_checkpoint(0);
+    write_checkpoint();
     CHECK(has_error_text(MPI_Finalize(), "failure_timeout"));
     exit(0);
-}
-
-/* The launcher keeps the survivors running. */
-static void survive_death_in_constructor(const char *constructor) {
-    MPI_Comm created;
-    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-    MPI_Comm_set_errhandler(site, MPI_ERRORS_RETURN);
-    if (rank == size - 1) usleep(300000), raise(SIGKILL);
-    int code = strcmp(constructor, "dup") == 0     ? MPI_Comm_dup(MPI_COMM_WORLD, &created)
-               : strcmp(constructor, "split") == 0 ? MPI_Comm_split(MPI_COMM_WORLD, rank % 2, 0, &created)
-                                                   : MPI_Intercomm_create(site, 0, MPI_COMM_WORLD, rank < size / 2 ? size / 2 : 0, 0, &created);
-    CHECK(code != MPI_SUCCESS);
-    write_checkpoint(0);
-    sleep(1);
-    _exit(0);
 }
 
 int main(int argument_count, char **arguments) {
@@ -62,16 +44,19 @@ int main(int argument_count, char **arguments) {
     start_test(MPI_THREAD_SINGLE);
     if (strcmp(mode, "exit") == 0 && rank < size / 2) _exit(3);
     MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site);
-    if (strcmp(mode, "abort") == 0 && rank == 1) MPI_Abort(site, atoi(arguments[2]));
+    if (strcmp(mode, "abort") == 0 && rank == 1) write_checkpoint(), MPI_Abort(site, atoi(arguments[2]));
     /* The other site is outside MPI, or blocked in the native library. */
     if (strcmp(mode, "abort") == 0 && rank == size - 1) pause();
     if (strcmp(mode, "abort") == 0) MPI_Barrier(site);
     if (strcmp(mode, "native-error") == 0 && rank == 1) MPI_Send(NULL, 0, MPI_INT, size, 0, site);
     if (strcmp(mode, "refusal") == 0) MPI_Win_create(&rank, 1, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &(MPI_Win){0});
+    if (strcmp(mode, "connection") == 0) {
+        MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+        MPI_Comm_connect("port", MPI_INFO_NULL, 0, MPI_COMM_WORLD, &(MPI_Comm){0});
+    }
     if (strcmp(mode, "survive") == 0) survive_cut();
-    if (strcmp(mode, "constructor") == 0) survive_death_in_constructor(arguments[2]);
     if (strcmp(mode, "finalize") == 0 && rank == size - 1) sleep(1), raise(SIGKILL);
     if (strcmp(mode, "finalize") == 0) return MPI_Finalize(), 0;
-    if (strcmp(mode, "signal") == 0) signal(SIGUSR1, write_checkpoint);
+    if (strcmp(mode, "signal") == 0) signal(SIGUSR1, handle_signal);
     return exchange_until_failure();
 }
