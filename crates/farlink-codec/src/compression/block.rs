@@ -136,6 +136,7 @@ pub fn count_residual_bits<const SIZE: usize>(data: &[u8], references: Reference
     History::new(references, 0, words.len()).choose_predictor(words, 1).1
 }
 
+#[inline(always)]
 pub fn encode_blocks<const SIZE: usize>(
     data: &[u8],
     references: References,
@@ -166,6 +167,7 @@ pub fn encode_blocks<const SIZE: usize>(
     }
 }
 
+#[inline(always)]
 pub fn decode_blocks<const SIZE: usize>(
     data: &mut [u8],
     references: References,

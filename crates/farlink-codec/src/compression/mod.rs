@@ -31,6 +31,8 @@
 //! | a multiple of 8 | The bit stream: each residual without its leading one, least significant bit first |
 //! | the rest | A zstd frame of symbols. For each block: the predictor, the shift, and the bit length of each residual |
 
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_avx512.rs")]
+mod avx512;
 mod bit_stream;
 mod block;
 mod estimate;
@@ -39,6 +41,7 @@ use std::borrow::Cow;
 
 use zstd::zstd_safe::{self, CCtx, CParameter, DCtx};
 
+use self::avx512::Avx512;
 use self::bit_stream::{BitReader, BitWriter};
 use crate::{ByteOrder, Layout};
 
@@ -145,14 +148,19 @@ impl Encoder {
         output.extend([word_format.word_size as u8, word_format.prefix_size as u8, 0, 0, 0, 0]);
         output.extend(data[..words.start].iter().chain(&data[words.end..]));
         let stream_start = output.len();
-        let mut writer = BitWriter::new(output);
+        let avx512 = Avx512::detect_support();
+        let mut writer = BitWriter::new(output, avx512);
         self.symbols.clear();
-        let encode_blocks = match word_format.word_size {
-            2 => block::encode_blocks::<2>,
-            4 => block::encode_blocks::<4>,
-            _ => block::encode_blocks::<8>,
-        };
-        encode_blocks(&data[words], references, &mut self.symbols, &mut writer);
+        let (words, symbols) = (&data[words], &mut self.symbols);
+        run_vectorized(
+            avx512,
+            #[inline(always)]
+            || match word_format.word_size {
+                2 => block::encode_blocks::<2>(words, references, symbols, &mut writer),
+                4 => block::encode_blocks::<4>(words, references, symbols, &mut writer),
+                _ => block::encode_blocks::<8>(words, references, symbols, &mut writer),
+            },
+        );
         writer.finish_stream();
         let stream_size = (output.len() - stream_start) as u32;
         output[start + 2..start + HEADER_SIZE].copy_from_slice(&stream_size.to_le_bytes());
@@ -168,6 +176,13 @@ impl Encoder {
             self.context.get_or_insert_with(create_context).compress2(&mut output[frame_start..], &self.symbols);
         output.truncate(result.map_or(start, |frame_size| frame_start + frame_size));
         result.is_ok()
+    }
+}
+
+fn run_vectorized<T>(avx512: Option<Avx512>, body: impl FnOnce() -> T) -> T {
+    match avx512 {
+        Some(avx512) => avx512.run_vectorized(body),
+        None => body(),
     }
 }
 
@@ -201,12 +216,9 @@ impl Decoder {
     ) -> Result<(), DecodeError> {
         let (&[word_size, prefix_size, stream_size @ ..], rest) =
             encoded.split_first_chunk::<HEADER_SIZE>().ok_or(DecodeError)?;
-        let decode_blocks = match word_size {
-            2 => block::decode_blocks::<2>,
-            4 => block::decode_blocks::<4>,
-            8 => block::decode_blocks::<8>,
-            _ => return Err(DecodeError),
-        };
+        if ![2, 4, 8].contains(&word_size) {
+            return Err(DecodeError);
+        }
         let word_format = WordFormat { word_size: word_size.into(), prefix_size: prefix_size.into() };
         let words = word_format.find_words(output.len());
         let (edges, stream) = rest.split_at_checked(output.len() - words.len()).ok_or(DecodeError)?;
@@ -222,8 +234,18 @@ impl Decoder {
         let references = format.convert_references(references);
         let references = references.each_ref().map(|reference| word_format.select_words(reference));
         // The reader loads one word beyond the stream, which is part of the frame.
-        let mut reader = BitReader::new(stream);
-        decode_blocks(&mut output[words], references, &self.symbols[..symbol_count], &mut reader)?;
+        let avx512 = Avx512::detect_support();
+        let mut reader = BitReader::new(stream, avx512);
+        let (words, symbols) = (&mut output[words], &self.symbols[..symbol_count]);
+        run_vectorized(
+            avx512,
+            #[inline(always)]
+            || match word_size {
+                2 => block::decode_blocks::<2>(words, references, symbols, &mut reader),
+                4 => block::decode_blocks::<4>(words, references, symbols, &mut reader),
+                _ => block::decode_blocks::<8>(words, references, symbols, &mut reader),
+            },
+        )?;
         if reader.get_stream_size() != stream_size {
             return Err(DecodeError);
         }
