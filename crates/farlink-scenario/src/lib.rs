@@ -8,6 +8,7 @@ mod checker;
 mod fault;
 mod fault_entry;
 mod history;
+mod pair_link;
 mod parse;
 mod report;
 mod scenario;
@@ -18,6 +19,7 @@ pub use checker::check_history;
 pub use fault::{Fault, LinkEffect, LinkScope, SensorKind, Target};
 pub use fault_entry::{Action, FaultEntry};
 pub use history::{Event, EventKind, FailureCause, FaultRecord, History, Operation, Outcome, ProcessMemory};
+pub use pair_link::{PairExchanges, PairLink};
 pub use report::{
     CheckResult, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseVerdict, RelaySample,
     RelayTimeline, Report, ResendSample, Violation,

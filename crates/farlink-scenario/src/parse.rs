@@ -123,6 +123,10 @@ impl Scenario {
             return Err(KeyError::new("site", message));
         }
         validate_link(&self.link).map_err(|error| error.prepend_key("link"))?;
+        for (index, pair) in self.pair_links.iter().enumerate() {
+            let result = pair.validate_sites(self, index).and_then(|()| validate_link(&pair.apply_to(&self.link)));
+            result.map_err(|error| error.prepend_key(index).prepend_key("pair_link"))?;
+        }
         if let Some(operations) = &self.operations {
             validate_operations(operations).map_err(|error| error.prepend_key("operations"))?;
         } else {

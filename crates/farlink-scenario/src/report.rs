@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checker::{check_history, derive_traffic_hits};
 use crate::history::{FaultRecord, History};
+use crate::pair_link::{PairExchanges, measure_pair_exchanges};
 use crate::scenario::Scenario;
 
 /// The verdicts and measurements of one run.
@@ -25,6 +26,8 @@ pub struct Report {
     pub pending_faults: Vec<String>,
     /// Times and volumes.
     pub measurements: Measurements,
+    /// The exchange times of each direction between two sites, if there are more than two sites.
+    pub pair_exchanges: Vec<PairExchanges>,
     /// A hash of everything that happened, in hexadecimal; only in virtual time.
     pub trace_hash: Option<String>,
 }
@@ -186,6 +189,7 @@ impl Report {
             check: check_history(scenario, history),
             faults: derive_traffic_hits(scenario, history),
             pending_faults: Vec::new(),
+            pair_exchanges: measure_pair_exchanges(scenario, history, &measurements.exchanges),
             measurements,
             trace_hash: None,
         }

@@ -10,6 +10,7 @@ use farlink_config::{Address, BitRate, Job};
 use serde::{Deserialize, Serialize};
 
 use crate::fault_entry::FaultEntry;
+use crate::pair_link::PairLink;
 use crate::workload::{Plan, Workload, WorkloadError};
 
 /// The version of the scenario format that this build reads and writes.
@@ -65,6 +66,9 @@ pub struct Scenario {
     pub sites: Vec<Site>,
     /// The wide-area link between each pair of sites.
     pub link: Link,
+    /// The pairs of sites whose link differs from `link`.
+    #[serde(rename = "pair_link", skip_serializing_if = "Vec::is_empty")]
+    pub pair_links: Vec<PairLink>,
     /// The coupled exchange.
     pub workload: Workload,
     /// Random operations that replace `workload`. Only the simulator runs them.
@@ -189,12 +193,10 @@ impl Scenario {
         self.sites.iter().map(|site| site.ranks).sum()
     }
 
-    /// Returns the shortest possible exchange: its bytes with packet headers at the link rate, plus the one-way delay.
+    /// Returns the shortest possible exchange, which is that of the slowest link.
     pub fn get_link_floor(&self) -> Duration {
-        let packet_count = self.workload.bytes.as_u64().div_ceil(self.link.get_segment_size().into());
-        let bytes = self.workload.bytes.as_u64() as f64 + packet_count as f64 * f64::from(PACKET_OVERHEAD_BYTES);
-        let seconds = 8.0 * bytes / self.link.rate.get_bits_per_second() as f64;
-        Duration::from_secs_f64(seconds.min(u32::MAX.into())) + self.link.round_trip / 2
+        let floors = self.list_links().map(|link| link.compute_floor(self.workload.bytes.as_u64()));
+        floors.max().unwrap_or_default()
     }
 
     /// Creates the messages of `workload`.
@@ -271,6 +273,14 @@ impl Scenario {
 }
 
 impl Link {
+    /// Returns the shortest time for `byte_count` bytes: with packet headers at the link rate, plus the one-way delay.
+    pub fn compute_floor(&self, byte_count: u64) -> Duration {
+        let packet_count = byte_count.div_ceil(self.get_segment_size().into());
+        let bytes = byte_count as f64 + packet_count as f64 * f64::from(PACKET_OVERHEAD_BYTES);
+        let seconds = 8.0 * bytes / self.rate.get_bits_per_second() as f64;
+        Duration::from_secs_f64(seconds.min(u32::MAX.into())) + self.round_trip / 2
+    }
+
     /// Returns the TCP payload of a full packet, in bytes.
     pub fn get_segment_size(&self) -> u32 {
         self.mtu - TCP_IP_HEADER_BYTES
@@ -318,6 +328,7 @@ impl Default for Scenario {
             bulk_transport: farlink_config::BulkTransport::default(),
             sites: vec![Site::new("ocean", 4, 2), Site::new("atmosphere", 4, 2)],
             link: Link::default(),
+            pair_links: Vec::new(),
             workload: Workload::default(),
             operations: None,
             faults: Vec::new(),

@@ -17,7 +17,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub use payload::PayloadGenerator;
-pub(crate) use plan::validate_workload;
+pub(crate) use plan::{FIRST_BULK_TAG, validate_workload};
 pub use plan::{Message, MessageKind, Plan};
 
 /// The size of one payload value. Every message is an array of `f64`.

@@ -22,6 +22,7 @@ mod shrink;
 mod simulation;
 mod socket;
 mod supervisor;
+mod traffic;
 mod transport;
 
 pub use campaign::{Campaign, SeedFailure, run_campaign};

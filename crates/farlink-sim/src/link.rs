@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario};
 use rand::Rng;
+use rustc_hash::FxHashSet;
 
 use crate::{Random, RandomStream, create_random};
 
@@ -35,6 +36,8 @@ struct Path {
 /// The LAN of each site, which has only a delay, and the wide-area links.
 pub struct Links {
     settings: Link,
+    /// Indexed like the first part of `queue_ends`.
+    site_links: Vec<Link>,
     site_count: usize,
     relay_sites: Vec<usize>,
     /// By source relay, then destination relay.
@@ -42,7 +45,7 @@ pub struct Links {
     /// When each queue becomes empty: one for each ordered pair of sites, then two for each gateway.
     queue_ends: Vec<Duration>,
     /// The hosts whose machine is off or paused.
-    silent_hosts: Vec<Host>,
+    silent_hosts: FxHashSet<Host>,
     lan_delay: Duration,
     random: Random,
 }
@@ -53,11 +56,14 @@ impl Links {
         let (site_count, relay_sites) = (scenario.sites.len(), scenario.list_relay_sites());
         let mut links = Self {
             settings: scenario.link.clone(),
+            site_links: (0..site_count * site_count)
+                .map(|index| scenario.find_link(index / site_count, index % site_count))
+                .collect(),
             queue_ends: vec![Duration::ZERO; site_count * site_count + 2 * relay_sites.len()],
             site_count,
             relay_sites,
             paths: Vec::new(),
-            silent_hosts: Vec::new(),
+            silent_hosts: FxHashSet::default(),
             lan_delay: Duration::from_micros(random.random_range(20..200)),
             random,
         };
@@ -84,14 +90,16 @@ impl Links {
     }
 
     fn derive_path(&self, faults: &[&Fault], source: usize, destination: usize) -> Path {
+        let queue_index = self.relay_sites[source] * self.site_count + self.relay_sites[destination];
+        let link = &self.site_links[queue_index];
         let mut path = Path {
             is_cut: false,
-            bits_per_second: self.settings.rate.get_bits_per_second(),
-            queue_index: self.relay_sites[source] * self.site_count + self.relay_sites[destination],
-            delay: self.settings.round_trip / 2,
-            jitter: self.settings.jitter,
-            loss: self.settings.loss,
-            max_packet_size: self.settings.mtu,
+            bits_per_second: link.rate.get_bits_per_second(),
+            queue_index,
+            delay: link.round_trip / 2,
+            jitter: link.jitter,
+            loss: link.loss,
+            max_packet_size: link.mtu,
         };
         let mut competing_rate = 0;
         for fault in faults {

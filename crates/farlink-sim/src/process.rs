@@ -17,6 +17,7 @@ use crate::event_queue::EventQueue;
 use crate::link::Host;
 use crate::socket::SocketId;
 use crate::transport::{Input, Transport};
+use crate::traffic::Traffic;
 use crate::{Random, RandomStream, create_random};
 
 /// The most that a timer fires late. Waiting on sockets has this granularity.
@@ -37,6 +38,7 @@ pub struct Environment {
     pub trace: FxHasher,
     pub corrupted_frame_count: u64,
     frame_count: u64,
+    pub traffic: Traffic,
 }
 
 impl Environment {
@@ -49,6 +51,7 @@ impl Environment {
             trace: FxHasher::default(),
             corrupted_frame_count: 0,
             frame_count: 0,
+            traffic: Traffic::default(),
         }
     }
 }
@@ -241,13 +244,15 @@ impl<E: Engine> Process<E> {
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.peer.is_some()) else {
             return;
         };
-        let Environment { transport, random, .. } = environment;
+        let Environment { transport, random, traffic, .. } = environment;
+        let Some((is_wide_area, lane)) = transport.classify_socket(connection.socket) else { return };
         while connection.may_have_frame && transport.is_writable(connection.socket) {
             while transport.is_writable(connection.socket) {
                 let Some(frame) = self.engine.poll_frame(now, id) else {
                     connection.may_have_frame = false;
                     break;
                 };
+                traffic.add_frame(is_wide_area, lane, &frame);
                 let is_corrupted = frame.is_routed()
                     && self.corruption_probability > 0.0
                     && random.random_bool(self.corruption_probability);

@@ -137,6 +137,12 @@ impl Transport {
         }
     }
 
+    /// Returns whether the socket is on the wide area, and its lane.
+    pub fn classify_socket(&self, id: SocketId) -> Option<(bool, Lane)> {
+        let socket = self.sockets.get(&id)?;
+        Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.lane))
+    }
+
     pub fn is_writable(&self, id: SocketId) -> bool {
         self.sockets[id.0].as_ref().is_some_and(|socket| socket.is_writable())
     }

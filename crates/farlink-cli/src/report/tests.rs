@@ -48,6 +48,7 @@ fn create_report(exchange_count: u32) -> Report {
         check: CheckResult { verdicts: Promise::ALL.map(create_verdict).into(), ..CheckResult::default() },
         faults: Vec::new(),
         pending_faults: Vec::new(),
+        pair_exchanges: Vec::new(),
         measurements,
         trace_hash: None,
     }

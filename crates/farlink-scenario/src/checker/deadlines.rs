@@ -124,9 +124,12 @@ impl Checker<'_> {
         }
     }
 
+    fn get_join_time(&self, rank: u32) -> Duration {
+        self.joins[rank as usize].map_or(Duration::ZERO, Record::get_end)
+    }
+
     fn find_required_failure(&self, rank: u32, peer: u32) -> Option<Range<Duration>> {
-        let join_time = self.joins[rank as usize].map_or(Duration::ZERO, Record::get_end);
-        let failure = self.outages.find_required_failure(rank, join_time, peer)?;
+        let failure = self.outages.find_required_failure(rank, self.get_join_time(rank), peer)?;
         // A rank that stops after its finalize has returned has not failed.
         let has_exited = self.finalizes[peer as usize].is_some_and(|finalize| finalize.get_end() <= failure.start);
         (rank != peer && !has_exited).then_some(failure)
@@ -166,7 +169,7 @@ impl Checker<'_> {
         if !record.has_succeeded() {
             return;
         }
-        for peer in 0..self.scenario.get_world_size() {
+        for peer in self.outages.iter_separable_ranks(record.rank, self.get_join_time(record.rank)) {
             let Some(failure) = self.find_required_failure(record.rank, peer) else { continue };
             let was_finalizing = self.finalizes[peer as usize].is_some_and(|finalize| finalize.begin <= failure.end);
             self.findings.check(Promise::ErrorsNeverHangs, was_finalizing, record.get_end(), || {

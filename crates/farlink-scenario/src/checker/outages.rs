@@ -68,6 +68,7 @@ pub struct Outages {
     /// The distinct values of [`RankFaults`], each with one rank that has it.
     classes: Vec<(RankFaults, u32)>,
     rank_classes: Vec<usize>,
+    class_ranks: Vec<Vec<u32>>,
     pair_cache: RefCell<FxHashMap<(usize, usize), Rc<PairOutages>>>,
 }
 
@@ -78,7 +79,8 @@ impl Outages {
             _ => Duration::ZERO,
         });
         let link = &scenario.link;
-        let round_trip = link.round_trip + 2 * (link.jitter + added_delay.max().unwrap_or_default());
+        let round_trip = scenario.list_links().map(|link| link.round_trip).max().unwrap_or_default()
+            + 2 * (link.jitter + added_delay.max().unwrap_or_default());
         let max_gap = RECONNECTION_TIME + RECONNECTION_ROUND_TRIPS * round_trip + history.time_tolerance;
         let sites = 0..scenario.sites.len();
         let derive_link = |pair| {
@@ -105,8 +107,10 @@ impl Outages {
                 classes.len() - 1
             }));
         }
+        let mut class_ranks = vec![Vec::new(); classes.len()];
+        (0..).zip(&rank_classes).for_each(|(rank, class)| class_ranks[*class].push(rank));
         let failure_timeout = scenario.failure_timeout;
-        Self { failure_timeout, max_gap, links, classes, rank_classes, pair_cache: RefCell::default() }
+        Self { failure_timeout, max_gap, links, classes, rank_classes, class_ranks, pair_cache: RefCell::default() }
     }
 
     pub fn get_rank_faults(&self, rank: u32) -> &RankFaults {
@@ -140,6 +144,13 @@ impl Outages {
             Rc::new(PairOutages { first_justified_error: expiry.unwrap_or(NEVER).min(kill.unwrap_or(NEVER)), possible })
         };
         self.pair_cache.borrow_mut().entry(key).or_insert_with(derive_pair).clone()
+    }
+
+    /// Iterates over the ranks from which a certain outage may separate `rank`.
+    pub fn iter_separable_ranks(&self, rank: u32, join_time: Duration) -> impl Iterator<Item = u32> + '_ {
+        let is_separable =
+            move |class: &usize| self.find_required_failure(rank, join_time, self.classes[*class].1).is_some();
+        (0..self.classes.len()).filter(is_separable).flat_map(|class| self.class_ranks[class].iter().copied())
     }
 
     /// Returns the first certain outage that `rank`, which joined at `join_time`, must report about `peer`: from its
@@ -260,6 +271,7 @@ fn list_starved_times(
     path: [usize; 2],
 ) -> Vec<Range<Duration>> {
     let min_rate = MIN_RATE.max((MIN_BIT_COUNT / (scenario.failure_timeout + ERROR_SLACK).as_secs_f64()) as u64);
+    let link_rate = scenario.find_link(relay_sites[path[0]], relay_sites[path[1]]).rate.get_bits_per_second();
     let mut starved = Vec::new();
     for [source, destination] in [path, [path[1], path[0]]] {
         // Each fault with its rate limit and its competing rate.
@@ -277,7 +289,7 @@ fn list_starved_times(
         times.sort();
         starved.extend(times.windows(2).map(|span| span[0]..span[1]).filter(|span| {
             let active = || limits.iter().filter(|(interval, ..)| interval.contains(&span.start));
-            let rate = active().map(|(_, rates)| rates.0).fold(scenario.link.rate.get_bits_per_second(), u64::min);
+            let rate = active().map(|(_, rates)| rates.0).fold(link_rate, u64::min);
             let available = active().fold(rate, |rate, (_, rates)| rate.saturating_sub(rates.1));
             available.max(rate / COMPETING_SHARE_DIVISOR) < min_rate
         }));

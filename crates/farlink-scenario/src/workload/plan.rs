@@ -12,7 +12,7 @@ use super::{MAX_MESSAGE_COUNT, PayloadGenerator, Shape, VALUE_BYTES, Workload, W
 
 const CONTROL_TAG: u32 = 0;
 const LOCAL_TAG: u32 = 1;
-const FIRST_BULK_TAG: u32 = 2;
+pub(crate) const FIRST_BULK_TAG: u32 = 2;
 const SMALL_FIELD_TAG_COUNT: u32 = 16;
 const SMALL_FIELD_VALUES: Range<u64> = 128..1921;
 const SMALL_FIELD_MEAN_BYTES: u64 = 8192;

@@ -76,6 +76,7 @@ struct Simulation<'a> {
     sample_time: Duration,
     /// Whether every rank has joined, failed to join or been stopped.
     has_joined: bool,
+    search_index: usize,
     /// The payload that had been transmitted at the last sample, and at the start of the last exchange.
     sampled_bytes: u64,
     exchange_start_bytes: u64,
@@ -98,6 +99,7 @@ impl<'a> Simulation<'a> {
             reconcile_time: Some(Duration::ZERO),
             sample_time: Duration::ZERO,
             has_joined: false,
+            search_index: 0,
             sampled_bytes: 0,
             exchange_start_bytes: 0,
         })
@@ -166,28 +168,37 @@ impl<'a> Simulation<'a> {
         }
     }
 
+    /// The search starts at the previous match, so a barrier of all ranks takes linear time in total.
+    fn has_matching_rank(&mut self, predicate: impl Fn(&Slot<Application>) -> bool) -> bool {
+        let mut indexes = (self.search_index..self.ranks.len()).chain(0..self.search_index);
+        indexes.find(|index| predicate(&self.ranks[*index])).inspect(|index| self.search_index = *index).is_some()
+    }
+
     /// Reports the join to the fault schedule, and starts an exchange once the running ranks finished the last one.
     fn coordinate_ranks(&mut self) {
         let now = self.environment.now;
         let next_round = self.recorder.measurements.exchanges.len() as u32;
-        let stages =
-            || self.ranks.iter().filter(|slot| !slot.is_paused).filter_map(|slot| Some(slot.process.as_ref()?.stage));
+        let has_running_rank =
+            |ranks: &[Slot<Application>]| ranks.iter().any(|slot| !slot.is_paused && slot.process.is_some());
         if !self.has_joined {
             let is_waiting = |slot: &Slot<Application>| match &slot.process {
                 Some(application) => matches!(application.stage, Stage::Joining { .. }) && !slot.is_paused,
                 None => slot.needs_start,
             };
-            if self.ranks.iter().any(is_waiting) || stages().next().is_none() {
+            if self.has_matching_rank(is_waiting) || !has_running_rank(&self.ranks) {
                 return;
             }
             self.has_joined = true;
             self.schedule.handle_join(now);
         }
-        let is_ready = stages().all(|stage| !matches!(stage, Stage::Running { round } if round < next_round));
+        let is_behind = |slot: &Slot<Application>| {
+            let stage = slot.process.as_ref().filter(|_| !slot.is_paused).map(|application| application.stage);
+            matches!(stage, Some(Stage::Running { round }) if round < next_round)
+        };
         if self.scenario.operations.is_none()
             && next_round < self.program.round_count
-            && is_ready
-            && stages().next().is_some()
+            && !self.has_matching_rank(is_behind)
+            && has_running_rank(&self.ranks)
         {
             let start = if next_round == 0 { now } else { now + self.scenario.workload.idle };
             self.recorder.start_exchange(start, self.scenario.get_link_floor());
@@ -235,6 +246,7 @@ impl<'a> Simulation<'a> {
         recorder.add_count("network.retransmission_timeouts", environment.transport.timeout_count);
         recorder.add_count("network.half_open_segments", environment.transport.half_open_count);
         recorder.add_count("network.corrupted_frames", environment.corrupted_frame_count);
+        environment.traffic.add_counters(&mut recorder);
         recorder.history.end = environment.now;
         recorder.history.faults = schedule.get_records().to_vec();
         recorder.history.ranks.hash(&mut environment.trace);

@@ -3,27 +3,30 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use farlink_scenario::{Fault, FaultStep, LinkEffect, LinkScope, Phase, Scenario};
+use farlink_scenario::{Fault, FaultStep, Link, LinkEffect, LinkScope, Phase, Scenario};
 
 use super::deployment::Deployment;
 use crate::{CompetingTraffic, Host, LinkSettings, NetworkOptions};
 
 /// Returns the sites, gateways and fault-free link of `scenario`.
 pub fn create_network_options(scenario: &Scenario) -> NetworkOptions {
-    let link = &scenario.link;
     NetworkOptions {
         gateway_counts: scenario.sites.iter().map(|site| site.relays).collect(),
-        mtu: u16::try_from(link.mtu).unwrap_or(u16::MAX),
-        link: LinkSettings {
-            rate: link.rate.get_bits_per_second(),
-            delay: link.round_trip / 2,
-            jitter: link.jitter,
-            queue: link.queue,
-            loss: link.loss,
-            ..LinkSettings::default()
-        },
+        mtu: u16::try_from(scenario.link.mtu).unwrap_or(u16::MAX),
+        link: convert_link(&scenario.link),
         seed: scenario.seed,
         ..NetworkOptions::default()
+    }
+}
+
+fn convert_link(link: &Link) -> LinkSettings {
+    LinkSettings {
+        rate: link.rate.get_bits_per_second(),
+        delay: link.round_trip / 2,
+        jitter: link.jitter,
+        queue: link.queue,
+        loss: link.loss,
+        ..LinkSettings::default()
     }
 }
 
@@ -34,8 +37,11 @@ pub struct Links<'a> {
 }
 
 impl<'a> Links<'a> {
+    /// Gives each pair of sites its own link.
     pub fn new(deployment: &'a Deployment<'a>) -> Self {
-        Self { deployment, competing_traffic: HashMap::new() }
+        let links = Self { deployment, competing_traffic: HashMap::new() };
+        links.update_settings(std::iter::empty());
+        links
     }
 
     /// Applies `step`. `active_faults` are those after it.
@@ -59,7 +65,7 @@ impl<'a> Links<'a> {
     }
 
     fn update_settings<'f>(&self, faults: impl Iterator<Item = &'f Fault> + Clone) {
-        let (network, base) = (&self.deployment.network, create_network_options(self.deployment.scenario).link);
+        let (network, scenario) = (&self.deployment.network, self.deployment.scenario);
         let effects = faults.filter_map(|fault| match *fault {
             Fault::Link { scope, effect } => Some((scope, effect)),
             _ => None,
@@ -69,9 +75,13 @@ impl<'a> Links<'a> {
             network.set_link(
                 from,
                 to,
-                effects.fold(base.clone(), |settings, (_, effect)| add_effect(settings, effect)),
+                effects.fold(convert_link(&scenario.find_link(from, to)), |settings, (_, effect)| {
+                    add_effect(settings, effect)
+                }),
             );
         }
+        let fastest = scenario.list_links().max_by_key(|link| link.rate.get_bits_per_second());
+        let base = convert_link(fastest.as_ref().unwrap_or(&scenario.link));
         let neutral = LinkSettings { delay: Duration::ZERO, jitter: Duration::ZERO, loss: 0.0, ..base };
         for relay in 0..self.deployment.job.relays.len() {
             let effects = effects.clone().filter(|(scope, _)| *scope == LinkScope::Gateway(relay));

@@ -1,0 +1,38 @@
+//! Counts the bytes that the engines write, by network and purpose.
+
+use farlink_proto::{Frame, Lane};
+use farlink_scenario::PACKET_OVERHEAD_BYTES;
+
+use crate::recorder::Recorder;
+
+/// Indexed by whether the connection is on the wide area.
+#[derive(Default)]
+pub struct Traffic([Counts; 2]);
+
+#[derive(Default)]
+struct Counts {
+    /// Heartbeats, statuses and reports, with the verdicts in them. Each counts as a packet of its own.
+    heartbeat_bytes: u64,
+    /// Frames between ranks on the control lane: join, envelopes, receipts and small messages.
+    control_bytes: u64,
+    bulk_bytes: u64,
+}
+
+impl Traffic {
+    pub fn add_frame(&mut self, is_wide_area: bool, lane: Lane, frame: &Frame) {
+        let (counts, length) = (&mut self.0[usize::from(is_wide_area)], frame.get_length() as u64);
+        match (lane, frame.is_routed()) {
+            (Lane::Control, false) => counts.heartbeat_bytes += length + u64::from(PACKET_OVERHEAD_BYTES),
+            (Lane::Control, true) => counts.control_bytes += length,
+            (Lane::Bulk, _) => counts.bulk_bytes += length,
+        }
+    }
+
+    pub fn add_counters(&self, recorder: &mut Recorder) {
+        for (network, counts) in ["lan", "wan"].into_iter().zip(&self.0) {
+            recorder.add_count(&format!("traffic.{network}_heartbeat_bytes"), counts.heartbeat_bytes);
+            recorder.add_count(&format!("traffic.{network}_control_bytes"), counts.control_bytes);
+            recorder.add_count(&format!("traffic.{network}_bulk_bytes"), counts.bulk_bytes);
+        }
+    }
+}
