@@ -31,6 +31,10 @@ pub struct Job {
     pub compression_history: Option<u64>,
     /// The protocol of the bulk connections between relays.
     pub bulk_transport: BulkTransport,
+    /// How ranks connect to their site's relays. See [`Job::get_attachment`].
+    pub attachment: Option<Attachment>,
+    /// The most ranges of one site in a rank set that a relay reports to every rank. Only the simulator changes it.
+    pub max_status_range_count: usize,
     /// The number of a signal that an MPI rank raises before a fatal wide-area error, to trigger a checkpoint.
     pub abort_signal: Option<i32>,
     /// The time between `abort_signal` and the abort.
@@ -55,6 +59,21 @@ pub enum BulkTransport {
     /// QUIC on the UDP port of `wan_address`. Up to 7% faster where 0.1% or more of packets are lost at random; off by
     /// default because it costs up to 70% more relay CPU and needs a firewall rule. See `journal/bulk-transport.md`.
     Udp,
+}
+
+/// How the ranks of a site connect to its relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Attachment {
+    /// Each rank connects to each relay.
+    Direct,
+    /// The ranks of a node share the connections of a forwarder, which runs in one of them.
+    Shared,
+    /// Each rank connects to two relays, and to others while those are impaired. It divides the connections among
+    /// the relays without a forwarder's extra hop. It is never the default, because it needs a relay for every few
+    /// thousand ranks, and a cut makes every rank try every relay. Use it for a large site with few ranks on each
+    /// node and many gateways. See `journal/attachment.md`.
+    Subset,
 }
 
 /// One cluster.
@@ -112,6 +131,15 @@ impl Job {
     /// The most relays in one job.
     pub const MAX_RELAY_COUNT: usize = 64;
 
+    /// The most ranks of a site whose default attachment is [`Attachment::Direct`].
+    pub const MAX_DIRECT_RANK_COUNT: usize = 4096;
+
+    /// Returns how the ranks of `site` connect to its relays.
+    pub fn get_attachment(&self, site: usize) -> Attachment {
+        let is_large = self.sites[site].ranks.len() > Self::MAX_DIRECT_RANK_COUNT;
+        self.attachment.unwrap_or(if is_large { Attachment::Shared } else { Attachment::Direct })
+    }
+
     /// Returns the bytes of earlier messages that one rank of `site` may keep, half for each direction.
     ///
     /// By default the site's ranks share 128 GiB, since a larger job divides the same boundary among more ranks.
@@ -133,6 +161,8 @@ impl Job {
             compression: true,
             compression_history: None,
             bulk_transport: BulkTransport::default(),
+            attachment: None,
+            max_status_range_count: 16,
             abort_signal: None,
             abort_grace_period: Duration::from_mins(1),
             sites: Vec::new(),
@@ -214,10 +244,12 @@ impl Job {
         self.links.iter().find(|link| link.sites == [site, other_site] || link.sites == [other_site, site])?.max_rate
     }
 
-    /// Returns a hash of what all processes must agree on: the name, `failure_timeout`, `bulk_transport`, the sites
+    /// Returns a hash of what all processes must agree on: the name, `failure_timeout`, `bulk_transport`, `attachment`,
+    /// the sites
     /// with their rank counts, and the relay names. Addresses and paths may differ between the copies of the file.
     pub fn compute_digest(&self) -> u64 {
-        let mut text = format!("{}\n{} {:?}", self.name, self.failure_timeout.as_nanos(), self.bulk_transport);
+        let timeout = self.failure_timeout.as_nanos();
+        let mut text = format!("{}\n{timeout} {:?} {:?}", self.name, self.bulk_transport, self.attachment);
         for site in &self.sites {
             text += &format!("\n{} {}", site.name, site.ranks.len());
             text.extend(self.relays[site.relays.clone()].iter().flat_map(|relay| [" ", &relay.name]));

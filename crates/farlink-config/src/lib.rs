@@ -28,7 +28,7 @@ mod values;
 pub use address::Address;
 pub use environment::{RankEnvironment, parse_variable};
 pub use error::{ConfigError, parse_toml, read_text};
-pub use job::{BulkTransport, Job, Link, Relay, Site};
+pub use job::{Attachment, BulkTransport, Job, Link, Relay, Site};
 pub use secret::Secret;
 pub use sensor::{Alarm, AlarmLevel, Sensor, SensorSource, Thresholds};
 pub use values::{BitRate, ValueError, duration, format_duration, format_size, parse_duration, parse_size, size};

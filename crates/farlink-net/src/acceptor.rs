@@ -18,6 +18,7 @@ use crate::shared::{Command, Shared, WAKER_TOKEN};
 use crate::socket::ListenSocket;
 use crate::stream::{FrameStream, Input, Scratch};
 use crate::tcp::TcpTransport;
+use crate::unix::UnixTransport;
 use crate::{ConnectionError, Listener};
 
 /// The most unauthenticated connections of one listener. Further ones wait in the kernel's backlog.
@@ -74,6 +75,7 @@ impl<E: Engine> Acceptor<E> {
             let source: &mut dyn Source = match &mut listener.socket {
                 ListenSocket::Tcp(listener) => listener,
                 ListenSocket::Udp(listener) => &mut listener.socket,
+                ListenSocket::Unix(listener) => listener,
             };
             poll.registry().register(source, Token(ports.len()), Interest::READABLE)?;
             ports.push(Port { listener, accept_time: None, handshakes: BTreeMap::new() });
@@ -118,6 +120,10 @@ impl<E: Engine> Acceptor<E> {
                 ListenSocket::Tcp(listener) => listener.accept().map(|(socket, peer)| {
                     let stream = FrameStream::start_server(socket, credentials);
                     Some((peer, stream.map(|stream| Box::new(TcpTransport::new(stream)) as Box<dyn Transport>)))
+                }),
+                ListenSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
+                    let transport = UnixTransport::new(socket).map(|transport| Box::new(transport) as _);
+                    Some(((std::net::Ipv4Addr::LOCALHOST, 0).into(), transport))
                 }),
                 ListenSocket::Udp(listener) => listener.receive_initial(&mut self.scratch).map(|initial| {
                     let is_new = |peer| port.handshakes.values().all(|handshake| handshake.peer != peer);

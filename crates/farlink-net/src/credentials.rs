@@ -25,6 +25,8 @@ use crate::random::{KernelRandom, X25519Group};
 pub struct Credentials {
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
+    /// A hash of the public key, which tells jobs apart.
+    pub(crate) fingerprint: u64,
 }
 
 impl Credentials {
@@ -38,6 +40,7 @@ impl Credentials {
         });
         let client_key = derive_key(&provider, secret, b"client");
         let server_key = derive_key(&provider, secret, b"server");
+        let fingerprint = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, server_key.cert[0].as_ref());
         let create_verifier = |key: &CertifiedKey| {
             let algorithms = provider.signature_verification_algorithms;
             Arc::new(KeyVerifier { expected_key: key.cert[0].clone(), algorithms })
@@ -61,7 +64,7 @@ impl Credentials {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Self { client: Arc::new(client), server: Arc::new(server) }
+        Self { client: Arc::new(client), server: Arc::new(server), fingerprint }
     }
 }
 

@@ -9,14 +9,15 @@
 //! | accept | 1, with listeners | Inbound connections until they are authenticated |
 //!
 //! System calls, TLS and frame decoding run outside the lock. Dialing, backoff, pacing and every timeout of an
-//! authenticated connection are the engine's decisions. Every connection uses mutual TLS 1.3 with [`Credentials`]
-//! derived from the job secret.
+//! authenticated connection are the engine's decisions. Every connection to a relay uses mutual TLS 1.3 with
+//! [`Credentials`] derived from the job secret.
 
 mod acceptor;
 mod assignment;
 mod connection;
 mod credentials;
 mod driver;
+mod forwarder;
 mod operator;
 mod quic;
 mod random;
@@ -26,6 +27,7 @@ mod socket;
 mod stream;
 mod tcp;
 mod tls;
+mod unix;
 mod worker;
 
 pub use acceptor::{AcceptStatistics, MAX_HANDSHAKE_COUNT};

@@ -35,6 +35,8 @@ pub(crate) struct Target {
 pub(crate) enum Command {
     Resolve(ConnectionId, Target),
     Connect(ConnectionId, Target, SocketAddr),
+    /// With the index of the site.
+    ConnectForwarder(ConnectionId, usize, Lane),
     Adopt(ConnectionId, Box<Connection>),
     Classify(ConnectionId, Lane),
     Wake(ConnectionId),
@@ -90,6 +92,10 @@ impl<E: Engine> State<E> {
                 self.assignment.assign_worker(connection, network, Some(lane));
                 let target = Target { name: get_relay_address(job, relay, network).clone(), network, lane };
                 self.send_command(connection, Command::Resolve(connection, target));
+            }
+            Action::ConnectForwarder { connection, relay, lane } => {
+                self.assignment.assign_worker(connection, Network::Lan, None);
+                self.send_command(connection, Command::ConnectForwarder(connection, job.relays[relay].site, lane));
             }
             Action::Classify { connection, lane } => self.send_command(connection, Command::Classify(connection, lane)),
             Action::Wake(connection) => self.send_command(connection, Command::Wake(connection)),

@@ -28,6 +28,7 @@ pub struct Listener {
 pub(crate) enum ListenSocket {
     Tcp(TcpListener),
     Udp(QuicListener),
+    Unix(mio::net::UnixListener),
 }
 
 impl Listener {
@@ -50,6 +51,7 @@ impl Listener {
         match &self.socket {
             ListenSocket::Tcp(listener) => listener.local_addr(),
             ListenSocket::Udp(listener) => listener.socket.local_addr(),
+            ListenSocket::Unix(_) => Err(io::ErrorKind::Unsupported.into()),
         }
     }
 }

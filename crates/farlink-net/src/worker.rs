@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::assignment::CONTROL_WORKER;
 use crate::connection::{Connection, Transport};
 use crate::driver::spawn_thread;
+use crate::forwarder::ForwarderHost;
 use crate::shared::{Command, Shared, State, TIMER_TOKEN, Target};
 use crate::stream::{FrameStream, Input, Scratch};
 use crate::tcp::TcpTransport;
@@ -54,6 +55,7 @@ pub(crate) struct Worker<E> {
     outgoing_frames: Vec<Frame>,
     stop_deadline: Option<Instant>,
     standby: Option<Standby<E>>,
+    forwarder: ForwarderHost,
     /// The threads of former standby workers.
     threads: Vec<JoinHandle<()>>,
 }
@@ -70,6 +72,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
             outgoing_frames: Vec::new(),
             stop_deadline: None,
             standby: None,
+            forwarder: ForwarderHost::default(),
             threads: Vec::new(),
         }
     }
@@ -103,6 +106,8 @@ impl<E: Engine + Send + 'static> Worker<E> {
             if time_left.is_some_and(|time_left| {
                 time_left.is_zero() || !self.connections.values().any(|connection| connection.has_pending_output())
             }) {
+                self.connections.clear();
+                self.stop_deadline.inspect(|deadline| self.forwarder.stop_forwarder(*deadline));
                 return self.threads.into_iter().for_each(|thread| thread.join().expect("a panic aborts the process"));
             }
             match self.poll.poll(&mut events, if is_idle { time_left } else { Some(Duration::ZERO) }) {
@@ -168,6 +173,17 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     self.close_connection(id, error);
                 }
             },
+            Command::ConnectForwarder(id, site, lane) => {
+                match self.forwarder.dial_forwarder(&self.shared.job, site, &self.shared.credentials) {
+                    Ok(transport) => {
+                        let mut connection = Box::new(Connection::new(Box::new(transport), Network::Lan));
+                        connection.set_lane(lane);
+                        self.access_state(|state, now| state.engine.handle_connected(now, id, None));
+                        self.adopt_connection(id, connection);
+                    }
+                    Err(error) => self.close_connection(id, error),
+                }
+            }
             Command::Adopt(id, connection) => self.adopt_connection(id, connection),
             Command::Classify(id, lane) => self.classify_connection(id, lane),
             Command::Wake(id) => self.update_connection(id, |connection| connection.may_have_frame = true),

@@ -140,7 +140,9 @@ pub(crate) struct Dialer {
     is_awaiting_answer: bool,
     /// Whether attempts continue beside the established connection.
     is_suspected: bool,
-    next_attempt_time: Time,
+    pub next_attempt_time: Time,
+    /// Whether new attempts go to the node's forwarder.
+    pub uses_forwarder: bool,
     pub established: Option<ConnectionId>,
     pub last_error: Option<ConnectError>,
     /// The newest connection that has failed.
@@ -157,6 +159,7 @@ impl Dialer {
             is_awaiting_answer: false,
             is_suspected: false,
             next_attempt_time: Time(0),
+            uses_forwarder: false,
             established: None,
             last_error: None,
             failed_connection: None,
@@ -194,11 +197,10 @@ impl Dialer {
         }
         if self.next_attempt_time <= now {
             let connection = table.add_connection(role);
-            table.push_action(Action::Connect {
-                connection,
-                relay: self.relay,
-                network: self.network,
-                lane: self.lane,
+            let Self { relay, network, lane, .. } = *self;
+            table.push_action(match self.uses_forwarder {
+                true => Action::ConnectForwarder { connection, relay, lane },
+                false => Action::Connect { connection, relay, network, lane },
             });
             self.attempts.push_back((connection, now + HANDSHAKE_TIMEOUT));
             self.next_attempt_time = now + interval;

@@ -51,6 +51,15 @@ pub enum Action {
         /// The traffic class.
         lane: Lane,
     },
+    /// Like `Connect`, to the [`ForwarderEngine`](crate::ForwarderEngine) of this node. If none runs, start one.
+    ConnectForwarder {
+        /// The id of the new connection.
+        connection: ConnectionId,
+        /// Index into `Job::relays`.
+        relay: usize,
+        /// The traffic class.
+        lane: Lane,
+    },
     /// The lane of an accepted connection is now known.
     Classify {
         /// The accepted connection.

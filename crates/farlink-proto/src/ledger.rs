@@ -107,16 +107,22 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    fn implies_verdict(&self, verdict: &Verdict) -> bool {
+    pub(crate) fn implies_verdict(&self, verdict: &Verdict) -> bool {
         self.verdicts.iter().any(|known| known.implies_verdict(verdict))
+    }
+
+    /// Returns the sets of the progress of finalization.
+    pub(crate) fn list_sets(&self) -> [&RankSet; 3] {
+        [&self.closed, &self.settled, &self.confirmed]
+    }
+
+    pub(crate) fn includes_sets(&self, other: &Ledger) -> bool {
+        self.list_sets().into_iter().zip(other.list_sets()).all(|(own, other)| own.contains_all(other))
     }
 
     /// Returns whether `other` has no fact that this ledger lacks.
     pub(crate) fn includes_ledger(&self, other: &Ledger) -> bool {
-        self.closed.contains_all(&other.closed)
-            && self.settled.contains_all(&other.settled)
-            && self.confirmed.contains_all(&other.confirmed)
-            && other.verdicts.iter().all(|verdict| self.implies_verdict(verdict))
+        self.includes_sets(other) && other.verdicts.iter().all(|verdict| self.implies_verdict(verdict))
     }
 
     /// Adds a verdict, and returns whether it is new.

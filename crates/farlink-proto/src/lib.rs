@@ -5,20 +5,25 @@
 //! implement [`Engine`], through which the socket driver and the simulator run them.
 
 mod connection;
+mod contacts;
 mod defect;
 mod engine;
+mod forwarder;
 mod ledger;
 mod matcher;
 mod rank;
 mod rank_set;
 mod relay;
+mod summary;
 mod time;
 mod totals;
 mod wire;
 
+pub use contacts::{ContactTable, Contacts};
 #[cfg(feature = "seeded-defects")]
 pub use defect::{Defect, set_defect};
 pub use engine::{Action, CloseReason, ConnectionId, Engine, Lane, Network};
+pub use forwarder::{Demultiplexer, ForwarderEngine};
 pub use ledger::{Cause, Ledger, Verdict};
 pub use matcher::{Envelope, Matcher, Pattern};
 pub use rank::api::*;

@@ -3,13 +3,12 @@
 use std::fmt;
 use std::ops::Range;
 
-use rangemap::RangeSet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 /// A set of world ranks. Its size in memory and on the wire grows with the number of contiguous ranges.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<(u32, u32)>", into = "Vec<(u32, u32)>")]
-pub struct RankSet(RangeSet<u32>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RankSet(SmallVec<[Range<u32>; 2]>);
 
 impl RankSet {
     /// Adds a rank.
@@ -19,39 +18,68 @@ impl RankSet {
 
     /// Adds a range of ranks.
     pub fn insert_range(&mut self, ranks: Range<u32>) {
-        if !ranks.is_empty() {
-            self.0.insert(ranks);
+        if ranks.is_empty() {
+            return;
+        }
+        let first = self.0.partition_point(|own| own.end < ranks.start);
+        let end = self.0.partition_point(|own| own.start <= ranks.end);
+        if first == end {
+            return self.0.insert(first, ranks);
+        }
+        self.0[first] = ranks.start.min(self.0[first].start)..ranks.end.max(self.0[end - 1].end);
+        if end > first + 1 {
+            self.0.drain(first + 1..end);
         }
     }
 
     /// Adds every rank of `other`.
     pub fn insert_all(&mut self, other: &RankSet) {
-        self.0.extend(other.iter_ranges());
+        // Each insertion moves the later ranges, so many are merged in one pass instead.
+        if other.0.len() <= 16 {
+            other.iter_ranges().for_each(|ranks| self.insert_range(ranks));
+        } else {
+            *self = Self::from_ranges(self.iter_ranges().chain(other.iter_ranges()).collect());
+        }
     }
 
     /// Removes every rank of `other`.
     pub fn remove_all(&mut self, other: &RankSet) {
-        other.iter_ranges().for_each(|ranks| self.0.remove(ranks));
+        for mut ranks in std::mem::take(&mut self.0) {
+            for removed in other.find_overlapping(&ranks) {
+                self.append_range(ranks.start..removed.start);
+                ranks.start = removed.end;
+            }
+            self.append_range(ranks);
+        }
     }
 
     /// Returns the ranks that are also in `other`.
     pub fn intersect_with(&self, other: &RankSet) -> RankSet {
-        RankSet(self.0.intersection(&other.0).collect())
+        let (shorter, longer) = if self.0.len() < other.0.len() { (self, other) } else { (other, self) };
+        let mut common = Self::default();
+        for ranks in &shorter.0 {
+            for part in longer.find_overlapping(ranks) {
+                common.append_range(ranks.start.max(part.start)..ranks.end.min(part.end));
+            }
+        }
+        common
     }
 
     /// Returns whether `rank` is in the set.
     pub fn contains(&self, rank: u32) -> bool {
-        self.0.contains(&rank)
+        self.find_first_from(rank).is_some_and(|own| own.start <= rank)
     }
 
     /// Returns whether every rank of `other` is in the set.
     pub fn contains_all(&self, other: &RankSet) -> bool {
-        other.0.iter().all(|ranks| self.0.get(&ranks.start).is_some_and(|own| own.end >= ranks.end))
+        other.0.iter().all(|ranks| {
+            self.find_first_from(ranks.start).is_some_and(|own| own.start <= ranks.start && own.end >= ranks.end)
+        })
     }
 
     /// Returns whether the two sets have a rank in common.
     pub fn overlaps(&self, other: &RankSet) -> bool {
-        other.0.iter().any(|ranks| self.0.overlaps(ranks))
+        other.0.iter().any(|ranks| self.find_first_from(ranks.start).is_some_and(|own| own.start < ranks.end))
     }
 
     /// Returns whether the set has no rank.
@@ -65,7 +93,7 @@ impl RankSet {
     }
 
     /// Iterates over the contiguous ranges in ascending order.
-    pub fn iter_ranges(&self) -> impl Iterator<Item = Range<u32>> + '_ {
+    pub fn iter_ranges(&self) -> impl ExactSizeIterator<Item = Range<u32>> + '_ {
         self.0.iter().cloned()
     }
 
@@ -73,49 +101,82 @@ impl RankSet {
     pub fn iter_ranks(&self) -> impl Iterator<Item = u32> + '_ {
         self.iter_ranges().flatten()
     }
+
+    /// Returns the ranges that have a rank in common with `ranks`, which is not empty.
+    pub(crate) fn find_overlapping(&self, ranks: &Range<u32>) -> &[Range<u32>] {
+        let later = &self.0[self.0.partition_point(|own| own.end <= ranks.start)..];
+        &later[..later.partition_point(|own| own.start < ranks.end)]
+    }
+
+    /// Returns the first range that has `rank` or a higher one.
+    fn find_first_from(&self, rank: u32) -> Option<&Range<u32>> {
+        self.0.get(self.0.partition_point(|own| own.end <= rank))
+    }
+
+    /// Adds a range that does not start before any range of the set.
+    fn append_range(&mut self, ranks: Range<u32>) {
+        match self.0.last_mut() {
+            _ if ranks.is_empty() => {}
+            Some(last) if ranks.start <= last.end => last.end = last.end.max(ranks.end),
+            _ => self.0.push(ranks),
+        }
+    }
+
+    fn from_ranges(mut ranges: Vec<Range<u32>>) -> Self {
+        ranges.sort_by_key(|ranks| ranks.start);
+        let mut set = Self::default();
+        ranges.into_iter().for_each(|ranks| set.append_range(ranks));
+        set
+    }
 }
 
 impl From<Range<u32>> for RankSet {
     fn from(ranks: Range<u32>) -> Self {
         let mut set = Self::default();
-        set.insert_range(ranks);
+        set.append_range(ranks);
         set
     }
 }
 
 impl From<u32> for RankSet {
     fn from(rank: u32) -> Self {
-        Self::from_iter([rank])
+        Self::from(rank..rank.saturating_add(1))
     }
 }
 
 impl FromIterator<u32> for RankSet {
     fn from_iter<I: IntoIterator<Item = u32>>(ranks: I) -> Self {
-        let mut set = Self::default();
-        let mut run = 0..0;
+        let mut runs: Vec<Range<u32>> = Vec::new();
         for rank in ranks {
-            if rank != run.end {
-                set.insert_range(std::mem::replace(&mut run, rank..rank));
+            match runs.last_mut() {
+                Some(run) if run.end == rank => run.end = rank.saturating_add(1),
+                _ => runs.push(rank..rank.saturating_add(1)),
             }
-            run.end = rank.saturating_add(1);
         }
-        set.insert_range(run);
-        set
+        Self::from_ranges(runs)
     }
 }
 
-/// Decodes `(start, count)` pairs.
-impl From<Vec<(u32, u32)>> for RankSet {
-    fn from(ranges: Vec<(u32, u32)>) -> Self {
-        let mut set = Self::default();
-        ranges.into_iter().for_each(|(start, count)| set.insert_range(start..start.saturating_add(count)));
-        set
+/// Writes `(start, count)` pairs. In a binary format, each start is relative to the end of the previous range.
+impl Serialize for RankSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (is_relative, mut origin) = (!serializer.is_human_readable(), 0);
+        serializer.collect_seq(self.0.iter().map(|ranks| {
+            let start = ranks.start - std::mem::replace(&mut origin, if is_relative { ranks.end } else { 0 });
+            (start, ranks.end - ranks.start)
+        }))
     }
 }
 
-impl From<RankSet> for Vec<(u32, u32)> {
-    fn from(set: RankSet) -> Self {
-        set.iter_ranges().map(|ranks| (ranks.start, ranks.end - ranks.start)).collect()
+impl<'de> Deserialize<'de> for RankSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (is_relative, mut origin) = (!deserializer.is_human_readable(), 0u32);
+        let decode_range = |(start, count): (u32, u32)| {
+            let ranks = origin.saturating_add(start)..origin.saturating_add(start).saturating_add(count);
+            origin = if is_relative { ranks.end } else { 0 };
+            ranks
+        };
+        Ok(Self::from_ranges(Vec::deserialize(deserializer)?.into_iter().map(decode_range).collect()))
     }
 }
 
@@ -148,11 +209,16 @@ mod tests {
 
     use super::*;
 
+    fn draw_sets(rank_count: u32) -> impl Strategy<Value = (BTreeSet<u32>, BTreeSet<u32>)> {
+        let size = rank_count as usize;
+        (btree_set(0..rank_count, 0..size), btree_set(0..rank_count, 0..size / 2))
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
         #[test]
-        fn operations_agree_with_a_reference_set(first in btree_set(0..12u32, 0..12), second in btree_set(0..12u32, 0..5)) {
-            let convert = |set: &BTreeSet<u32>| set.iter().copied().collect::<RankSet>();
+        fn operations_agree_with_a_reference_set((first, second) in prop_oneof![Just(12u32), Just(120)].prop_flat_map(draw_sets)) {
+            let convert = |set: &BTreeSet<u32>| set.iter().rev().copied().collect::<RankSet>();
             let (left, right) = (convert(&first), convert(&second));
             prop_assert!(left.iter_ranks().eq(first.iter().copied()));
             prop_assert_eq!(left.contains_all(&right), first.is_superset(&second));
@@ -161,7 +227,11 @@ mod tests {
             let mut difference = left.clone();
             difference.remove_all(&right);
             prop_assert_eq!(difference, convert(&(&first - &second)));
-            prop_assert_eq!(RankSet::from(Vec::from(left.clone())), left);
+            let mut union = left.clone();
+            union.insert_all(&right);
+            prop_assert_eq!(union, convert(&(&first | &second)));
+            prop_assert!((0..121).all(|rank| left.contains(rank) == first.contains(&rank)));
+            prop_assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&left).unwrap()), Ok(left));
         }
     }
 

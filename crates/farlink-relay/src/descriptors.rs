@@ -1,6 +1,6 @@
 //! The limit on open files.
 
-use farlink_config::{BulkTransport, Job};
+use farlink_config::{Attachment, BulkTransport, Job};
 use rustix::process::{Resource, Rlimit};
 
 /// A control and a bulk connection.
@@ -13,13 +13,19 @@ const FIXED_DESCRIPTOR_COUNT: u64 = 64;
 /// Returns the number of descriptors that `job.relays[relay]` needs, also while both listeners are flooded.
 pub fn count_required_descriptors(job: &Job, relay: usize) -> u64 {
     let site = &job.sites[job.relays[relay].site];
+    // The job file has no node count. This allows for 4,096 forwarders and ranks that bypass theirs.
+    let client_count = match job.get_attachment(job.relays[relay].site) {
+        Attachment::Shared => site.ranks.len().min(Job::MAX_DIRECT_RANK_COUNT),
+        Attachment::Direct => site.ranks.len(),
+        Attachment::Subset => site.ranks.len() + site.relays.len(),
+    };
     let peer_count = (job.relays.len() - site.relays.len()) as u64;
     // A QUIC connection has a socket and a timer, and its handshakes have a listener of their own.
     let (peer_factor, handshake_factor) = match job.bulk_transport {
         BulkTransport::Tcp => (1, 2),
         BulkTransport::Udp => (2, 4),
     };
-    DESCRIPTORS_PER_RANK * site.ranks.len() as u64
+    DESCRIPTORS_PER_RANK * client_count as u64
         + peer_factor * DESCRIPTORS_PER_PEER * peer_count
         + handshake_factor * farlink_net::MAX_HANDSHAKE_COUNT as u64
         + FIXED_DESCRIPTOR_COUNT

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use farlink_config::{Address, BulkTransport, Job, Secret};
 use farlink_net::{Driver, DriverOptions};
-use farlink_proto::{DrainState, Network, RelayEngine};
+use farlink_proto::{Demultiplexer, DrainState, Network, RelayEngine};
 use parking_lot::Mutex;
 
 use crate::corruption::CorruptibleEngine;
@@ -260,7 +260,7 @@ impl Relay {
 
 fn start_driver(index: usize, options: DriverOptions) -> io::Result<Driver<CorruptibleEngine>> {
     let job = options.job.clone();
-    let engine = RelayEngine::new(farlink_net::read_clock(), job.clone(), index, rand::random());
+    let engine = Demultiplexer::new(RelayEngine::new(farlink_net::read_clock(), job.clone(), index, rand::random()));
     let (sender, receiver) = mpsc::sync_channel(EVENT_QUEUE_LENGTH);
     let log_events = move || receiver.iter().for_each(|event| log_event(&job, &event));
     std::thread::Builder::new().name("farlink-log".into()).spawn(log_events)?;

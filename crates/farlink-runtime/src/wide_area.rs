@@ -26,8 +26,7 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// What join agrees on.
 pub(crate) struct Run {
     pub id: u64,
-    /// The contact bytes of each rank of the site.
-    pub contacts: Vec<Vec<u8>>,
+    pub contacts: farlink_proto::Contacts,
 }
 
 type VerdictHandler = Box<dyn FnMut(&Verdict) + Send>;

@@ -61,6 +61,10 @@ pub struct Scenario {
     pub compression_history: Option<ByteSize>,
     /// The job's `bulk_transport`. The simulator ignores it.
     pub bulk_transport: farlink_config::BulkTransport,
+    /// The job's `attachment`.
+    pub attachment: Option<farlink_config::Attachment>,
+    /// Replaces [`Job::max_status_range_count`], so that a small job runs what only a large one would.
+    pub max_status_range_count: Option<usize>,
     /// The sites, in world rank order.
     #[serde(rename = "site")]
     pub sites: Vec<Site>,
@@ -213,6 +217,8 @@ impl Scenario {
         job.compression = self.compression;
         job.compression_history = self.compression_history.map(|size| size.as_u64());
         job.bulk_transport = self.bulk_transport;
+        job.attachment = self.attachment;
+        job.max_status_range_count = self.max_status_range_count.unwrap_or(job.max_status_range_count);
         let mut relay_names = self.list_relay_names().into_iter().enumerate();
         for (index, site) in self.sites.iter().enumerate() {
             job.add_site(&site.name, site.ranks);
@@ -326,6 +332,8 @@ impl Default for Scenario {
             compression: true,
             compression_history: None,
             bulk_transport: farlink_config::BulkTransport::default(),
+            attachment: None,
+            max_status_range_count: None,
             sites: vec![Site::new("ocean", 4, 2), Site::new("atmosphere", 4, 2)],
             link: Link::default(),
             pair_links: Vec::new(),

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use farlink_config::BitRate;
+use farlink_config::{Attachment, BitRate};
 use farlink_scenario::{Action, Endianness, ExpectedOutcome, FaultEntry, Link, OperationMix, Scenario, Site};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -60,12 +60,21 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         link: generator.generate_link(),
         ..Scenario::default()
     };
+    let attachment = generator.choose(&[None, None, Some(Attachment::Shared), Some(Attachment::Subset)]);
+    let site = &mut scenario.sites[0];
+    match attachment {
+        Some(Attachment::Shared) => (site.ranks, site.ranks_per_node) = (site.ranks + 2, generator.choose(&[2, 4])),
+        Some(Attachment::Subset) => (site.ranks, site.relays) = (site.ranks + 2, generator.choose(&[3, 4])),
+        _ => {}
+    }
     let operations = generator.generate_operations(&scenario);
     let span = operations.duration;
     scenario.operations = Some(operations);
     scenario.faults = generator.generate_faults(&scenario, span);
     scenario.compression = generator.draw_bool(0.9);
     scenario.compression_history = generator.choose(&[None, Some(ByteSize::kib(64)), Some(ByteSize::mib(1))]);
+    scenario.attachment = attachment;
+    scenario.max_status_range_count = generator.choose(&[None, None, Some(1)]);
     scenario
 }
 

@@ -18,6 +18,8 @@ pub enum Host {
     Relay(usize),
     /// The `farlink exec` process of a rank, on the same machine.
     Supervisor(u32),
+    /// The forwarder of the node with this index, a part of the process of one of its ranks.
+    Forwarder(usize),
 }
 
 /// The current state of one direction between two relays.
@@ -40,6 +42,8 @@ pub struct Links {
     site_links: Vec<Link>,
     site_count: usize,
     relay_sites: Vec<usize>,
+    /// The node index of each world rank.
+    pub rank_nodes: Vec<usize>,
     /// By source relay, then destination relay.
     paths: Vec<Vec<Path>>,
     /// When each queue becomes empty: one for each ordered pair of sites, then two for each gateway.
@@ -62,6 +66,12 @@ impl Links {
             queue_ends: vec![Duration::ZERO; site_count * site_count + 2 * relay_sites.len()],
             site_count,
             relay_sites,
+            rank_nodes: scenario
+                .list_node_ranks()
+                .into_iter()
+                .enumerate()
+                .flat_map(|(node, ranks)| ranks.map(move |_| node))
+                .collect(),
             paths: Vec::new(),
             silent_hosts: FxHashSet::default(),
             lan_delay: Duration::from_micros(random.random_range(20..200)),
@@ -83,8 +93,9 @@ impl Links {
                 && target.is_machine()
             {
                 self.silent_hosts.extend(target.get_relay().map(Host::Relay));
-                self.silent_hosts
-                    .extend(target.get_ranks().flat_map(|rank| [Host::Rank(rank), Host::Supervisor(rank)]));
+                self.silent_hosts.extend(target.get_ranks().flat_map(|rank| {
+                    [Host::Rank(rank), Host::Supervisor(rank), Host::Forwarder(self.rank_nodes[rank as usize])]
+                }));
             }
         }
     }
@@ -133,7 +144,7 @@ impl Links {
 
     fn find_path(&self, source: Host, destination: Host) -> Option<&Path> {
         let (Host::Relay(source), Host::Relay(destination)) = (source, destination) else { return None };
-        Some(&self.paths[source][destination])
+        (self.relay_sites[source] != self.relay_sites[destination]).then(|| &self.paths[source][destination])
     }
 
     pub fn get_segment_size(&self) -> usize {

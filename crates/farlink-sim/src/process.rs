@@ -7,7 +7,7 @@ use farlink_proto::{
     Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, HEADER_LENGTH, Hop, Network, Time, WireError,
     describe_frame,
 };
-use farlink_scenario::Scenario;
+use farlink_scenario::{LinkScope, Scenario};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::{FxHashMap, FxHasher};
@@ -16,8 +16,8 @@ use tracing::{debug, trace};
 use crate::event_queue::EventQueue;
 use crate::link::Host;
 use crate::socket::SocketId;
-use crate::transport::{Input, Transport};
 use crate::traffic::Traffic;
+use crate::transport::{Input, Transport};
 use crate::{Random, RandomStream, create_random};
 
 /// The most that a timer fires late. Waiting on sockets has this granularity.
@@ -39,6 +39,8 @@ pub struct Environment {
     pub corrupted_frame_count: u64,
     frame_count: u64,
     pub traffic: Traffic,
+    /// The ranks that have just dialed their node's forwarder, and so start it unless it exists.
+    pub forwarder_requests: Vec<u32>,
 }
 
 impl Environment {
@@ -52,6 +54,7 @@ impl Environment {
             corrupted_frame_count: 0,
             frame_count: 0,
             traffic: Traffic::default(),
+            forwarder_requests: Vec::new(),
         }
     }
 }
@@ -154,7 +157,8 @@ impl<E: Engine> Process<E> {
             match (input, id) {
                 (Input::Established(peer), _) => {
                     let segment_size = Some(environment.transport.links.get_segment_size() as u32);
-                    let network = if matches!(peer, Host::Relay(_)) { Network::Wan } else { Network::Lan };
+                    let is_wide_area = environment.transport.links.is_in_scope(LinkScope::All, self.host, peer);
+                    let network = if is_wide_area { Network::Wan } else { Network::Lan };
                     id.inspect(|id| self.engine.handle_connected(now, *id, segment_size));
                     let id = id.unwrap_or_else(|| self.engine.handle_accepted(now, network, segment_size));
                     debug!("{:.4?} {:?} {socket:?} is established with {peer:?}", environment.now, self.host);
@@ -208,6 +212,13 @@ impl<E: Engine> Process<E> {
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }
+                Action::ConnectForwarder { connection, lane, .. } => {
+                    let Host::Rank(rank) = self.host else { unreachable!("only a rank dials a forwarder") };
+                    let forwarder = Host::Forwarder(environment.transport.links.rank_nodes[rank as usize]);
+                    let socket = environment.transport.open_connection(environment.now, self.host, forwarder, lane);
+                    environment.forwarder_requests.push(rank);
+                    self.add_connection(connection, socket, None);
+                }
                 Action::RestartCongestionControl(_) => {}
                 Action::Wake(id) => {
                     self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
@@ -246,13 +257,17 @@ impl<E: Engine> Process<E> {
         };
         let Environment { transport, random, traffic, .. } = environment;
         let Some((is_wide_area, lane)) = transport.classify_socket(connection.socket) else { return };
+        let is_within_node =
+            ![Some(self.host), connection.peer].iter().any(|host| matches!(host, Some(Host::Relay(_))));
         while connection.may_have_frame && transport.is_writable(connection.socket) {
             while transport.is_writable(connection.socket) {
                 let Some(frame) = self.engine.poll_frame(now, id) else {
                     connection.may_have_frame = false;
                     break;
                 };
-                traffic.add_frame(is_wide_area, lane, &frame);
+                if !is_within_node {
+                    traffic.add_frame(is_wide_area, lane, &frame);
+                }
                 let is_corrupted = frame.is_routed()
                     && self.corruption_probability > 0.0
                     && random.random_bool(self.corruption_probability);
@@ -277,7 +292,7 @@ impl<E: Engine> Process<E> {
 fn describe_input(frame: &Frame, source: Host, destination: Host) -> String {
     let hop = match (source, destination) {
         (Host::Relay(_), Host::Relay(_)) => Hop::RelayToRelay,
-        (Host::Relay(_), _) => Hop::RelayToRank,
+        (Host::Relay(_), _) | (Host::Forwarder(_), Host::Rank(_)) => Hop::RelayToRank,
         _ => Hop::RankToRelay,
     };
     format!("{} bytes from {source:?}: {}", frame.get_length(), describe_frame(frame, hop))

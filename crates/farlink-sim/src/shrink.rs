@@ -49,6 +49,8 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
     add_reduction(&|candidate| (candidate.link.loss, candidate.link.jitter) = (0.0, Duration::ZERO));
     add_reduction(&|candidate| (candidate.compression, candidate.compression_history) = (false, None));
     add_reduction(&|candidate| candidate.link.max_rate = None);
+    add_reduction(&|candidate| candidate.attachment = None);
+    add_reduction(&|candidate| candidate.max_status_range_count = None);
     add_reduction(&|candidate| candidate.relay_memory = defaults.relay_memory);
     add_reduction(&|candidate| candidate.send_buffer = defaults.send_buffer);
     add_reduction(&|candidate| candidate.receive_buffer = defaults.receive_buffer);

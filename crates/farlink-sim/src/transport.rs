@@ -139,7 +139,7 @@ impl Transport {
 
     /// Returns whether the socket is on the wide area, and its lane.
     pub fn classify_socket(&self, id: SocketId) -> Option<(bool, Lane)> {
-        let socket = self.sockets.get(&id)?;
+        let socket = self.sockets[id.0].as_ref()?;
         Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.lane))
     }
 

@@ -38,6 +38,7 @@ struct JobTable {
     compression: Option<bool>,
     compression_history: Option<Spanned<Size>>,
     bulk_transport: Option<BulkTransport>,
+    attachment: Option<crate::Attachment>,
     abort_signal: Option<Spanned<String>>,
     abort_grace_period: Option<Spanned<Timeout>>,
     site: Vec<SiteTable>,
@@ -113,6 +114,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         job.compression_history = Some(size);
     }
     job.bulk_transport = table.bulk_transport.unwrap_or(job.bulk_transport);
+    job.attachment = table.attachment;
     job.abort_signal = table.abort_signal.as_ref().map(|name| validator.find_signal(name)).transpose()?;
     if let (None, Some(period)) = (job.abort_signal, &table.abort_grace_period) {
         return validator.reject(period, "abort_grace_period has no effect without abort_signal");
@@ -269,6 +271,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         compression: Some(job.compression),
         compression_history: job.compression_history.map(|size| add_span(Size(size))),
         bulk_transport: Some(job.bulk_transport),
+        attachment: job.attachment,
         abort_signal: abort_signal.map(|(name, _)| add_span((*name).to_owned())),
         abort_grace_period: abort_signal.map(|_| add_span(Timeout(job.abort_grace_period))),
         site: sites.collect(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use farlink_codec::{ByteOrder, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, Envelope, Pattern, RankSet, Verdict};
+use crate::{Cause, Contacts, Envelope, Pattern, RankSet, Verdict};
 
 /// The most sends that one rank may have outstanding across sites.
 pub const OUTSTANDING_SEND_LIMIT: usize = 1 << 22;
@@ -199,8 +199,8 @@ pub struct FinalizeReport {
 pub enum RankEvent {
     /// Join still waits, for the reason in `obstacle`. Emitted after 5 s, and then whenever the reason changes.
     JoinWaiting { obstacle: String },
-    /// Join completed. `contacts` has the contact bytes of each rank of this site, in rank order.
-    Joined { run_id: u64, contacts: Vec<Vec<u8>> },
+    /// Join completed. `contacts` describes ranks of this site.
+    Joined { run_id: u64, contacts: Contacts },
     /// Join failed. The engine does nothing further.
     JoinFailed(JoinError),
     /// A send completed. The engine no longer accesses `buffer`.
@@ -226,7 +226,7 @@ pub struct RankOptions {
     pub supervisor: Option<u64>,
     /// The byte order of the buffers: `ByteOrder::NATIVE`, except in simulation.
     pub byte_order: ByteOrder,
-    /// Opaque addresses of the local path, which join passes to every rank of the site.
+    /// The addresses of the local path, which join passes to other ranks of the site. See [`crate::ContactTable`].
     pub contact: Vec<u8>,
 }
 
@@ -262,6 +262,8 @@ pub struct RankStatistics {
     pub credit_waits: u64,
     /// Established relay connections that were lost or replaced.
     pub lost_connections: u64,
+    /// Times that the node's forwarder did not answer, so that the rank connected to a relay itself.
+    pub bypassed_forwarders: u64,
     /// Gauge: bytes of the send budget in use.
     pub buffered_send_bytes: u64,
     /// Gauge: bytes of the receive budget in use.

@@ -10,7 +10,7 @@ use farlink_config::Job;
 use sha2::{Digest, Sha256};
 
 use crate::wire::routed::JoinMessage;
-use crate::{RankOptions, RankSet, Time};
+use crate::{ContactTable, Contacts, RankOptions, RankSet, Time};
 
 /// A request or a proposal that has not been repeated for this long is void.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(3);
@@ -20,6 +20,8 @@ struct Member {
     incarnation: u64,
     contact: Vec<u8>,
     request_time: Time,
+    /// The index of the relay that carried the request.
+    link: usize,
 }
 
 struct Proposal {
@@ -29,12 +31,23 @@ struct Proposal {
 }
 
 pub(super) enum JoinOutcome {
-    Committed { run_id: u64, contacts: Vec<Vec<u8>> },
+    Committed { run_id: u64, contacts: Contacts },
     Excluded,
 }
 
+/// The relays that carry a join message.
+#[derive(Clone, Copy)]
+pub(super) enum JoinPath {
+    /// A request takes one relay, and the next request another: the leader gets two a second from each rank.
+    Rotating,
+    /// An answer returns through the relay with this index among those of the site.
+    Reverse(usize),
+    /// Between leaders.
+    All,
+}
+
 /// Messages to send, each with its destination.
-pub(super) type JoinOutput = Vec<(u32, JoinMessage)>;
+pub(super) type JoinOutput = Vec<(u32, JoinPath, JoinMessage)>;
 
 fn compute_digest(values: impl IntoIterator<Item = u64>) -> u64 {
     let digest = values.into_iter().fold(Sha256::new(), |hasher, value| hasher.chain_update(value.to_le_bytes()));
@@ -52,6 +65,7 @@ pub(super) struct Join {
     last_proposal: Option<(u64, Option<u64>)>,
     /// The run id that this leader last echoed, and its table. Another site may have committed to it.
     echo: Option<(u64, BTreeMap<u32, Member>)>,
+    contact_table: Option<ContactTable>,
     is_committed: bool,
 }
 
@@ -62,11 +76,17 @@ impl Join {
             site,
             rank: options.rank,
             leader: job.sites[site].ranks.start,
-            own: Member { incarnation: options.incarnation, contact: options.contact.clone(), request_time: Time(0) },
+            own: Member {
+                incarnation: options.incarnation,
+                contact: options.contact.clone(),
+                request_time: Time(0),
+                link: 0,
+            },
             members: BTreeMap::new(),
             proposals: BTreeMap::new(),
             last_proposal: None,
             echo: None,
+            contact_table: None,
             is_committed: false,
         }
     }
@@ -91,7 +111,7 @@ impl Join {
     ) -> Option<JoinOutcome> {
         if !self.is_leader() {
             let request = JoinMessage::Request { incarnation: self.own.incarnation, contact: self.own.contact.clone() };
-            output.push((self.leader, request));
+            output.push((self.leader, JoinPath::Rotating, request));
             return None;
         }
         self.last_proposal = None;
@@ -103,7 +123,7 @@ impl Join {
         now: Time,
         job: &Job,
         reachable: &RankSet,
-        (source, message): (u32, JoinMessage),
+        (source, link, message): (u32, usize, JoinMessage),
         output: &mut JoinOutput,
     ) -> Option<JoinOutcome> {
         let source_site = job.find_site_of_rank(source);
@@ -111,15 +131,23 @@ impl Join {
         match message {
             JoinMessage::Request { incarnation, contact } if self.is_leader() && source_site == self.site => {
                 if self.is_committed {
-                    output.extend(self.answer_request(source, incarnation));
+                    output.extend(self.answer_request(source, link, incarnation));
                     return None;
                 }
-                self.members.insert(source, Member { incarnation, contact, request_time: now });
-                self.advance_agreement(now, job, reachable, output)
+                let previous = self.members.insert(source, Member { incarnation, contact, request_time: now, link });
+                // A mere repetition changes nothing, and must not cost a pass over the table.
+                let is_repetition =
+                    |old: Member| old.incarnation == incarnation && now - old.request_time <= ENTRY_LIFETIME;
+                if previous.is_some_and(is_repetition) {
+                    None
+                } else {
+                    self.advance_agreement(now, job, reachable, output)
+                }
             }
             JoinMessage::Proposal { site_digest, run_id } if self.is_leader() => {
                 if self.is_committed {
-                    output.extend(echoed_run_id.map(|run_id| (source, JoinMessage::Committed { run_id })));
+                    output
+                        .extend(echoed_run_id.map(|run_id| (source, JoinPath::All, JoinMessage::Committed { run_id })));
                     return None;
                 }
                 self.proposals.insert(source_site, Proposal { site_digest, run_id, arrival_time: now });
@@ -160,7 +188,11 @@ impl Join {
         let run_id = digests.collect::<Option<Vec<_>>>().map(compute_digest);
         if self.last_proposal.replace((site_digest, run_id)) != Some((site_digest, run_id)) {
             let leaders = self.list_recipients(job);
-            output.extend(leaders.iter_ranks().map(|leader| (leader, JoinMessage::Proposal { site_digest, run_id })));
+            output.extend(
+                leaders
+                    .iter_ranks()
+                    .map(|leader| (leader, JoinPath::All, JoinMessage::Proposal { site_digest, run_id })),
+            );
         }
         if self.echo.as_ref().map(|(echoed, _)| *echoed) != Some(run_id?) {
             self.echo = Some((run_id?, self.members.clone()));
@@ -174,25 +206,31 @@ impl Join {
 
     fn commit_run(&mut self, job: &Job, output: &mut JoinOutput) -> Option<JoinOutcome> {
         self.is_committed = true;
-        self.members.clear();
+        let members = std::mem::take(&mut self.members);
         let (run_id, table) = self.echo.as_ref()?;
         let leaders = self.list_recipients(job);
-        output.extend(leaders.iter_ranks().map(|leader| (leader, JoinMessage::Committed { run_id: *run_id })));
+        let announce = |leader| (leader, JoinPath::All, JoinMessage::Committed { run_id: *run_id });
+        output.extend(leaders.iter_ranks().map(announce));
+        let contact_table =
+            ContactTable::new(self.leader, table.values().map(|member| member.contact.clone()).collect());
+        let contacts = contact_table.select_contacts(self.rank, ContactTable::MAX_COMPLETE_LENGTH);
+        self.contact_table = Some(contact_table);
         let followers = table.iter().filter(|(rank, _)| **rank != self.rank);
-        output.extend(followers.filter_map(|(rank, member)| self.answer_request(*rank, member.incarnation)));
-        Some(JoinOutcome::Committed { run_id: *run_id, contacts: list_contacts(table) })
+        output.extend(
+            followers
+                .filter_map(|(rank, member)| self.answer_request(*rank, members.get(rank)?.link, member.incarnation)),
+        );
+        Some(JoinOutcome::Committed { run_id: *run_id, contacts })
     }
 
-    fn answer_request(&self, rank: u32, incarnation: u64) -> Option<(u32, JoinMessage)> {
-        let (run_id, table) = self.echo.as_ref()?;
-        let answer = match table.get(&rank)?.incarnation == incarnation {
-            true => JoinMessage::Welcome { incarnation, run_id: *run_id, contacts: list_contacts(table) },
-            false => JoinMessage::Excluded { incarnation },
+    fn answer_request(&self, rank: u32, link: usize, incarnation: u64) -> Option<(u32, JoinPath, JoinMessage)> {
+        let ((run_id, table), contact_table) = self.echo.as_ref().zip(self.contact_table.as_ref())?;
+        let answer = if table.get(&rank)?.incarnation == incarnation {
+            let contacts = contact_table.select_contacts(rank, ContactTable::MAX_COMPLETE_LENGTH);
+            JoinMessage::Welcome { incarnation, run_id: *run_id, contacts }
+        } else {
+            JoinMessage::Excluded { incarnation }
         };
-        Some((rank, answer))
+        Some((rank, JoinPath::Reverse(link), answer))
     }
-}
-
-fn list_contacts(table: &BTreeMap<u32, Member>) -> Vec<Vec<u8>> {
-    table.values().map(|member| member.contact.clone()).collect()
 }

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use super::RankEngine;
 use super::api::{Error, FinalizeReport, JoinError, RankEvent};
 use super::evidence::{Evidence, VERDICT_SLACK};
-use super::join::{JoinOutcome, JoinOutput};
+use super::join::{JoinOutcome, JoinOutput, JoinPath};
 use crate::defect::Defect;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
-use crate::{Cause, ConnectError, Lane, RankSet, Refusal, Time, Verdict};
+use crate::{Cause, ConnectError, ConnectionId, Contacts, Lane, RankSet, Refusal, Time, Verdict};
 
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const JOIN_QUEUE_LIMIT: u64 = 1 << 20;
 /// The time after which a waiting join is explained, and after which a conflict with a running process is final.
 const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// The time for which a rank that was itself paused collects evidence before it makes a verdict.
@@ -39,7 +40,7 @@ pub(super) enum Phase {
     Joining(Joining),
     /// Committed. The application starts once a relay knows it, so that the relay can report its exit.
     Joined {
-        contacts: Vec<Vec<u8>>,
+        contacts: Contacts,
     },
     Running,
     /// Once this rank is confirmed, `outcome` has the start of its lingering and the error that it will report.
@@ -70,8 +71,7 @@ impl RankEngine {
 
     /// Returns whether a relay has confirmed every verdict that this rank knows.
     pub fn is_ledger_published(&self) -> bool {
-        let mut statuses = self.links.iter().filter_map(|link| link.status.as_ref());
-        statuses.any(|status| status.ledger.includes_ledger(&self.ledger))
+        self.links.iter().any(|link| link.knows_ledger(&self.ledger, self.options.rank))
     }
 
     /// Cancels unmatched receives and starts finalization, which ends with [`RankEvent::Finalized`].
@@ -92,9 +92,9 @@ impl RankEngine {
         self.advance_finalize(now);
     }
 
-    pub(super) fn handle_join_message(&mut self, now: Time, source: u32, message: JoinMessage) {
+    pub(super) fn handle_join_message(&mut self, now: Time, source: u32, link: usize, message: JoinMessage) {
         let mut output = JoinOutput::new();
-        let outcome = self.join.handle_message(now, &self.job, &self.reachable, (source, message), &mut output);
+        let outcome = self.join.handle_message(now, &self.job, &self.reachable, (source, link, message), &mut output);
         self.apply_join_step(now, output, outcome);
     }
 
@@ -109,8 +109,27 @@ impl RankEngine {
         }
     }
 
+    fn select_join_connections(&self, now: Time, destination: u32, path: JoinPath) -> Vec<ConnectionId> {
+        let rate_link = |index: usize| self.links[index].rate_route(now, None, Lane::Control, destination);
+        let indexes = 0..self.links.len();
+        let selected: Vec<_> = match path {
+            JoinPath::All => indexes.collect(),
+            JoinPath::Reverse(index) => vec![index],
+            JoinPath::Rotating => {
+                let best_rating = indexes.clone().filter_map(rate_link).min();
+                let best: Vec<_> =
+                    indexes.filter(|index| best_rating.is_some() && rate_link(*index) == best_rating).collect();
+                let turn = (now - Time(0)).div_duration_f64(JOIN_RETRY_INTERVAL) as usize + self.options.rank as usize;
+                Vec::from_iter(turn.checked_rem(best.len()).map(|index| best[index]))
+            }
+        };
+        selected.into_iter().filter_map(|index| self.links[index].get_connection(Lane::Control)).collect()
+    }
+
     fn apply_join_step(&mut self, now: Time, output: JoinOutput, outcome: Option<JoinOutcome>) {
-        for (destination, message) in output {
+        // Each rank repeats its request, so answers must not accumulate behind those that the commit has queued.
+        let queue_limit = if outcome.is_some() { u64::MAX } else { JOIN_QUEUE_LIMIT };
+        for (destination, path, message) in output {
             let source = self.options.rank;
             let route = Route {
                 run_id: 0,
@@ -123,8 +142,8 @@ impl RankEngine {
                 saved_length: 0,
             };
             let frame = encode_routed_frame(route, &Body::Join(message), Bytes::new());
-            for connection in self.links.iter().filter_map(|link| link.get_connection(Lane::Control)) {
-                self.table.send_frame(connection, frame.clone());
+            for connection in self.select_join_connections(now, destination, path) {
+                self.table.try_send_frame(connection, frame.clone(), queue_limit);
             }
         }
         match outcome.filter(|_| matches!(self.phase, Phase::Joining(_))) {
@@ -153,10 +172,7 @@ impl RankEngine {
 
     fn fail_join(&mut self, error: JoinError) {
         self.phase = Phase::Failed;
-        for link in &mut self.links {
-            link.get_dialer(Lane::Control).reset_dialer(&mut self.table);
-            link.get_dialer(Lane::Bulk).reset_dialer(&mut self.table);
-        }
+        self.links.iter_mut().for_each(|link| link.reset_link(&mut self.table));
         self.shared.events.push_back(RankEvent::JoinFailed(error));
     }
 
@@ -213,7 +229,9 @@ impl RankEngine {
             }
         });
         let text = obstacles.collect::<Vec<_>>().join("; ");
-        if text.is_empty() {
+        if self.has_summary() {
+            format!("many ranks have no connection; rank {} lists them", self.job.sites[self.site].ranks.start)
+        } else if text.is_empty() {
             "every rank is connected, but another site is still in an earlier run".into()
         } else {
             text
@@ -321,6 +339,9 @@ impl RankEngine {
         let verdict_count = self.ledger.verdicts.len();
         if self.run.is_some() && self.ledger.add_verdict(&verdict) {
             self.apply_ledger(now, verdict_count);
+            if !self.is_auditor {
+                self.send_heartbeats(now);
+            }
         }
     }
 
@@ -339,7 +360,10 @@ impl RankEngine {
                 pair.inbound.fail_messages(&mut self.shared, &error);
                 self.bulk_queue.remove(&peer);
             }
-            self.send_heartbeats(now);
+            // If every rank passed on each verdict at once, the relays would compare it with all others that often.
+            if self.is_auditor {
+                self.send_heartbeats(now);
+            }
         }
         self.fail_unmatchable_receives();
         for context in self.matching.list_suspended_contexts() {

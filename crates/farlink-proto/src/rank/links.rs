@@ -30,6 +30,9 @@ impl RankEngine {
     }
 
     pub(super) fn handle_frame(&mut self, now: Time, role: LinkRole, connection: ConnectionId, frame: Frame) {
+        if self.handle_forwarder_input(now, role, connection, &frame) {
+            return;
+        }
         let link = &mut self.links[role.link];
         if link.get_connection(role.lane) != Some(connection) {
             match decode_answer::<u64>(&frame) {
@@ -48,7 +51,7 @@ impl RankEngine {
                 link.bulk.needs_report = true;
                 self.table.wake_connection(connection);
             }
-            self.handle_routed_frame(now, &frame)
+            self.handle_routed_frame(now, role.link, &frame)
         } else {
             frame.decode_message().map(|message| match message {
                 RelayMessage::Status(status) => self.handle_status(now, role.link, status),
@@ -79,7 +82,10 @@ impl RankEngine {
         link.unanswered_since = None;
         let bulk = link.get_connection(Lane::Bulk);
         let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts, was_paused);
-        let previous = link.status.replace(status);
+        let verdict_count = self.ledger.verdicts.len();
+        let has_new_facts = run_id.is_some() && status.run_id == run_id && self.ledger.merge_ledger(&status.ledger);
+        let previous = link.store_status(status, &self.ledger);
+        let is_ledger_known = link.knows_ledger(&self.ledger, self.options.rank);
         let status = link.status.as_ref().expect("the status was just stored");
         let has_route_change =
             previous.as_ref().is_none_or(|old| (old.run_id, &old.routes) != (status.run_id, &status.routes));
@@ -98,9 +104,8 @@ impl RankEngine {
                 run.evidence.record_status(send_time, status);
             }
             // A relay that has restarted gets the ledger back at once.
-            needs_heartbeat |= has_route_change && !status.ledger.includes_ledger(&self.ledger);
-            let verdict_count = self.ledger.verdicts.len();
-            if self.ledger.merge_ledger(&status.ledger) {
+            needs_heartbeat |= has_route_change && !is_ledger_known;
+            if has_new_facts {
                 self.apply_ledger(now, verdict_count);
             }
             self.announce_join();
@@ -117,22 +122,27 @@ impl RankEngine {
         if let Some(connection) = bulk.filter(|_| is_bulk_stalled) {
             self.close_connection(now, LinkRole { link: index, lane: Lane::Bulk }, connection, ConnectError::Timeout);
         }
-        if run_id.is_none() {
+        if run_id.is_none() || self.needs_other_relay(index) {
             self.schedule_timeout(now);
         }
     }
 
     pub(super) fn send_heartbeat(&mut self, now: Time, index: usize) {
-        let run_id = self.get_run_id();
+        let Some(connection) = self.links[index].get_connection(Lane::Control) else { return };
+        let (run_id, subscription) = (self.get_run_id(), Box::new(self.create_subscription(index)));
         let link = &mut self.links[index];
-        let Some(connection) = link.get_connection(Lane::Control) else { return };
-        let is_known = link.status.as_ref().is_some_and(|status| status.ledger.includes_ledger(&self.ledger));
-        let mut ledger = (!is_known).then(|| self.ledger.clone());
+        let mut ledger = link.select_unknown_facts(&self.ledger);
         if Defect::WithholdVerdicts.is_active() {
-            ledger.iter_mut().for_each(|ledger| ledger.verdicts.clear());
+            ledger.verdicts.clear();
         }
         let totals = self.meter.compute_totals(now, &self.shared.statistics);
-        let heartbeat = RankMessage::Heartbeat { timestamp: link.clock.create_timestamp(now), run_id, ledger, totals };
+        let heartbeat = RankMessage::Heartbeat {
+            timestamp: link.clock.create_timestamp(now),
+            run_id,
+            ledger,
+            totals,
+            subscription,
+        };
         self.table.send_frame(connection, encode_hop_message(&heartbeat));
         link.record_heartbeat(now);
     }
@@ -200,6 +210,7 @@ impl RankEngine {
     }
 
     pub(super) fn run_link_timers(&mut self, now: Time) {
+        self.select_relays(now);
         // All heartbeats leave together, so that an idle rank wakes once for each interval.
         let is_due =
             |link: &super::RelayLink| link.get_connection(Lane::Control).is_some() && link.next_heartbeat_time <= now;
@@ -217,6 +228,7 @@ impl RankEngine {
                     self.schedule_timeout(link.next_heartbeat_time);
                 }
             }
+            self.run_forwarder_timer(now, index);
             let dial_time = self.links[index].run_dialers(now, &mut self.table);
             self.schedule_timeout(dial_time);
         }
@@ -233,6 +245,6 @@ impl RankEngine {
                 link.get_error().unwrap_or(&ConnectError::Timeout)
             )
         };
-        self.links.iter().map(describe).collect::<Vec<_>>().join("; ")
+        self.links.iter().filter(|link| link.selection.is_some()).map(describe).collect::<Vec<_>>().join("; ")
     }
 }

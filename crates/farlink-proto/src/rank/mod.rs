@@ -1,9 +1,10 @@
 //! The engine of a rank.
 //!
-//! The submodules `operations`, `transmit`, `receive`, `links` and `lifecycle` each implement one part of
-//! [`RankEngine`]. The others are data structures that do not know the engine.
+//! The submodules `operations`, `transmit`, `receive`, `links`, `attachment`, `subscription` and `lifecycle` each
+//! implement one part of [`RankEngine`]. The others are data structures that do not know the engine.
 
 pub(crate) mod api;
+mod attachment;
 mod compression;
 mod evidence;
 mod flight;
@@ -19,9 +20,10 @@ mod pair;
 mod receive;
 mod relay_link;
 mod shared;
+mod subscription;
 mod transmit;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +40,7 @@ use self::pair::Pair;
 use self::relay_link::{LinkRole, RelayLink};
 use self::shared::Shared;
 use crate::connection::ConnectionTable;
+use crate::summary::iter_auditors;
 use crate::totals::RunMeter;
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Ledger, Network, RankSet, Time};
 
@@ -54,6 +57,8 @@ pub struct RankEngine {
     shared: Shared,
     table: ConnectionTable<LinkRole>,
     links: Vec<RelayLink>,
+    /// Whether this rank gets exact sets from its relays.
+    is_auditor: bool,
     /// The ranks that some relay reaches.
     reachable: RankSet,
     /// Until this time, transmissions get their early deadline.
@@ -64,6 +69,8 @@ pub struct RankEngine {
 
     phase: Phase,
     join: Join,
+    /// Since when every rank has been connected without a commit.
+    join_complete_time: Option<Time>,
     run: Option<Run>,
     ledger: Ledger,
     /// The ranks that a verdict separates from this one.
@@ -87,6 +94,8 @@ pub struct RankEngine {
     blocked_peers: BTreeMap<u32, u64>,
     /// Whether a probe has found nothing since the last check of `blocked_peers`.
     has_unsatisfied_probe: Cell<bool>,
+    /// The sources that unsatisfied probes have named.
+    probed_sources: RefCell<RankSet>,
     next_credit_check_time: Time,
     unreceived_message_count: u64,
     meter: RunMeter,
@@ -101,18 +110,19 @@ impl RankEngine {
     pub fn new(now: Time, job: Arc<Job>, options: RankOptions) -> Self {
         assert!(options.rank < job.get_world_size(), "rank {} is outside the job", options.rank);
         let site = job.find_site_of_rank(options.rank);
-        let relays = job.sites[site].relays.clone().enumerate();
         Self {
             site,
             shared: Shared::new(&job, site, options.byte_order),
             table: ConnectionTable::default(),
-            links: relays.map(|(link, relay)| RelayLink::new(relay, link, options.incarnation)).collect(),
+            links: attachment::create_links(&job, site, &options),
+            is_auditor: iter_auditors(job.sites[site].ranks.clone()).any(|rank| rank == options.rank),
             reachable: RankSet::default(),
             disruption_end: now,
             overload_times: vec![Time(0); job.sites.len()],
             next_timeout: now,
             phase: Phase::Joining(Joining::new(now)),
             join: Join::new(&job, &options),
+            join_complete_time: None,
             run: None,
             ledger: Ledger::default(),
             separated: RankSet::default(),
@@ -127,6 +137,7 @@ impl RankEngine {
             next_operation: 0,
             blocked_peers: BTreeMap::new(),
             has_unsatisfied_probe: Cell::new(false),
+            probed_sources: RefCell::default(),
             next_credit_check_time: now,
             unreceived_message_count: 0,
             meter: RunMeter::default(),

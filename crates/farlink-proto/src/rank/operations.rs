@@ -76,6 +76,7 @@ impl RankEngine {
         let envelope = self.matching.probe_message(pattern).map(|(_, envelope, _)| envelope);
         if envelope.is_none() {
             self.has_unsatisfied_probe.set(true);
+            pattern.source.into_iter().for_each(|source| self.probed_sources.borrow_mut().insert(source));
             if let Some(rank) = pattern.source.filter(|source| self.is_exhausted(*source, pattern.context)) {
                 return Err(Error::PeerFinalized { rank });
             }

@@ -14,13 +14,13 @@ use crate::{Frame, Time, WireError};
 const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl RankEngine {
-    pub(super) fn handle_routed_frame(&mut self, now: Time, frame: &Frame) -> Result<(), WireError> {
+    pub(super) fn handle_routed_frame(&mut self, now: Time, link: usize, frame: &Frame) -> Result<(), WireError> {
         let (route, body): (Route, Body) = frame.decode_message()?;
         if route.destination != self.options.rank || route.source >= self.job.get_world_size() {
             return Err(WireError("the frame is misrouted"));
         }
         match body {
-            Body::Join(message) => self.handle_join_message(now, route.source, message),
+            Body::Join(message) => self.handle_join_message(now, route.source, link, message),
             _ if Some(route.run_id) != self.get_run_id() || self.check_peer(route.source).is_err() => {}
             Body::Transfer(transfer) => self.handle_transfer(now, route, transfer, frame)?,
             Body::Dropped { transmission, is_overflow } => {

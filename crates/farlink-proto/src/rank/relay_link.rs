@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::attachment::{Forwarding, Selection};
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
 use crate::wire::hop::{ByteCounts, Grant, RANK_HEARTBEAT_INTERVAL, Status};
-use crate::{ConnectError, ConnectionId, Lane, Network, Time};
+use crate::{ConnectError, ConnectionId, Lane, Ledger, Network, Time};
 
 /// The mean interval between connection attempts.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Traffic avoids a relay whose answer to a heartbeat is this late.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The connections are replaced when an answer is this late, or when the bulk connection is stalled for this long.
 pub(super) const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Applies to the bulk connection just after a pause. If the whole node was paused, the relay's TCP has backed off.
@@ -54,6 +55,12 @@ pub(super) struct RelayLink {
     pub unanswered_since: Option<Time>,
     pub quarantine_end: Time,
     pub bulk: BulkState,
+    /// The number of the rank's first verdicts that the relay is known to have.
+    published_verdict_count: usize,
+    /// Absent while the rank does not use this relay.
+    pub selection: Option<Selection>,
+    /// Present if the ranks of a node share their connections.
+    pub forwarding: Option<Forwarding>,
 }
 
 impl RelayLink {
@@ -70,6 +77,9 @@ impl RelayLink {
             unanswered_since: None,
             quarantine_end: Time(0),
             bulk: BulkState::default(),
+            published_verdict_count: 0,
+            selection: Some(Selection::default()),
+            forwarding: None,
         }
     }
 
@@ -85,11 +95,50 @@ impl RelayLink {
         self.dialers[Lane::Control as usize].last_error.as_ref()
     }
 
+    pub fn is_suspected(&self, now: Time) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since > SUSPICION_TIMEOUT)
+    }
+
+    /// Completes the status with the verdicts of the earlier ones. Returns the previous status without its verdicts.
+    pub fn store_status(&mut self, mut status: Box<Status>, own_ledger: &Ledger) -> Option<Box<Status>> {
+        let mut previous = self.status.take();
+        if let Some(previous) = previous.as_mut().filter(|previous| previous.run_id == status.run_id) {
+            previous.ledger.verdicts.truncate(status.first_verdict_index);
+            previous.ledger.verdicts.append(&mut status.ledger.verdicts);
+            std::mem::swap(&mut previous.ledger.verdicts, &mut status.ledger.verdicts);
+        }
+        let unpublished = own_ledger.verdicts[self.published_verdict_count..].iter();
+        self.published_verdict_count +=
+            unpublished.take_while(|verdict| status.ledger.implies_verdict(verdict)).count();
+        self.status = Some(status);
+        previous
+    }
+
+    /// Returns whether the relay has every fact of `ledger`. A summary shows only the progress of `rank` itself.
+    pub fn knows_ledger(&self, ledger: &Ledger, rank: u32) -> bool {
+        self.status.as_ref().is_some_and(|status| {
+            let mut sets = ledger.list_sets().into_iter().zip(status.ledger.list_sets());
+            self.published_verdict_count == ledger.verdicts.len()
+                && match status.is_summary {
+                    true => sets.all(|(own, known)| known.contains(rank) || !own.contains(rank)),
+                    false => status.ledger.includes_sets(ledger),
+                }
+        })
+    }
+
+    /// Returns at least the facts of `ledger` that the relay may lack.
+    pub fn select_unknown_facts(&self, ledger: &Ledger) -> Ledger {
+        let are_sets_known = self.status.as_ref().is_some_and(|status| status.ledger.includes_sets(ledger));
+        let [closed, settled, confirmed] =
+            ledger.list_sets().map(|set| if are_sets_known { Default::default() } else { set.clone() });
+        Ledger { verdicts: ledger.verdicts[self.published_verdict_count..].to_vec(), closed, settled, confirmed }
+    }
+
     /// Rates the path to `destination`: 0 is best, and `None` means that there is no path. The caller may add 4.
     pub fn rate_route(&self, now: Time, run_id: Option<u64>, lane: Lane, destination: u32) -> Option<u8> {
         self.get_connection(lane)?;
         let routes = &self.status.as_ref().filter(|status| status.run_id == run_id)?.routes;
-        let is_suspected = self.unanswered_since.is_some_and(|since| now - since > SUSPICION_TIMEOUT);
+        let is_suspected = self.is_suspected(now);
         let is_preferred = routes.preferred.contains(destination);
         (is_preferred || routes.reachable.contains(destination))
             .then_some(8 * u8::from(is_suspected) + 2 * u8::from(now < self.quarantine_end) + u8::from(!is_preferred))
@@ -97,6 +146,7 @@ impl RelayLink {
 
     /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.
     pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<LinkRole>) -> Option<Time> {
+        self.selection.as_ref()?;
         let lane = if self.get_connection(Lane::Control).is_some() { Lane::Bulk } else { Lane::Control };
         let (role, interval) = (LinkRole { link: self.link, lane }, self.dial_interval);
         self.get_dialer(lane).run_timers(now, table, role, interval)
@@ -105,6 +155,19 @@ impl RelayLink {
     pub fn record_heartbeat(&mut self, now: Time) {
         self.unanswered_since.get_or_insert(now);
         self.next_heartbeat_time = now + RANK_HEARTBEAT_INTERVAL;
+    }
+
+    /// Closes every connection and attempt.
+    pub fn reset_link(&mut self, table: &mut ConnectionTable<LinkRole>) {
+        self.get_dialer(Lane::Control).reset_dialer(table);
+        self.bulk = BulkState::default();
+        self.forget_relay(table);
+    }
+
+    fn forget_relay(&mut self, table: &mut ConnectionTable<LinkRole>) {
+        self.get_dialer(Lane::Bulk).reset_dialer(table);
+        (self.status, self.unanswered_since, self.clock) = (None, None, PeerClock::default());
+        self.published_verdict_count = 0;
     }
 
     /// Closes a connection or an attempt. The loss of the control connection also closes the bulk connection.
@@ -118,8 +181,7 @@ impl RelayLink {
         if self.get_connection(lane) == Some(id) {
             self.bulk = BulkState::default();
             if lane == Lane::Control {
-                self.get_dialer(Lane::Bulk).reset_dialer(table);
-                (self.status, self.unanswered_since, self.clock) = (None, None, PeerClock::default());
+                self.forget_relay(table);
             }
         }
         self.get_dialer(lane).handle_failure(now, table, id, error);

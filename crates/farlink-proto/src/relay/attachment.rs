@@ -8,7 +8,7 @@ use super::grants::Demand;
 use super::unconfirmed::Unconfirmed;
 use crate::time::PeerClock;
 use crate::wire::handshake::RankIdentity;
-use crate::wire::hop::{Grant, RankMessage, RelayMessage, encode_hop_message};
+use crate::wire::hop::{Grant, RankMessage, RelayMessage, Subscription, encode_hop_message};
 use crate::{ConnectionId, Frame, Lane, Refusal, Time, WireError};
 
 /// A rank is reported as heard for this long after it sent a heartbeat.
@@ -46,6 +46,9 @@ pub(super) struct Attachment {
     /// A lower bound of the time at which the rank sent its last heartbeat.
     heartbeat_time: Option<Time>,
     pub input_time: Time,
+    pub subscription: Subscription,
+    /// Whether its view has changed since its last status.
+    pub needs_status: bool,
 }
 
 impl Attachment {
@@ -84,6 +87,8 @@ impl RelayEngine {
                     clock,
                     heartbeat_time: None,
                     input_time: now,
+                    subscription: Subscription::default(),
+                    needs_status: false,
                 };
                 self.attachments.insert(rank, attachment);
             }
@@ -91,7 +96,7 @@ impl RelayEngine {
         let attachment = self.attachments.get_mut(&rank).expect("the attachment exists or was just created");
         attachment.input_time = now;
         match lane {
-            Lane::Control => attachment.control = Some(connection),
+            Lane::Control => (attachment.control, attachment.subscription.known_verdict_count) = (Some(connection), 0),
             Lane::Bulk => {
                 attachment.bulk = Some(BulkAttachment {
                     connection,
@@ -129,7 +134,9 @@ impl RelayEngine {
         }
         let attachment = self.attachments.get_mut(&rank).expect("a rank's connection has an attachment");
         match frame.decode_message()? {
-            RankMessage::Heartbeat { timestamp, run_id, ledger, totals } => {
+            RankMessage::Heartbeat { timestamp, run_id, ledger, totals, subscription } => {
+                attachment.subscription = *subscription;
+                attachment.subscription.ranks.insert(rank);
                 let previous = (attachment.run_id, attachment.is_heard(now));
                 attachment.clock.observe_timestamp(now, &timestamp);
                 attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));
@@ -138,7 +145,7 @@ impl RelayEngine {
                     self.invalidate_routes(now);
                 }
                 if let Some(run_id) = run_id {
-                    self.merge_ledger(now, run_id, &ledger.unwrap_or_default());
+                    self.merge_ledger(now, run_id, &ledger);
                     self.membership.runs.entry(run_id).and_modify(|run| run.totals.extend([(rank, totals)]));
                 }
                 self.send_status(now, rank);

@@ -63,6 +63,9 @@ impl RelayEngine {
             Client::Relay { relay, .. } => {
                 network == Network::Wan && self.peers.get(*relay).is_some_and(|peer| peer.site != self.site)
             }
+            Client::Sibling { relay } => {
+                network == Network::Lan && *relay > self.relay && self.siblings.contains_key(relay)
+            }
             Client::Operator(_) => true,
         };
         if hello.relay != self.relay || !is_expected {
@@ -76,6 +79,10 @@ impl RelayEngine {
             Client::Relay { relay, incarnation, lane, stream_id } => {
                 self.adopt_peer_connection(now, (relay, incarnation), (connection, lane), Some(stream_id));
                 Role::Peer { relay, lane, slot: None }
+            }
+            Client::Sibling { relay } => {
+                self.adopt_sibling_connection(now, relay, connection);
+                Role::Sibling { relay }
             }
             Client::Operator(request) => {
                 match request {

@@ -1,15 +1,12 @@
-//! What a relay tells ranks and peers about runs: routes, evidence and ledgers. It decides nothing about failures.
+//! What a relay knows and tells its peers about runs: routes, evidence and ledgers. It decides nothing about failures.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::RelayEngine;
 use super::api::RelayEvent;
-use super::peer::Peer;
-use crate::wire::hop::{
-    JoinReport, LinkReport, PeerMessage, RelayMessage, Routes, RunReport, Status, encode_hop_message,
-};
-use crate::{Cause, ConnectError, Lane, Ledger, RankSet, RunTotals, Time, Verdict};
+use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
+use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
 /// The longest interval between two reports to the peers.
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -27,21 +24,11 @@ pub(super) struct RunState {
     pub totals: BTreeMap<u32, RunTotals>,
 }
 
-/// What the ranks of one run, or those that have not joined, were last told.
-#[derive(Default, PartialEq)]
-struct View {
-    routes: Routes,
-    disruption_count: u64,
-    ledger: Ledger,
-    join_report: Option<JoinReport>,
-}
-
 #[derive(Default)]
 pub(super) struct Membership {
     pub runs: BTreeMap<u64, RunState>,
     /// This relay's own ranks at `refresh_time`.
-    reports: Vec<RunReport>,
-    views: BTreeMap<Option<u64>, View>,
+    pub reports: Vec<RunReport>,
     refresh_time: Time,
     next_refresh_time: Time,
     next_report_time: Time,
@@ -88,6 +75,17 @@ impl RelayEngine {
         }
     }
 
+    pub(super) fn merge_reports(&mut self, now: Time, reports: &[RunReport]) {
+        for report in reports {
+            let is_new = |run: &RunState| !run.ledger.includes_ledger(&report.ledger);
+            if let Some(run_id) = report.run_id
+                && (!report.heard.is_empty() || self.membership.runs.get(&run_id).is_some_and(is_new))
+            {
+                self.merge_ledger(now, run_id, &report.ledger);
+            }
+        }
+    }
+
     pub(super) fn handle_peer_report(
         &mut self,
         now: Time,
@@ -96,15 +94,8 @@ impl RelayEngine {
         reports: Vec<RunReport>,
     ) {
         let mut attached = RankSet::default();
-        for report in &reports {
-            attached.insert_all(&report.attached);
-            let is_new = |run: &RunState| !run.ledger.includes_ledger(&report.ledger);
-            if let Some(run_id) = report.run_id
-                && (!report.heard.is_empty() || self.membership.runs.get(&run_id).is_some_and(is_new))
-            {
-                self.merge_ledger(now, run_id, &report.ledger);
-            }
-        }
+        reports.iter().for_each(|report| attached.insert_all(&report.attached));
+        self.merge_reports(now, &reports);
         let session = &mut self.peers[relay].session;
         let list_attached = |reports: &[RunReport]| {
             reports.iter().map(|report| (report.run_id, report.attached.clone())).collect::<Vec<_>>()
@@ -135,38 +126,25 @@ impl RelayEngine {
         self.schedule_tick(self.membership.next_refresh_time);
         if is_report_due {
             self.send_peer_reports(now);
+            self.send_sibling_reports(now);
         }
-
-        let run_ids = self.membership.reports.iter().map(|report| report.run_id);
-        let views: BTreeMap<_, _> = run_ids.map(|run_id| (run_id, self.create_view(run_id))).collect();
-        let previous = std::mem::replace(&mut self.membership.views, views);
-        let is_forced = std::mem::take(&mut self.needs_status_push);
-        let views = self.membership.views.iter();
-        let changed: Vec<_> = views
-            .filter(|(run_id, view)| is_forced || previous.get(run_id) != Some(view))
-            .map(|(run_id, _)| *run_id)
-            .collect();
-        let recipients = self.attachments.iter().filter(|(_, attachment)| changed.contains(&attachment.run_id));
-        for rank in recipients.map(|(rank, _)| *rank).collect::<Vec<_>>() {
-            self.send_status(now, rank);
-        }
+        self.update_views(now);
     }
 
     fn collect_reports(&self, now: Time) -> Vec<RunReport> {
         let runs = self.membership.runs.iter().map(|(run_id, run)| (Some(*run_id), run.ledger.clone()));
-        let create_report = |(run_id, ledger)| {
-            let members = || self.attachments.iter().filter(|(_, attachment)| attachment.run_id == run_id);
-            let attached =
-                members().filter(|(_, attachment)| attachment.control.is_some() && attachment.bulk.is_some());
-            let heard = members().filter(|(_, attachment)| attachment.is_heard(now));
-            RunReport {
-                run_id,
-                attached: attached.map(|(rank, _)| *rank).collect(),
-                heard: heard.map(|(rank, _)| *rank).collect(),
-                ledger,
+        let create_report = |(run_id, ledger)| RunReport { run_id, ledger, ..RunReport::default() };
+        let mut reports: Vec<_> = [(None, Ledger::default())].into_iter().chain(runs).map(create_report).collect();
+        for (rank, attachment) in &self.attachments {
+            let Some(report) = reports.iter_mut().find(|report| report.run_id == attachment.run_id) else { continue };
+            if attachment.control.is_some() && attachment.bulk.is_some() {
+                report.attached.insert(*rank);
             }
-        };
-        [(None, Ledger::default())].into_iter().chain(runs).map(create_report).collect()
+            if attachment.is_heard(now) {
+                report.heard.insert(*rank);
+            }
+        }
+        reports
     }
 
     fn send_peer_reports(&mut self, now: Time) {
@@ -203,60 +181,14 @@ impl RelayEngine {
         routes
     }
 
-    fn create_view(&self, run_id: Option<u64>) -> View {
-        let routes = self.compute_routes(run_id);
-        if let Some(run) = run_id.and_then(|run_id| self.membership.runs.get(&run_id)) {
-            return View {
-                routes,
-                disruption_count: self.disruption_count,
-                ledger: run.ledger.clone(),
-                join_report: None,
-            };
-        }
-        let is_active = |report: &RunReport| {
-            report.run_id.is_some()
-                && !report.ledger.confirmed.contains_all(&report.heard.intersect_with(&report.attached))
-        };
-        let is_silent = |peer: &&Peer| peer.site != self.site && !peer.is_live();
-        let describe_error = |peer: &Peer| (peer.relay, peer.get_error().cloned().unwrap_or(ConnectError::Timeout));
-        let join_report = JoinReport {
-            is_run_active: self.membership.reports.iter().any(is_active),
-            peer_errors: self.peers.iter().filter(is_silent).map(describe_error).collect(),
-        };
-        View { routes, disruption_count: 0, ledger: Ledger::default(), join_report: Some(join_report) }
-    }
-
     /// Returns each relay's latest set of heard ranks of a run, with the time of its report.
     pub(super) fn list_heard_ranks(&self, run_id: Option<u64>) -> impl Iterator<Item = (Time, &RankSet)> {
         let peers = self.peers.iter().filter_map(|peer| Some((peer.session.report_time?, &peer.session.reports)));
-        peers.chain([(self.membership.refresh_time, &self.membership.reports)]).filter_map(move |(time, reports)| {
-            reports.iter().find(|report| report.run_id == run_id).map(|report| (time, &report.heard))
-        })
-    }
-
-    pub(super) fn send_status(&mut self, now: Time, rank: u32) {
-        let attachment = &self.attachments[&rank];
-        let Some(connection) = attachment.control else { return };
-        let run_id = attachment.run_id;
-        // The view of a new run follows with the next refresh, which also sends the status.
-        let Some(view) = self.membership.views.get(&run_id) else { return };
-        let describe_link = |link: &super::SiteLink| LinkReport {
-            round_trip_time: link.round_trip_time + link.queue_delay,
-            capacity: link.controller.estimate_capacity() as u64,
-            progress_age: link.progress_time.map(|time| now - time),
-            overload_age: link.overload.time.map(|time| now - time),
-        };
-        let status = Status {
-            timestamp: attachment.clock.create_timestamp(now),
-            run_id,
-            routes: view.routes.clone(),
-            disruption_count: view.disruption_count,
-            heard: self.list_heard_ranks(run_id).map(|(time, ranks)| (now - time, ranks.clone())).collect(),
-            ledger: view.ledger.clone(),
-            links: self.links.iter().map(describe_link).collect(),
-            bulk_counts: self.table.get_counts(attachment.get_connection(Lane::Bulk)),
-            join_report: view.join_report.clone(),
-        };
-        self.send_rank_control(connection, encode_hop_message(&RelayMessage::Status(Box::new(status))));
+        let siblings = self.siblings.values().filter_map(|sibling| Some((sibling.report_time?, &sibling.reports)));
+        peers.chain(siblings).chain([(self.membership.refresh_time, &self.membership.reports)]).filter_map(
+            move |(time, reports)| {
+                reports.iter().find(|report| report.run_id == run_id).map(|report| (time, &report.heard))
+            },
+        )
     }
 }

@@ -1,7 +1,8 @@
 //! The engine of a relay.
 //!
-//! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `control_lane`, `overload`, `membership`
-//! and `drain` each implement one part of [`RelayEngine`]. The others are data structures that do not know the engine.
+//! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `control_lane`, `overload`, `membership`,
+//! `status`, `siblings` and `drain` each implement one part of [`RelayEngine`]. The others are data structures that
+//! do not know the engine.
 
 pub(crate) mod api;
 mod attachment;
@@ -16,8 +17,10 @@ mod overload;
 mod peer;
 mod peering;
 mod rate;
+mod siblings;
 mod site_link;
 mod slack;
+mod status;
 mod unconfirmed;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -50,6 +53,9 @@ enum Role {
     Rank {
         rank: u32,
         lane: Lane,
+    },
+    Sibling {
+        relay: usize,
     },
     /// `slot` identifies the dialer of an outbound connection.
     Peer {
@@ -104,6 +110,9 @@ pub struct RelayEngine {
     disruption_count: u64,
 
     membership: Membership,
+    views: status::Views,
+    /// By index into `Job::relays`.
+    siblings: BTreeMap<usize, siblings::Sibling>,
     /// Whether the next refresh sends a report to the peers, even if it is unchanged.
     needs_report: bool,
     /// Whether the next refresh sends a status to the ranks, even if their view is unchanged.
@@ -151,6 +160,8 @@ impl RelayEngine {
             hop_sequence: 0,
             disruption_count: 0,
             membership: Membership::default(),
+            views: status::Views::default(),
+            siblings: siblings::create_siblings(&job, relay),
             needs_report: false,
             needs_status_push: false,
             drain: Drain::default(),
@@ -209,6 +220,7 @@ impl RelayEngine {
         match self.get_role(connection) {
             Some(Role::Rank { rank, lane }) => self.detach_rank(now, rank, lane),
             Some(Role::Peer { .. }) => self.close_peer_connection(now, connection, error),
+            Some(Role::Sibling { relay }) => self.close_sibling_connection(now, relay, connection, error),
             _ => self.table.close_connection(connection),
         }
     }
@@ -244,7 +256,9 @@ impl RelayEngine {
             self.schedule_tick(self.links[site].next_heartbeat_time);
         }
         self.update_drain(now);
+        self.run_sibling_timers(now);
         self.refresh_membership(now);
+        self.push_statuses(now);
     }
 }
 
@@ -253,6 +267,8 @@ impl Engine for RelayEngine {
         if let Some(Role::Peer { relay, lane, slot: Some(slot) }) = self.get_role(connection) {
             self.links[self.peers[relay].site].segment_size = segment_size;
             self.send_peer_hello(now, connection, (relay, lane, slot));
+        } else if let Some(Role::Sibling { relay }) = self.get_role(connection) {
+            self.send_sibling_hello(now, relay, connection);
         }
     }
 
@@ -279,6 +295,7 @@ impl Engine for RelayEngine {
                 Some(Role::Peer { relay, lane, slot }) => {
                     self.handle_peer_frame(now, connection, (relay, lane, slot), frame)
                 }
+                Some(Role::Sibling { relay }) => self.handle_sibling_frame(now, relay, connection, &frame),
                 Some(Role::Answered) | None => Ok(()),
             };
             if let Err(error) = result {

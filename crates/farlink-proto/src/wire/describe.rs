@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use super::hop::{PeerMessage, RankMessage, RelayMessage};
 use super::routed::{Body, Route};
 use crate::Frame;
+use crate::forwarder::{ChannelMessage, decode_channel_message};
 
 /// The kinds of process at the two ends of a connection, which determine the type of its frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,7 @@ pub fn describe_frame(frame: &Frame, hop: Hop) -> String {
         frame.decode_message::<T>().map_or_else(|error| error.to_string(), |message| format!("{message:?}"))
     }
     match hop {
+        _ if decode_channel_message(frame).is_some() => describe::<ChannelMessage>(frame),
         _ if frame.is_routed => describe::<(Route, Body)>(frame),
         Hop::RankToRelay => describe::<RankMessage>(frame),
         Hop::RelayToRank => describe::<RelayMessage>(frame),

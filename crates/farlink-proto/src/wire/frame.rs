@@ -13,7 +13,7 @@ use super::pool::PooledBuffer;
 pub const HEADER_LENGTH: usize = 22;
 /// The largest payload of a frame.
 pub(crate) const MAX_PAYLOAD_LENGTH: usize = 256 << 10;
-/// The largest metadata of a frame. A site's contact table is the largest message.
+/// The largest metadata of a frame. A report with fragmented rank sets is the largest message.
 const MAX_METADATA_LENGTH: usize = 16 << 20;
 const CRC_LENGTH: usize = size_of::<u32>();
 
@@ -47,7 +47,7 @@ pub struct Frame {
     pub(crate) is_routed: bool,
     /// The current byte order of the payload's values.
     pub(crate) byte_order: ByteOrder,
-    /// Identifies the copies of a control frame between two relays. Zero elsewhere.
+    /// Identifies the copies of a control frame between two relays, and the channel between a relay and a forwarder.
     pub(crate) hop_sequence: u64,
     /// The serialized message and its CRC, both from the originator.
     pub metadata: Bytes,

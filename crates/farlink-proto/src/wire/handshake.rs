@@ -21,9 +21,21 @@ pub(crate) struct Hello {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Client {
-    Rank { identity: RankIdentity, lane: Lane },
-    Relay { relay: usize, incarnation: u64, lane: Lane, stream_id: u64 },
+    Rank {
+        identity: RankIdentity,
+        lane: Lane,
+    },
+    Relay {
+        relay: usize,
+        incarnation: u64,
+        lane: Lane,
+        stream_id: u64,
+    },
     Operator(OperatorRequest),
+    /// Another relay of the same site.
+    Sibling {
+        relay: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,8 +21,14 @@ pub(crate) fn encode_hop_message(message: &impl Serialize) -> Frame {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RankMessage {
-    /// On the control connection. `ledger` is present if the relay's last status lacked one of its facts.
-    Heartbeat { timestamp: Timestamp, run_id: Option<u64>, ledger: Option<Ledger>, totals: RunTotals },
+    /// On the control connection. `ledger` has the facts that the relay's last status lacked, and possibly others.
+    Heartbeat {
+        timestamp: Timestamp,
+        run_id: Option<u64>,
+        ledger: Ledger,
+        totals: RunTotals,
+        subscription: Box<Subscription>,
+    },
     /// On the bulk connection, after the frames that used the finished grants.
     BulkReport {
         /// Bytes read from this connection.
@@ -40,6 +46,19 @@ pub(crate) enum RelayMessage {
     Status(Box<Status>),
     /// On the bulk connection.
     Grant(Grant),
+}
+
+/// What a rank needs in each [`Status`]. The sets are empty unless the last status was a summary.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Subscription {
+    /// The number of the relay's verdicts that the rank has.
+    pub known_verdict_count: usize,
+    /// Whether the rank needs exact sets.
+    pub is_exact: bool,
+    /// The ranks about which a summary is exact.
+    pub ranks: RankSet,
+    /// A summary of a set includes each of these that the set includes entirely.
+    pub groups: Vec<RankSet>,
 }
 
 /// Permission to send `length` bytes toward `site`.
@@ -76,6 +95,12 @@ pub(crate) struct Status {
     /// Sets of ranks, each with the age of the report that heard them.
     pub heard: Vec<(Duration, RankSet)>,
     pub ledger: Ledger,
+    /// The index in the relay's ledger of the first verdict of `ledger`.
+    pub first_verdict_index: usize,
+    /// Whether `routes` and `heard` may have too many ranks, and the sets of `ledger` too few. See `crate::summary`.
+    pub is_summary: bool,
+    /// Whether the relay drains, or lacks a good path to some site.
+    pub is_impaired: bool,
     /// Indexed by site.
     pub links: Vec<LinkReport>,
     /// The relay's end of the rank's bulk connection.

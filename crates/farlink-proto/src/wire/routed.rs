@@ -161,7 +161,7 @@ pub(crate) enum JoinMessage {
     /// From a leader that has committed, in answer to a proposal.
     Committed { run_id: u64 },
     /// From a leader to a rank of its table.
-    Welcome { incarnation: u64, run_id: u64, contacts: Vec<Vec<u8>> },
+    Welcome { incarnation: u64, run_id: u64, contacts: crate::Contacts },
     /// From a leader that has committed, to a process that is not in its table.
     Excluded { incarnation: u64 },
 }

@@ -10,7 +10,8 @@ use mio::{Interest, Registry, Token};
 use socket2::{SockAddr, Socket, Type};
 
 use super::contact::Listeners;
-use super::handshake::{Directory, Handshake, Progress};
+use super::directory::Directory;
+use super::handshake::{Handshake, Progress};
 use crate::print_diagnostic;
 
 /// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
@@ -19,6 +20,8 @@ pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of handshakes, beyond one for each rank of the site, above which the oldest accepted one is closed.
 pub(super) const SPARE_HANDSHAKE_COUNT: usize = 64;
+/// The most unanswered queries of one search. A further one closes the oldest.
+const MAX_QUERY_COUNT: usize = 16;
 
 /// A result of the connector.
 pub(super) enum Outcome {
@@ -55,7 +58,7 @@ pub(super) struct Connector {
 
 impl Connector {
     pub(super) fn new(directory: Directory, listeners: Listeners, registry: Registry) -> io::Result<Self> {
-        let has_other_hosts = directory.contacts.iter().any(|contact| contact.host_id != listeners.contact.host_id);
+        let has_other_hosts = directory.host_rank_count < directory.site_ranks.len();
         let mut sockets = vec![(listeners.unix, true)];
         sockets.extend(has_other_hosts.then_some((listeners.tcp, false)));
         for (socket, _) in &sockets {
@@ -76,17 +79,36 @@ impl Connector {
 
     /// Starts to dial `peer`, unless that is in progress. It continues until it has an outcome or `stop_dial` is called.
     pub(super) fn dial_rank(&mut self, peer: u32) {
+        if self.directory.find_contact(peer).is_none() {
+            return self.send_query(peer);
+        }
+        self.directory.end_search(peer);
         if !self.dials.contains_key(&peer) {
-            let own_contact = self.directory.get_contact(self.directory.rank);
-            let addresses = self.directory.get_contact(peer).list_addresses(own_contact);
+            let addresses = self.directory.list_addresses(peer);
             self.dials.insert(peer, addresses.into_iter().map(|address| (address, Attempt::Idle)).collect());
             self.start_attempts(peer);
+        }
+    }
+
+    /// Asks one more rank for the contact of `target`. Its answer, or else the retry timer, continues the search.
+    fn send_query(&mut self, target: u32) {
+        self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
+        let is_query = |handshake: &Handshake| handshake.is_dialer && handshake.get_query() == Some(target);
+        let query_count = self.handshakes.values().filter(|handshake| is_query(handshake)).count();
+        let oldest = self.handshakes.extract_if(.., |_, handshake| is_query(handshake));
+        oldest.take(query_count.saturating_sub(MAX_QUERY_COUNT)).for_each(drop);
+        let Some(informant) = self.directory.select_informant(target) else { return };
+        for address in self.directory.list_addresses(informant) {
+            if let Err(error) = self.connect_socket(&address, informant, Some(target)) {
+                self.schedule_retry(&error);
+            }
         }
     }
 
     /// Starts no further attempt. Those in progress continue, because the peer may already regard one as established.
     pub(super) fn stop_dial(&mut self, peer: u32) {
         self.dials.remove(&peer);
+        self.directory.end_search(peer);
     }
 
     pub(super) fn handle_event(&mut self, token: Token) {
@@ -101,6 +123,10 @@ impl Connector {
             for peer in self.dials.keys().copied().collect::<Vec<_>>() {
                 self.start_attempts(peer);
             }
+            self.directory.retain_searches(is_needed).into_iter().for_each(|target| self.dial_rank(target));
+            let is_obsolete = |target| !self.directory.is_searching(target);
+            self.handshakes
+                .retain(|_, handshake| !(handshake.is_dialer && handshake.get_query().is_some_and(is_obsolete)));
         }
         self.retry_time
     }
@@ -116,7 +142,7 @@ impl Connector {
     fn start_attempts(&mut self, peer: u32) {
         let mut attempts = self.dials.remove(&peer).expect("the rank is being dialed");
         for (address, attempt) in attempts.iter_mut().filter(|entry| entry.1 == Attempt::Idle) {
-            *attempt = match self.connect_socket(address, peer) {
+            *attempt = match self.connect_socket(address, peer, None) {
                 Ok(token) => Attempt::Active(token),
                 Err(error) => self.classify_error(&error),
             };
@@ -124,11 +150,11 @@ impl Connector {
         self.update_dial(peer, attempts);
     }
 
-    fn connect_socket(&mut self, address: &SockAddr, peer: u32) -> io::Result<Token> {
+    fn connect_socket(&mut self, address: &SockAddr, peer: u32, query: Option<u32>) -> io::Result<Token> {
         let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
         match socket.connect(address) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => self.add_handshake(Handshake::new(socket, address.is_unix(), Some(peer))),
+            _ => self.add_handshake(Handshake::start_dialer(socket, address.is_unix(), peer, query, &self.directory)),
         }
     }
 
@@ -153,14 +179,14 @@ impl Connector {
             loop {
                 let (listener, is_unix) = &self.listeners[index];
                 let accepted = listener.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
-                let handshake = accepted.map(|(socket, _)| Handshake::new(socket, *is_unix, None));
+                let handshake = accepted.map(|(socket, _)| Handshake::start_acceptor(socket, *is_unix));
                 if let Err(error) = handshake.and_then(|handshake| self.add_handshake(handshake)) {
                     if error.kind() != ErrorKind::WouldBlock {
                         self.schedule_retry(&error);
                     }
                     break;
                 }
-                if self.handshakes.len() > self.directory.contacts.len() + SPARE_HANDSHAKE_COUNT {
+                if self.handshakes.len() > self.directory.site_ranks.len() + SPARE_HANDSHAKE_COUNT {
                     self.handshakes.extract_if(.., |_, handshake| !handshake.is_dialer).next();
                 }
             }
@@ -195,6 +221,14 @@ impl Connector {
                         }
                     }
                 }
+                Ok(Progress::Answered(answer)) => {
+                    self.directory.add_answer(&answer);
+                    let target = handshake
+                        .get_query()
+                        .filter(|target| handshake.is_dialer && self.directory.is_searching(*target));
+                    return target.into_iter().for_each(|target| self.dial_rank(target));
+                }
+                _ if handshake.get_query().is_some() => return,
                 Ok(Progress::WrongIdentity) => break Attempt::Refused,
                 Err(_) if !handshake.is_dialer => return,
                 Err(error) => break self.classify_error(&error),

@@ -11,16 +11,16 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::{JoinOptions, StartError};
 
-/// The most addresses that a rank advertises. Every rank of the site stores them.
+/// The most addresses that a rank advertises.
 const MAX_ADDRESS_COUNT: usize = 8;
 
 /// How to reach one rank process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Contact {
+    /// Equal for ranks that can reach each other's abstract Unix sockets. Join reads it from the first 8 bytes.
+    pub host_id: [u8; 8],
     /// A random identity of the process, which also names its Unix socket.
     pub process_id: [u8; 8],
-    /// Equal for ranks that can reach each other's abstract Unix sockets.
-    pub host_id: [u8; 8],
     pub is_big_endian: bool,
     pub port: u16,
     pub addresses: Vec<IpAddr>,

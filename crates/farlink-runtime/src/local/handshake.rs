@@ -2,20 +2,20 @@
 //!
 //! | From | Message |
 //! | --- | --- |
-//! | dialer | Its rank and a nonce |
+//! | dialer | Its rank, its byte order, a query or none, and a nonce |
 //! | acceptor | A nonce and its proof |
-//! | dialer | Its proof; on a Unix socket, also the shared memory |
-//! | acceptor | One byte of confirmation |
+//! | dialer | Its proof; on a Unix socket and without a query, also the shared memory |
+//! | acceptor | One byte of confirmation, or the answer to the query, which ends the connection |
 //!
-//! A proof is an HMAC, keyed with the job's secret, of the role, both process ids and both nonces. Process ids are
-//! random and come from the join, so a proof identifies one process of one run. Until the confirmation, either side
-//! may close the socket without consequence; after it, a closed socket means that the process has exited.
+//! A proof is an HMAC, keyed with the job's secret, of the role, the dialer's message, and the acceptor's process id and
+//! nonce. Process ids are random and come from the join, so a proof identifies one process of one run. Until the
+//! confirmation, either side may close the socket without consequence; after it, a closed socket means that the process
+//! has exited.
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 
-use farlink_config::Secret;
 use hmac::{Hmac, Mac};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
@@ -23,31 +23,26 @@ use rustix::net::{
 };
 use sha2::Sha256;
 use socket2::Socket;
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::contact::Contact;
+use super::directory::Directory;
 use super::segment::create_segment;
 
 const NONCE_LENGTH: usize = 16;
 const PROOF_LENGTH: usize = 32;
+/// Fits the contacts of an answer, each with the most addresses.
+const ANSWER_LENGTH: usize = 1024;
 
-/// The identities of a site's processes.
-pub(super) struct Directory {
-    pub secret: Secret,
-    pub rank: u32,
-    pub first_rank: u32,
-    pub contacts: Vec<Contact>,
-    /// The capacity of each shared-memory ring on this host.
-    pub ring_capacity: usize,
-}
-
-impl Directory {
-    pub(super) fn find_contact(&self, rank: u32) -> Option<&Contact> {
-        self.contacts.get(rank.checked_sub(self.first_rank)? as usize)
-    }
-
-    pub(super) fn get_contact(&self, rank: u32) -> &Contact {
-        self.find_contact(rank).expect("the rank belongs to the site")
-    }
+#[derive(Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Hello {
+    rank: U32,
+    is_big_endian: u8,
+    has_query: u8,
+    /// The rank whose contact the dialer searches.
+    query: U32,
+    nonce: [u8; NONCE_LENGTH],
 }
 
 /// The message that a side sends or expects next.
@@ -70,6 +65,8 @@ pub(super) enum Progress {
     /// The other side is another process than the expected one, or has another secret.
     WrongIdentity,
     Established,
+    /// The query is complete. The dialer gets the answer.
+    Answered(Vec<u8>),
 }
 
 /// One side of a handshake.
@@ -81,18 +78,50 @@ pub(super) struct Handshake {
     pub peer: u32,
     /// The shared memory, on a Unix socket.
     pub segment: Option<OwnedFd>,
+    /// Whether the other rank has another byte order.
+    pub is_swapped: bool,
     step: Step,
-    /// The dialer's nonce, then the acceptor's.
-    nonces: [[u8; NONCE_LENGTH]; 2],
+    hello: Hello,
+    acceptor_nonce: [u8; NONCE_LENGTH],
     input: Vec<u8>,
 }
 
 impl Handshake {
-    /// Starts the dialer's side toward `peer`, or the acceptor's side if `peer` is `None`.
-    pub(super) fn new(socket: Socket, is_unix: bool, peer: Option<u32>) -> Self {
-        let (is_dialer, nonces) = (peer.is_some(), rand::random());
-        let step = if is_dialer { Step::SendHello } else { Step::ReceiveHello };
-        Self { socket, is_dialer, is_unix, peer: peer.unwrap_or(0), segment: None, step, nonces, input: Vec::new() }
+    pub(super) fn start_acceptor(socket: Socket, is_unix: bool) -> Self {
+        let (is_dialer, peer, segment, is_swapped, hello, input) = Default::default();
+        let (step, acceptor_nonce) = (Step::ReceiveHello, rand::random());
+        Self { socket, is_dialer, is_unix, peer, segment, is_swapped, step, hello, acceptor_nonce, input }
+    }
+
+    /// Starts a connection to `peer`, or with `query` asks `peer` for the contacts near that rank.
+    pub(super) fn start_dialer(
+        socket: Socket,
+        is_unix: bool,
+        peer: u32,
+        query: Option<u32>,
+        directory: &Directory,
+    ) -> Self {
+        let is_big_endian = directory.get_own_contact().is_big_endian;
+        let hello = Hello {
+            rank: directory.rank.into(),
+            is_big_endian: is_big_endian.into(),
+            has_query: query.is_some().into(),
+            query: query.unwrap_or(0).into(),
+            nonce: rand::random(),
+        };
+        let is_swapped = directory.find_contact(peer).is_some_and(|contact| contact.is_big_endian != is_big_endian);
+        Self {
+            is_dialer: true,
+            peer,
+            is_swapped,
+            step: Step::SendHello,
+            hello,
+            ..Self::start_acceptor(socket, is_unix)
+        }
+    }
+
+    pub(super) fn get_query(&self) -> Option<u32> {
+        (self.hello.has_query != 0).then(|| self.hello.query.get())
     }
 
     /// Continues until the socket would block.
@@ -111,44 +140,54 @@ impl Handshake {
         match self.step {
             Step::SendHello => {
                 // While TCP is connecting, a send would block; once it has failed, a send returns the cause.
-                self.send_message(&[&directory.rank.to_le_bytes()[..], &self.nonces[0]].concat(), None)?;
+                self.send_message(self.hello.as_bytes(), None)?;
                 self.step = Step::ReceiveChallenge;
             }
             Step::ReceiveHello => {
-                let message = self.receive_message(4 + NONCE_LENGTH)?;
-                let (rank, nonce) = message.split_first_chunk().expect("the message has its full length");
-                self.peer = u32::from_le_bytes(*rank);
-                self.nonces[0].copy_from_slice(nonce);
+                let message = self.receive_message(size_of::<Hello>())?;
+                self.hello.as_mut_bytes().copy_from_slice(&message);
+                self.peer = self.hello.rank.get();
+                self.is_swapped = (self.hello.is_big_endian != 0) != directory.get_own_contact().is_big_endian;
                 let proof = self.compute_proof(directory, false).finalize().into_bytes();
-                self.send_message(&[&self.nonces[1][..], &proof].concat(), None)?;
+                self.send_message(&[&self.acceptor_nonce[..], &proof].concat(), None)?;
                 self.step = Step::ReceiveProof;
             }
             Step::ReceiveChallenge => {
                 let message = self.receive_message(NONCE_LENGTH + PROOF_LENGTH)?;
                 let (nonce, proof) = message.split_at(NONCE_LENGTH);
-                self.nonces[1].copy_from_slice(nonce);
+                self.acceptor_nonce.copy_from_slice(nonce);
                 if self.compute_proof(directory, false).verify_slice(proof).is_err() {
                     return Ok(Some(Progress::WrongIdentity));
                 }
                 self.step = Step::SendProof;
-                return Ok(Some(Progress::Verified));
+                return Ok(self.get_query().is_none().then_some(Progress::Verified));
             }
             Step::SendProof => {
-                self.segment = self.is_unix.then(|| create_segment(directory.ring_capacity)).transpose()?;
+                let needs_segment = self.is_unix && self.get_query().is_none();
+                self.segment = needs_segment.then(|| create_segment(directory.get_ring_capacity())).transpose()?;
                 self.send_message(&self.compute_proof(directory, true).finalize().into_bytes(), self.segment.as_ref())?;
                 self.step = Step::ReceiveConfirmation;
             }
             Step::ReceiveProof => {
                 let proof = self.receive_message(PROOF_LENGTH)?;
-                let is_member = directory.find_contact(self.peer).is_some();
+                let is_member = directory.site_ranks.contains(&self.peer);
                 if !is_member || self.compute_proof(directory, true).verify_slice(&proof).is_err() {
                     return Ok(Some(Progress::WrongIdentity));
+                }
+                if let Some(target) = self.get_query() {
+                    let mut answer = directory.encode_answer(target);
+                    answer.resize(ANSWER_LENGTH, 0);
+                    self.send_message(&answer, None)?;
+                    return Ok(Some(Progress::Answered(Vec::new())));
                 }
                 if self.is_unix && self.segment.is_none() {
                     return Err(io::Error::other("no descriptor is available for the shared memory"));
                 }
                 self.send_message(&[1], None)?;
                 return Ok(Some(Progress::Established));
+            }
+            Step::ReceiveConfirmation if self.get_query().is_some() => {
+                return Ok(Some(Progress::Answered(self.receive_message(ANSWER_LENGTH)?)));
             }
             Step::ReceiveConfirmation => {
                 self.receive_message(1)?;
@@ -162,12 +201,10 @@ impl Handshake {
         let mut proof = Hmac::new_from_slice(directory.secret.as_bytes()).expect("HMAC accepts any key length");
         proof.update(b"farlink local path 1");
         proof.update(&[u8::from(is_dialer_proof)]);
-        let ranks = if self.is_dialer { [directory.rank, self.peer] } else { [self.peer, directory.rank] };
-        for (rank, nonce) in ranks.into_iter().zip(&self.nonces) {
-            // An acceptor also answers a rank that it does not know, so that the dialer sees the wrong identity.
-            proof.update(&directory.find_contact(rank).map_or([0; 8], |contact| contact.process_id));
-            proof.update(nonce);
-        }
+        proof.update(self.hello.as_bytes());
+        let acceptor = directory.find_contact(if self.is_dialer { self.peer } else { directory.rank });
+        proof.update(&acceptor.expect("a dialed rank has a contact").process_id);
+        proof.update(&self.acceptor_nonce);
         proof
     }
 

@@ -7,6 +7,7 @@ mod connection;
 mod connector;
 mod contact;
 mod direct;
+mod directory;
 mod handshake;
 mod inbox;
 mod membership;
@@ -30,15 +31,16 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{hint, io, process, thread};
 
-use farlink_proto::{Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendRequest};
+use farlink_proto::{
+    Contacts, Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendRequest,
+};
 use mio::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::connector::{Connector, SPARE_HANDSHAKE_COUNT};
-use self::contact::Contact;
 pub(crate) use self::contact::Listeners;
-use self::handshake::Directory;
+use self::directory::Directory;
 use self::inbox::{MessageKey, Receive};
 use self::progress::{ProgressThread, WAKER_TOKEN};
 use self::protocol::Protocol;
@@ -105,32 +107,26 @@ pub(crate) struct LocalEndpoint {
 }
 
 impl LocalEndpoint {
-    /// Starts the progress thread. `contacts` has the encoded contact of each rank of the site.
+    /// Starts the progress thread.
     pub(crate) fn start_endpoint(
         options: &JoinOptions,
         listeners: Listeners,
-        contacts: &[Vec<u8>],
+        contacts: &Contacts,
         notifier: Arc<Notifier>,
     ) -> io::Result<Self> {
         let (job, rank) = (&options.job, options.rank);
-        let contacts = contacts.iter().map(|bytes| postcard::from_bytes(bytes).map_err(io::Error::other));
-        let contacts = contacts.collect::<io::Result<Vec<Contact>>>()?;
-        let own_contact = &listeners.contact;
-        let host_rank_count = contacts.iter().filter(|contact| contact.host_id == own_contact.host_id).count();
-        // The rings that one rank can read take about 16 MiB.
-        let ring_capacity = ((16 << 20) / host_rank_count.next_power_of_two()).clamp(16 << 10, 512 << 10);
-        raise_descriptor_limit(2 * contacts.len() + SPARE_HANDSHAKE_COUNT)?;
+        let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
+        raise_descriptor_limit(2 * site_ranks.len() + SPARE_HANDSHAKE_COUNT)?;
+        let directory = Directory::new(options.secret.clone(), rank, site_ranks, contacts)?;
+        let (host_rank_count, ring_capacity) = (directory.host_rank_count, directory.get_ring_capacity());
 
-        let swapped_ranks = contacts.iter().map(|contact| contact.is_big_endian != own_contact.is_big_endian).collect();
         let poll = Poll::new()?;
         let shared = Arc::new(Shared {
-            state: Mutex::new(State::new(Protocol::new(job, rank, swapped_ranks, Instant::now()), Poll::new()?)),
+            state: Mutex::new(State::new(Protocol::new(job, rank, Instant::now()), Poll::new()?)),
             contender_count: AtomicUsize::new(0),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             notifier,
         });
-        let first_rank = job.sites[job.find_site_of_rank(rank)].ranks.start;
-        let directory = Directory { secret: options.secret.clone(), rank, first_rank, contacts, ring_capacity };
         let connector = Connector::new(directory, listeners, poll.registry().try_clone()?)?;
         let failure_timeout = job.failure_timeout;
         let progress = ProgressThread {

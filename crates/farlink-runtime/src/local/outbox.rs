@@ -59,7 +59,7 @@ impl OutgoingMessage {
 /// The queues toward one peer. A send completes when its last byte has been copied to the connection.
 pub(super) struct Outbox {
     /// Whether the peer has the other byte order. The sender converts, so records carry no layout.
-    swaps_bytes: bool,
+    pub swaps_bytes: bool,
     credit: u64,
     next_sequence: u64,
     controls: VecDeque<Control>,
@@ -76,9 +76,9 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(credit: u64, swaps_bytes: bool) -> Self {
+    pub(super) fn new(credit: u64) -> Self {
         Self {
-            swaps_bytes,
+            swaps_bytes: false,
             credit,
             next_sequence: 0,
             controls: VecDeque::new(),

@@ -44,8 +44,6 @@ enum Phase {
 pub(super) struct Protocol {
     rank: u32,
     site_ranks: Range<u32>,
-    /// For each rank of the site, whether it has the other byte order.
-    swapped_ranks: Vec<bool>,
     credit_window: u64,
     peers: Vec<Option<Box<Peer>>>,
     inbox: Inbox,
@@ -65,12 +63,11 @@ pub(super) struct Protocol {
 }
 
 impl Protocol {
-    pub(super) fn new(job: &Job, rank: u32, swapped_ranks: Vec<bool>, now: Instant) -> Self {
+    pub(super) fn new(job: &Job, rank: u32, now: Instant) -> Self {
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
         let rank_count = site_ranks.len();
         Self {
             rank,
-            swapped_ranks,
             // Half of `receive_buffer` is divided among the senders as credit, and half is the inbox's budget.
             credit_window: (job.receive_buffer / 2 / rank_count as u64).clamp(16 << 10, 4 << 20),
             peers: (0..rank_count).map(|_| None).collect(),
@@ -243,7 +240,8 @@ impl Protocol {
     }
 
     /// Reports a new connection to `peer`.
-    pub(super) fn handle_connected(&mut self, peer: u32) {
+    pub(super) fn handle_connected(&mut self, peer: u32, is_swapped: bool) {
+        self.get_peer(peer).outbox.swaps_bytes = is_swapped;
         self.monitor.record_connection(peer);
         if self.membership.find_failure(peer).is_some() {
             // The peer learns from the notices that it has been excluded.
@@ -461,7 +459,7 @@ impl Protocol {
         let index = (rank - self.site_ranks.start) as usize;
         self.peers[index].get_or_insert_with(|| {
             Box::new(Peer {
-                outbox: Outbox::new(self.credit_window, self.swapped_ranks[index]),
+                outbox: Outbox::new(self.credit_window),
                 next_incoming_sequence: 0,
                 released_credit: 0,
                 notice_index: None,

@@ -158,12 +158,12 @@ impl State {
         failure_timeout: Duration,
         registry: &Registry,
     ) -> io::Result<()> {
-        let (peer, token) = (handshake.peer, Token(self.connections.vacant_key()));
+        let (peer, is_swapped, token) = (handshake.peer, handshake.is_swapped, Token(self.connections.vacant_key()));
         self.has_tcp_connections |= !handshake.is_unix;
         let registry = if handshake.is_unix { registry } else { self.tcp_poll.registry() };
         self.connections.insert(Connection::new(handshake, ring_capacity, failure_timeout, registry, token)?);
         self.routes.entry(peer).or_insert(token.0);
-        self.protocol.handle_connected(peer);
+        self.protocol.handle_connected(peer, is_swapped);
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 
 use farlink_codec::Layout;
 use farlink_config::{Job, Secret};
-use farlink_proto::{Cause, SendMode};
+use farlink_proto::{Cause, ContactTable, SendMode};
 use socket2::{Domain, Socket, Type};
 
 use super::*;
@@ -37,8 +37,15 @@ impl Site {
     }
 
     fn start_ranks(self) -> Vec<LocalEndpoint> {
-        let contacts: Vec<_> = self.listeners.iter().map(Listeners::encode_contact).collect();
-        let start = |(options, listeners)| LocalEndpoint::start_endpoint(options, listeners, &contacts, Arc::default());
+        self.start_with_contacts(ContactTable::MAX_COMPLETE_LENGTH)
+    }
+
+    fn start_with_contacts(self, max_complete_length: usize) -> Vec<LocalEndpoint> {
+        let table = ContactTable::new(0, self.listeners.iter().map(Listeners::encode_contact).collect());
+        let start = |(options, listeners): (&JoinOptions, _)| {
+            let contacts = table.select_contacts(options.rank, max_complete_length);
+            LocalEndpoint::start_endpoint(options, listeners, &contacts, Arc::default())
+        };
         self.options.iter().zip(self.listeners).map(start).collect::<io::Result<_>>().unwrap()
     }
 }
@@ -148,7 +155,7 @@ fn acceptor_closes_connections_without_a_valid_proof() {
     };
     // Zeros are a hello from rank 0 and an invalid proof. The answer is the challenge, without a confirmation.
     let (mut stream, mut answer) = (connect(), Vec::new());
-    stream.write_all(&[0; 20 + 32]).unwrap();
+    stream.write_all(&[0; 26 + 32]).unwrap();
     assert_eq!(stream.read_to_end(&mut answer).unwrap(), 48);
     let idle_streams: Vec<_> = (0..2 * SPARE_HANDSHAKE_COUNT).map(|_| connect()).collect();
     assert_eq!((&idle_streams[0]).read(&mut [0]).unwrap(), 0);
@@ -159,6 +166,16 @@ fn acceptor_closes_connections_without_a_valid_proof() {
 fn run_while_paused(endpoints: &[LocalEndpoint], body: impl FnOnce()) {
     let _locks: Vec<_> = endpoints.iter().map(|endpoint| endpoint.shared.lock_state()).collect();
     body();
+}
+
+#[test]
+fn rank_finds_a_contact_that_join_did_not_give_it() {
+    let hosts: Vec<_> = (0..40).map(|rank| rank / 4).collect();
+    let endpoints = Site::bind_ranks(&hosts).start_with_contacts(0);
+    (1..40).for_each(|destination| assert_delivery(&endpoints, 0, destination));
+    // Rank 1 knows ranks 9 and 17, which are the nearest to rank 13. They have exited, so they cannot tell it.
+    [9, 17].into_iter().for_each(|rank| endpoints[rank].stop_endpoint());
+    assert_delivery(&endpoints, 1, 13);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farlink_proto::{DrainState, RelayEngine};
+use farlink_proto::{Demultiplexer, DrainState, RelayEngine};
 use farlink_scenario::{Fault, FaultRecord, FaultStep, LinkEffect, Phase, Target};
 
 use super::Simulation;
@@ -77,6 +77,7 @@ impl Simulation<'_> {
         let was_paused = std::mem::replace(&mut slot.is_paused, is_paused);
         if let Some(application) = slot.get_running().filter(|_| was_paused) {
             application.process.resume_execution(&mut self.environment);
+            self.resume_forwarder(rank);
         }
         self.run_host(Host::Rank(rank), Trigger::Poll);
     }
@@ -114,7 +115,8 @@ impl Simulation<'_> {
         }
         let process = slot.process.get_or_insert_with(|| {
             environment.transport.start_listening(Host::Relay(relay));
-            let create_engine = |now, incarnation| RelayEngine::new(now, self.job.clone(), relay, incarnation);
+            let create_engine =
+                |now, incarnation| Demultiplexer::new(RelayEngine::new(now, self.job.clone(), relay, incarnation));
             Process::start(environment, Host::Relay(relay), create_engine)
         });
         if was_paused {
@@ -137,6 +139,7 @@ impl Simulation<'_> {
         let Some(application) = self.ranks[rank as usize].process.take() else { return };
         self.recorder.add_statistics("rank", &application.process.engine.get_statistics());
         self.environment.transport.close_host(self.environment.now, Host::Rank(rank));
+        self.stop_forwarder(rank);
         if let Some(supervisor) = application.supervisor.filter(|_| can_report_exit) {
             let host = Host::Supervisor(rank);
             self.environment.transport.close_host(self.environment.now, host);

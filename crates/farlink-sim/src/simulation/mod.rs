@@ -1,6 +1,7 @@
 //! The event loop of one simulation.
 
 mod faults;
+mod forwarders;
 
 use std::hash::{Hash, Hasher};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_config::{ConfigError, Job};
-use farlink_proto::{DrainState, RelayEngine, RelayEvent};
+use farlink_proto::{Demultiplexer, DrainState, RelayEngine, RelayEvent};
 use farlink_scenario::{FaultSchedule, LinkKind, Promise, Report, Scenario, Violation};
 
 use crate::application::{Application, Stage};
@@ -69,8 +70,10 @@ struct Simulation<'a> {
     recorder: Recorder,
     schedule: FaultSchedule,
     ranks: Vec<Slot<Application>>,
-    relays: Vec<Slot<Process<RelayEngine>>>,
+    relays: Vec<Slot<Process<Demultiplexer<RelayEngine>>>>,
     supervisors: Vec<Slot<Process<ExitReporter>>>,
+    /// Indexed by node.
+    forwarders: Vec<Option<forwarders::Forwarder>>,
     /// The next time at which a process starts, an alarm trips or a drain's deadline expires.
     reconcile_time: Option<Duration>,
     sample_time: Duration,
@@ -94,6 +97,7 @@ impl<'a> Simulation<'a> {
             ranks: create_slots(job.get_world_size() as usize),
             relays: create_slots(job.relays.len()),
             supervisors: create_slots(job.get_world_size() as usize),
+            forwarders: scenario.list_node_ranks().iter().map(|_| None).collect(),
             job: Arc::new(job),
             program: Arc::new(program),
             reconcile_time: Some(Duration::ZERO),
@@ -141,6 +145,7 @@ impl<'a> Simulation<'a> {
                 application.process.handle_trigger(environment, trigger);
                 application.run_until_idle(environment, &mut self.recorder);
                 let stage = application.stage;
+                self.start_forwarders();
                 if stage == Stage::Exited {
                     self.stop_rank(rank, true);
                 }
@@ -160,6 +165,7 @@ impl<'a> Simulation<'a> {
                     }
                 }
             }
+            Host::Forwarder(node) => self.run_forwarder(node, trigger),
             Host::Supervisor(rank) => {
                 let Some(process) = self.supervisors[rank as usize].get_running() else { return };
                 process.handle_trigger(environment, trigger);

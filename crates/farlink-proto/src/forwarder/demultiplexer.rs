@@ -1,0 +1,236 @@
+//! The relay's end of the trunks.
+
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{ChannelMessage, decode_channel_message, encode_channel_message};
+use crate::connection::HANDSHAKE_TIMEOUT;
+use crate::{Action, CloseReason, ConnectionId, Engine, Frame, Network, Time};
+
+#[derive(Default)]
+struct Trunk {
+    /// The engine's connection for each channel id.
+    channels: FxHashMap<u64, ConnectionId>,
+    /// The channels that may have a frame, in the order in which they are served.
+    ready: VecDeque<ConnectionId>,
+    /// The ids of the channels that the engine has closed.
+    closed: Vec<u64>,
+    is_idle: bool,
+    is_classified: bool,
+}
+
+struct Channel {
+    trunk: ConnectionId,
+    id: u64,
+    is_ready: bool,
+}
+
+/// Wraps the engine of a relay, and gives it a connection for each channel of a forwarder. Other connections pass
+/// unchanged.
+pub struct Demultiplexer<E> {
+    engine: E,
+    /// Accepted LAN connections before their first frame.
+    unidentified: FxHashSet<ConnectionId>,
+    trunks: FxHashMap<ConnectionId, Trunk>,
+    channels: FxHashMap<ConnectionId, Channel>,
+    /// When to close each trunk if it then has no channel. The engine closes the channels of a node that has died.
+    idle_deadlines: VecDeque<(Time, ConnectionId)>,
+    actions: VecDeque<Action>,
+    last_time: Time,
+}
+
+impl<E: Engine> Demultiplexer<E> {
+    /// Wraps `engine`, which has no accepted connection yet.
+    pub fn new(engine: E) -> Self {
+        let (unidentified, trunks, channels, idle_deadlines, actions, last_time) = Default::default();
+        Self { engine, unidentified, trunks, channels, idle_deadlines, actions, last_time }
+    }
+
+    fn translate_actions(&mut self) {
+        while let Some(action) = self.engine.poll_action() {
+            match action {
+                Action::Wake(connection) if self.channels.contains_key(&connection) => self.mark_ready(connection),
+                Action::Classify { connection, lane } if self.channels.contains_key(&connection) => {
+                    let connection = self.channels[&connection].trunk;
+                    if !std::mem::replace(&mut self.get_trunk(connection).is_classified, true) {
+                        self.actions.push_back(Action::Classify { connection, lane });
+                    }
+                }
+                Action::Close(connection) => match self.remove_channel(connection) {
+                    Some(channel) => {
+                        self.get_trunk(channel.trunk).closed.push(channel.id);
+                        self.wake_trunk(channel.trunk);
+                    }
+                    // The engine closes a trunk when it is told to forget it.
+                    None if self.trunks.contains_key(&connection) => {}
+                    None => {
+                        self.unidentified.remove(&connection);
+                        self.actions.push_back(action);
+                    }
+                },
+                _ => self.actions.push_back(action),
+            }
+        }
+    }
+
+    fn get_trunk(&mut self, trunk: ConnectionId) -> &mut Trunk {
+        self.trunks.get_mut(&trunk).expect("a trunk outlives its channels")
+    }
+
+    fn wake_trunk(&mut self, trunk: ConnectionId) {
+        if std::mem::take(&mut self.get_trunk(trunk).is_idle) {
+            self.actions.push_back(Action::Wake(trunk));
+        }
+    }
+
+    fn mark_ready(&mut self, connection: ConnectionId) {
+        let channel = self.channels.get_mut(&connection).expect("the connection is a channel");
+        if !std::mem::replace(&mut channel.is_ready, true) {
+            let trunk = channel.trunk;
+            self.get_trunk(trunk).ready.push_back(connection);
+            self.wake_trunk(trunk);
+        }
+    }
+
+    fn remove_channel(&mut self, connection: ConnectionId) -> Option<Channel> {
+        let channel = self.channels.remove(&connection)?;
+        let trunk = self.get_trunk(channel.trunk);
+        trunk.channels.remove(&channel.id);
+        if trunk.channels.is_empty() {
+            self.idle_deadlines.push_back((self.last_time + HANDSHAKE_TIMEOUT, channel.trunk));
+        }
+        Some(channel)
+    }
+
+    fn close_trunk(&mut self, now: Time, trunk: ConnectionId, reason: &CloseReason) {
+        for connection in self.trunks.remove(&trunk).into_iter().flat_map(|trunk| trunk.channels.into_values()) {
+            self.channels.remove(&connection);
+            self.engine.handle_closed(now, connection, reason.clone());
+        }
+        self.actions.push_back(Action::Close(trunk));
+    }
+
+    fn handle_trunk_frame(&mut self, now: Time, trunk: ConnectionId, mut frame: Frame) {
+        let Some(channels) = self.trunks.get_mut(&trunk).map(|trunk| &mut trunk.channels) else { return };
+        match decode_channel_message(&frame) {
+            None => {
+                if let Some(connection) = channels.get(&std::mem::take(&mut frame.hop_sequence)) {
+                    self.engine.handle_input(now, *connection, frame.get_length(), vec![frame]);
+                }
+            }
+            Some(Ok(ChannelMessage::Begin)) => {}
+            Some(Ok(ChannelMessage::Open(id))) if !channels.contains_key(&id) => {
+                let connection = self.engine.handle_accepted(now, Network::Lan, None);
+                channels.insert(id, connection);
+                self.channels.insert(connection, Channel { trunk, id, is_ready: false });
+                self.mark_ready(connection);
+            }
+            Some(Ok(ChannelMessage::Close(id))) => {
+                if let Some(connection) = channels.get(&id).copied() {
+                    self.remove_channel(connection);
+                    self.engine.handle_closed(
+                        now,
+                        connection,
+                        CloseReason::Transport("the rank closed the channel".into()),
+                    );
+                }
+            }
+            Some(_) => self.close_trunk(now, trunk, &CloseReason::Transport("invalid message on a trunk".into())),
+        }
+    }
+}
+
+impl<E: Engine> Engine for Demultiplexer<E> {
+    fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) {
+        self.engine.handle_connected(now, connection, segment_size);
+    }
+
+    fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId {
+        let connection = self.engine.handle_accepted(now, network, segment_size);
+        self.unidentified.extend((network == Network::Lan).then_some(connection));
+        connection
+    }
+
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        self.last_time = now;
+        if frames
+            .first()
+            .is_some_and(|frame| self.unidentified.remove(&connection) && decode_channel_message(frame).is_some())
+        {
+            self.translate_actions();
+            self.trunks.insert(connection, Trunk { is_idle: true, ..Trunk::default() });
+            self.idle_deadlines.push_back((now + HANDSHAKE_TIMEOUT, connection));
+            self.engine.handle_closed(now, connection, CloseReason::Transport("the connection is a trunk".into()));
+        }
+        if self.trunks.contains_key(&connection) {
+            frames.into_iter().for_each(|frame| self.handle_trunk_frame(now, connection, frame));
+        } else {
+            self.engine.handle_input(now, connection, byte_count, frames);
+        }
+    }
+
+    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
+        if self.trunks.contains_key(&connection) {
+            self.close_trunk(now, connection, &reason);
+        } else {
+            self.engine.handle_closed(now, connection, reason);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.last_time = now;
+        while let Some((_, connection)) = self.idle_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            if self.trunks.get(&connection).is_some_and(|trunk| trunk.channels.is_empty()) {
+                self.close_trunk(now, connection, &CloseReason::Transport("the trunk has no channel".into()));
+            }
+        }
+        self.engine.handle_timeout(now);
+    }
+
+    fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {
+        if !self.trunks.contains_key(&connection) {
+            return self.engine.poll_frame(now, connection);
+        }
+        self.translate_actions();
+        let trunk = self.trunks.get_mut(&connection)?;
+        if let Some(id) = trunk.closed.pop() {
+            return Some(encode_channel_message(&ChannelMessage::Close(id)));
+        }
+        while let Some(next) = trunk.ready.pop_front() {
+            let Some(channel) = self.channels.get_mut(&next) else { continue };
+            if let Some(frame) = self.engine.poll_frame(now, next) {
+                trunk.ready.push_back(next);
+                return Some(Frame { hop_sequence: channel.id, ..frame });
+            }
+            channel.is_ready = false;
+        }
+        trunk.is_idle = true;
+        None
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.translate_actions();
+        self.actions.pop_front()
+    }
+
+    /// A relay's timer is due several times a second, which is often enough for `idle_deadlines`.
+    fn poll_timeout(&self) -> Option<Time> {
+        self.engine.poll_timeout()
+    }
+}
+
+impl<E> Deref for Demultiplexer<E> {
+    type Target = E;
+
+    fn deref(&self) -> &E {
+        &self.engine
+    }
+}
+
+impl<E> DerefMut for Demultiplexer<E> {
+    fn deref_mut(&mut self) -> &mut E {
+        &mut self.engine
+    }
+}

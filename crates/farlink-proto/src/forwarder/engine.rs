@@ -1,0 +1,293 @@
+//! The node's end of the trunks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farlink_config::Job;
+
+use super::{ChannelMessage, decode_channel_message, encode_channel_message};
+use crate::connection::{ConnectionTable, Dialer};
+use crate::wire::handshake::{Client, Hello};
+use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval of [`ChannelMessage::Waiting`].
+const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
+/// A trunk is replaced when a rank gives up on it after it has owed an answer for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Heartbeats on a trunk with more channels than this wait to share a write, which saves the relay most of its reads.
+const MAX_UNBATCHED_CHANNEL_COUNT: usize = 16;
+const BATCH_DURATION: Duration = Duration::from_millis(20);
+/// Routed control frames are dropped beyond these unwritten bytes. Grants and confirmations bound the bulk frames.
+const RANK_QUEUE_LIMIT: u64 = 1 << 20;
+const TRUNK_QUEUE_LIMIT: u64 = 16 << 20;
+
+/// Each has the index of a trunk.
+#[derive(Clone, Copy)]
+enum Role {
+    /// A rank's connection before its hello.
+    Accepted,
+    Channel(usize),
+    Trunk(usize),
+    /// A rank's connection after a failed dial. The rank closes it.
+    Answered,
+}
+
+#[derive(Default)]
+struct Channel {
+    /// Held until the trunk is connected.
+    hello: Option<Frame>,
+    /// Whether the relay has yet to answer the hello or a heartbeat.
+    is_waiting: bool,
+}
+
+struct Trunk {
+    relay: usize,
+    lane: Lane,
+    dialer: Dialer,
+    /// By the rank's connection, whose number is the channel's id.
+    channels: BTreeMap<ConnectionId, Channel>,
+    /// When a frame that needs an answer was first written after the last input.
+    silent_since: Option<Time>,
+    batch: Vec<Frame>,
+}
+
+/// The engine of a node's forwarder. It accepts the connections of ranks, and dials the relays that they name.
+pub struct ForwarderEngine {
+    table: ConnectionTable<Role>,
+    /// For each relay of the site, the control trunk and then the bulk trunk.
+    trunks: Vec<Trunk>,
+    next_timeout: Option<Time>,
+    next_notice_time: Option<Time>,
+}
+
+impl ForwarderEngine {
+    /// Creates the forwarder of a node of `site`.
+    pub fn new(job: &Job, site: usize) -> Self {
+        let create_trunk = |relay, lane| {
+            let (dialer, channels) = (Dialer::new(relay, Network::Lan, lane), BTreeMap::new());
+            Trunk { relay, lane, dialer, channels, silent_since: None, batch: Vec::new() }
+        };
+        let trunks = job.sites[site]
+            .relays
+            .clone()
+            .flat_map(|relay| [Lane::Control, Lane::Bulk].map(|lane| create_trunk(relay, lane)));
+        Self { table: ConnectionTable::default(), trunks: trunks.collect(), next_timeout: None, next_notice_time: None }
+    }
+
+    /// Returns whether any rank is connected through this forwarder.
+    pub fn has_channels(&self) -> bool {
+        self.trunks.iter().any(|trunk| !trunk.channels.is_empty())
+    }
+
+    fn get_role(&self, connection: ConnectionId) -> Option<Role> {
+        self.table.get_connection(connection).map(|connection| connection.role)
+    }
+
+    fn set_role(&mut self, connection: ConnectionId, role: Role) {
+        self.table.get_connection_mut(connection).into_iter().for_each(|connection| connection.role = role);
+    }
+
+    fn schedule_timeout(&mut self, time: impl Into<Option<Time>>) {
+        self.next_timeout = self.next_timeout.into_iter().chain(time.into()).min();
+    }
+
+    fn schedule_notices(&mut self, now: Time) {
+        let time = *self.next_notice_time.get_or_insert(now + NOTICE_INTERVAL);
+        self.schedule_timeout(time);
+    }
+
+    fn handle_hello(&mut self, now: Time, connection: ConnectionId, frame: Frame) {
+        let Ok(Hello { relay, client: Client::Rank { lane, .. }, .. }) = frame.decode_message() else {
+            return self.table.close_connection(connection);
+        };
+        let Some(index) = self.trunks.iter().position(|trunk| (trunk.relay, trunk.lane) == (relay, lane)) else {
+            return self.table.close_connection(connection);
+        };
+        self.set_role(connection, Role::Channel(index));
+        self.table.push_action(Action::Classify { connection, lane });
+        self.trunks[index].channels.insert(connection, Channel { hello: Some(frame), is_waiting: true });
+        self.schedule_notices(now);
+        self.open_channels(now, index);
+    }
+
+    /// Dials the trunk if a channel needs it, or else sends the hellos that have waited for it.
+    fn open_channels(&mut self, now: Time, index: usize) {
+        let trunk = &mut self.trunks[index];
+        let Some(connection) = trunk.dialer.established else {
+            if trunk.channels.is_empty() {
+                return trunk.dialer.reset_dialer(&mut self.table);
+            }
+            let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), DIAL_INTERVAL);
+            return self.schedule_timeout(dial_time);
+        };
+        for (id, hello) in trunk.channels.iter_mut().filter_map(|(id, channel)| Some((id.0, channel.hello.take()?))) {
+            self.table.send_frame(connection, encode_channel_message(&ChannelMessage::Open(id)));
+            self.table.send_frame(connection, Frame { hop_sequence: id, ..hello });
+            trunk.silent_since.get_or_insert(now);
+        }
+    }
+
+    fn forward_to_relay(&mut self, now: Time, index: usize, channel: ConnectionId, mut frame: Frame) {
+        let trunk = &mut self.trunks[index];
+        let Some(connection) = trunk.dialer.established else { return };
+        frame.hop_sequence = channel.0;
+        if trunk.lane == Lane::Bulk {
+            self.table.send_frame(connection, frame);
+        } else if frame.is_routed {
+            self.table.try_send_frame(connection, frame, TRUNK_QUEUE_LIMIT);
+        } else {
+            trunk.channels.entry(channel).and_modify(|channel| channel.is_waiting = true);
+            trunk.silent_since.get_or_insert(now);
+            trunk.batch.push(frame);
+            if trunk.channels.len() <= MAX_UNBATCHED_CHANNEL_COUNT {
+                self.flush_batch(index);
+            }
+            self.schedule_timeout((!self.trunks[index].batch.is_empty()).then(|| now + BATCH_DURATION));
+            self.schedule_notices(now);
+        }
+    }
+
+    fn flush_batch(&mut self, index: usize) {
+        let trunk = &mut self.trunks[index];
+        let Some(connection) = trunk.dialer.established else { return };
+        trunk.batch.drain(..).for_each(|frame| _ = self.table.send_frame(connection, frame));
+    }
+
+    fn forward_to_rank(&mut self, now: Time, index: usize, mut frame: Frame) {
+        let trunk = &mut self.trunks[index];
+        match decode_channel_message(&frame) {
+            None => {
+                let connection = ConnectionId(std::mem::take(&mut frame.hop_sequence));
+                let Some(channel) = trunk.channels.get_mut(&connection) else { return };
+                channel.is_waiting &= frame.is_routed;
+                // A later status replaces a dropped one.
+                let limit = if trunk.lane == Lane::Control { RANK_QUEUE_LIMIT } else { u64::MAX };
+                self.table.try_send_frame(connection, frame, limit);
+            }
+            Some(Ok(ChannelMessage::Close(id))) => {
+                if trunk.channels.remove(&ConnectionId(id)).is_some() {
+                    self.table.close_connection(ConnectionId(id));
+                }
+            }
+            Some(_) => self.reset_trunk(now, index),
+        }
+    }
+
+    fn close_channel(&mut self, now: Time, index: usize, channel: ConnectionId) {
+        self.flush_batch(index);
+        let trunk = &mut self.trunks[index];
+        trunk.channels.remove(&channel);
+        match trunk.dialer.established {
+            Some(_) if trunk.silent_since.is_some_and(|since| now - since > SILENCE_TIMEOUT) => {
+                self.reset_trunk(now, index)
+            }
+            Some(connection) => {
+                _ = self.table.send_frame(connection, encode_channel_message(&ChannelMessage::Close(channel.0)))
+            }
+            None => {}
+        }
+    }
+
+    /// Closes a trunk and its open channels. The loss of a control trunk also closes the relay's bulk trunk.
+    fn reset_trunk(&mut self, now: Time, index: usize) {
+        for index in index..=index | 1 {
+            let trunk = &mut self.trunks[index];
+            trunk.dialer.reset_dialer(&mut self.table);
+            (trunk.silent_since, trunk.batch) = (None, Vec::new());
+            let open = trunk.channels.extract_if(.., |_, channel| channel.hello.is_none());
+            open.for_each(|(connection, _)| self.table.close_connection(connection));
+            self.open_channels(now, index);
+        }
+    }
+}
+
+impl Engine for ForwarderEngine {
+    fn handle_connected(&mut self, now: Time, connection: ConnectionId, _segment_size: Option<u32>) {
+        let Some(Role::Trunk(index)) = self.get_role(connection) else { return };
+        let (dialer, hello) = (&mut self.trunks[index].dialer, encode_channel_message(&ChannelMessage::Begin));
+        dialer.handle_connected(now, &mut self.table, connection, hello, Duration::ZERO);
+        dialer.handle_answer(connection);
+        self.open_channels(now, index);
+    }
+
+    fn handle_accepted(&mut self, _now: Time, _network: Network, _segment_size: Option<u32>) -> ConnectionId {
+        self.table.add_connection(Role::Accepted)
+    }
+
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, _byte_count: usize, frames: Vec<Frame>) {
+        if let Some(Role::Trunk(index)) = self.get_role(connection) {
+            self.trunks[index].silent_since = None;
+        }
+        for frame in frames {
+            match self.get_role(connection) {
+                Some(Role::Accepted) => self.handle_hello(now, connection, frame),
+                Some(Role::Channel(index)) => self.forward_to_relay(now, index, connection, frame),
+                Some(Role::Trunk(index)) => self.forward_to_rank(now, index, frame),
+                Some(Role::Answered) | None => {}
+            }
+        }
+    }
+
+    fn handle_closed(&mut self, now: Time, connection: ConnectionId, reason: CloseReason) {
+        match self.get_role(connection) {
+            Some(Role::Channel(index)) => self.close_channel(now, index, connection),
+            Some(Role::Trunk(index)) if self.trunks[index].dialer.established == Some(connection) => {
+                self.reset_trunk(now, index)
+            }
+            Some(Role::Trunk(index)) => {
+                let notice = encode_channel_message(&ChannelMessage::DialFailed(reason.clone()));
+                self.trunks[index].dialer.handle_failure(
+                    now,
+                    &mut self.table,
+                    connection,
+                    ConnectError::Closed(reason),
+                );
+                for channel in std::mem::take(&mut self.trunks[index].channels).into_keys() {
+                    self.set_role(channel, Role::Answered);
+                    self.table.send_frame(channel, notice.clone());
+                }
+            }
+            _ => {}
+        }
+        self.table.close_connection(connection);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.next_timeout = None;
+        let is_notice_due = self.next_notice_time.take_if(|time| *time <= now).is_some();
+        self.schedule_timeout(self.next_notice_time);
+        for index in 0..self.trunks.len() {
+            let trunk = &self.trunks[index];
+            // A heartbeat in the batch has not waited for the relay yet.
+            let is_batched = |id: ConnectionId| trunk.batch.iter().any(|frame| frame.hop_sequence == id.0);
+            let channels = trunk.channels.iter().filter(|_| is_notice_due && trunk.lane == Lane::Control);
+            let waiting: Vec<_> =
+                channels.filter(|(_, channel)| channel.is_waiting).map(|(id, _)| (*id, is_batched(*id))).collect();
+            for (connection, is_batched) in waiting {
+                self.schedule_notices(now);
+                if !is_batched {
+                    self.table.try_send_frame(
+                        connection,
+                        encode_channel_message(&ChannelMessage::Waiting),
+                        RANK_QUEUE_LIMIT,
+                    );
+                }
+            }
+            self.flush_batch(index);
+            self.open_channels(now, index);
+        }
+    }
+
+    fn poll_frame(&mut self, _now: Time, connection: ConnectionId) -> Option<Frame> {
+        self.table.poll_frame(connection)
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.table.poll_action()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.next_timeout
+    }
+}

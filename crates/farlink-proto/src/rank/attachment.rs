@@ -1,0 +1,172 @@
+//! Which relays a rank connects to, and whether through its node's forwarder. See [`Attachment`].
+
+use std::time::Duration;
+
+use farlink_config::{Attachment, Job};
+
+use super::RankEngine;
+use super::relay_link::{LinkRole, RelayLink, SUSPICION_TIMEOUT};
+use crate::forwarder::{ChannelMessage, decode_channel_message};
+use crate::{ConnectError, ConnectionId, Frame, Lane, RankOptions, RankSet, Time};
+
+/// The number of working relays in a subset.
+const SUBSET_LENGTH: u32 = 2;
+/// The time that a relay has to answer before a further one is tried, and a forwarder before it is bypassed.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
+/// The same during join, when all ranks start at once and no verdict is near.
+const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(1400);
+/// A further relay is released when it has not been needed for this long.
+const RELEASE_DELAY: Duration = Duration::from_secs(5);
+/// New connections bypass a forwarder for this long after it did not answer.
+const BYPASS_DURATION: Duration = Duration::from_secs(10);
+/// A join is stalled if every rank has been connected for this long.
+const JOIN_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// When a relay was added to the subset, and when it was last needed.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Selection {
+    start_time: Time,
+    need_time: Time,
+}
+
+/// The evidence that the forwarder runs.
+#[derive(Default)]
+pub(super) struct Forwarding {
+    bypass_end: Time,
+    /// Since when the control connection has been dialed through the forwarder.
+    dial_time: Option<Time>,
+    input_time: Time,
+}
+
+pub(super) fn create_links(job: &Job, site: usize, options: &RankOptions) -> Vec<RelayLink> {
+    let attachment = get_rank_attachment(job, site, options.rank);
+    let create_link = |(index, relay)| {
+        let mut link = RelayLink::new(relay, index, options.incarnation);
+        link.selection.take_if(|_| attachment == Attachment::Subset);
+        link.forwarding = (attachment == Attachment::Shared).then(Forwarding::default);
+        link
+    };
+    job.sites[site].relays.clone().enumerate().map(create_link).collect()
+}
+
+/// The leader exchanges join messages with every rank of its site, so it connects to each relay itself.
+fn get_rank_attachment(job: &Job, site: usize, rank: u32) -> Attachment {
+    if rank == job.sites[site].ranks.start { Attachment::Direct } else { job.get_attachment(site) }
+}
+
+impl RankEngine {
+    fn uses_subset(&self) -> bool {
+        get_rank_attachment(&self.job, self.site, self.options.rank) == Attachment::Subset
+    }
+
+    fn get_answer_timeout(&self) -> Duration {
+        if self.run.is_some() { ANSWER_TIMEOUT } else { JOIN_ANSWER_TIMEOUT }
+    }
+
+    pub(super) fn needs_other_relay(&self, link: usize) -> bool {
+        self.uses_subset() && self.links[link].status.as_ref().is_some_and(|status| status.is_impaired)
+    }
+
+    /// Uses relays in the order that starts at this rank's own, until enough of them work.
+    pub(super) fn select_relays(&mut self, now: Time) {
+        if !self.uses_subset() {
+            return;
+        }
+        let is_complete =
+            self.run.is_none() && !self.has_summary() && self.reachable == RankSet::from(0..self.job.get_world_size());
+        self.join_complete_time = is_complete.then(|| self.join_complete_time.unwrap_or(now));
+        // A relay that damages frames looks healthy, so repeated timeouts also add relays.
+        let pairs = self.active_pairs.iter().filter_map(|peer| self.pairs.get(peer));
+        let failure_counts =
+            pairs.flat_map(|pair| [Lane::Control, Lane::Bulk].map(|lane| pair.flight.get_failure_count(lane)));
+        let stall_count =
+            self.join_complete_time.map_or(0, |time| (now - time).div_duration_f64(JOIN_STALL_TIMEOUT) as u32);
+        let mut missing_count =
+            SUBSET_LENGTH.saturating_add(stall_count).saturating_add(failure_counts.max().unwrap_or(0) / 2);
+
+        let (ranks, timeout) = (&self.job.sites[self.site].ranks, self.get_answer_timeout());
+        let first_index = (self.options.rank - ranks.start) as usize * self.links.len() / ranks.len();
+        for index in (first_index..self.links.len()).chain(0..first_index) {
+            let link = &mut self.links[index];
+            if missing_count > 0 {
+                let start_time = link.selection.map_or(now, |selection| selection.start_time);
+                link.selection = Some(Selection { start_time, need_time: now });
+                let is_working = match &link.status {
+                    Some(status) => !status.is_impaired && !link.is_suspected(now) && now >= link.quarantine_end,
+                    None => link.get_error().is_none() && now < start_time + timeout,
+                };
+                missing_count -= u32::from(is_working);
+                let suspicion_time =
+                    link.unanswered_since.map(|since| since + SUSPICION_TIMEOUT + Duration::from_millis(1));
+                self.schedule_timeout(
+                    suspicion_time.into_iter().chain([start_time + timeout]).filter(|time| *time > now).min(),
+                );
+            } else if link
+                .selection
+                .take_if(|selection| self.active_pairs.is_empty() && now - selection.need_time > RELEASE_DELAY)
+                .is_some()
+            {
+                link.reset_link(&mut self.table);
+                link.get_dialer(Lane::Control).last_error = None;
+                self.update_routes(now);
+            }
+        }
+    }
+
+    /// Records that the forwarder runs, and returns whether `frame` is its own message.
+    pub(super) fn handle_forwarder_input(
+        &mut self,
+        now: Time,
+        role: LinkRole,
+        connection: ConnectionId,
+        frame: &Frame,
+    ) -> bool {
+        let Some(forwarding) = &mut self.links[role.link].forwarding else { return false };
+        forwarding.input_time = now;
+        let Some(message) = decode_channel_message(frame) else { return false };
+        if let Ok(ChannelMessage::DialFailed(reason)) = message {
+            forwarding.dial_time = None;
+            self.close_connection(now, role, connection, ConnectError::Closed(reason));
+        }
+        true
+    }
+
+    /// Bypasses a forwarder that neither delivers an answer nor says that it waits for one: its process is paused.
+    pub(super) fn run_forwarder_timer(&mut self, now: Time, index: usize) {
+        let (timeout, link) = (self.get_answer_timeout(), &mut self.links[index]);
+        let Some(mut forwarding) = link.forwarding.take() else { return };
+        let connection = link.get_connection(Lane::Control);
+        let is_forwarded = link.get_dialer(Lane::Control).uses_forwarder;
+        let wait_start = if connection.is_some() { link.unanswered_since } else { forwarding.dial_time };
+        let compute_deadline = |start: Time| start.max(forwarding.input_time) + timeout;
+        if is_forwarded && wait_start.is_some_and(|start| now >= compute_deadline(start)) {
+            forwarding.bypass_end = now + BYPASS_DURATION;
+            self.shared.statistics.bypassed_forwarders += 1;
+            if let Some(connection) = connection {
+                self.close_connection(
+                    now,
+                    LinkRole { link: index, lane: Lane::Control },
+                    connection,
+                    ConnectError::Timeout,
+                );
+            }
+            self.links[index].reset_link(&mut self.table);
+        }
+        let link = &mut self.links[index];
+        let uses_forwarder = now >= forwarding.bypass_end;
+        let dialer = link.get_dialer(Lane::Control);
+        if !dialer.is_authenticated() && dialer.uses_forwarder != uses_forwarder {
+            link.reset_link(&mut self.table);
+            [Lane::Control, Lane::Bulk]
+                .into_iter()
+                .for_each(|lane| link.get_dialer(lane).uses_forwarder = uses_forwarder);
+        }
+        let dialer = link.get_dialer(Lane::Control);
+        let (is_forwarded, is_dialing) = (dialer.uses_forwarder, dialer.established.is_none());
+        let dial_time = forwarding.dial_time.unwrap_or(now.max(dialer.next_attempt_time));
+        let deadline = if is_dialing { Some(dial_time) } else { link.unanswered_since }.map(compute_deadline);
+        link.forwarding =
+            Some(Forwarding { dial_time: (is_forwarded && is_dialing).then_some(dial_time), ..forwarding });
+        self.schedule_timeout(deadline.filter(|_| is_forwarded));
+    }
+}

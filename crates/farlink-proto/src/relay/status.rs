@@ -1,0 +1,156 @@
+//! What a relay tells its ranks: the answer to each heartbeat, and a push when their view changes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::RelayEngine;
+use super::peer::Peer;
+use crate::summary::{Summarizer, iter_auditors};
+use crate::wire::hop::{
+    JoinReport, LinkReport, RelayMessage, Routes, RunReport, Status, Subscription, encode_hop_message,
+};
+use crate::{ConnectError, Lane, Ledger, Time};
+
+/// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
+const PUSH_BATCH_LENGTH: usize = 512;
+const PUSH_INTERVAL: Duration = Duration::from_millis(1);
+
+/// What the ranks of one run, or those that have not joined, were last told.
+#[derive(Default, PartialEq)]
+struct View {
+    routes: Routes,
+    disruption_count: u64,
+    ledger: Ledger,
+    is_impaired: bool,
+    /// Whether no auditor is heard, so that every rank must get exact sets.
+    is_exact: bool,
+    join_report: Option<JoinReport>,
+}
+
+impl View {
+    fn summarize_view(&self, summarizer: &mut Summarizer, first_verdict_index: usize) -> Self {
+        summarizer.is_exact |= self.is_exact;
+        let [reachable, preferred] =
+            [&self.routes.reachable, &self.routes.preferred].map(|set| summarizer.compute_superset(set));
+        let [closed, settled, confirmed] = self.ledger.list_sets().map(|set| summarizer.compute_subset(set));
+        let verdicts = self.ledger.verdicts[first_verdict_index..].to_vec();
+        let ledger = Ledger { verdicts, closed, settled, confirmed };
+        Self { routes: Routes { reachable, preferred }, ledger, join_report: self.join_report.clone(), ..*self }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Views {
+    by_run: BTreeMap<Option<u64>, View>,
+    /// Ranks whose `Attachment::needs_status` was set.
+    push_queue: VecDeque<u32>,
+    next_push_time: Time,
+}
+
+impl RelayEngine {
+    /// Recomputes the views, and queues a status for each rank whose part of its view has changed.
+    pub(super) fn update_views(&mut self, now: Time) {
+        let run_ids = self.membership.reports.iter().map(|report| report.run_id);
+        let views = run_ids.map(|run_id| (run_id, self.create_view(run_id))).collect();
+        let previous = std::mem::replace(&mut self.views.by_run, views);
+        let is_forced = std::mem::take(&mut self.needs_status_push);
+        let subscription = &Subscription::default();
+        let summarize = |view: &View| {
+            view.summarize_view(&mut Summarizer { job: &self.job, subscription, is_exact: false, is_summary: false }, 0)
+        };
+        for (run_id, view) in
+            self.views.by_run.iter().filter(|(run_id, view)| is_forced || previous.get(run_id) != Some(view))
+        {
+            let concerns_all = is_forced || previous.get(run_id).map(summarize) != Some(summarize(view));
+            for (rank, attachment) in &mut self.attachments {
+                if attachment.run_id == *run_id
+                    && (concerns_all || attachment.subscription.is_exact)
+                    && !std::mem::replace(&mut attachment.needs_status, true)
+                {
+                    self.views.push_queue.push_back(*rank);
+                }
+            }
+        }
+        self.push_statuses(now);
+    }
+
+    pub(super) fn push_statuses(&mut self, now: Time) {
+        if now >= self.views.next_push_time && !self.views.push_queue.is_empty() {
+            self.views.next_push_time = now + PUSH_INTERVAL;
+            let count = self.views.push_queue.len().min(PUSH_BATCH_LENGTH);
+            for rank in self.views.push_queue.drain(..count).collect::<Vec<_>>() {
+                if self.attachments[&rank].needs_status {
+                    self.send_status(now, rank);
+                }
+            }
+        }
+        self.schedule_tick((!self.views.push_queue.is_empty()).then_some(self.views.next_push_time));
+    }
+
+    fn create_view(&self, run_id: Option<u64>) -> View {
+        let routes = self.compute_routes(run_id);
+        if let Some(run) = run_id.and_then(|run_id| self.membership.runs.get(&run_id)) {
+            let has_path = |site| self.get_site_peers(site).iter().any(|peer| peer.rate_path() == Some(0));
+            let is_heard = |rank| self.list_heard_ranks(run_id).any(|(_, heard)| heard.contains(rank));
+            return View {
+                routes,
+                disruption_count: self.disruption_count,
+                ledger: run.ledger.clone(),
+                is_impaired: self.drain.is_requested() || !self.list_remote_sites().all(has_path),
+                is_exact: !iter_auditors(self.job.sites[self.site].ranks.clone()).any(is_heard),
+                join_report: None,
+            };
+        }
+        let is_active = |report: &RunReport| {
+            report.run_id.is_some()
+                && !report.ledger.confirmed.contains_all(&report.heard.intersect_with(&report.attached))
+        };
+        let is_silent = |peer: &&Peer| peer.site != self.site && !peer.is_live();
+        let describe_error = |peer: &Peer| (peer.relay, peer.get_error().cloned().unwrap_or(ConnectError::Timeout));
+        let join_report = JoinReport {
+            is_run_active: self.membership.reports.iter().any(is_active),
+            peer_errors: self.peers.iter().filter(is_silent).map(describe_error).collect(),
+        };
+        View { routes, join_report: Some(join_report), ..View::default() }
+    }
+
+    pub(super) fn send_status(&mut self, now: Time, rank: u32) {
+        self.attachments.entry(rank).and_modify(|attachment| attachment.needs_status = false);
+        let attachment = &self.attachments[&rank];
+        let Some(connection) = attachment.control else { return };
+        let (run_id, subscription) = (attachment.run_id, &attachment.subscription);
+        // The view of a new run follows with the next refresh, which also sends the status.
+        let Some(exact) = self.views.by_run.get(&run_id) else { return };
+        let first_verdict_index = subscription.known_verdict_count.min(exact.ledger.verdicts.len());
+        let mut summarizer =
+            Summarizer { job: &self.job, subscription, is_exact: subscription.is_exact, is_summary: false };
+        let view = exact.summarize_view(&mut summarizer, first_verdict_index);
+        let heard = self.list_heard_ranks(run_id).filter(|_| run_id.is_some());
+        let mut heard: Vec<_> = heard.map(|(time, ranks)| (now - time, summarizer.compute_superset(ranks))).collect();
+        // A confirmed rank may exit, so a rank that is not told of it must not find it silent.
+        if view.ledger.confirmed != exact.ledger.confirmed {
+            heard.push((Duration::ZERO, summarizer.compute_superset(&exact.ledger.confirmed)));
+        }
+        let describe_link = |link: &super::SiteLink| LinkReport {
+            round_trip_time: link.round_trip_time + link.queue_delay,
+            capacity: link.controller.estimate_capacity() as u64,
+            progress_age: link.progress_time.map(|time| now - time),
+            overload_age: link.overload.time.map(|time| now - time),
+        };
+        let status = Status {
+            timestamp: attachment.clock.create_timestamp(now),
+            run_id,
+            routes: view.routes,
+            disruption_count: view.disruption_count,
+            heard,
+            ledger: view.ledger,
+            first_verdict_index,
+            is_summary: summarizer.is_summary,
+            is_impaired: view.is_impaired,
+            links: self.links.iter().map(describe_link).collect(),
+            bulk_counts: self.table.get_counts(attachment.get_connection(Lane::Bulk)),
+            join_report: view.join_report,
+        };
+        self.send_rank_control(connection, encode_hop_message(&RelayMessage::Status(Box::new(status))));
+    }
+}

@@ -1,0 +1,90 @@
+//! Keeps a status small while rank sets are fragmented.
+//!
+//! While the ranks of a large site start, reconnect or finalize, a set has thousands of ranges, and sending it to every
+//! rank would cost the square of the rank count. A summary replaces such a site by all of its ranks or by none,
+//! whichever can only delay a decision: too many ranks are reachable and heard, and too few have finalized. It stays
+//! exact about the ranks that the receiver deals with. A few ranks of each site, the auditors, get exact sets, and their
+//! verdicts reach all others.
+
+use std::ops::Range;
+
+use farlink_config::Job;
+
+use crate::RankSet;
+use crate::wire::hop::Subscription;
+
+const AUDITOR_COUNT: u32 = 32;
+
+/// Iterates over the auditors of a site. The first is its leader. Their distances vary, so that they are on different
+/// nodes under a cyclic placement too.
+pub(crate) fn iter_auditors(site_ranks: Range<u32>) -> impl Iterator<Item = u32> {
+    let stride = (site_ranks.len() as u32).div_ceil(AUDITOR_COUNT).max(2);
+    let ranks = (0..).map(move |index| site_ranks.start + index * stride + index % stride);
+    ranks.take_while(move |rank| *rank < site_ranks.end)
+}
+
+pub(crate) struct Summarizer<'a> {
+    pub job: &'a Job,
+    pub subscription: &'a Subscription,
+    pub is_exact: bool,
+    /// Whether any result has differed from its set.
+    pub is_summary: bool,
+}
+
+impl Summarizer<'_> {
+    /// Returns a short set that includes `set`.
+    pub fn compute_superset(&mut self, set: &RankSet) -> RankSet {
+        self.summarize_set(set, true)
+    }
+
+    /// Returns a short set that `set` includes.
+    pub fn compute_subset(&mut self, set: &RankSet) -> RankSet {
+        self.summarize_set(set, false)
+    }
+
+    fn summarize_set(&mut self, set: &RankSet, is_superset: bool) -> RankSet {
+        let limit = self.job.max_status_range_count;
+        if self.is_exact || set.iter_ranges().len() <= limit {
+            return set.clone();
+        }
+        let mut summary = RankSet::default();
+        for site in &self.job.sites {
+            if set.find_overlapping(&site.ranks).len() <= limit {
+                summary.insert_all(&set.intersect_with(&site.ranks.clone().into()));
+            } else {
+                self.is_summary = true;
+                summary.insert_range(if is_superset { site.ranks.clone() } else { 0..0 });
+            }
+        }
+        summary.remove_all(&self.subscription.ranks);
+        summary.insert_all(&set.intersect_with(&self.subscription.ranks));
+        let groups = self.subscription.groups.iter();
+        groups.filter(|group| set.contains_all(group)).for_each(|group| summary.insert_all(group));
+        summary
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summary_bounds_a_fragmented_site_and_is_exact_about_subscribed_ranks() {
+        let mut job = Job::new("test", "unused");
+        ["ocean", "atmosphere"].into_iter().for_each(|name| job.add_site(name, 1000));
+        let set: RankSet = (0..800).step_by(2).chain(900..1500).collect();
+        let groups = vec![(900..950).into(), (890..910).into()];
+        let subscription = Subscription { ranks: [4, 5].into_iter().collect(), groups, ..Subscription::default() };
+        let mut summarizer = Summarizer { job: &job, subscription: &subscription, is_exact: false, is_summary: false };
+        assert_eq!(summarizer.compute_superset(&set).to_string(), "ranks 0-4, 6-1499");
+        assert_eq!(summarizer.compute_subset(&set).to_string(), "ranks 4, 900-949, 1000-1499");
+        assert!(summarizer.is_summary);
+    }
+
+    #[test]
+    fn auditors_are_on_different_nodes_under_block_and_cyclic_placement() {
+        for find_node in [|rank| rank / 128, |rank| rank % 480] {
+            assert_eq!(iter_auditors(0..61_440).map(find_node).collect::<RankSet>().count_ranks(), 32);
+        }
+    }
+}
