@@ -91,6 +91,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             index => 280.0 + (hash_integer(index) >> 11) as f64 * 1e-15 + step as f64 * 1e-3,
         };
         exchange_values(&world, (step, 5, 50_000), create_smooth_value, f64::to_bits)?;
+        exchange_values(&world, (step, 6, 50_000), |key| create_smooth_value(key).max(1.0) as f32, f32::to_bits)?;
+        exchange_values(&world, (step, 7, 50_000), |key| (create_smooth_value(key) * 1e5) as i32, |value| value)?;
 
         let (rank, size) = (f64::from(world.get_rank()), f64::from(world.get_size()));
         assert_eq!(world.all_reduce_values(&[rank + 0.25], Sum)?, [size * (size - 1.0) / 2.0 + size * 0.25]);
@@ -99,8 +101,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     session.finalize_job()?;
     let byte_order = if cfg!(target_endian = "big") { "big" } else { "little" };
     println!(
-        "verified {byte_order}-endian resent_bytes={} saved_bytes={}",
-        statistics.resent_bytes, statistics.saved_bytes
+        "verified {byte_order}-endian resent_bytes={} saved_bytes={} predicted_bytes={}",
+        statistics.resent_bytes, statistics.saved_bytes, statistics.predicted_bytes
     );
     Ok(())
 }

@@ -79,6 +79,11 @@ fn rust_values_are_exact_with_compression() {
     let (report, log) = run_program(&create_scenario("big", true), &["--", "./rust-{site}"]);
     assert_relays_converted(&report);
     assert!(sum_counter(&log, "resent_bytes") > 0 && sum_counter(&log, "saved_bytes") > 0, "{log}");
+    for byte_order in ["big", "little"] {
+        let lines: Vec<_> =
+            log.lines().filter(|line| line.contains(&format!("verified {byte_order}-endian"))).collect();
+        assert!(sum_counter(&lines.join(" "), "predicted_bytes") > 1_000_000, "{log}");
+    }
 }
 
 #[test]

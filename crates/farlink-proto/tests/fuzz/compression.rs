@@ -197,6 +197,18 @@ fn full_history_makes_room_for_a_new_field_at_both_ends() {
 }
 
 #[test]
+fn fields_that_no_earlier_step_predicts_do_not_accumulate() {
+    let mut coupling = Coupling::new(0, Layout::primitive(8), None);
+    coupling.measure_ratio(|step| vec![create_field(step.into(), 200_000, 0)]);
+    assert!(coupling.get_statistics(0).history_bytes <= 3 * 1_600_000, "{:?}", coupling.get_statistics(0));
+}
+
+#[test]
+fn three_alternating_fields_of_one_shape_are_found() {
+    assert_ratio(1.5, Layout::primitive(8), |step| vec![create_field((step % 3).into(), 200_000, step)]);
+}
+
+#[test]
 fn noise_is_neither_encoded_nor_retained() {
     let (mut coupling, mut random) = (Coupling::new(0, Layout::primitive(8), None), ChaCha8Rng::seed_from_u64(1));
     let mut noise = vec![0; 2_000_000];

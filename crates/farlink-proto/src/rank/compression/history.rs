@@ -27,6 +27,10 @@ const SUFFICIENT_RATIO: usize = 32;
 /// An unused block is released after this many coupling periods, or after `MIN_LIFETIME` if that is longer.
 const LIFETIME_IN_PERIODS: u32 = 8;
 const MIN_LIFETIME: Duration = Duration::from_mins(10);
+/// A message that nothing predicts replaces one of its shape that is this many steps old. Without that, fields that
+/// change too much between steps would fill the budget. With less, alternating fields would replace each other.
+const UNUSED_STEP_LIMIT: u64 = 3;
+const MAX_REPLACEMENT_CANDIDATE_COUNT: usize = 16;
 /// The coupling period that is assumed until a block has been used.
 const DEFAULT_PERIOD: Duration = Duration::from_mins(1);
 /// Messages that are closer in time than the lower limit are always of one step, and beyond the upper limit never.
@@ -42,6 +46,8 @@ pub(super) struct Entry {
     /// The messages before this sequence number belong to earlier steps.
     pub step_start: u64,
     post_time: Time,
+    /// The number of pauses before it.
+    step_index: u64,
     is_outstanding: bool,
 }
 
@@ -59,6 +65,7 @@ pub(crate) struct History {
     pub(super) lag: u64,
     /// The `index` of the last message that followed a pause.
     first_index_of_step: u64,
+    step_index: u64,
     /// The message that last predicted a chunk.
     pub(super) last_source: u64,
     /// The longest time after which a block was used.
@@ -110,7 +117,16 @@ impl History {
         let (channel, layout, step_start) = ((request.context, request.tag), layout.clone(), self.step_start);
         self.entries.insert(
             sequence,
-            Entry { channel, layout, length, index, step_start, post_time: now, is_outstanding: true },
+            Entry {
+                channel,
+                layout,
+                length,
+                index,
+                step_start,
+                post_time: now,
+                step_index: self.step_index,
+                is_outstanding: true,
+            },
         );
         self.channel_index.insert((channel, sequence));
         self.sequences.insert(index, sequence);
@@ -127,6 +143,7 @@ impl History {
         }
         if interval >= self.step_duration.0 {
             self.lag = index - std::mem::replace(&mut self.first_index_of_step, index);
+            self.step_index += 1;
         }
         let entries = self.entries.range(self.step_start..);
         let earlier = entries.take_while(|(_, entry)| now - entry.post_time >= self.step_duration.0);
@@ -239,12 +256,24 @@ impl History {
             self.store.blocks.entry(position).and_modify(|block| block.reader_count -= 1);
             self.release_block(position);
         }
-        let get_shape = |sequence| self.entries.get(&sequence).map(|entry| (entry.channel, entry.length));
-        if let Some(source) = pipeline.search.get_source().filter(|source| get_shape(*source) == get_shape(sequence)) {
-            self.release_message(source);
+        if let Some(replaced) = self.find_replaced_message(sequence, pipeline.search.get_source()) {
+            self.release_message(replaced);
         }
         self.entries.entry(sequence).and_modify(|entry| entry.is_outstanding = false);
         self.remove_unused_entry(sequence);
+    }
+
+    /// Returns an earlier message of the same channel and length whose remaining blocks are of no further use.
+    fn find_replaced_message(&self, sequence: u64, source: Option<u64>) -> Option<u64> {
+        let Entry { channel, length, step_index, .. } = self.entries[&sequence];
+        let has_same_shape = |other: &u64| {
+            self.entries.get(other).is_some_and(|other| (other.channel, other.length) == (channel, length))
+        };
+        let on_channel = self.channel_index.range((channel, 0)..(channel, sequence)).map(|(_, other)| *other);
+        let mut unused = on_channel
+            .take(MAX_REPLACEMENT_CANDIDATE_COUNT)
+            .take_while(|other| self.entries[other].step_index + UNUSED_STEP_LIMIT <= step_index);
+        source.or_else(|| unused.find(has_same_shape)).filter(has_same_shape)
     }
 
     /// Releases the block unless a chunk needs it, and returns whether it did.
