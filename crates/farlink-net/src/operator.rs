@@ -70,7 +70,7 @@ impl<'a> OperatorClient<'a> {
             if let Some(request) = request.take_if(|_| stream.is_authenticated()) {
                 stream.write_frames(&mut scratch, std::slice::from_ref(request))?;
             }
-            stream.flush_records()?;
+            stream.flush_records(&mut scratch)?;
             stream.read_frames(&mut scratch, &mut input)?;
         }
         Ok(input.frames.swap_remove(0))

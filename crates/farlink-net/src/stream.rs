@@ -1,6 +1,7 @@
 //! Frames over TLS over one socket. An idle stream holds no buffer.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::mem::take;
 
 use bytes::{Buf, Bytes};
 use farlink_proto::{Frame, FrameDecoder};
@@ -8,8 +9,10 @@ use farlink_proto::{Frame, FrameDecoder};
 use crate::tls::{RECORD_SIZE, RecordBuffer, TlsSession};
 use crate::{ConnectionError, Credentials};
 
-/// The size of one read: a whole chunk with its record overhead, and still within the L2 cache.
-const READ_SIZE: usize = 288 << 10;
+/// The most plaintext in one write, and the size of one read. A copy of this size stays within the L2 cache, and a
+/// control frame on the same thread waits for no more than that.
+const WRITE_SIZE: usize = 256 << 10;
+const READ_SIZE: usize = WRITE_SIZE + 2 * RECORD_SIZE;
 
 /// The buffers that all streams of one thread share.
 pub(crate) struct Scratch {
@@ -45,6 +48,8 @@ pub(crate) struct FrameStream<S> {
     decoder: FrameDecoder,
     /// Records that the socket has not accepted yet.
     unsent: Bytes,
+    /// The rest of a long payload, which follows those records and is not encrypted yet.
+    remainder: Bytes,
 }
 
 impl<S: Read + Write> FrameStream<S> {
@@ -52,12 +57,18 @@ impl<S: Read + Write> FrameStream<S> {
     pub fn start_client(socket: S, credentials: &Credentials) -> Result<Self, ConnectionError> {
         let mut output = RecordBuffer::default();
         let session = TlsSession::start_client(credentials, &mut output)?;
-        Ok(Self { socket, session, decoder: FrameDecoder::default(), unsent: output.get_records().to_vec().into() })
+        Ok(Self {
+            socket,
+            session,
+            decoder: FrameDecoder::default(),
+            unsent: output.get_records().to_vec().into(),
+            remainder: Bytes::new(),
+        })
     }
 
     pub fn start_server(socket: S, credentials: &Credentials) -> Result<Self, ConnectionError> {
         let session = TlsSession::start_server(credentials)?;
-        Ok(Self { socket, session, decoder: FrameDecoder::default(), unsent: Bytes::new() })
+        Ok(Self { socket, session, decoder: FrameDecoder::default(), unsent: Bytes::new(), remainder: Bytes::new() })
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -65,7 +76,7 @@ impl<S: Read + Write> FrameStream<S> {
     }
 
     pub fn has_unsent_records(&self) -> bool {
-        !self.unsent.is_empty()
+        !self.unsent.is_empty() || !self.remainder.is_empty()
     }
 
     /// Reads once, adds to `input`, and returns whether the socket may hold more. After an error, `input` still
@@ -87,7 +98,8 @@ impl<S: Read + Write> FrameStream<S> {
         }
     }
 
-    /// Encrypts `frames` and writes them with one system call. What the socket does not accept is kept.
+    /// Encrypts `frames` and writes them with one system call. What the socket does not accept is kept, and so is most
+    /// of a long payload at the end.
     pub fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
         let Scratch { plaintext, output, .. } = scratch;
         plaintext.clear();
@@ -95,27 +107,47 @@ impl<S: Read + Write> FrameStream<S> {
         for frame in frames {
             plaintext.extend_from_slice(&frame.encode_header());
             for section in [&frame.metadata, &frame.payload] {
+                self.encrypt_remainder(usize::MAX, output)?;
                 if section.len() < RECORD_SIZE {
                     plaintext.extend_from_slice(section);
                 } else {
                     self.session.encrypt_plaintext(plaintext, output)?;
-                    self.session.encrypt_plaintext(section, output)?;
                     plaintext.clear();
+                    self.remainder = section.clone();
                 }
             }
         }
+        self.encrypt_remainder(WRITE_SIZE, output)?;
         self.session.encrypt_plaintext(plaintext, output)?;
         Ok(self.write_records(output.get_records())?)
     }
 
-    /// Writes kept records until none are left or the socket would block.
-    pub fn flush_records(&mut self) -> io::Result<()> {
+    fn encrypt_remainder(&mut self, limit: usize, output: &mut RecordBuffer) -> Result<(), ConnectionError> {
+        if self.remainder.is_empty() {
+            return Ok(());
+        }
+        // Splitting at the end would keep the whole buffer alive.
+        let part =
+            if self.remainder.len() > limit { self.remainder.split_to(limit) } else { take(&mut self.remainder) };
+        self.session.encrypt_plaintext(&part, output)
+    }
+
+    /// Writes kept records, and then the next part of a kept payload.
+    pub fn flush_records(&mut self, scratch: &mut Scratch) -> Result<(), ConnectionError> {
         let written_size = write_until_blocked(&mut self.socket, &self.unsent)?;
         self.unsent.advance(written_size);
         if self.unsent.is_empty() {
             self.unsent = Bytes::new();
+            scratch.output.clear();
+            self.encrypt_remainder(WRITE_SIZE, &mut scratch.output)?;
+            self.write_records(scratch.output.get_records())?;
         }
         Ok(())
+    }
+
+    /// Returns whether the socket has refused records.
+    pub fn is_blocked(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
     fn write_records(&mut self, records: &[u8]) -> io::Result<()> {

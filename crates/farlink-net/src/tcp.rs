@@ -35,8 +35,8 @@ impl TcpTransport {
             }
             result => {
                 // A complete write does not show that a bulk socket is below its limit of unsent bytes.
-                self.is_writable =
-                    !self.stream.has_unsent_records() && (!self.is_bulk || socket::is_writable(&self.stream.socket));
+                self.is_writable = !self.stream.is_blocked()
+                    && (!self.is_bulk || self.stream.has_unsent_records() || socket::is_writable(&self.stream.socket));
                 result
             }
         }
@@ -93,8 +93,8 @@ impl Transport for TcpTransport {
             self.is_readable = self.stream.read_frames(scratch, input)? || self.is_ending;
         }
         if self.is_writable && self.stream.has_unsent_records() {
-            let result = self.stream.flush_records();
-            self.finish_write(result.map_err(Into::into))?;
+            let result = self.stream.flush_records(scratch);
+            self.finish_write(result)?;
         }
         Ok(())
     }

@@ -124,6 +124,8 @@ pub struct Measurements {
     pub emulator_lateness_p99: Option<Duration>,
     /// The most that the emulator delivered a packet late.
     pub emulator_lateness_max: Option<Duration>,
+    /// The rate of other users' traffic during the exchanges, in bits per second each way.
+    pub competing_rate: Option<f64>,
     /// Named totals, such as how often each recovery path ran.
     pub counters: std::collections::BTreeMap<String, u64>,
 }

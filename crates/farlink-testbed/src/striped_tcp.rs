@@ -167,6 +167,7 @@ fn set_pacing_rate(stream: &TcpStream, bits_per_second: u64) -> io::Result<()> {
 /// Other users' TCP flows in one direction of a link, until dropped.
 pub struct CompetingTraffic {
     _stop_sender: mpsc::Sender<()>,
+    received_bytes: Arc<AtomicU64>,
 }
 
 impl CompetingTraffic {
@@ -174,12 +175,19 @@ impl CompetingTraffic {
     /// link lets them.
     pub fn start(network: Arc<Network>, source: Host, destination: Host, rate: u64) -> Self {
         let (stop_sender, stop_receiver) = mpsc::channel();
+        let received_bytes = Arc::new(AtomicU64::new(0));
+        let counter = received_bytes.clone();
         thread::spawn(move || {
-            if let Err(error) = run_flows(&network, source, destination, rate, &stop_receiver) {
+            if let Err(error) = run_flows(&network, source, destination, rate, &counter, &stop_receiver) {
                 tracing::warn!("the competing traffic from {source:?} to {destination:?} did not start: {error}");
             }
         });
-        Self { _stop_sender: stop_sender }
+        Self { _stop_sender: stop_sender, received_bytes }
+    }
+
+    /// Returns the bytes that the flows have delivered since the last call.
+    pub fn take_received_bytes(&self) -> u64 {
+        self.received_bytes.swap(0, Ordering::Relaxed)
     }
 }
 
@@ -188,6 +196,7 @@ fn run_flows(
     source: Host,
     destination: Host,
     rate: u64,
+    received_bytes: &AtomicU64,
     stop: &mpsc::Receiver<()>,
 ) -> io::Result<()> {
     let flow_count = rate.div_ceil(COMPETING_FLOW_RATE).clamp(2, 64);
@@ -201,7 +210,12 @@ fn run_flows(
     thread::scope(|scope| {
         for [sender, receiver] in &connections {
             scope.spawn(move || while { sender }.write_all(&BLOCK).is_ok() {});
-            scope.spawn(move || io::copy(&mut io::BufReader::with_capacity(BLOCK_SIZE, receiver), &mut io::sink()));
+            scope.spawn(move || {
+                let mut block = vec![0; BLOCK_SIZE];
+                while let Ok(length @ 1..) = { receiver }.read(&mut block) {
+                    received_bytes.fetch_add(length as u64, Ordering::Relaxed);
+                }
+            });
         }
         let _ = stop.recv();
         for stream in connections.iter().flatten() {

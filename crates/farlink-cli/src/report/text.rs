@@ -128,6 +128,9 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
     if let Some(bytes) = summary.saved_bytes.filter(|&bytes| bytes > 0) {
         add_figure("Saved by compression", format_bytes(bytes), describe_share(bytes));
     }
+    if let Some(rate) = report.measurements.competing_rate {
+        add_figure("Competing traffic", format!("{:.0} Mbps", rate / 1e6), "each way, during the exchanges".into());
+    }
     if let Some(bytes) = summary.peak_relay_memory_bytes {
         let detail = format!("relay_memory is {}", ByteSize::b(report.scenario.relay_memory).display().iec());
         add_figure("Peak relay memory", ByteSize::b(bytes).display().iec().to_string(), detail);

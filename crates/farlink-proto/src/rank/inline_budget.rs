@@ -9,8 +9,9 @@ pub(super) const ALWAYS_INLINE_LENGTH: u64 = 128;
 const MAX_INLINE_LENGTH: u64 = 8 << 10;
 /// Inline payloads of a site may use one part in this many of the link's capacity, before redundant copies.
 const CAPACITY_DIVISOR: u64 = 200;
-/// The least rate of a rank in bytes per second, which also applies before the capacity is known.
-const MIN_RANK_RATE: u64 = 16 << 10;
+/// A rank may have up to this rate in bytes per second, as long as that is at most one part in that many.
+const USEFUL_RANK_RATE: u64 = 16 << 10;
+const MIN_CAPACITY_DIVISOR: u64 = 20;
 const RANK_BURST_DURATION: Duration = Duration::from_secs(1);
 const CHANNEL_BUCKET_COUNT: usize = 61;
 
@@ -34,7 +35,8 @@ impl InlineBudget {
         if length <= ALWAYS_INLINE_LENGTH || length > MAX_INLINE_LENGTH {
             return length <= ALWAYS_INLINE_LENGTH;
         }
-        let rate = (rank_capacity / CAPACITY_DIVISOR).max(MIN_RANK_RATE);
+        let rate =
+            (rank_capacity / CAPACITY_DIVISOR).max(USEFUL_RANK_RATE.min(rank_capacity / MIN_CAPACITY_DIVISOR)).max(1);
         let cost = Duration::from_secs_f64(length as f64 / rate as f64);
         let index = context.wrapping_mul(31).wrapping_add(tag.into()) % CHANNEL_BUCKET_COUNT as u64;
         let channel_bucket = &mut self.channel_buckets[index as usize];
@@ -54,9 +56,9 @@ mod tests {
     #[test]
     fn flood_on_one_channel_leaves_another_channel_inline() {
         let mut budget = InlineBudget::default();
-        let inline_count = (0..100).filter(|_| budget.try_consume(Time(0), (0, 1), 1024, 0)).count();
+        let inline_count = (0..100).filter(|_| budget.try_consume(Time(0), (0, 1), 1024, 1 << 20)).count();
         assert_eq!(inline_count, 8);
-        assert!(budget.try_consume(Time(0), (0, 2), 1024, 0));
-        assert!(budget.try_consume(Time(0) + RANK_BURST_DURATION, (0, 1), 1024, 0));
+        assert!(budget.try_consume(Time(0), (0, 2), 1024, 1 << 20));
+        assert!(budget.try_consume(Time(0) + RANK_BURST_DURATION, (0, 1), 1024, 1 << 20));
     }
 }

@@ -160,9 +160,13 @@ impl Pair {
                 .outbound
                 .take_envelopes(shared, CONTROL_FRAME_LENGTH.min(self.flight.get_allowance(Lane::Control)));
         }
+        // Nothing waits for a receipt, so its copies pay only while losses are plausible.
+        let is_urgent = !(batch.pieces.is_empty() && transfer.notices.is_empty())
+            || departure.is_disrupted
+            || departure.route.failure_count > 0;
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
-        departure.route.is_redundant =
-            departure.route.failure_count >= PROBING_FAILURE_COUNT || batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT;
+        departure.route.is_redundant = departure.route.failure_count >= PROBING_FAILURE_COUNT
+            || (is_urgent && batch.pieces.len() <= MAX_REDUNDANT_SEGMENT_COUNT);
         self.build_frame(shared, departure, transfer, batch)
     }
 

@@ -15,8 +15,10 @@ use crate::{ConnectionId, Frame, Lane, Refusal, Time, WireError};
 const HEARD_DURATION: Duration = Duration::from_millis(750);
 /// A rank's connections are closed after this silence, which releases the memory that they hold.
 const DETACHMENT_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A grant that is not finished in this time no longer counts against the budget.
+/// A grant that is not finished in this time no longer counts toward the link's needs, and its rank gets no further one.
 const GRANT_LIFETIME: Duration = Duration::from_millis(100);
+/// It counts against the memory budget for this much longer. A busy rank's frame comes in that time, a paused one's not.
+const EXPIRED_GRANT_LIFETIME: Duration = Duration::from_millis(400);
 
 struct OpenGrant {
     site: usize,
@@ -31,8 +33,8 @@ pub(super) struct BulkAttachment {
     /// Indexed by site.
     backlogs: Vec<u64>,
     grants: VecDeque<OpenGrant>,
-    /// Expired grants precede `grants`. A rank that has any gets no further grant.
-    expired_grant_count: u64,
+    /// These precede `grants`. The length of each becomes zero at its second deadline.
+    expired_grants: VecDeque<OpenGrant>,
     finished_grant_count: u64,
 }
 
@@ -103,7 +105,7 @@ impl RelayEngine {
                     unconfirmed: Unconfirmed::default(),
                     backlogs: vec![0; self.job.sites.len()],
                     grants: VecDeque::new(),
-                    expired_grant_count: 0,
+                    expired_grants: VecDeque::new(),
                     finished_grant_count: 0,
                 });
             }
@@ -123,6 +125,7 @@ impl RelayEngine {
             self.delivery_bytes -= bulk.unconfirmed.get_bytes();
             self.links.iter_mut().for_each(|link| link.scheduler.set_demand(rank, Demand::default()));
             bulk.grants.iter().for_each(|grant| self.links[grant.site].scheduler.granted_bytes -= grant.length);
+            bulk.expired_grants.iter().for_each(|grant| self.links[grant.site].scheduler.expired_bytes -= grant.length);
             bulk.unconfirmed.iter_routes().for_each(|route| self.report_drop(now, route, false));
         }
         self.invalidate_routes(now);
@@ -153,13 +156,15 @@ impl RelayEngine {
             RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
                 let bulk = attachment.bulk.as_mut().ok_or(WireError("a bulk report has no bulk connection"))?;
                 let finished = finished_grant_count.saturating_sub(bulk.finished_grant_count);
-                let expired = finished.min(bulk.expired_grant_count);
+                let expired = finished.min(bulk.expired_grants.len() as u64);
                 if finished - expired > bulk.grants.len() as u64 {
                     return Err(WireError("a bulk report finishes a grant that was not issued"));
                 }
                 self.delivery_bytes -= bulk.unconfirmed.confirm_frames(read_bytes);
                 bulk.finished_grant_count += finished;
-                bulk.expired_grant_count -= expired;
+                for grant in bulk.expired_grants.drain(..expired as usize) {
+                    self.links[grant.site].scheduler.expired_bytes -= grant.length;
+                }
                 for grant in bulk.grants.drain(..(finished - expired) as usize) {
                     self.links[grant.site].scheduler.granted_bytes -= grant.length;
                 }
@@ -178,7 +183,7 @@ impl RelayEngine {
                 return;
             };
             let granted: u64 = bulk.grants.iter().filter(|grant| grant.site == site).map(|grant| grant.length).sum();
-            let backlog = if bulk.expired_grant_count == 0 { bulk.backlogs[site] } else { 0 };
+            let backlog = if bulk.expired_grants.is_empty() { bulk.backlogs[site] } else { 0 };
             self.links[site].scheduler.set_demand(rank, Demand { backlog, granted });
             self.issue_grants(now, site);
         }
@@ -190,20 +195,21 @@ impl RelayEngine {
         }
         let unconfirmed_bytes = self.sum_unconfirmed_bytes(site);
         let link = &mut self.links[site];
-        let (length, target) = (link.get_chunk_length(), link.get_grant_target().min(self.budget.grants));
+        let (full_length, target) = (link.get_chunk_length(), link.get_grant_target().min(self.budget.grants));
         let rate = link.get_rate();
         let convert_to_duration = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate);
         let expected_delay = convert_to_duration(target)
             + convert_to_duration(unconfirmed_bytes).max(link.round_trip_time + link.queue_delay);
         let slack = link.scheduler.slack.compute_slack(now, convert_to_duration(link.queued_bytes));
-        while link.queued_bytes + link.scheduler.granted_bytes < target
-            && let Some(rank) = link.scheduler.select_rank(length, target)
+        let limit = target.min(self.budget.grants.saturating_sub(link.scheduler.expired_bytes));
+        while link.queued_bytes + link.scheduler.granted_bytes < limit
+            && let Some((rank, length)) = link.scheduler.select_rank(full_length, target)
         {
             let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
             let bulk = bulk.expect("a rank with demand has a bulk connection");
             bulk.grants.push_back(OpenGrant { site, length, deadline: now + GRANT_LIFETIME });
             self.grant_deadlines.push_back((now + GRANT_LIFETIME, rank));
-            let grant = Grant { site, length: length as u32, full_length: length as u32, expected_delay, slack };
+            let grant = Grant { site, length: length as u32, full_length: full_length as u32, expected_delay, slack };
             self.table.send_frame(bulk.connection, encode_hop_message(&RelayMessage::Grant(grant)));
         }
     }
@@ -214,10 +220,22 @@ impl RelayEngine {
             if let Some(bulk) = bulk
                 && let Some(grant) = bulk.grants.pop_front_if(|grant| grant.deadline <= now)
             {
-                bulk.expired_grant_count += 1;
-                self.links[grant.site].scheduler.granted_bytes -= grant.length;
+                let scheduler = &mut self.links[grant.site].scheduler;
+                scheduler.granted_bytes -= grant.length;
+                scheduler.expired_bytes += grant.length;
+                let deadline = now + EXPIRED_GRANT_LIFETIME;
+                bulk.expired_grants.push_back(OpenGrant { deadline, ..grant });
+                self.expired_grant_deadlines.push_back((deadline, rank));
                 self.statistics.expired_grants += 1;
                 self.update_demands(now, rank);
+            }
+        }
+        while let Some((_, rank)) = self.expired_grant_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
+            for grant in
+                bulk.into_iter().flat_map(|bulk| &mut bulk.expired_grants).filter(|grant| grant.deadline <= now)
+            {
+                self.links[grant.site].scheduler.expired_bytes -= std::mem::take(&mut grant.length);
             }
         }
     }

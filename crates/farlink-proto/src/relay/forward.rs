@@ -42,7 +42,9 @@ impl RelayEngine {
         match route.lane {
             Lane::Control => self.forward_control_frame(now, site, route, frame),
             // Only frames of expired grants can exceed the budget.
-            Lane::Bulk if self.links[site].queued_bytes > 2 * self.budget.grants => self.drop_frame(now, route, false),
+            Lane::Bulk if self.links[site].queued_bytes > self.budget.grants * 5 / 4 => {
+                self.drop_frame(now, route, false)
+            }
             Lane::Bulk => {
                 let rate = self.links[site].get_rate();
                 self.links[site].scheduler.slack.record_frame(now, length + u64::from(route.saved_length), rate);

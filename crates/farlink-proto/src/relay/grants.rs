@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::slack::SlackMeter;
 
+/// A backlog omits the headers of its frames.
+const FRAME_ALLOWANCE: u64 = 2 << 10;
+
 /// Alternates between rotation, which bounds every rank's wait, and the largest backlog, which lets all ranks finish
 /// together: otherwise the last ranks would each have to fill the link alone.
 #[derive(Default)]
@@ -16,6 +19,8 @@ pub(super) struct GrantScheduler {
     prefers_largest: bool,
     /// The bytes of grants that are neither finished nor expired.
     pub granted_bytes: u64,
+    /// The bytes of grants that have expired recently, and whose frames may yet arrive.
+    pub expired_bytes: u64,
     pub slack: SlackMeter,
 }
 
@@ -53,10 +58,10 @@ impl GrantScheduler {
         self.demands.values().fold(0, |sum, demand| sum.saturating_add(demand.backlog))
     }
 
-    /// Returns the rank that gets the next grant of `length` bytes.
+    /// Returns the rank that gets the next grant, and the length of that grant, which is at most `length`.
     ///
     /// A rank holds at most an equal part of `target`, or two grants, so one that is descheduled delays no other.
-    pub fn select_rank(&mut self, length: u64, target: u64) -> Option<u32> {
+    pub fn select_rank(&mut self, length: u64, target: u64) -> Option<(u32, u64)> {
         let limit = (target / self.demands.len().max(1) as u64).max(2 * length);
         let is_eligible = |demand: &Demand| demand.get_remainder() > 0 && demand.granted < limit;
         let rank = if self.prefers_largest {
@@ -69,9 +74,10 @@ impl GrantScheduler {
         };
         self.prefers_largest = !self.prefers_largest;
         let demand = self.demands[&rank];
+        let length = length.min(demand.get_remainder().saturating_add(FRAME_ALLOWANCE));
         self.set_demand(rank, Demand { granted: demand.granted + length, ..demand });
         self.granted_bytes += length;
-        Some(rank)
+        Some((rank, length))
     }
 }
 
@@ -84,7 +90,7 @@ mod tests {
         for (rank, backlog) in [(0, 2), (1, 100), (2, 1)] {
             scheduler.set_demand(rank, Demand { backlog, granted: 0 });
         }
-        (0..8).filter_map(|_| scheduler.select_rank(1, target)).collect()
+        (0..8).filter_map(|_| Some(scheduler.select_rank(1, target)?.0)).collect()
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Filters that turn heartbeats into queueing delay and delivery rate.
+//! Filters that turn heartbeats into queueing delay, delivery rate and a peer's part of the traffic.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -59,6 +59,39 @@ impl DeliveryFilter {
         let (Some(first), Some(last)) = (self.samples.front(), self.samples.back()) else { return [0.0; 2] };
         let seconds = (last.0 - first.0).as_secs_f64().max(0.01);
         [0, 1].map(|index| last.1[index].saturating_sub(first.1[index]) as f64 / seconds)
+    }
+}
+
+/// A peer's part of the traffic, relative to the other peers of its site. It is below 1 for a slow gateway.
+pub(super) struct Weight {
+    value: f64,
+    update_time: Time,
+}
+
+impl Default for Weight {
+    fn default() -> Self {
+        Self { value: 1.0, update_time: Time(0) }
+    }
+}
+
+impl Weight {
+    const MIN_VALUE: f64 = 0.005;
+    /// A path whose queue exceeds the shortest one by more than this is slower than its part.
+    const MAX_EXCESS: Duration = Duration::from_millis(3);
+    /// The relative increase in a round without that excess, and the limit of the decrease in one with it.
+    const INCREASE: f64 = 0.03;
+    const MAX_DECREASE: f64 = 0.4;
+
+    pub fn get_value(&self) -> f64 {
+        self.value
+    }
+
+    pub fn update_weight(&mut self, now: Time, excess: Duration, round_duration: Duration) {
+        let round_count =
+            (now - std::mem::replace(&mut self.update_time, now)).div_duration_f64(round_duration).min(1.0);
+        let decrease = excess.saturating_sub(Self::MAX_EXCESS).div_duration_f64(round_duration).min(Self::MAX_DECREASE);
+        let change = if decrease > 0.0 { -decrease } else { Self::INCREASE };
+        self.value = (self.value * (1.0 + change * round_count)).clamp(Self::MIN_VALUE, 1.0);
     }
 }
 

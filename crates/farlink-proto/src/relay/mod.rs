@@ -67,7 +67,7 @@ enum Role {
 
 /// The division of `Job::relay_memory`, in bytes. The remainder covers the process, partial frames and idle buffers.
 struct Budget {
-    /// For each other site: grants and queued frames. Frames of expired grants may double it.
+    /// For each other site: grants and queued frames. Frames of expired grants may add a quarter.
     grants: u64,
     /// For each other site and direction: unconfirmed bytes on the streams, which occupy socket buffers.
     wide_area_window: u64,
@@ -99,6 +99,7 @@ pub struct RelayEngine {
 
     attachments: BTreeMap<u32, Attachment>,
     grant_deadlines: VecDeque<(Time, u32)>,
+    expired_grant_deadlines: VecDeque<(Time, u32)>,
     /// The unconfirmed bytes of all ranks' bulk connections.
     delivery_bytes: u64,
     /// Indexed like `Job::relays`. The entries of this site are unused.
@@ -141,7 +142,7 @@ impl RelayEngine {
             incarnation,
             start_time: now,
             budget: Budget {
-                grants: 2 * unit / link_count,
+                grants: 4 * unit / link_count,
                 wide_area_window: 10 * unit / link_count,
                 delivery: 11 * unit,
                 inbound: 14 * unit,
@@ -154,6 +155,7 @@ impl RelayEngine {
             pacer_time: None,
             attachments: BTreeMap::new(),
             grant_deadlines: VecDeque::new(),
+            expired_grant_deadlines: VecDeque::new(),
             delivery_bytes: 0,
             peers: job.relays.iter().enumerate().map(|(index, relay)| Peer::new(index, relay.site)).collect(),
             links: (0..job.sites.len()).map(create_link).collect(),

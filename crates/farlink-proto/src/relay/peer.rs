@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Role;
-use super::measure::{DelayFilter, DeliveryFilter};
+use super::measure::{DelayFilter, DeliveryFilter, Weight};
 use super::site_link::SiteLink;
 use super::unconfirmed::Unconfirmed;
 use crate::connection::{ConnectionTable, Dialer};
@@ -56,6 +56,7 @@ pub(super) struct Session {
     pub clock: PeerClock,
     pub delay: DelayFilter,
     pub delivery: DeliveryFilter,
+    pub weight: Weight,
     pub highest_hop_sequence: u64,
     pub min_round_trip_time: Option<Duration>,
     pub heartbeat: Option<PeerHeartbeat>,

@@ -4,6 +4,8 @@
 //! is drained at once, by a reduction in proportion to its length. Only a standing queue, one that has not been empty
 //! for two rounds, changes the base rate: the link was then full, so the delivery rate is the available capacity.
 //! Shorter queues are bursts after a scheduling delay. The base rate is kept through idle periods.
+//!
+//! A delay that the reduction does not remove is foreign: jitter if it is short, and other users' traffic if it is long.
 
 use std::time::Duration;
 
@@ -27,24 +29,31 @@ const EMPTY_QUEUE_LENGTH: f64 = 64e3;
 /// A queue is drained over this many rounds. Below one, the delay of the feedback would cause oscillation.
 const DRAIN_ROUND_COUNT: f64 = 1.5;
 const MIN_DRAIN_FACTOR: f64 = 0.3;
+/// Large steps pause while a queue reduces the rate below this.
+const MIN_PROBING_FACTOR: f64 = 0.99;
 /// The base rate after a standing queue, as a fraction of the delivery rate.
 const UTILIZATION: f64 = 0.99;
 /// Below this rate, a round has too few chunks to measure the delivery rate within a few percent.
 const MIN_PRECISE_RATE: f64 = 1e7;
-/// Bursts that queue for this long on average lower the rate by `BURST_REDUCTION` in each round, as long as the link
-/// keeps `MIN_BURST_UTILIZATION` of its peak throughput: that trades a little throughput for control latency.
-const MAX_MEAN_DELAY: Duration = Duration::from_micros(300);
-const BURST_REDUCTION: f64 = 0.015;
-const MIN_BURST_UTILIZATION: f64 = 0.95;
 /// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
 /// `CAUTIOUS_STEP`, and then by doubling.
 const INITIAL_STEP: f64 = 0.002;
 const CAUTIOUS_STEP: f64 = 0.01;
 const MAX_STEP: f64 = 0.35;
+/// The first step after the capacity has fallen below that fraction.
+const UNCERTAIN_STEP: f64 = 0.02;
+const STABLE_FRACTION: f64 = 0.93;
 /// The capacity is known after this many standing queues.
 const CONVERGENCE_EPISODE_COUNT: u32 = 2;
-/// The share of the previous rate that is kept while other traffic fills the queue.
-const COMPETITIVE_SHARE: f64 = 0.5;
+/// A delay is foreign if, after this many rounds, two further rounds have left this fraction of it.
+const FOREIGN_ROUND_COUNT: usize = 5;
+const FOREIGN_FRACTION: f64 = 0.8;
+/// The foreign delay shrinks by this factor in each round, so a mistake corrects itself.
+const FOREIGN_DECAY: f64 = 0.98;
+/// A longer foreign delay is the queue of loss-based flows.
+const MAX_JITTER: Duration = Duration::from_millis(8);
+/// The share of the link that the site takes while such flows fill the queue.
+const COMPETITIVE_SHARE: f64 = 0.45;
 /// That competition is over when the queue has been empty in this many consecutive rounds.
 const COMPETITION_END_ROUND_COUNT: u32 = 8;
 
@@ -66,39 +75,54 @@ pub(super) struct Feedback {
 #[derive(Clone, Copy, Default)]
 struct Round {
     start_time: Time,
-    sent_bytes: u64,
     min_queue_delay: Option<Duration>,
-    queue_delay_sum: Duration,
     sample_count: f64,
-    /// The sums of the samples of the own and the site's delivery rate.
-    rate_sums: [f64; 2],
+    /// The sums of the samples of the own and the site's delivery rate, and of the pacing rate.
+    rate_sums: [f64; 3],
+    max_site_rate: f64,
     /// Whether frames waited for the pacer, and whether they waited at all.
     is_paced: bool,
     is_backlogged: bool,
 }
 
+/// Consecutive rounds that had a queue throughout.
+#[derive(Default)]
+struct Episode {
+    round_count: usize,
+    /// The least delays of the last two, the older one first.
+    delays: [Duration; 2],
+    /// The base rate and the step before the first.
+    start_state: (f64, f64),
+}
+
 enum Mode {
     /// With the delivery rate at its last substantial growth, and the number of rounds since.
-    Startup { reference_rate: f64, round_count: u32 },
-    /// With the number of consecutive rounds that had a queue throughout.
-    Tracking { queued_round_count: u32 },
+    Startup {
+        reference_rate: f64,
+        round_count: u32,
+    },
+    Tracking(Episode),
     /// Loss-based flows keep the queue full, so delay says nothing about this relay's rate.
-    Competing { empty_round_count: u32 },
+    Competing {
+        empty_round_count: u32,
+    },
 }
 
 pub(super) struct RateController {
     mode: Mode,
     base_rate: f64,
-    /// The base rate of the round before, which is what the delivery rate reflects.
+    /// The mean pacing rate of the round before, which is what the delivery rate reflects.
     previous_rate: f64,
     drain_factor: f64,
+    foreign_delay: Duration,
     /// The base rate before the last reduction.
     plateau: f64,
     /// The capacity for all relays of this site. Zero until it is measured.
     capacity: f64,
-    /// The site's smoothed delivery rate while it has a backlog, and its maximum since the last large reduction.
-    throughput: f64,
-    peak_throughput: f64,
+    /// The capacity that the last two standing queues have shown, and the highest that any has.
+    last_capacity: f64,
+    previous_capacity: f64,
+    peak_capacity: f64,
     step: f64,
     episode_count: u32,
     serving_count: usize,
@@ -112,10 +136,12 @@ impl Default for RateController {
             base_rate: INITIAL_RATE,
             previous_rate: INITIAL_RATE,
             drain_factor: 1.0,
+            foreign_delay: Duration::ZERO,
             plateau: 0.0,
             capacity: 0.0,
-            throughput: 0.0,
-            peak_throughput: 0.0,
+            last_capacity: 0.0,
+            previous_capacity: 0.0,
+            peak_capacity: 0.0,
             step: MAX_STEP,
             episode_count: 0,
             serving_count: 1,
@@ -169,10 +195,6 @@ impl RateController {
         self.step = self.step.max(CAUTIOUS_STEP / 2.0);
     }
 
-    pub fn record_transmission(&mut self, length: u64) {
-        self.round.sent_bytes += length;
-    }
-
     /// Records that frames wait: for the pacer if `is_paced`, or else for a stream or a window.
     pub fn record_backlog(&mut self, is_paced: bool) {
         self.round.is_backlogged = true;
@@ -182,17 +204,18 @@ impl RateController {
     /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
     /// halving, so the rate returns quickly if a single loss had another cause.
     pub fn handle_overflow(&mut self) {
-        self.mode = Mode::Tracking { queued_round_count: 0 };
+        self.mode = Mode::Tracking(Episode::default());
         self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
         self.plateau = self.plateau.min(2.0 * self.base_rate);
-        (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, INITIAL_STEP);
+        self.peak_capacity = self.peak_capacity.min(self.plateau * self.serving_count as f64);
+        (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, UNCERTAIN_STEP);
     }
 
     /// Reacts to a link that does not even carry new connections. The capacity is then unknown, so probing is fast.
     pub fn handle_collapse(&mut self) {
         let rate = (self.base_rate / COLLAPSE_DIVISOR).clamp(MIN_RATE, MAX_COLLAPSED_RATE);
         *self = Self {
-            mode: Mode::Tracking { queued_round_count: 0 },
+            mode: Mode::Tracking(Episode::default()),
             base_rate: rate,
             previous_rate: rate,
             capacity: rate * self.serving_count as f64,
@@ -204,7 +227,7 @@ impl RateController {
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
         let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
         if adopts_capacity {
-            (self.mode, self.capacity) = (Mode::Tracking { queued_round_count: 0 }, feedback.sibling_capacity);
+            (self.mode, self.capacity) = (Mode::Tracking(Episode::default()), feedback.sibling_capacity);
             self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
         }
         let serving_count = feedback.serving_count.max(1);
@@ -213,16 +236,18 @@ impl RateController {
         }
 
         let empty_delay = Duration::from_secs_f64(EMPTY_QUEUE_LENGTH / feedback.site_rate.max(self.base_rate));
-        let excess = feedback.queue_delay.saturating_sub(empty_delay.clamp(MIN_EMPTY_DELAY, MAX_EMPTY_DELAY));
-        let round = &mut self.round;
-        round.min_queue_delay = Some(round.min_queue_delay.map_or(excess, |delay| delay.min(excess)));
-        round.sample_count += 1.0;
-        round.queue_delay_sum += excess;
-        round.rate_sums = [round.rate_sums[0] + feedback.own_rate, round.rate_sums[1] + feedback.site_rate];
+        let delay = feedback.queue_delay.saturating_sub(empty_delay.clamp(MIN_EMPTY_DELAY, MAX_EMPTY_DELAY));
+        let excess = delay.saturating_sub(self.foreign_delay);
         self.drain_factor = match self.mode {
             Mode::Competing { .. } => 1.0,
             _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR),
         };
+        let round = &mut self.round;
+        round.min_queue_delay = Some(round.min_queue_delay.map_or(delay, |min_delay| min_delay.min(delay)));
+        round.sample_count += 1.0;
+        round.max_site_rate = round.max_site_rate.max(feedback.site_rate);
+        let rates = [feedback.own_rate, feedback.site_rate, self.base_rate * self.drain_factor];
+        round.rate_sums.iter_mut().zip(rates).for_each(|(sum, rate)| *sum += rate);
         if self.is_in_startup() {
             self.base_rate = self.base_rate.max(feedback.own_rate * STARTUP_GAIN);
             if excess > MIN_EMPTY_DELAY && self.round.is_backlogged {
@@ -231,29 +256,25 @@ impl RateController {
         }
         if now - self.round.start_time >= feedback.round_duration {
             let round = std::mem::replace(&mut self.round, Round { start_time: now, ..Round::default() });
-            let rate = self.base_rate;
-            self.finish_round(round, now - round.start_time);
-            self.previous_rate = rate;
+            self.finish_round(round);
         }
     }
 
     /// The first queue can be a burst, so probing continues with the largest steps until a queue stands.
     fn end_startup(&mut self) {
         self.capacity = self.estimate_capacity();
-        self.mode = Mode::Tracking { queued_round_count: 0 };
+        self.mode = Mode::Tracking(Episode::default());
         self.take_equal_share();
     }
 
-    fn finish_round(&mut self, round: Round, duration: Duration) {
-        let [own_rate, site_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
-        let has_queue = round.min_queue_delay.is_some_and(|delay| !delay.is_zero());
-        if round.is_backlogged && site_rate > 0.75 * self.throughput {
-            self.throughput += (site_rate - self.throughput) / 4.0;
-            self.peak_throughput = self.peak_throughput.max(self.throughput);
+    fn finish_round(&mut self, round: Round) {
+        let [own_rate, site_rate, pacing_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
+        let expected_rate = pacing_rate.min(std::mem::replace(&mut self.previous_rate, pacing_rate));
+        let delay = round.min_queue_delay.unwrap_or_default();
+        if round.is_backlogged {
+            self.foreign_delay = self.foreign_delay.mul_f64(FOREIGN_DECAY);
         }
-        let is_bursty = round.is_backlogged && round.queue_delay_sum.div_f64(round.sample_count) > MAX_MEAN_DELAY;
-        let is_full =
-            self.episode_count > 0 && site_rate.min(self.throughput) > MIN_BURST_UTILIZATION * self.peak_throughput;
+        let has_queue = delay > self.foreign_delay;
         match &mut self.mode {
             Mode::Startup { reference_rate, round_count } if own_rate > 1.2 * *reference_rate => {
                 (*reference_rate, *round_count) = (own_rate, 0);
@@ -268,47 +289,69 @@ impl RateController {
             Mode::Competing { empty_round_count } => {
                 *empty_round_count = if has_queue { 0 } else { *empty_round_count + 1 };
                 if *empty_round_count >= COMPETITION_END_ROUND_COUNT {
-                    self.mode = Mode::Tracking { queued_round_count: 0 };
+                    self.mode = Mode::Tracking(Episode::default());
+                } else if round.is_backlogged && own_rate < 0.5 * expected_rate {
+                    // The link is slower than it was.
+                    self.peak_capacity *= 0.9;
+                    self.set_base_rate(0.9 * self.base_rate, site_rate - own_rate);
                 }
             }
-            Mode::Tracking { queued_round_count } if has_queue && round.is_backlogged => {
-                *queued_round_count += 1;
-                let (count, sent_rate) = (*queued_round_count, round.sent_bytes as f64 / duration.as_secs_f64());
+            Mode::Tracking(episode) if has_queue && round.is_backlogged => {
+                if episode.round_count == 0 {
+                    episode.start_state = (self.base_rate, self.step);
+                }
+                episode.round_count += 1;
+                let earlier_delay = episode.delays[0];
+                episode.delays = [episode.delays[1], delay];
+                let (count, start_state) = (episode.round_count, episode.start_state);
                 // While a queue of this relay's own drains, more is delivered than sent.
-                if count >= 6 && own_rate < (1.2 * sent_rate).min(COMPETITIVE_SHARE * self.plateau) {
-                    self.mode = Mode::Competing { empty_round_count: 0 };
-                    self.set_base_rate(COMPETITIVE_SHARE * self.plateau, own_rate, site_rate);
+                let is_foreign = count >= FOREIGN_ROUND_COUNT
+                    && delay > earlier_delay.mul_f64(FOREIGN_FRACTION)
+                    && (0.9 * pacing_rate..1.2 * pacing_rate).contains(&own_rate);
+                if is_foreign {
+                    self.handle_foreign_delay(delay, start_state, site_rate - own_rate);
                 } else if count >= 2 {
-                    self.reduce_rate(count == 2, own_rate, site_rate);
+                    // The first round of a queue can follow an idle link, which the mean would include.
+                    let scale =
+                        if count == 2 { round.max_site_rate.midpoint(site_rate) / site_rate.max(1.0) } else { 1.0 };
+                    self.reduce_rate(count == 2, own_rate * scale, site_rate * scale);
                 }
             }
-            Mode::Tracking { queued_round_count } => {
-                *queued_round_count = 0;
-                let equal_share = site_rate / self.serving_count as f64;
-                let has_room = !has_queue && (self.step <= CAUTIOUS_STEP || self.drain_factor == 1.0);
-                if is_bursty && is_full {
-                    self.base_rate = (self.base_rate * (1.0 - BURST_REDUCTION)).max(MIN_RATE);
-                    (self.plateau, self.step) = (self.base_rate, INITIAL_STEP);
-                } else if has_room && round.is_paced && own_rate.max(equal_share) > self.get_delivery_threshold() {
-                    // A relay far below an equal share catches up, and the resulting queue slows the others.
-                    self.plateau = self.plateau.max(equal_share / 2.0);
-                    self.raise_rate(site_rate);
+            Mode::Tracking(episode) => {
+                *episode = Episode::default();
+
+                // Once the capacity is known, a rate far above the delivery rate would only turn each scheduling delay
+                // into a burst.
+                let is_precise = self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE;
+                let is_delivered = own_rate > expected_rate * if is_precise { 0.96 } else { 0.8 };
+                let has_room = !has_queue && (self.step <= CAUTIOUS_STEP || self.drain_factor > MIN_PROBING_FACTOR);
+                if has_room && round.is_paced && is_delivered {
+                    self.raise_rate(own_rate, site_rate);
                 }
             }
         }
     }
 
-    /// Returns the delivery rate that justifies an increase. Once the capacity is known, a rate far above the delivery
-    /// rate would only turn each scheduling delay into a burst.
-    fn get_delivery_threshold(&self) -> f64 {
-        self.base_rate.min(self.previous_rate)
-            * if self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE { 0.96 } else { 0.8 }
+    /// Takes back the reductions of an episode.
+    fn handle_foreign_delay(&mut self, delay: Duration, (rate, step): (f64, f64), sibling_rate: f64) {
+        if delay <= MAX_JITTER {
+            self.mode = Mode::Tracking(Episode::default());
+            (self.foreign_delay, self.step) = (delay.mul_f64(1.25), step);
+            self.set_base_rate(rate, sibling_rate);
+        } else {
+            self.mode = Mode::Competing { empty_round_count: 0 };
+            let share = self.peak_capacity / self.serving_count as f64;
+            let rate = self.base_rate.max(COMPETITIVE_SHARE * share);
+            self.set_base_rate(rate, rate * (self.serving_count - 1) as f64);
+        }
     }
 
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
-    fn raise_rate(&mut self, site_rate: f64) {
+    fn raise_rate(&mut self, own_rate: f64, site_rate: f64) {
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
-        self.base_rate *= 1.0 + recovery.max(self.step);
+        // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
+        let limit = (own_rate * STARTUP_GAIN).max(self.base_rate);
+        self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
         if recovery <= self.step {
             self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.4 } else { 2.0 }).min(MAX_STEP);
         }
@@ -316,19 +359,20 @@ impl RateController {
     }
 
     fn reduce_rate(&mut self, is_new_episode: bool, own_rate: f64, site_rate: f64) {
-        if site_rate < 0.9 * self.peak_throughput {
-            (self.throughput, self.peak_throughput) = (site_rate, site_rate);
-        }
         if is_new_episode {
             self.plateau = self.base_rate.min(self.plateau.max(own_rate)).midpoint(own_rate);
             self.episode_count = self.episode_count.saturating_add(1);
+            self.previous_capacity = std::mem::replace(&mut self.last_capacity, site_rate);
         }
-        self.step = INITIAL_STEP;
-        self.set_base_rate((own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate), own_rate, site_rate);
+        // A capacity that has just fallen may be wrong, or may soon return.
+        self.step = if site_rate < STABLE_FRACTION * self.previous_capacity { UNCERTAIN_STEP } else { INITIAL_STEP };
+        let rate = (own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate);
+        self.set_base_rate(rate, (site_rate - own_rate) * UTILIZATION);
+        self.peak_capacity = self.peak_capacity.max(site_rate);
     }
 
-    fn set_base_rate(&mut self, rate: f64, own_rate: f64, site_rate: f64) {
+    fn set_base_rate(&mut self, rate: f64, sibling_rate: f64) {
         self.base_rate = rate.max(MIN_RATE);
-        self.capacity = self.base_rate * (site_rate / own_rate.max(1.0)).clamp(1.0, 100.0);
+        self.capacity = self.base_rate + sibling_rate.max(0.0);
     }
 }

@@ -20,11 +20,11 @@ use crate::{ConnectionId, Frame, Time};
 
 const MIN_CHUNK_LENGTH: u64 = 8 << 10;
 /// A chunk takes this long at the pacing rate, within the limits of its length.
-const CHUNK_DURATION: Duration = Duration::from_micros(800);
+const CHUNK_DURATION: Duration = Duration::from_micros(2000);
 /// The pacer makes up for a late timer by at most this much.
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
-const GRANT_HORIZON: Duration = Duration::from_millis(25);
+const GRANT_HORIZON: Duration = Duration::from_millis(40);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
 const WINDOW_GAIN: f64 = 3.0;
 pub(super) const MIN_WINDOW: u64 = 32 << 10;
@@ -34,9 +34,10 @@ const STREAM_WINDOW: f64 = 2e6;
 /// On a slow link, the handshakes of that many would overflow the queue.
 const LOSS_STREAM_COUNT: f64 = 16.0;
 const STREAM_RATE: f64 = 1e6;
+const SETTLING_DURATION: Duration = Duration::from_millis(700);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// Heartbeats are this far apart in bytes of the link's capacity, within the following limits.
-const HEARTBEAT_SPACING: f64 = 1e5;
+/// Heartbeats are this far apart in bytes of the link's capacity for each pair of relays, within the following limits.
+const HEARTBEAT_SPACING: f64 = 4e4;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
@@ -144,8 +145,9 @@ impl SiteLink {
     }
 
     fn get_active_heartbeat_interval(&self) -> Duration {
-        let interval =
-            Duration::from_secs_f64(HEARTBEAT_SPACING / self.controller.estimate_capacity().max(self.delivery_rate));
+        let interval = Duration::from_secs_f64(
+            HEARTBEAT_SPACING * self.pair_count as f64 / self.controller.estimate_capacity().max(self.delivery_rate),
+        );
         interval.clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL).max(self.get_heartbeat_period())
     }
 
@@ -191,7 +193,8 @@ impl SiteLink {
     }
 
     fn update_stream_count(&mut self, base_round_trip_time: Duration) {
-        let capacity = self.controller.estimate_capacity();
+        // Either figure can spike after a fault, but not both.
+        let capacity = self.controller.estimate_capacity().min(1.25 * self.delivery_rate);
         let needed = capacity * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
         let needed = needed.max((capacity / STREAM_RATE).min(LOSS_STREAM_COUNT));
         self.stream_count = self.stream_count.max((needed as usize).next_multiple_of(4).min(MAX_STREAM_COUNT));
@@ -265,14 +268,23 @@ impl RelayEngine {
             sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
         };
         let round_trip_time = live_peers().map(Peer::get_round_trip_time).min().unwrap_or_default();
+        // The first samples of a new connection can include a retransmission.
+        let settled_peers =
+            live_peers().filter(|peer| peer.live_since.is_some_and(|since| now - since > SETTLING_DURATION));
         let base_round_trip_time =
-            live_peers().filter_map(|peer| peer.session.min_round_trip_time).min().unwrap_or_default();
+            settled_peers.filter_map(|peer| peer.session.min_round_trip_time).min().unwrap_or_default();
 
         let link = &mut self.links[site];
         (link.round_trip_time, link.queue_delay, link.delivery_rate) =
             (round_trip_time, feedback.queue_delay, site_rate);
         link.controller.handle_feedback(now, &feedback);
         link.update_warm_up(now);
+        if now - link.activity_time < feedback.round_duration {
+            for Peer { session, .. } in &mut self.peers[self.job.sites[site].relays.clone()] {
+                let delay = session.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| heartbeat.queue_delay);
+                session.weight.update_weight(now, delay.saturating_sub(queue_delay), feedback.round_duration);
+            }
+        }
         link.update_stream_count(base_round_trip_time);
     }
 
@@ -306,7 +318,9 @@ impl RelayEngine {
                 .streams
                 .iter()
                 .filter(|(id, _)| self.table.get_connection(**id).is_some_and(|connection| connection.is_idle));
-            let load = (retry_relay != Some(peer.relay), peer.unconfirmed_bytes);
+            let weighted_bytes =
+                (peer.unconfirmed_bytes + link.get_chunk_length()) as f64 / peer.session.weight.get_value();
+            let load = (retry_relay != Some(peer.relay), weighted_bytes as u64);
             idle.map(move |(id, stream)| (load, stream.unconfirmed.get_bytes(), peer.relay, *id))
         });
         streams.min().map(|(_, _, relay, connection)| (relay, connection)).ok_or(Blockage::NoStream)
@@ -365,7 +379,7 @@ impl RelayEngine {
             };
             link.send_time = link.send_time.max(now - BURST_DURATION - 2 * self.scheduling_delay)
                 + Duration::from_secs_f64(length as f64 / link.get_rate());
-            link.controller.record_transmission(length);
+
             if route.is_some() && !std::mem::replace(&mut link.has_carried_payload, true) {
                 link.controller.repeat_probing();
             }

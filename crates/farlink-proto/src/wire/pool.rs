@@ -3,16 +3,23 @@
 //! The system allocator returns blocks of this size to the kernel, so each new one would cost a page fault for every
 //! 4 KiB. The pool belongs to the process, because buffers are released on other threads than they are filled on.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::frame::MAX_PAYLOAD_LENGTH;
 
-/// Shorter buffers are allocated exactly, so that a pooled buffer is never more than twice its content.
-const MIN_POOLED_LENGTH: usize = MAX_PAYLOAD_LENGTH / 2;
-const MAX_IDLE_BUFFER_COUNT: usize = 64;
+/// Shorter buffers are allocated exactly. Longer ones have a power of two, so a buffer is never twice its content.
+const MIN_POOLED_LENGTH: usize = 128 << 10;
+const MAX_IDLE_BYTES: usize = 16 << 20;
 
-static IDLE_BUFFERS: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+/// The most recently used buffer, which may still be in a cache, is last.
+static IDLE_BUFFERS: Mutex<VecDeque<Vec<u8>>> = Mutex::new(VecDeque::new());
+
+fn is_pooled(length: usize) -> bool {
+    (MIN_POOLED_LENGTH..=MAX_PAYLOAD_LENGTH).contains(&length)
+}
 
 /// A buffer of fixed length and unspecified content, which returns to the pool when it is dropped.
 #[derive(Debug, Default)]
@@ -23,12 +30,15 @@ pub(crate) struct PooledBuffer {
 
 impl PooledBuffer {
     pub fn allocate(length: usize) -> Self {
-        let storage = if (MIN_POOLED_LENGTH..=MAX_PAYLOAD_LENGTH).contains(&length) {
-            let recycled = IDLE_BUFFERS.lock().pop();
-            recycled.unwrap_or_else(|| vec![0; MAX_PAYLOAD_LENGTH])
-        } else {
-            vec![0; length]
-        };
+        if !is_pooled(length) {
+            return Self { storage: vec![0; length], length };
+        }
+        let capacity = length.next_power_of_two();
+        let mut idle_buffers = IDLE_BUFFERS.lock();
+        let index = idle_buffers.iter().rposition(|buffer| buffer.len() == capacity);
+        let recycled = index.and_then(|index| idle_buffers.remove(index));
+        drop(idle_buffers);
+        let storage = recycled.unwrap_or_else(|| vec![0; capacity]);
         Self { storage, length }
     }
 
@@ -55,10 +65,11 @@ impl AsMut<[u8]> for PooledBuffer {
 
 impl Drop for PooledBuffer {
     fn drop(&mut self) {
-        if self.storage.len() == MAX_PAYLOAD_LENGTH {
+        if is_pooled(self.storage.len()) {
             let mut idle_buffers = IDLE_BUFFERS.lock();
-            if idle_buffers.len() < MAX_IDLE_BUFFER_COUNT {
-                idle_buffers.push(std::mem::take(&mut self.storage));
+            idle_buffers.push_back(std::mem::take(&mut self.storage));
+            while idle_buffers.iter().map(Vec::len).sum::<usize>() > MAX_IDLE_BYTES {
+                idle_buffers.pop_front();
             }
         }
     }

@@ -36,6 +36,8 @@ pub struct Observations {
     pub monotonic_launch: Duration,
     pub relay_crashes: Vec<String>,
     pub rank_failures: Vec<(Duration, String)>,
+    /// The bytes of competing traffic in one direction during exchanges, and the time in which they were delivered.
+    pub competing_traffic: (u64, Duration),
     pub is_hung: bool,
     pub end: Duration,
 }
@@ -54,6 +56,7 @@ struct EventLoop<'a, 'c> {
     exchange_bytes: u64,
     /// The time of the latest step of the workload or of a fault.
     last_step: Duration,
+    competing_traffic: (u64, Duration),
 }
 
 pub fn run_job(
@@ -84,6 +87,7 @@ pub fn run_job(
         exchange: None,
         exchange_bytes,
         last_step: Duration::ZERO,
+        competing_traffic: Default::default(),
     };
     // Faults must fire on time while hundreds of ranks compete for the cores.
     request_link_priority();
@@ -91,7 +95,7 @@ pub fn run_job(
     let end = launch.elapsed();
 
     // The processes must live until the coordinator has collected their pending operations.
-    let EventLoop { schedule, mut gateways, ranks, .. } = event_loop;
+    let EventLoop { schedule, mut gateways, ranks, competing_traffic, .. } = event_loop;
     let (_launches, rank_failures) = ranks.release_processes();
     gateways.iter_mut().try_for_each(Gateway::poll_process)?;
     Ok(Observations {
@@ -101,6 +105,7 @@ pub fn run_job(
         relay_samples: gateways.into_iter().map(Gateway::into_samples).collect(),
         monotonic_launch,
         rank_failures,
+        competing_traffic,
         is_hung,
         end,
     })
@@ -134,7 +139,12 @@ impl EventLoop<'_, '_> {
             if let Ok(event) = events.recv_timeout(TICK) {
                 self.handle_event(event);
             }
+            let competing_bytes = self.links.take_competing_bytes();
             if let Some((index, fraction)) = self.get_exchange_progress().filter(|(_, fraction)| *fraction > 0.0) {
+                if let Some(bytes) = competing_bytes.filter(|_| (0.01..1.0).contains(&fraction)) {
+                    self.competing_traffic.0 += bytes;
+                    self.competing_traffic.1 += self.launch.elapsed() - now;
+                }
                 self.schedule.handle_exchange_progress(index, fraction, self.launch.elapsed());
                 if fraction == 1.0 && self.deployment.options.program.is_some() {
                     self.start_exchange(index + 1, self.launch.elapsed());

@@ -44,6 +44,16 @@ impl<'a> Links<'a> {
         links
     }
 
+    /// Returns the bytes of competing traffic since the last call, as a mean of its directions, if there is any.
+    pub fn take_competing_bytes(&self) -> Option<u64> {
+        let directions = self.competing_traffic.values().flatten();
+        directions
+            .clone()
+            .map(CompetingTraffic::take_received_bytes)
+            .sum::<u64>()
+            .checked_div(directions.count() as u64)
+    }
+
     /// Applies `step`. `active_faults` are those after it.
     pub fn apply_step<'f>(&mut self, step: &FaultStep, active_faults: impl Iterator<Item = &'f Fault> + Clone) {
         let Fault::Link { scope, effect } = step.fault else { return };

@@ -32,6 +32,9 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
     measurements.emulator_lateness_p99 = Some(link.p99_lateness);
     measurements.emulator_late_fraction = Some(link.get_late_fraction());
     measurements.emulator_lateness_max = Some(link.max_lateness);
+    let (competing_bytes, competing_time) = observations.competing_traffic;
+    measurements.competing_rate =
+        (!competing_time.is_zero()).then(|| 8.0 * competing_bytes as f64 / competing_time.as_secs_f64());
     let link_counters = [
         ("link_wire_bytes", link.wire_bytes),
         ("link_delivered_packets", link.delivered_packets),

@@ -137,6 +137,8 @@ pub(super) struct Outbound {
     credit: u64,
     /// Messages whose envelope waits for the control lane.
     envelope_queue: BTreeSet<u64>,
+    /// Earlier envelopes have been queued there. Later ones belong to small messages, and travel with their data.
+    announced_end: u64,
     /// Messages with a backlog, as `(is_large, sequence)`.
     bulk_queue: BTreeSet<(bool, u64)>,
     backlog: u64,
@@ -151,6 +153,7 @@ impl Outbound {
             next_sequence: 0,
             credit,
             envelope_queue: BTreeSet::new(),
+            announced_end: 0,
             bulk_queue: BTreeSet::new(),
             backlog: 0,
             unacknowledged_envelope_count: 0,
@@ -219,7 +222,17 @@ impl Outbound {
     }
 
     fn admit_message(&mut self, shared: &mut Shared, sequence: u64) {
-        self.envelope_queue.insert(sequence);
+        // Matching is in send order, so an envelope on the control lane takes its predecessors along.
+        if self
+            .messages
+            .get(&sequence)
+            .is_some_and(|message| message.is_inline || message.length > SMALL_MESSAGE_LENGTH)
+        {
+            let earlier = self.messages.range(self.announced_end..=sequence);
+            let missing = earlier.filter(|(_, message)| !message.is_envelope_acknowledged);
+            self.envelope_queue.extend(missing.map(|(sequence, _)| *sequence));
+            self.announced_end = sequence + 1;
+        }
         self.update_message(shared, sequence, |message, shared| {
             if !message.is_inline {
                 message.unsent = message.unacknowledged.clone();
