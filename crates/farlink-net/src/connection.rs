@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use farlink_config::Address;
 use farlink_proto::{Frame, Lane, Network};
@@ -55,6 +56,7 @@ pub(crate) struct Connection {
     pub lane: Option<Lane>,
     /// The name and the address being dialed, until the peer has authenticated.
     pub dial: Option<(Address, SocketAddr)>,
+    pub creation_time: Instant,
     /// Whether `Engine::poll_frame` may return a frame.
     pub may_have_frame: bool,
     /// Whether the connection is in its worker's ready queue.
@@ -63,7 +65,15 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(transport: Box<dyn Transport>, network: Network) -> Self {
-        Self { transport, network, lane: None, dial: None, may_have_frame: true, is_queued: false }
+        Self {
+            transport,
+            network,
+            lane: None,
+            dial: None,
+            creation_time: Instant::now(),
+            may_have_frame: true,
+            is_queued: false,
+        }
     }
 
     pub fn set_lane(&mut self, lane: Lane) {

@@ -23,6 +23,9 @@ use crate::{ConnectionError, quic, socket};
 /// Frames are collected into one write until they reach this size.
 const WRITE_BATCH_SIZE: usize = 64 << 10;
 
+/// After this time, an accepted attempt no longer suppresses others, in case its gateway has lost power since.
+const PENDING_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
 
 /// Bulk workers whose threads start once the control worker is busy with bulk traffic.
@@ -166,6 +169,8 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     });
                 });
             }
+            // To the engine this attempt is a lost SYN: it times out, or is closed when the earlier one succeeds.
+            Command::Connect(_, target, address) if self.is_handshake_pending(&target, address) => {}
             Command::Connect(id, target, address) => match self.dial_address(&target, address) {
                 Ok(connection) => self.adopt_connection(id, connection),
                 Err(error) => {
@@ -197,6 +202,18 @@ impl<E: Engine + Send + 'static> Worker<E> {
             }
             Command::Stop(deadline) => self.stop_deadline = Some(deadline),
         }
+    }
+
+    /// Returns whether the relay's kernel has accepted a recent attempt. Another attempt would wait behind that one,
+    /// and those of all ranks together can keep a busy relay from ever finishing a handshake in time.
+    fn is_handshake_pending(&self, target: &Target, address: SocketAddr) -> bool {
+        let is_pending = |connection: &Connection| {
+            connection.dial.as_ref().is_some_and(|(_, dialed_address)| *dialed_address == address)
+                && connection.lane == Some(target.lane)
+                && !connection.transport.has_unsent_records()
+                && connection.creation_time.elapsed() < PENDING_HANDSHAKE_TIMEOUT
+        };
+        target.network == Network::Lan && self.connections.values().any(|connection| is_pending(connection))
     }
 
     fn dial_address(&self, target: &Target, address: SocketAddr) -> Result<Box<Connection>, ConnectionError> {

@@ -312,6 +312,32 @@ fn silent_and_non_tls_peers_neither_reach_the_engine_nor_lock_out_members() {
 }
 
 #[test]
+fn rank_adds_no_attempt_while_a_recent_one_waits_for_the_relay() {
+    let busy_relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = create_options(busy_relay.local_addr().unwrap().into(), 1);
+    let client = Driver::start(ScriptedEngine::default(), options, |_, _| ()).unwrap();
+    let dial_relay = |id| {
+        let action =
+            Action::Connect { connection: ConnectionId(id), relay: 0, network: Network::Lan, lane: Lane::Control };
+        client.with_engine(|engine, _| engine.actions.push_back(action));
+    };
+    let start_time = std::time::Instant::now();
+    dial_relay(0);
+    let (mut first, _) = busy_relay.accept().unwrap();
+    first.read_exact(&mut [0]).unwrap();
+    busy_relay.set_nonblocking(true).unwrap();
+    for id in 1.. {
+        dial_relay(id);
+        std::thread::sleep(Duration::from_millis(50));
+        if busy_relay.accept().is_ok() {
+            break;
+        }
+        assert!(id < 1000, "the first attempt suppresses others forever");
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
 fn port_can_be_bound_again_while_old_connections_linger() {
     let (server, address) = start_server(false);
     let _client = start_client(address, 1, Lane::Control);
