@@ -65,6 +65,47 @@ test_nat() {
   expect_output 'ocean-2 reaches relay atmosphere-1: only atmosphere-1 can dial'
   start_job
   finish_job
+
+  block_dialing atmosphere
+  stop_relay ocean-1 KILL
+  start_relay ocean-1
+  wait_for_output 'atmosphere-1 cannot reach relay ocean-1: wan_address 198.51.100.1:7401: no answer .*firewall' \
+    run_farlink atmosphere-node1 check --site atmosphere
+  expect_status 1 run_farlink atmosphere-node1 check --site atmosphere
+}
+
+count_descriptors() {
+  find "/proc/${relay_pids[$1]}/fd" -mindepth 1 | wc --lines
+}
+
+is_at_most_baseline() {
+  (($(count_descriptors "$1") <= $2)) && echo yes
+}
+
+# The ocean's only relay restarts. Its old sockets are destroyed while it is cut off, so no FIN or RST leaves.
+test_half_open_restart() {
+  create_job 10.1.0.1 10.2.0.1
+  start_relay ocean-1
+  start_relay atmosphere-1
+  start_job
+  wait_for_output measured run_farlink ocean-node1 check --site ocean
+  local baseline restart step_count start_time milliseconds
+  baseline=$(count_descriptors atmosphere-1)
+  for restart in {1..20}; do
+    run_on ocean-gw1 nft 'add table inet cut; add chain inet cut output { type filter hook output priority 0; policy drop; }'
+    stop_relay ocean-1 KILL
+    run_on ocean-gw1 ss --kill --tcp > /dev/null
+    start_relay ocean-1
+    step_count=$(grep -c 'rank 0 of 4 verified' ocean.log)
+    start_time=${EPOCHREALTIME/./}
+    run_on ocean-gw1 nft delete table inet cut
+    wait_for_output "rank 0 of 4 verified step $((step_count + 1))\$" cat ocean.log
+    milliseconds=$(((${EPOCHREALTIME/./} - start_time) / 1000))
+    ((milliseconds < 2000)) || report_mismatch "a step within 2000 ms of restart $restart, not $milliseconds ms"
+    wait_for_progress
+  done
+  wait_for_output yes is_at_most_baseline atmosphere-1 "$baseline"
+  finish_job
 }
 
 # Both of a site's gateways change during one run, so the job finishes only if the new one carries it.

@@ -30,6 +30,7 @@ test_cases!(
     nat,
     gateway_replacement,
     wrong_secret,
+    half_open_restart,
     blocked_port,
     blocked_udp_port,
     throughput_measurement,

@@ -4,10 +4,12 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use farlink_config::{Address, Secret};
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit};
 
 use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
+
+const RETRYING_RANK_COUNT: u32 = 480;
 
 /// Returns a socket that never answers, like a port behind a firewall.
 fn bind_silent_port() -> (TcpListener, Address) {
@@ -90,35 +92,55 @@ fn restarts_on_the_same_ports_leak_no_descriptors() {
     wait_until(|| survivor.count_descriptors() <= baseline);
 }
 
-#[test]
-fn ranks_retry_at_a_bounded_rate_and_reconnect_after_failed_handshakes() {
-    const RANK_COUNT: u32 = 24;
-    let deployment = Deployment::new([RANK_COUNT, 1], [2, 1]);
+/// Replaces one of the two relays of 480 ranks for 30 s, during which `run_replacement` runs.
+fn replace_relay_and_restore(run_replacement: impl FnOnce(&Deployment, Duration)) {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let deployment = Deployment::new([RETRYING_RANK_COUNT, 1], [2, 1]);
     let mut relays = deployment.start_relays();
     let ranks = join_ranks(&deployment);
+    let (first_rank, remote_rank) = (&ranks[0], &ranks[RETRYING_RANK_COUNT as usize]);
     drop(relays.remove(0));
-
-    let mock = TcpListener::bind(&deployment.job.relays[0].lan_address).unwrap();
-    let start_time = Instant::now();
-    let attempt_count = mock.incoming().take_while(|_| start_time.elapsed() < Duration::from_secs(2)).count();
-    assert!(attempt_count <= 2 * 25 * RANK_COUNT as usize, "{attempt_count} connection attempts in 2 s");
-    drop(mock);
-
-    let mut other_job = deployment.job.clone();
-    other_job.secret_file.set_extension("other");
-    Secret::generate().save(&other_job.secret_file).unwrap();
-    let start_time = Instant::now();
-    let impostor = deployment.start_relay_with(&other_job, 0, &["--metrics", "0"]);
-    wait_until(|| impostor.fetch_metric("farlink_authentication_failures_total") > 2.0 * f64::from(RANK_COUNT));
-    ranks[0].transfer_message(&ranks[RANK_COUNT as usize]);
-    let report = deployment.wait_for_report("relay atmosphere-1 cannot reach relay ocean-1");
-    assert_contains(&report, "authentication failed");
-    let line_count = impostor.read_log().matches("refused a connection").count() as u64;
-    assert!((1..=21 + start_time.elapsed().as_secs() / 5).contains(&line_count), "{line_count} log lines");
-    drop(impostor);
+    run_replacement(&deployment, Duration::from_secs(30));
+    first_rank.transfer_message(remote_rank);
 
     let _relay = deployment.start_relay(0);
-    wait_until(|| deployment.get_status(0).reachable.count_ranks() == RANK_COUNT as usize + 1);
+    let start_time = Instant::now();
+    wait_until(|| deployment.get_status(0).reachable.count_ranks() == ranks.len());
+    assert!(start_time.elapsed() < Duration::from_secs(2), "the ranks reconnected after {:?}", start_time.elapsed());
+    remote_rank.transfer_message(first_rank);
+}
+
+#[test]
+fn ranks_retry_at_a_bounded_rate_while_a_listener_closes_each_connection() {
+    replace_relay_and_restore(|deployment, duration| {
+        let mock = TcpListener::bind(&deployment.job.relays[0].lan_address).unwrap();
+        let start_time = Instant::now();
+        let attempt_count = mock.incoming().take_while(|_| start_time.elapsed() < duration).count() as u64;
+        // A rank dials every 200 to 300 ms. An accepted connection must not shorten that interval.
+        let max_count = u64::from(RETRYING_RANK_COUNT) * (5 * duration.as_secs() + 2);
+        assert!(attempt_count <= max_count, "{attempt_count} connection attempts in {duration:?}");
+    });
+}
+
+#[test]
+fn ranks_retry_at_a_bounded_rate_while_a_relay_has_another_secret() {
+    replace_relay_and_restore(|deployment, duration| {
+        let mut other_job = deployment.job.clone();
+        other_job.secret_file.set_extension("other");
+        Secret::generate().save(&other_job.secret_file).unwrap();
+        let start_time = Instant::now();
+        let impostor = deployment.start_relay_with(&other_job, 0, &["--metrics", "0"]);
+        let report = deployment.wait_for_report("relay atmosphere-1 cannot reach relay ocean-1");
+        assert_contains(&report, "authentication failed");
+        std::thread::sleep(duration);
+        let failure_count = impostor.fetch_metric("farlink_authentication_failures_total");
+        let line_count = impostor.read_log().matches("refused a connection").count() as u64;
+        let elapsed = start_time.elapsed();
+        let attempt_rate = failure_count / f64::from(RETRYING_RANK_COUNT) / elapsed.as_secs_f64();
+        assert!((0.1..4.0).contains(&attempt_rate), "{attempt_rate} attempts a second for each rank");
+        assert!((1..=21 + elapsed.as_secs() / 5).contains(&line_count), "{line_count} log lines");
+    });
 }
 
 #[test]
@@ -145,13 +167,16 @@ fn relay_without_free_descriptors_keeps_forwarding_and_recovers() {
     wait_until(|| relays[0].read_log().contains("Too many open files"));
     ranks[0].transfer_message(&ranks[1]);
     ranks[1].transfer_message(&ranks[0]);
-    std::thread::sleep(Duration::from_secs(1));
+    std::thread::sleep(Duration::from_secs(10));
+    ranks[0].transfer_message(&ranks[1]);
 
     prlimit(Some(relays[0].get_pid()), Resource::Nofile, original).unwrap();
     assert_eq!(deployment.get_status(0).relay, 0);
     let error_count = relays[0].fetch_metric("farlink_accept_errors_total");
     // Each of the two listeners retries ten times a second.
     assert!(error_count <= 2.0 + 20.0 * start_time.elapsed().as_secs_f64(), "{error_count} failed calls of accept");
+    let line_count = relays[0].read_log().matches("Too many open files").count() as u64;
+    assert!(line_count <= 2 * (21 + start_time.elapsed().as_secs() / 5), "{line_count} log lines");
 }
 
 #[test]

@@ -96,9 +96,14 @@ impl Deployment {
 
     /// Starts a relay with its own copy of the job, and waits until it listens.
     pub fn start_relay_with(&self, job: &Job, relay: usize, options: &[&str]) -> RelayProcess {
+        self.start_wrapped_relay(&[], job, relay, options)
+    }
+
+    /// `wrapper` must replace itself with the relay.
+    pub fn start_wrapped_relay(&self, wrapper: &[&str], job: &Job, relay: usize, options: &[&str]) -> RelayProcess {
         let log = tempfile::NamedTempFile::new_in(&self.directory).unwrap();
         let arguments = [&["relay", "--name", &job.relays[relay].name], options].concat();
-        let child = self.create_command(&[], job, &arguments).stderr(File::create(&log).unwrap()).spawn().unwrap();
+        let child = self.create_command(wrapper, job, &arguments).stderr(File::create(&log).unwrap()).spawn().unwrap();
         let mut process = RelayProcess { child, log };
         wait_until(|| process.read_log().contains("relay is listening") || process.child.try_wait().unwrap().is_some());
         assert_contains(&process.read_log(), "relay is listening");

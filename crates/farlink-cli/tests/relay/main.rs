@@ -5,4 +5,5 @@ mod drain;
 mod fixture;
 mod operator;
 mod ranks;
+mod security;
 mod verify;

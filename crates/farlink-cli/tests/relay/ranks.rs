@@ -49,7 +49,7 @@ impl Rank {
 
     /// Sends 1 MB to `destination`, and verifies it there.
     pub fn transfer_message(&self, destination: &Rank) {
-        let expected: Vec<u8> = (0..1_000_000).map(|index| (index * 7 % 251) as u8).collect();
+        let expected = create_payload();
         let request = SendRequest {
             destination: destination.index,
             context: 0,
@@ -68,6 +68,10 @@ impl Rank {
         });
         assert!(*buffer.downcast::<Vec<u8>>().unwrap() == expected);
     }
+}
+
+pub fn create_payload() -> Vec<u8> {
+    (0..1_000_000).map(|index| (index * 7 % 251) as u8).collect()
 }
 
 /// Starts every rank of the job, and waits until they have joined.

@@ -1,0 +1,116 @@
+//! The statements of `docs/security.md` that need whole processes.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use farlink_config::Address;
+use farlink_net::MAX_HANDSHAKE_COUNT;
+
+use crate::fixture::{Deployment, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
+use crate::ranks::{create_payload, join_ranks};
+
+/// Forwards connections to `target`, and appends the bytes of both directions to `record`.
+fn start_recording_proxy(target: Address, record: Arc<Mutex<Vec<u8>>>) -> Address {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().into();
+    let start_copy = move |mut source: TcpStream, mut destination: TcpStream| {
+        let record = record.clone();
+        std::thread::spawn(move || {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = source.read(&mut buffer) {
+                record.lock().unwrap().extend(&buffer[..length]);
+                if destination.write_all(&buffer[..length]).is_err() {
+                    break;
+                }
+            }
+            let _ = destination.shutdown(std::net::Shutdown::Both);
+        });
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&target) else { continue };
+            start_copy(client.try_clone().unwrap(), server.try_clone().unwrap());
+            start_copy(server, client);
+        }
+    });
+    address
+}
+
+#[test]
+fn no_connection_of_a_relay_shows_payload_status_or_the_secret() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    deployment.job.compression = false;
+    deployment.job.links[0].max_rate = "20 Mbps".parse().ok();
+    let record = Arc::default();
+    for relay in &mut deployment.job.relays {
+        for (address, listen) in
+            [(&mut relay.lan_address, &mut relay.lan_listen), (&mut relay.wan_address, &mut relay.wan_listen)]
+        {
+            *listen = Some(address.clone());
+            *address = start_recording_proxy(address.clone(), Arc::clone(&record));
+        }
+    }
+    let _relays = deployment.start_relays();
+    let ranks = join_ranks(&deployment);
+    ranks[0].transfer_message(&ranks[1]);
+    deployment.run_command(&["drain", "--name", "ocean-1"], 0);
+    deployment.wait_for_report("operator request");
+
+    let (record, payload) = (record.lock().unwrap().clone(), create_payload());
+    assert!(record.len() > 3 * payload.len(), "the message bypassed a proxy");
+    for text in [&payload[..16], b"operator request", &deployment.secret.as_bytes()[..16]] {
+        assert!(!record.windows(text.len()).any(|window| window == text), "{text:?} is readable");
+    }
+}
+
+#[test]
+fn unauthenticated_connections_are_bounded_expire_and_leave_a_run_alone() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let relays = deployment.start_relays();
+    let ranks = join_ranks(&deployment);
+    let start_time = Instant::now();
+    let address = &deployment.job.relays[0].wan_address;
+    let clients: Vec<_> = (0..3 * MAX_HANDSHAKE_COUNT).map(|_| TcpStream::connect(address).unwrap()).collect();
+    wait_until(|| relays[0].count_descriptors() > MAX_HANDSHAKE_COUNT);
+    ranks[0].transfer_message(&ranks[1]);
+    ranks[1].transfer_message(&ranks[0]);
+    // The peer's connections and the relay's own descriptors are fewer than 128.
+    assert!(relays[0].count_descriptors() < MAX_HANDSHAKE_COUNT + 128);
+    for mut client in clients {
+        client.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+        assert_eq!(client.read(&mut [0]).unwrap(), 0, "the relay sent a byte to a silent client");
+    }
+    let log = relays[0].read_log();
+    assert!(start_time.elapsed() < Duration::from_secs(30) && log.lines().count() < 100, "{log}");
+}
+
+#[test]
+fn secret_is_in_no_log_report_argument_or_environment() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let with_trace = ["env", "FARLINK_LOG=trace"];
+    let options = ["--metrics", "0", "--statistics-file", "statistics", "--statistics-interval", "10ms"];
+    let relay = deployment.start_wrapped_relay(&with_trace, &deployment.job, 0, &options);
+    let default_relay = deployment.start_relay(1);
+    let ranks = join_ranks(&deployment);
+    ranks[0].transfer_message(&ranks[1]);
+
+    let mut texts = vec![relay.fetch_metrics()];
+    for arguments in [&["status"][..], &["status", "--json"], &["check", "--json"], &["check", "--offline"]] {
+        texts.push(expect_output(deployment.create_command(&with_trace, &deployment.job, arguments), 0));
+    }
+    let mut exec = deployment.create_command(&with_trace, &deployment.job, &["exec", "--site", "ocean", "-n", "1"]);
+    exec.args(["--", "sh", "-c", "env; cat /proc/$PPID/cmdline"]);
+    texts.push(expect_output(exec, 0));
+    assert_contains(texts.last().unwrap(), "FARLINK_SITE=ocean");
+    texts.extend([relay.read_log(), fs::read_to_string(deployment.directory.path().join("statistics")).unwrap()]);
+
+    let digits = fs::read_to_string(&deployment.job.secret_file).unwrap();
+    let byte_list = format!("{:?}", deployment.secret.as_bytes());
+    for text in texts {
+        assert!(!text.to_lowercase().contains(&digits[..16]) && !text.contains(&byte_list[1..32]), "{text}");
+    }
+    assert!(!default_relay.read_log().contains("serving metrics"));
+}
