@@ -113,10 +113,11 @@ impl Pair {
         let pieces =
             self.flight.acknowledge_transmission(now, receipt.transmission).into_iter().flat_map(|sent| sent.pieces);
         for (index, piece) in pieces.enumerate() {
-            if let Some(&step_count @ 1..) = receipt.retained_step_counts.get(index) {
+            let is_deferred = receipt.deferred.contains(&piece.0);
+            if let Some(&step_count @ 1..) = receipt.retained_step_counts.get(index).filter(|_| !is_deferred) {
                 self.outbound.confirm_block(&piece, step_count);
             }
-            let is_deferred = receipt.deferred.contains(&piece.0);
+
             self.outbound.acknowledge_piece(shared, piece, is_deferred);
         }
     }

@@ -40,13 +40,9 @@ impl RankEngine {
             self.shared.statistics.duplicate_bytes += frame.payload.len() as u64;
             return Ok(());
         }
-        // The whole frame is verified before any part of it has an effect.
+
         let ranges =
             locate_chunks(&transfer.segments, frame.payload.len()).ok_or(WireError("a chunk is out of bounds"))?;
-        let segments = transfer.segments.iter().zip(ranges.into_iter().map(|range| &frame.payload[range]));
-        let chunks = segments.map(|(segment, data)| pair.inbound.verify_chunk(&mut self.shared, segment, data));
-        let chunks = chunks.collect::<Result<Vec<_>, _>>()?;
-
         for receipt in &transfer.receipts {
             pair.handle_receipt(now, &mut self.shared, receipt);
         }
@@ -60,7 +56,9 @@ impl RankEngine {
 
         let pair = self.pairs.get_mut(&peer).expect("the pair was created above");
         let (mut deferred, mut retained_step_counts) = (Vec::new(), Vec::new());
-        for (index, (segment, chunk)) in transfer.segments.iter().zip(chunks).enumerate() {
+        // Each chunk is stored while it is in the cache. If one is damaged, the frame gets no receipt.
+        let result = transfer.segments.iter().zip(ranges).enumerate().try_for_each(|(index, (segment, range))| {
+            let chunk = pair.inbound.verify_chunk(&mut self.shared, segment, &frame.payload[range])?;
             let offset = segment.chunk.as_ref().map_or(0, |chunk| chunk.offset);
             if !pair.inbound.accept_data(&mut self.shared, segment.sequence, offset, chunk.get_values()) {
                 deferred.push(segment.sequence);
@@ -68,8 +66,9 @@ impl RankEngine {
                 retained_step_counts.resize(index, 0);
                 retained_step_counts.push(step_count);
             }
-        }
-        if let Some(transmission) = route.transmission {
+            Ok(())
+        });
+        if let Some(transmission) = route.transmission.filter(|_| result.is_ok()) {
             pair.add_receipt(Receipt { transmission, deferred, retained_step_counts }, route.failure_count);
         }
         if transfer.segments.is_empty() {
@@ -77,7 +76,7 @@ impl RankEngine {
         } else {
             self.update_inbound(peer, |_, _| {});
         }
-        Ok(())
+        result
     }
 
     /// Passes the peer's envelopes to matching, in send order.

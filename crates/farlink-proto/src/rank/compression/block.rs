@@ -9,8 +9,8 @@ use farlink_codec::compression::MAX_REFERENCE_COUNT;
 
 use crate::wire::routed::Position;
 
-/// About the chunks of one frame.
-const MAX_SPARE_COUNT: usize = 8;
+/// Whole blocks need one. The others serve the shorter chunks at the ends of messages.
+const MAX_SPARE_COUNT: usize = 4;
 
 /// The values of one chunk in consecutive steps, newest first. All have the same length.
 pub(super) type Steps = Vec<Vec<u8>>;

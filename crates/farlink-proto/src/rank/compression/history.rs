@@ -11,6 +11,7 @@ use super::job::{EarlierSteps, EncodingJob};
 use super::pipeline::{EncodedChunk, Pipeline, Unconfirmed};
 use crate::Time;
 use crate::rank::api::SendRequest;
+use crate::rank::outbound::Piece;
 use crate::rank::shared::{SMALL_MESSAGE_LENGTH, Shared};
 use crate::wire::routed::{Chunk, Position, Reference};
 
@@ -239,11 +240,13 @@ impl History {
         pipeline.push_chunk(EncodedChunk { header, bytes: output });
     }
 
-    /// Handles the receiver's statement that it holds `step_count` steps of the chunk at `position`, at least one.
-    pub fn confirm_block(&mut self, pipeline: &mut Pipeline, position: Position, step_count: u8) {
-        if let Some(Unconfirmed { block: Some(mut block), .. }) = pipeline.unconfirmed.remove(&position.offset) {
+    /// Handles the receiver's statement that it holds `step_count` steps of a chunk, at least one.
+    pub fn confirm_block(&mut self, pipeline: &mut Pipeline, (sequence, range): &Piece, step_count: u8) {
+        let Some(chunk) = pipeline.unconfirmed.get_mut(&range.start) else { return };
+        if let Some(mut block) = chunk.block.take_if(|block| block.get_length() == range.end - range.start) {
             block.split_off_steps(step_count.into());
-            self.store.blocks.insert(position, block);
+            self.store.blocks.insert(Position { sequence: *sequence, offset: range.start }, block);
+            pipeline.unconfirmed.remove(&range.start);
         }
     }
 

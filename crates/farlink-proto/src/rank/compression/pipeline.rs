@@ -1,6 +1,7 @@
 //! The progress of one outstanding message through the encoder.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use farlink_codec::Layout;
 
@@ -84,6 +85,28 @@ impl Pipeline {
     /// Records that data up to `end` was transmitted raw.
     pub fn skip_data(&mut self, end: u64) {
         self.encoded_end = self.encoded_end.max(end);
+    }
+
+    /// Returns the values from `offset` to the end of their chunk, if that is retained and not yet confirmed.
+    fn find_values(&self, offset: u64) -> Option<&[u8]> {
+        let (start, chunk) = self.unconfirmed.range(..=offset).next_back()?;
+        chunk.block.as_ref()?.get_steps()[0].get((offset - start) as usize..).filter(|values| !values.is_empty())
+    }
+
+    /// Returns whether `read_values` can read `range` until it is acknowledged.
+    pub fn has_values(&self, range: &Range<u64>) -> bool {
+        let find_end = |offset: &u64| Some(offset + self.find_values(*offset)?.len() as u64);
+        std::iter::successors(Some(range.start), find_end).any(|end| end >= range.end)
+    }
+
+    pub fn read_values(&self, start: u64, destination: &mut [u8]) {
+        let mut position = 0;
+        while position < destination.len() {
+            let values = self.find_values(start + position as u64).expect("an unacknowledged chunk keeps its block");
+            let length = values.len().min(destination.len() - position);
+            destination[position..][..length].copy_from_slice(&values[..length]);
+            position += length;
+        }
     }
 
     /// Returns the end of the next chunk to encode: the next primitive boundary on the grid of `block_length`.

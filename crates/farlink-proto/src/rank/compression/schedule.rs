@@ -11,7 +11,7 @@ const MAX_BLOCK_LENGTH: u64 = 120 << 10;
 const MIN_BLOCK_LENGTH: u64 = MAX_BLOCK_LENGTH / 16;
 /// The encoder fills one frame for each grant that the rank holds and this many more, up to the following limit.
 const LOOKAHEAD_FRAME_COUNT: u64 = 1;
-const MAX_READY_FRAME_COUNT: u64 = 16;
+const MAX_READY_FRAME_COUNT: u64 = 8;
 const MAX_OUTPUT_BUFFER_COUNT: usize = 32;
 
 /// How the next bulk frame for a site treats compressible data.

@@ -6,7 +6,6 @@ use super::{CHUNK_ALIGNMENT, Message, Outbound, Piece};
 use crate::Time;
 use crate::rank::compression::{EncodedChunk, EncodingJob, FramePolicy};
 use crate::rank::shared::Shared;
-use crate::wire::routed::Position;
 
 impl Message {
     /// Removes the next chunk for a frame with `room` free bytes. Returns `None`, unless the chunk `is_first` in the
@@ -98,9 +97,9 @@ impl Outbound {
     }
 
     /// Call it before `acknowledge_piece`, which may end the message.
-    pub fn confirm_block(&mut self, (sequence, range): &Piece, step_count: u8) {
-        if let Some(pipeline) = self.messages.get_mut(sequence).and_then(|message| message.pipeline.as_deref_mut()) {
-            self.history.confirm_block(pipeline, Position { sequence: *sequence, offset: range.start }, step_count);
+    pub fn confirm_block(&mut self, piece: &Piece, step_count: u8) {
+        if let Some(pipeline) = self.messages.get_mut(&piece.0).and_then(|message| message.pipeline.as_deref_mut()) {
+            self.history.confirm_block(pipeline, piece, step_count);
         }
     }
 }

@@ -36,6 +36,8 @@ enum Source {
     Caller { operation: OperationId, buffer: Box<dyn SendBuffer> },
     /// The message from `offset` on, charged to the send budget.
     Copy { offset: u64, bytes: PooledBuffer },
+    /// The blocks that compression retains of the unacknowledged chunks.
+    History,
 }
 
 struct Message {
@@ -73,8 +75,11 @@ impl Message {
     /// Completes the send by copying the unacknowledged data, if it is at most `limit` and fits the budget.
     fn try_buffer(&mut self, shared: &mut Shared, limit: u64) {
         let offset = self.unacknowledged.first().map_or(self.length, |range| range.start);
-        let length = self.length - offset;
+
         let used = shared.statistics.buffered_send_bytes + MESSAGE_OVERHEAD;
+        let is_retained = |pipeline: &Pipeline| self.unacknowledged.iter().all(|range| pipeline.has_values(range));
+        let is_retained = self.pipeline.as_deref().is_some_and(is_retained);
+        let length = if is_retained { 0 } else { self.length - offset };
         if let Source::Caller { buffer, .. } = &self.source
             && self.mode != SendMode::Synchronous
             && length <= limit
@@ -85,13 +90,17 @@ impl Message {
                 buffer.read_range(offset, bytes.as_mut());
             }
             shared.statistics.buffered_send_bytes = used + length;
-            release_source(std::mem::replace(&mut self.source, Source::Copy { offset, bytes }), shared, Ok(()));
+            let source = if is_retained { Source::History } else { Source::Copy { offset, bytes } };
+            release_source(std::mem::replace(&mut self.source, source), shared, Ok(()));
         }
     }
 
     fn read_range(&self, start: u64, destination: &mut [u8]) {
         match &self.source {
             Source::Caller { buffer, .. } => buffer.read_range(start, destination),
+            Source::History => {
+                self.pipeline.as_ref().expect("only a pipeline retains chunks").read_values(start, destination)
+            }
             Source::Copy { offset, bytes } => {
                 destination.copy_from_slice(&bytes.as_ref()[(start - offset) as usize..][..destination.len()]);
             }
@@ -104,15 +113,15 @@ impl Message {
 }
 
 fn release_source(source: Source, shared: &mut Shared, result: Result<(), Error>) {
-    match source {
+    let copied_length = match source {
         Source::Caller { operation, buffer } => {
-            shared.events.push_back(RankEvent::SendCompleted { operation, result, buffer });
+            return shared.events.push_back(RankEvent::SendCompleted { operation, result, buffer });
         }
-        Source::Copy { bytes, .. } => {
-            shared.statistics.buffered_send_bytes -= bytes.as_ref().len() as u64 + MESSAGE_OVERHEAD;
-            shared.late_error = shared.late_error.take().or(result.err());
-        }
-    }
+        Source::Copy { bytes, .. } => bytes.as_ref().len() as u64,
+        Source::History => 0,
+    };
+    shared.statistics.buffered_send_bytes -= copied_length + MESSAGE_OVERHEAD;
+    shared.late_error = shared.late_error.take().or(result.err());
 }
 
 /// A segment of a transmission: a sequence number and a range of data, which is empty for an envelope alone.
