@@ -13,6 +13,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Traffic avoids a relay for this long for each corrupt frame that came from it, if there is another route.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
 const MAX_QUARANTINE_DURATION: Duration = Duration::from_secs(8);
+/// The longest delay of the first attempt after the loss of an established connection.
+const REDIAL_DELAY: Duration = Duration::from_millis(40);
 /// The interval between attempts after a refusal or a failed authentication.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -245,7 +247,9 @@ impl Dialer {
             return;
         }
         self.is_awaiting_answer = false;
-        self.established = None;
+        if self.established.take().is_some() {
+            self.next_attempt_time = self.next_attempt_time.min(now + REDIAL_DELAY);
+        }
         if error.is_misconfiguration() || matches!(error, ConnectError::Refused(_)) {
             self.next_attempt_time = now + REFUSED_RETRY_INTERVAL;
         }

@@ -6,6 +6,7 @@ use farlink_scenario::{Promise, Report, Scenario};
 use farlink_sim::{generate_scenario, run_campaign, shrink_scenario, simulate_scenario};
 
 const SEED_COUNT: u64 = 2000;
+const REGRESSION_SEED_COUNT: u64 = 60;
 /// Counters of recovery paths. Each must be nonzero in some seed.
 const RECOVERY_COUNTERS: [&str; 19] = [
     "network.half_open_segments",
@@ -28,6 +29,14 @@ const RECOVERY_COUNTERS: [&str; 19] = [
     "verdict.revoked",
     "verdict.silent",
 ];
+
+fn load_scenarios(directory: &str) -> Vec<Scenario> {
+    let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(directory)).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+    let scenarios: Vec<_> = paths.map(|path| Scenario::load(&path).unwrap()).collect();
+    assert!(!scenarios.is_empty(), "{directory} has no scenario");
+    scenarios
+}
 
 #[track_caller]
 fn assert_passes(scenario: &Scenario) -> Report {
@@ -82,12 +91,8 @@ fn cut_has_the_same_thresholds_at_the_default_timeout_of_ten_minutes() {
 
 #[test]
 fn scenario_files_pass_in_virtual_time() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
-    assert!(!paths.is_empty());
-    for path in paths {
-        assert_passes(&Scenario::load(&path).unwrap());
+    for scenario in load_scenarios("../../scenarios") {
+        assert_passes(&scenario);
     }
 }
 
@@ -112,4 +117,13 @@ fn shrinking_keeps_only_the_fault_that_causes_the_failure() {
     let shrunk = shrink_scenario(&scenario, Promise::ExpectedOutcome);
     assert!(!simulate_scenario(&shrunk).unwrap().check.has_passed());
     assert_eq!((&shrunk.faults[..], shrunk.get_world_size()), (&scenario.faults[1..2], 2));
+}
+
+/// Each file is a shrunk scenario that once violated a promise under some of these seeds.
+#[test]
+fn regression_scenarios_pass_under_many_seeds() {
+    for scenario in load_scenarios("tests/regressions") {
+        let campaign = run_campaign(0..REGRESSION_SEED_COUNT, |seed| Scenario { seed, ..scenario.clone() }, |_| {});
+        assert_eq!(campaign.unwrap().failures, [], "{}", scenario.name);
+    }
 }

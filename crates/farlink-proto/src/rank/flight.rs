@@ -196,6 +196,8 @@ impl Flight {
         };
         let state = &mut self.lanes[transmission.lane as usize];
         (state.timeout_count, state.failure_count, state.failed_links, state.unacknowledged_since) = (0, 0, 0, None);
+        // A peer that acknowledges anything is reachable. Only the bulk lane can fail by itself for good.
+        self.lanes[Lane::Control as usize].unacknowledged_since = None;
         if transmission.lane == Lane::Control {
             let delay = now - transmission.send_time;
             self.min_delay = self.min_delay.min(delay);

@@ -3,7 +3,7 @@
 //! Each rank repeats a request to its site's first rank, the leader. Leaders exchange the digests of their tables
 //! and derive the run id from all of them. A leader commits once every other leader echoes the same run id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use farlink_config::Job;
@@ -14,6 +14,8 @@ use crate::{ContactTable, Contacts, RankOptions, RankSet, Time};
 
 /// A request or a proposal that has not been repeated for this long is void.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(3);
+/// A leader remembers this many of the runs that it has echoed.
+const MAX_ECHO_COUNT: usize = 8;
 
 #[derive(Clone)]
 struct Member {
@@ -63,8 +65,9 @@ pub(super) struct Join {
     members: BTreeMap<u32, Member>,
     proposals: BTreeMap<usize, Proposal>,
     last_proposal: Option<(u64, Option<u64>)>,
-    /// The run id that this leader last echoed, and its table. Another site may have committed to it.
-    echo: Option<(u64, BTreeMap<u32, Member>)>,
+    /// The run ids that this leader has echoed, each with its table. Another site may have committed to any of them,
+    /// even if a rank has restarted since. After the commit, only that run remains.
+    echoes: VecDeque<(u64, BTreeMap<u32, Member>)>,
     contact_table: Option<ContactTable>,
     is_committed: bool,
 }
@@ -85,7 +88,7 @@ impl Join {
             members: BTreeMap::new(),
             proposals: BTreeMap::new(),
             last_proposal: None,
-            echo: None,
+            echoes: VecDeque::new(),
             contact_table: None,
             is_committed: false,
         }
@@ -127,7 +130,6 @@ impl Join {
         output: &mut JoinOutput,
     ) -> Option<JoinOutcome> {
         let source_site = job.find_site_of_rank(source);
-        let echoed_run_id = self.echo.as_ref().map(|(run_id, _)| *run_id);
         match message {
             JoinMessage::Request { incarnation, contact } if self.is_leader() && source_site == self.site => {
                 if self.is_committed {
@@ -146,15 +148,15 @@ impl Join {
             }
             JoinMessage::Proposal { site_digest, run_id } if self.is_leader() => {
                 if self.is_committed {
-                    output
-                        .extend(echoed_run_id.map(|run_id| (source, JoinPath::All, JoinMessage::Committed { run_id })));
+                    let announce = |(run_id, _): &(u64, _)| (source, JoinPath::All, JoinMessage::Committed { run_id: *run_id });
+                    output.extend(self.echoes.front().map(announce));
                     return None;
                 }
                 self.proposals.insert(source_site, Proposal { site_digest, run_id, arrival_time: now });
                 self.advance_agreement(now, job, reachable, output)
             }
             _ if self.is_committed => None,
-            JoinMessage::Committed { run_id } if echoed_run_id == Some(run_id) => self.commit_run(job, output),
+            JoinMessage::Committed { run_id } => self.commit_run(job, run_id, output),
             JoinMessage::Welcome { incarnation, run_id, contacts } if incarnation == self.own.incarnation => {
                 self.is_committed = true;
                 Some(JoinOutcome::Committed { run_id, contacts })
@@ -194,20 +196,27 @@ impl Join {
                     .map(|leader| (leader, JoinPath::All, JoinMessage::Proposal { site_digest, run_id })),
             );
         }
-        if self.echo.as_ref().map(|(echoed, _)| *echoed) != Some(run_id?) {
-            self.echo = Some((run_id?, self.members.clone()));
+        let run_id = run_id?;
+        if !self.echoes.iter().any(|(echoed, _)| *echoed == run_id) {
+            self.echoes.truncate(MAX_ECHO_COUNT - 1);
+            self.echoes.push_front((run_id, self.members.clone()));
         }
-        if self.proposals.values().all(|proposal| proposal.run_id == run_id) {
-            self.commit_run(job, output)
+        if self.proposals.values().all(|proposal| proposal.run_id == Some(run_id)) {
+            self.commit_run(job, run_id, output)
         } else {
             None
         }
     }
 
-    fn commit_run(&mut self, job: &Job, output: &mut JoinOutput) -> Option<JoinOutcome> {
+    /// Commits to a run that every site has echoed, if this rank is a leader that has echoed it too.
+    pub fn commit_run(&mut self, job: &Job, run_id: u64, output: &mut JoinOutput) -> Option<JoinOutcome> {
+        if self.is_committed || !self.echoes.iter().any(|(echoed, _)| *echoed == run_id) {
+            return None;
+        }
         self.is_committed = true;
+        self.echoes.retain(|(echoed, _)| *echoed == run_id);
         let members = std::mem::take(&mut self.members);
-        let (run_id, table) = self.echo.as_ref()?;
+        let (run_id, table) = self.echoes.front()?;
         let leaders = self.list_recipients(job);
         let announce = |leader| (leader, JoinPath::All, JoinMessage::Committed { run_id: *run_id });
         output.extend(leaders.iter_ranks().map(announce));
@@ -224,7 +233,7 @@ impl Join {
     }
 
     fn answer_request(&self, rank: u32, link: usize, incarnation: u64) -> Option<(u32, JoinPath, JoinMessage)> {
-        let ((run_id, table), contact_table) = self.echo.as_ref().zip(self.contact_table.as_ref())?;
+        let ((run_id, table), contact_table) = self.echoes.front().zip(self.contact_table.as_ref())?;
         let answer = if table.get(&rank)?.incarnation == incarnation {
             let contacts = contact_table.select_contacts(rank, ContactTable::MAX_COMPLETE_LENGTH);
             JoinMessage::Welcome { incarnation, run_id: *run_id, contacts }

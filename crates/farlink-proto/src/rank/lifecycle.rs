@@ -16,8 +16,9 @@ const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_QUEUE_LIMIT: u64 = 1 << 20;
 /// The time after which a waiting join is explained, and after which a conflict with a running process is final.
 const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// The time for which a rank that was itself paused collects evidence before it makes a verdict.
-const RECOVERY_PERIOD: Duration = Duration::from_secs(2);
+/// The time for which a rank that was itself paused collects evidence before it makes a verdict. With
+/// [`PUBLICATION_TIMEOUT`], it is less than the 3 s in which an error is then due.
+const RECOVERY_PERIOD: Duration = Duration::from_millis(2500);
 /// The longest wait of a finalizing rank for a relay to echo its ledger. It fits between a verdict and its deadline.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(200);
 const FAILED_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -240,6 +241,12 @@ impl RankEngine {
 
     pub(super) fn run_join_timers(&mut self, now: Time) {
         let Phase::Joining(Joining { start_time, .. }) = self.phase else { return };
+        let mut output = JoinOutput::new();
+        let reports = self.links.iter().filter_map(|link| link.status.as_ref()?.join_report.as_ref());
+        let mut run_ids = reports.flat_map(|report| &report.run_ids);
+        if let Some(outcome) = run_ids.find_map(|run_id| self.join.commit_run(&self.job, *run_id, &mut output)) {
+            return self.apply_join_step(now, output, Some(outcome));
+        }
         let is_grace_period_over = now - start_time >= JOIN_GRACE_PERIOD;
         if let Some(error) = self.find_misconfiguration(is_grace_period_over) {
             return self.fail_join(error);
@@ -288,7 +295,6 @@ impl RankEngine {
         let next_time = joining.next_retry_time.min(start_time + self.job.join_timeout);
         self.schedule_timeout(next_time);
         if is_retry_due {
-            let mut output = JoinOutput::new();
             let outcome = self.join.repeat_messages(now, &self.job, &self.reachable, &mut output);
             self.apply_join_step(now, output, outcome);
         }

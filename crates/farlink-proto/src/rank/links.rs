@@ -16,6 +16,9 @@ const DISRUPTION_DURATION: Duration = Duration::from_secs(1);
 
 impl RankEngine {
     pub(super) fn send_hello(&mut self, now: Time, LinkRole { link, lane }: LinkRole, connection: ConnectionId) {
+        if let Some(suspected) = self.links[link].get_connection(lane) {
+            self.close_connection(now, LinkRole { link, lane }, suspected, ConnectError::Timeout);
+        }
         let options = &self.options;
         let identity = RankIdentity {
             rank: options.rank,
@@ -80,6 +83,7 @@ impl RankEngine {
         let link = &mut self.links[index];
         link.clock.observe_timestamp(now, &status.timestamp);
         link.unanswered_since = None;
+        link.get_dialer(Lane::Control).set_suspected(&mut self.table, false);
         let bulk = link.get_connection(Lane::Bulk);
         let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts, was_paused);
         let verdict_count = self.ledger.verdicts.len();
@@ -217,7 +221,8 @@ impl RankEngine {
         if self.links.iter().any(is_due) {
             self.send_heartbeats(now);
         }
-        let answer_timeout = if self.is_recovering(now) { RESUMED_ANSWER_TIMEOUT } else { REPLACEMENT_TIMEOUT };
+        let was_paused = self.is_recovering(now);
+        let answer_timeout = if was_paused { RESUMED_ANSWER_TIMEOUT } else { REPLACEMENT_TIMEOUT };
         for index in 0..self.links.len() {
             let link = &self.links[index];
             if let Some(connection) = link.get_connection(Lane::Control) {
@@ -229,7 +234,7 @@ impl RankEngine {
                 }
             }
             self.run_forwarder_timer(now, index);
-            let dial_time = self.links[index].run_dialers(now, &mut self.table);
+            let dial_time = self.links[index].run_dialers(now, &mut self.table, was_paused);
             self.schedule_timeout(dial_time);
         }
     }

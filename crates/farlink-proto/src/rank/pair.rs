@@ -83,7 +83,11 @@ impl Pair {
 
     /// Returns the `Route::failure_count` of the next frame on `lane`.
     pub fn get_failure_count(&self, lane: Lane) -> u32 {
-        self.flight.get_failure_count(lane).max(if lane == Lane::Control { self.receipt_failure_count } else { 0 })
+        match lane {
+            Lane::Bulk => self.flight.get_failure_count(lane),
+            Lane::Control if self.has_reliable_output() => self.flight.get_failure_count(lane).max(self.receipt_failure_count),
+            Lane::Control => self.receipt_failure_count,
+        }
     }
 
     /// Returns since when the pair has been failing. It excludes the longest `outage`, which has a verdict of its own:

@@ -15,6 +15,8 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The connections are replaced when an answer is this late, or when the bulk connection is stalled for this long.
 pub(super) const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A new control connection is dialed beside one whose answer is this late, because TCP's backoff starts soon after.
+const STANDBY_TIMEOUT: Duration = Duration::from_millis(700);
 /// Applies to the bulk connection just after a pause. If the whole node was paused, the relay's TCP has backed off.
 const RESUMED_STALL_TIMEOUT: Duration = Duration::from_millis(300);
 /// The same for the control connection, which leaves time to reconnect before the rank may make a verdict again.
@@ -145,11 +147,19 @@ impl RelayLink {
     }
 
     /// Dials what is missing, and returns when to call again. The bulk connection follows the control connection.
-    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<LinkRole>) -> Option<Time> {
+    pub fn run_dialers(&mut self, now: Time, table: &mut ConnectionTable<LinkRole>, was_paused: bool) -> Option<Time> {
         self.selection.as_ref()?;
-        let lane = if self.get_connection(Lane::Control).is_some() { Lane::Bulk } else { Lane::Control };
-        let (role, interval) = (LinkRole { link: self.link, lane }, self.dial_interval);
-        self.get_dialer(lane).run_timers(now, table, role, interval)
+        let (link, interval) = (self.link, self.dial_interval);
+        let [control, bulk] = &mut self.dialers;
+        let timeout = if was_paused { SUSPICION_TIMEOUT } else { STANDBY_TIMEOUT };
+        let standby_time = self.unanswered_since.filter(|_| !control.uses_forwarder).map(|since| since + timeout);
+        control.set_suspected(table, standby_time.is_some_and(|time| time <= now));
+        let control_time = control.run_timers(now, table, LinkRole { link, lane: Lane::Control }, interval);
+        let bulk_time =
+            control.established.and_then(|_| bulk.run_timers(now, table, LinkRole { link, lane: Lane::Bulk }, interval));
+        // The next heartbeat runs the timers anyway, and an idle rank should wake only for that.
+        let standby_time = standby_time.filter(|time| (now + Duration::from_nanos(1)..self.next_heartbeat_time).contains(time));
+        [control_time, bulk_time, standby_time].into_iter().flatten().min()
     }
 
     pub fn record_heartbeat(&mut self, now: Time) {

@@ -78,6 +78,8 @@ impl RankEngine {
             failure_count: self.pairs.get(&peer).map_or(0, |pair| pair.get_failure_count(lane)),
             saved_length: 0,
         };
+        // A relay that underestimates the link must not delay a resend beyond the timeout.
+        let expected_delay = expected_delay.min(self.job.failure_timeout / 4);
         Departure { now, route, link, expected_delay, is_disrupted: now < self.disruption_end }
     }
 

@@ -96,11 +96,15 @@ impl RelayEngine {
         let mut attached = RankSet::default();
         reports.iter().for_each(|report| attached.insert_all(&report.attached));
         self.merge_reports(now, &reports);
+        let recovery_gap = 5 * REPORT_INTERVAL + 2 * self.links[self.peers[relay].site].get_heartbeat_period();
         let session = &mut self.peers[relay].session;
         let list_attached = |reports: &[RunReport]| {
             reports.iter().map(|report| (report.run_id, report.attached.clone())).collect::<Vec<_>>()
         };
-        let has_changed = list_attached(&session.reports) != list_attached(&reports);
+        // After an outage the ranks get the new evidence at once, in case another outage follows.
+        let is_recovery = send_time.zip(session.report_time).is_some_and(|(new, old)| new - old > recovery_gap);
+        self.needs_status_push |= is_recovery;
+        let has_changed = is_recovery || list_attached(&session.reports) != list_attached(&reports);
         (session.reports, session.report_time, session.attached) = (reports, send_time, attached);
         if has_changed {
             self.invalidate_routes(now);

@@ -341,10 +341,14 @@ impl RelayEngine {
     /// Closes a connection or an attempt. The loss of the last control connection also closes the streams.
     pub(super) fn close_peer_connection(&mut self, now: Time, connection: ConnectionId, error: ConnectError) {
         let Some(Role::Peer { relay, lane, slot }) = self.get_role(connection) else { return };
+        let is_consequence = self.peers[relay].controls.is_empty();
         let peer = &mut self.peers[relay];
         let link = &mut self.links[peer.site];
         let has_payload = |stream: &Stream| stream.unconfirmed.iter_routes().next().is_some();
+        // A connection that a corrupt frame closes is no sign of a slow link. That excuse would hide the failure for good.
         if link.is_slow()
+            && error == ConnectError::Timeout
+            && !is_consequence
             && (peer.streams.get(&connection).is_some_and(has_payload)
                 || peer.controls.iter().any(|control| control.id == connection))
         {

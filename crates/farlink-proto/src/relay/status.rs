@@ -109,6 +109,7 @@ impl RelayEngine {
         let describe_error = |peer: &Peer| (peer.relay, peer.get_error().cloned().unwrap_or(ConnectError::Timeout));
         let join_report = JoinReport {
             is_run_active: self.membership.reports.iter().any(is_active),
+            run_ids: self.membership.runs.keys().copied().collect(),
             peer_errors: self.peers.iter().filter(is_silent).map(describe_error).collect(),
         };
         View { routes, join_report: Some(join_report), ..View::default() }

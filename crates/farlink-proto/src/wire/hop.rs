@@ -133,6 +133,8 @@ pub(crate) struct LinkReport {
 pub(crate) struct JoinReport {
     /// Whether ranks of this site are heard in a run that they have not finished.
     pub is_run_active: bool,
+    /// The runs that ranks of any site have committed to. A leader may have missed the announcement.
+    pub run_ids: Vec<u64>,
     /// Silent peer relays, each with the last failure to dial it.
     pub peer_errors: Vec<(usize, ConnectError)>,
 }
