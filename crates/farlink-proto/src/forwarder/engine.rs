@@ -13,7 +13,7 @@ use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of [`ChannelMessage::Waiting`].
 const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
-/// A trunk is replaced when a rank gives up on it after it has owed an answer for this long.
+/// A trunk that has owed an answer for this long is replaced when a new connection authenticates, or a rank gives up.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Heartbeats on a trunk with more channels than this wait to share a write, which saves the relay most of its reads.
 const MAX_UNBATCHED_CHANNEL_COUNT: usize = 16;
@@ -126,6 +126,10 @@ impl ForwarderEngine {
             self.table.send_frame(connection, Frame { hop_sequence: id, ..hello });
             trunk.silent_since.get_or_insert(now);
         }
+        let is_silent = trunk.silent_since.is_some_and(|since| now - since > SILENCE_TIMEOUT);
+        trunk.dialer.set_suspected(&mut self.table, is_silent && trunk.lane == Lane::Control);
+        let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), DIAL_INTERVAL);
+        self.schedule_timeout(dial_time);
     }
 
     fn forward_to_relay(&mut self, now: Time, index: usize, channel: ConnectionId, mut frame: Frame) {
@@ -190,21 +194,30 @@ impl ForwarderEngine {
     }
 
     /// Closes a trunk and its open channels. The loss of a control trunk also closes the relay's bulk trunk.
-    fn reset_trunk(&mut self, now: Time, index: usize) {
+    fn close_trunk(&mut self, now: Time, index: usize) {
         for index in index..=index | 1 {
             let trunk = &mut self.trunks[index];
-            trunk.dialer.reset_dialer(&mut self.table);
+            if let Some(connection) = trunk.dialer.established {
+                trunk.dialer.handle_failure(now, &mut self.table, connection, ConnectError::Timeout);
+            }
             (trunk.silent_since, trunk.batch) = (None, Vec::new());
             let open = trunk.channels.extract_if(.., |_, channel| channel.hello.is_none());
             open.for_each(|(connection, _)| self.table.close_connection(connection));
-            self.open_channels(now, index);
         }
+    }
+
+    fn reset_trunk(&mut self, now: Time, index: usize) {
+        self.close_trunk(now, index);
+        (index..=index | 1).for_each(|index| self.open_channels(now, index));
     }
 }
 
 impl Engine for ForwarderEngine {
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, _segment_size: Option<u32>) {
         let Some(Role::Trunk(index)) = self.get_role(connection) else { return };
+        if self.trunks[index].dialer.established.is_some() {
+            self.close_trunk(now, index);
+        }
         let (dialer, hello) = (&mut self.trunks[index].dialer, encode_channel_message(&ChannelMessage::Begin));
         dialer.handle_connected(now, &mut self.table, connection, hello, Duration::ZERO);
         dialer.handle_answer(connection);
@@ -218,6 +231,7 @@ impl Engine for ForwarderEngine {
     fn handle_input(&mut self, now: Time, connection: ConnectionId, _byte_count: usize, frames: Vec<Frame>) {
         if let Some(Role::Trunk(index)) = self.get_role(connection) {
             self.trunks[index].silent_since = None;
+            self.trunks[index].dialer.set_suspected(&mut self.table, false);
         }
         for frame in frames {
             match self.get_role(connection) {
@@ -234,6 +248,9 @@ impl Engine for ForwarderEngine {
             Some(Role::Channel(index)) => self.close_channel(now, index, connection),
             Some(Role::Trunk(index)) if self.trunks[index].dialer.established == Some(connection) => {
                 self.reset_trunk(now, index)
+            }
+            Some(Role::Trunk(index)) if self.trunks[index].dialer.established.is_some() => {
+                self.trunks[index].dialer.handle_failure(now, &mut self.table, connection, ConnectError::Closed(reason))
             }
             Some(Role::Trunk(index)) => {
                 let notice = encode_channel_message(&ChannelMessage::DialFailed(reason.clone()));

@@ -148,7 +148,8 @@ impl Join {
             }
             JoinMessage::Proposal { site_digest, run_id } if self.is_leader() => {
                 if self.is_committed {
-                    let announce = |(run_id, _): &(u64, _)| (source, JoinPath::All, JoinMessage::Committed { run_id: *run_id });
+                    let announce =
+                        |(run_id, _): &(u64, _)| (source, JoinPath::All, JoinMessage::Committed { run_id: *run_id });
                     output.extend(self.echoes.front().map(announce));
                     return None;
                 }

@@ -21,6 +21,8 @@ const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 const RECOVERY_PERIOD: Duration = Duration::from_millis(2500);
 /// The longest wait of a finalizing rank for a relay to echo its ledger. It fits between a verdict and its deadline.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(200);
+/// A rank lingers for at most this much longer than `failure_timeout`, which covers the recovery from an outage.
+const LINGER_SLACK: Duration = Duration::from_millis(1500);
 const FAILED_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Joining {
@@ -417,7 +419,8 @@ impl RankEngine {
         let (linger_start, error) = outcome;
         peers.remove_all(&self.ledger.confirmed);
         let heard_time = self.run.as_ref().and_then(|run| run.evidence.find_last_heard_time(&peers));
-        let linger_end = heard_time.map(|time| time.min(linger_start) + self.job.failure_timeout + VERDICT_SLACK);
+        let linger_end =
+            heard_time.map(|time| (time + VERDICT_SLACK).min(linger_start + LINGER_SLACK) + self.job.failure_timeout);
         // After a verdict on the whole job every finalize fails, and launchers kill ranks before they can confirm.
         let world = RankSet::from(0..self.job.get_world_size());
         let has_job_failed = self.ledger.verdicts.iter().any(|verdict| verdict.second == world);

@@ -85,7 +85,9 @@ impl Pair {
     pub fn get_failure_count(&self, lane: Lane) -> u32 {
         match lane {
             Lane::Bulk => self.flight.get_failure_count(lane),
-            Lane::Control if self.has_reliable_output() => self.flight.get_failure_count(lane).max(self.receipt_failure_count),
+            Lane::Control if self.has_reliable_output() => {
+                self.flight.get_failure_count(lane).max(self.receipt_failure_count)
+            }
             Lane::Control => self.receipt_failure_count,
         }
     }

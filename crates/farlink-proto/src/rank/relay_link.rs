@@ -155,10 +155,12 @@ impl RelayLink {
         let standby_time = self.unanswered_since.filter(|_| !control.uses_forwarder).map(|since| since + timeout);
         control.set_suspected(table, standby_time.is_some_and(|time| time <= now));
         let control_time = control.run_timers(now, table, LinkRole { link, lane: Lane::Control }, interval);
-        let bulk_time =
-            control.established.and_then(|_| bulk.run_timers(now, table, LinkRole { link, lane: Lane::Bulk }, interval));
+        let bulk_time = control
+            .established
+            .and_then(|_| bulk.run_timers(now, table, LinkRole { link, lane: Lane::Bulk }, interval));
         // The next heartbeat runs the timers anyway, and an idle rank should wake only for that.
-        let standby_time = standby_time.filter(|time| (now + Duration::from_nanos(1)..self.next_heartbeat_time).contains(time));
+        let standby_time =
+            standby_time.filter(|time| (now + Duration::from_nanos(1)..self.next_heartbeat_time).contains(time));
         [control_time, bulk_time, standby_time].into_iter().flatten().min()
     }
 

@@ -15,6 +15,9 @@ const MAX_BACKLOG: Duration = Duration::from_millis(500);
 /// A connection that has lasted this long, and this many heartbeat periods, shows that the link carries its load.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 const STABLE_PERIOD_COUNT: u32 = 8;
+/// So does a peer that was heard without a silence for this long, and that confirmed full-size packets meanwhile. In a
+/// collapse the heartbeats stop as soon as the streams start.
+const CONFIRMED_DURATION: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Overload {
@@ -23,6 +26,8 @@ pub(super) struct Overload {
     /// How often the rate has been reduced in this overflow.
     reduction_count: u32,
     collapse_time: Time,
+    /// When a peer last became silent after the link had carried its load. An outage explains that silence.
+    outage_time: Time,
     /// When this relay last discarded frames because the link is slow.
     pub time: Option<Time>,
 }
@@ -58,14 +63,25 @@ impl RelayEngine {
         }
     }
 
+    /// Handles the silence of a peer that had been heard since `live_since`.
+    pub(super) fn detect_outage(&mut self, now: Time, relay: usize, live_since: Time) {
+        let peer = &self.peers[relay];
+        if peer.session.heartbeat_time - live_since > CONFIRMED_DURATION
+            && peer.confirmation_time > live_since
+            && peer.session.heartbeat_time - peer.confirmation_time < 2 * CONFIRMED_DURATION
+        {
+            self.links[peer.site].overload.outage_time = now;
+        }
+    }
+
     /// Handles the timeout of a control connection that was authenticated at `start_time`.
     pub(super) fn detect_collapse(&mut self, now: Time, site: usize, start_time: Time) {
         let link = &self.links[site];
         let stable_duration = STABLE_DURATION + STABLE_PERIOD_COUNT * link.get_heartbeat_period();
         let is_stable = |since: Time| now - since > stable_duration;
-        // A connection from before the last collapse says nothing about the rate that was chosen then.
+        // A connection from before the last collapse or outage says nothing about the rate that was chosen then.
         if is_stable(start_time)
-            || start_time < link.overload.collapse_time
+            || start_time < link.overload.collapse_time.max(link.overload.outage_time)
             || self.get_site_peers(site).iter().any(|peer| peer.live_since.is_some_and(is_stable))
         {
             return;
@@ -73,7 +89,10 @@ impl RelayEngine {
         let link = &mut self.links[site];
         (link.overload.collapse_time, link.overload.time) = (now, Some(now));
         link.controller.handle_collapse();
+        // No heartbeat updates this sample, and it would keep the connection attempts at the pace of the fast link.
+        link.delivery_rate = 0.0;
         link.start_warm_up(now);
+        link.suspend_warm_up();
         link.stream_count = 0;
         self.discard_stream_backlog(now, site);
     }

@@ -378,12 +378,14 @@ impl RelayEngine {
             .into_iter()
             .for_each(|connection| self.close_peer_connection(now, connection, ConnectError::Timeout));
         self.suspect_peer(now, relay);
+        self.links[self.peers[relay].site].suspend_warm_up();
         self.disruption_count += u64::from(self.peers[relay].may_have_lost_frames(now));
         self.invalidate_routes(now);
     }
 
     fn suspect_peer(&mut self, now: Time, relay: usize) {
-        if self.peers[relay].live_since.take().is_some() {
+        if let Some(live_since) = self.peers[relay].live_since.take() {
+            self.detect_outage(now, relay, live_since);
             self.statistics.peer_suspicions += 1;
             self.disruption_count += u64::from(self.peers[relay].may_have_lost_frames(now));
             self.push_event(RelayEvent::PeerDown { relay });

@@ -48,6 +48,8 @@ const PROBE_SPACING: f64 = 7e4;
 /// However slow the link is, `failure_timeout` spans this many heartbeats, and that many probes.
 const MIN_HEARTBEAT_COUNT: u32 = 20;
 const MIN_PROBE_COUNT: u32 = 6;
+/// A shorter timeout counts as this long, because the slack of a verdict adds to it.
+const MIN_EVIDENCE_PERIOD: Duration = Duration::from_secs(4);
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
 /// many rounds. That also opens the streams' congestion windows before the first exchange.
 const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
@@ -69,6 +71,8 @@ pub(super) struct SiteLink {
     pub control: ControlQueue,
     pub overload: Overload,
     pair_count: usize,
+    /// The number of relays of this site, each of which sends probes.
+    source_count: usize,
     failure_timeout: Duration,
     /// The configured cap in bytes per second, packet headers included.
     max_rate: Option<f64>,
@@ -98,6 +102,7 @@ impl SiteLink {
     pub fn new(job: &Job, own_site: usize, site: usize) -> Self {
         Self {
             max_rate: job.get_max_rate(own_site, site).map(|rate| rate.get_bits_per_second() as f64 / 8.0),
+            source_count: job.sites[own_site].relays.len(),
             pair_count: job.sites[own_site].relays.len() * job.sites[site].relays.len(),
             failure_timeout: job.failure_timeout,
             ..Self::default()
@@ -123,11 +128,11 @@ impl SiteLink {
         self.convert_to_bytes(GRANT_HORIZON).max(2 * self.get_chunk_length())
     }
 
-    /// Returns the time in which the link carries `length` bytes, but at most one `count`th of `failure_timeout`.
+    /// Returns the time in which the link carries `length` bytes, but at most one `count`th of the evidence period.
     fn compute_spacing(&self, length: f64, count: u32) -> Duration {
         let capacity = self.controller.get_capacity();
         let seconds = if capacity > 0.0 { length / capacity.max(self.delivery_rate) } else { 0.0 };
-        Duration::from_secs_f64(seconds).min(self.failure_timeout / count)
+        Duration::from_secs_f64(seconds).min(self.failure_timeout.max(MIN_EVIDENCE_PERIOD) / count)
     }
 
     /// Returns the shortest interval of heartbeats, reports and connection attempts that the link can afford.
@@ -141,7 +146,7 @@ impl SiteLink {
     }
 
     pub fn get_probe_interval(&self) -> Duration {
-        self.compute_spacing(PROBE_SPACING, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
+        self.compute_spacing(PROBE_SPACING * self.source_count as f64, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
     }
 
     fn get_active_heartbeat_interval(&self) -> Duration {
@@ -172,6 +177,11 @@ impl SiteLink {
     pub fn start_warm_up(&mut self, now: Time) {
         (self.warm_up_start, self.is_warmed_up) = (Some(now), false);
         self.controller.repeat_convergence();
+    }
+
+    /// Starts an unfinished warm-up again at the next progress. It would otherwise expire during an outage.
+    pub fn suspend_warm_up(&mut self) {
+        self.warm_up_start = None;
     }
 
     pub fn end_warm_up(&mut self) {
