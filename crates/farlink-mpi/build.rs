@@ -44,11 +44,21 @@ fn main() {
             let parameters: String = words.iter().map(|word| format!("{word}: usize, ")).collect();
             let (words, is_large) = (words.join(", "), !suffix.is_empty());
             writeln!(code, "static {name}_NATIVE: Symbol = Symbol::new(c\"{native_name}\");").unwrap();
+            writeln!(
+                code,
+                "#[inline(never)] unsafe extern \"C-unwind\" fn serve_{name}({parameters}) -> i32 {{ unsafe {{ \
+                 Call::new(\"{name}\", &{name}_NATIVE, {is_large}, &[{words}]).run(|call| {body}) }} }}"
+            )
+            .unwrap();
+            let shortcut = operands.iter().find(|operand| operand.starts_with("shortcut::"));
+            let attempt = shortcut.map_or(String::new(), |shortcut| {
+                format!("if let Some(code) = {shortcut}(&{name}_NATIVE, [{words}]) {{ return code; }}")
+            });
             for symbol in symbols {
                 writeln!(
                     code,
                     "#[unsafe(no_mangle)] unsafe extern \"C-unwind\" fn {symbol}({parameters}) -> i32 {{ unsafe {{ \
-                     Call::new(\"{name}\", &{name}_NATIVE, {is_large}, &[{words}]).run(|call| {body}) }} }}"
+                     {attempt} serve_{name}({words}) }} }}"
                 )
                 .unwrap();
                 writeln!(exports, "({symbol} as *const (), &{name}_NATIVE),").unwrap();

@@ -2,13 +2,12 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use crate::abi::{
     Address, Comm, ErrorClass, GroupHandle, MAX_ARGUMENT_COUNT, Request, Slot, Status, Symbol, Value, get_abi,
 };
-use crate::communicator::{Communicator, find_cached_communicator};
+use crate::communicator::{Communicator, find_communicator};
 use crate::error::{Error, Result, check_code, check_count};
 use crate::{abort, error_handler, group, request};
 
@@ -72,7 +71,6 @@ impl<'a> Call<'a> {
     /// Calls the native function with other values for the rank arguments at `indexes`.
     #[inline(always)]
     pub fn forward_with_ranks<const N: usize>(&self, indexes: [usize; N], ranks: [i32; N]) -> Result<()> {
-        // No block copy: a wide load of narrow stores would wait for all of the processor's pending stores.
         let mut words: [usize; MAX_ARGUMENT_COUNT] =
             std::array::from_fn(|index| self.words.get(index).copied().unwrap_or(0));
         indexes.into_iter().zip(ranks).for_each(|(index, rank)| words[index] = rank as usize);
@@ -154,12 +152,12 @@ pub type Spanning = Arc<Communicator>;
 /// A communicator of either kind.
 pub struct AnyCommunicator {
     pub handle: Comm,
-    pub spanning: Option<Rc<Spanning>>,
+    pub spanning: Option<Spanning>,
 }
 
 impl From<Spanning> for AnyCommunicator {
     fn from(communicator: Spanning) -> Self {
-        Self { handle: communicator.handle, spanning: Some(Rc::new(communicator)) }
+        Self { handle: communicator.handle, spanning: Some(communicator) }
     }
 }
 
@@ -188,6 +186,15 @@ impl Counts<'_> {
 pub struct Statuses<'a>(Option<Slot<'a, Status>>);
 
 impl Statuses<'_> {
+    /// # Safety
+    ///
+    /// `word` must be a valid status argument for the lifetime of the result.
+    #[inline(always)]
+    pub unsafe fn from_word(word: usize) -> Self {
+        // SAFETY: guaranteed by the caller.
+        Self((word != get_abi().status_ignore).then(|| unsafe { Slot::new(word) }))
+    }
+
     /// Stores the status of a single operation. Such calls leave the error field unchanged (MPI 4.0, section 3.2.5).
     pub fn write(self, status: Status) -> Result<()> {
         self.0.map_or(Ok(()), |slot| slot.write(status.with_error(slot.read()?.get_error())))
@@ -205,7 +212,7 @@ impl Statuses<'_> {
 
     #[inline]
     pub fn replace_source_at(self, index: usize, source: i32) -> Result<()> {
-        self.0.map_or(Ok(()), |slot| slot.write_at(index, slot.read_at(index)?.map_source(|_| source)))
+        self.0.map_or(Ok(()), |slot| Status::replace_source(slot, index, source))
     }
 }
 
@@ -227,14 +234,14 @@ define_arguments! {
     Address = |word, _| Address(word);
     Count = |word, call| Count(if call.is_large { word as i64 } else { (word as i32).into() });
     Counts<'a> = |word, call| if call.is_large { Counts::Large(Slot::new(word)) } else { Counts::Small(Slot::new(word)) };
-    Statuses<'a> = |word, _| Statuses((word != get_abi().status_ignore).then(|| Slot::new(word)));
-    Spanning = |word, call| Rc::unwrap_or_clone(AnyCommunicator::decode(word, call)?.spanning?);
+    Statuses<'a> = |word, _| Statuses::from_word(word);
+    Spanning = |word, call| AnyCommunicator::decode(word, call)?.spanning?;
     AnyCommunicator = |word, call| {
         let handle = Comm::decode(word, call)?;
         if call.error_target.get().is_none() && handle != get_abi().comm_null {
             call.set_error_target(handle);
         }
-        AnyCommunicator { handle, spanning: find_cached_communicator(handle) }
+        AnyCommunicator { handle, spanning: find_communicator(handle) }
     };
 }
 

@@ -5,6 +5,7 @@
 //! communicator of its local members, which carries their point-to-point messages, attributes and error handler.
 //!
 //! - `functions.txt` maps each exported function to its handler; `call` decodes the arguments and reports errors.
+//! - `shortcut` forwards the common site-local calls before that.
 //! - `abi` and `native` are the only modules that know the native library's binary interface.
 //! - `request` has the one loop that waits for native and wide-area operations together.
 //!
@@ -33,3 +34,4 @@ mod native;
 mod point_to_point;
 mod request;
 mod session;
+mod shortcut;

@@ -167,6 +167,8 @@ declare_functions! {
 
     pub fn get_type_size = Type_size_x(datatype: Datatype) -> (size: i64);
     pub fn get_type_extent = Type_get_extent_x(datatype: Datatype) -> (lower_bound: i64, extent: i64);
+    pub fn create_indexed_type = Type_create_hindexed(count: i32, lengths: &mut Array<i32>, starts: &mut Array<i64>, element: Datatype) -> (created: Datatype);
+    pub fn commit_type = Type_commit(datatype: &mut Variable<Datatype>);
     fn free_type = Type_free(datatype: &mut Variable<Datatype>);
     fn get_small_envelope = Type_get_envelope(datatype: Datatype) -> (integers: i32, addresses: i32, datatypes: i32, combiner: i32);
     fn get_large_envelope = Type_get_envelope_c(datatype: Datatype) -> (integers: i64, addresses: i64, counts: i64, datatypes: i64, combiner: i32);

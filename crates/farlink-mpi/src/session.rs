@@ -39,7 +39,6 @@ pub struct Agreement {
     pub tag_bound: i32,
     /// `MPI_APPNUM`: the programs are numbered through the sites in order.
     pub application_number: i32,
-    pub universe_size: i32,
     pub byte_orders_differ: bool,
     pub long_doubles_differ: bool,
 }
@@ -70,7 +69,7 @@ impl Session {
     }
 
     /// Returns whether this process converts the messages of spanning communicators, also those within its site.
-    #[inline]
+    #[inline(always)]
     pub fn converts_messages(&self) -> bool {
         ByteOrder::NATIVE == ByteOrder::Big && self.get_agreement().byte_orders_differ
     }
@@ -141,7 +140,8 @@ fn join_job() -> Result<()> {
 
 fn exchange_properties(world: &Communicator) -> Result<Agreement> {
     let session = get_session();
-    let [tag_bound, _, application_number, universe_size] = get_abi().attribute_keys.map(native::find_world_attribute);
+    let [tag_key, _, application_key, _] = get_abi().attribute_keys;
+    let [tag_bound, application_number] = [tag_key, application_key].map(native::find_world_attribute);
     let application_number = application_number?.unwrap_or(0).max(0);
     // The x87 format, a pair of doubles, or IEEE binary128.
     let long_double_format =
@@ -162,7 +162,6 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
         tag_bound: rows.iter().map(|row| row[0]).min().unwrap_or(properties[0]),
         application_number: application_number
             + earlier_sites.iter().map(|site| count_programs(site.ranks.clone())).sum::<i32>(),
-        universe_size: universe_size?.unwrap_or(0).max(rows.len() as i32),
         byte_orders_differ: rows.iter().any(|row| row[2] != properties[2]),
         long_doubles_differ: rows.iter().any(|row| row[3] != properties[3]),
     })

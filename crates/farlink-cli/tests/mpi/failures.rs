@@ -45,24 +45,16 @@ fn fatal_native_error_ends_both_sites() {
     expect_failure(&create_fixture().run_program(LONG_TIMEOUT, &["native-error"]), ["MPI_ERR_RANK", "rank 1 aborted"]);
 }
 
+/// The connection is refused under `MPI_ERRORS_RETURN`, and is still fatal: its other end would wait forever.
 #[test]
 fn unsupported_call_is_named() {
-    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["refusal"]);
-    assert_ne!(
-        outcome.count_lines("MPI_Win_create failed: not supported on a communicator that spans sites"),
-        0,
-        "{}",
-        outcome.output
-    );
-    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
-}
-
-/// Under `MPI_ERRORS_RETURN` too, because the other end would wait forever.
-#[test]
-fn refused_connection_ends_both_sites() {
-    let outcome = create_fixture().run_program(LONG_TIMEOUT, &["connection"]);
-    assert_ne!(outcome.count_lines("MPI_Comm_connect failed: not supported"), 0, "{}", outcome.output);
-    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
+    let fixture = create_fixture();
+    for (mode, function) in [("refusal", "MPI_Win_create"), ("connection", "MPI_Comm_connect")] {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &[mode]);
+        let line = format!("{function} failed: not supported on a communicator that spans sites");
+        assert_ne!(outcome.count_lines(&line), 0, "{}", outcome.output);
+        assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0));
+    }
 }
 
 #[test]

@@ -61,8 +61,11 @@ impl Fixture {
     pub fn new(implementations: [Mpi; 2], source: &str, flags: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/mpi/programs").join(source);
-        let (compiler, option) =
-            if source.ends_with(".c") { ("mpicc", "-pthread") } else { ("mpifort", "-fallow-argument-mismatch") };
+        let (compiler, option) = match source_path.extension().unwrap().to_str() {
+            Some("c") => ("mpicc", "-pthread"),
+            Some("cpp") => ("mpicxx", "-pthread"),
+            _ => ("mpifort", "-fallow-argument-mismatch"),
+        };
         for (site, implementation) in SITES.iter().zip(implementations) {
             let mut command = Command::new(implementation.get_tool(compiler));
             run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).arg(&source_path).args(flags));

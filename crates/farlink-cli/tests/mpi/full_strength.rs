@@ -8,7 +8,7 @@ use crate::fixture::{Fixture, Mpi};
 use crate::run_flood;
 
 #[test]
-#[ignore = "moves 39 GB and needs 9 GB of memory"]
+#[ignore = "moves 39 GB and needs 13 GB of memory"]
 fn messages_cross_the_32_bit_boundaries() {
     let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "large.c", &[]);
     (fixture.link_rate, fixture.timeout) = ("10 Gbps", "20m");

@@ -37,6 +37,7 @@ test_program! {
     collectives: "collectives.c",
     topologies: "topologies.c",
     threads: "threads.c",
+    cpp: "bindings.cpp",
     fortran_include: "bindings.F90",
     fortran_module: "bindings.F90" with "-DUSE_MPI",
     fortran_2008: "bindings.F90" with "-DUSE_F08",
@@ -57,6 +58,24 @@ fn operations_advance_while_open_mpi_blocks() {
 #[test]
 fn operations_advance_while_mpich_blocks() {
     Fixture::new([Mpi::Mpich; 2], "progress.c", &[]).expect_success(SMALL_BUDGETS, &[]);
+}
+
+/// Without its launcher's variables, MPICH has no `MPI_APPNUM` of its own.
+#[test]
+fn single_ranks_without_a_launcher_have_application_numbers() {
+    let fixture = Fixture::new([Mpi::Mpich; 2], "initialization.c", &[]);
+    let scenario = "site = [{ name = 'ocean', ranks = 1 }, { name = 'atmosphere', ranks = 1 }]";
+    std::fs::write(fixture.directory.path().join("single.toml"), scenario).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_farlink"));
+    let output = fixture::run_tool(command.current_dir(&fixture.directory).args([
+        "run",
+        "single.toml",
+        "--timeout",
+        "3m",
+        "--",
+        "./{site}",
+    ]));
+    assert!(["as program 0", "as program 1"].iter().all(|text| output.contains(text)), "{output}");
 }
 
 /// The program checks the ranks' memory, and the report the relays'.

@@ -100,8 +100,17 @@ impl Symbol {
 #[inline(always)]
 pub unsafe fn call_address(address: usize, words: &[usize]) -> i32 {
     type W = usize;
-    type Function = unsafe extern "C-unwind" fn(W, W, W, W, W, W, W, W, W, W, W, W, W) -> i32;
     let [a, b, c, d, e, f, g, h, i, j, k, l, m] = std::array::from_fn(|index| words.get(index).copied().unwrap_or(0));
-    // SAFETY: the caller removes the arguments in the C calling conventions, so surplus ones are ignored.
-    unsafe { std::mem::transmute::<usize, Function>(address)(a, b, c, d, e, f, g, h, i, j, k, l, m) }
+    macro_rules! call_with {
+        ($($word:ident: $type:ty),*) => {
+            // SAFETY: the caller removes the arguments in the C calling conventions, so surplus ones are ignored.
+            unsafe { std::mem::transmute::<usize, unsafe extern "C-unwind" fn($($type),*) -> i32>(address)($($word),*) }
+        };
+    }
+    // Without surplus arguments on the stack, a forwarded send or receive is a jump.
+    match words.len() {
+        ..=6 => call_with!(a: W, b: W, c: W, d: W, e: W, f: W),
+        7 => call_with!(a: W, b: W, c: W, d: W, e: W, f: W, g: W),
+        _ => call_with!(a: W, b: W, c: W, d: W, e: W, f: W, g: W, h: W, i: W, j: W, k: W, l: W, m: W),
+    }
 }

@@ -1,7 +1,8 @@
 //! `MPI_Status`.
 #![allow(unsafe_code)]
 
-use super::{Value, get_abi};
+use super::{Slot, Value, get_abi};
+use crate::error::Result;
 
 /// The fields of a native status.
 ///
@@ -48,6 +49,18 @@ impl Status {
         self
     }
 
+    /// Like `map_source`, for a status that the native library has just written. It accesses single fields: a wide
+    /// load of narrow stores would wait for all of the processor's pending stores.
+    #[inline(always)]
+    pub fn replace_source(statuses: Slot<Self>, index: usize, source: i32) -> Result<()> {
+        // SAFETY: a status consists of at least five `int`s.
+        let fields = unsafe { Slot::<i32>::new(statuses.locate_element(index)? as usize) };
+        if fields.read_at(Self::get_source_index())? >= 0 && fields.read_at(Self::get_cancelled_index())? & 1 == 0 {
+            fields.write_at(Self::get_source_index(), source)?;
+        }
+        Ok(())
+    }
+
     pub fn get_error(&self) -> i32 {
         self.0[Self::get_source_index() + 2]
     }
@@ -57,16 +70,19 @@ impl Status {
         self
     }
 
+    #[inline(always)]
     fn get_source_index() -> usize {
         if get_abi().is_open_mpi { 0 } else { 2 }
     }
 
+    #[inline(always)]
     fn get_cancelled_index() -> usize {
         if get_abi().is_open_mpi { 3 } else { 1 }
     }
 }
 
 impl Value for Status {
+    #[inline]
     fn get_size() -> usize {
         if get_abi().is_open_mpi { 24 } else { 20 }
     }

@@ -50,6 +50,14 @@ macro_rules! define_handles {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
         pub struct $name(pub usize);
 
+        impl $name {
+            /// Returns the handle that is passed as the argument `word`.
+            #[inline(always)]
+            pub fn from_word(word: usize) -> Self {
+                Self(if get_abi().is_open_mpi { word } else { word as u32 as usize })
+            }
+        }
+
         impl Value for $name {
             #[inline]
             fn get_size() -> usize {
@@ -72,7 +80,7 @@ macro_rules! define_handles {
         impl crate::call::Argument<'_> for $name {
             #[inline]
             unsafe fn decode(word: usize, _call: &crate::call::Call) -> Option<Self> {
-                Some(Self(if get_abi().is_open_mpi { word } else { word as u32 as usize }))
+                Some(Self::from_word(word))
             }
         }
 
@@ -125,7 +133,7 @@ impl<T: Value> Slot<'_, T> {
     }
 
     #[inline]
-    fn locate_element(self, index: usize) -> Result<*mut u8> {
+    pub(super) fn locate_element(self, index: usize) -> Result<*mut u8> {
         if self.pointer.is_null() {
             return Err(Error::new(ErrorClass::Argument, "a pointer argument is null"));
         }

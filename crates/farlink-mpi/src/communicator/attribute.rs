@@ -1,37 +1,54 @@
 //! The predefined attributes that describe the whole job. All other attributes are native.
 
-use crate::abi::{Address, Slot, Value, get_abi};
+use std::sync::OnceLock;
+
+use crate::abi::{Address, Comm, Slot, Value, get_abi};
 use crate::call::Call;
 use crate::error::Result;
+use crate::native;
 use crate::session::find_session;
 
-/// Returns the job's value of a predefined attribute that the native call has found.
+/// Returns the job's value of a predefined attribute, and sets `flag`, if the native call has found it or `is_world`.
+/// Without a launcher that knows them, MPICH has no `MPI_APPNUM` or `MPI_UNIVERSE_SIZE`.
 ///
 /// Libraries read `MPI_TAG_UB` from any communicator and apply it to others, so every communicator reports these.
-fn find_override(key: i32, flag: Slot<i32>) -> Result<Option<&'static i32>> {
+fn find_override(key: i32, flag: Slot<i32>, is_world: bool) -> Result<Option<&'static i32>> {
     let index = get_abi().attribute_keys.iter().position(|candidate| *candidate == key);
     let (Some(index), Some(session)) = (index, find_session()) else { return Ok(None) };
     let agreement = session.get_agreement();
-    let values = [&agreement.tag_bound, &0, &agreement.application_number, &agreement.universe_size];
-    Ok((flag.read()? != 0).then_some(values[index]))
+    let value = match index {
+        _ if !is_world && flag.read()? == 0 => return Ok(None),
+        0 => &agreement.tag_bound,
+        1 => &0,
+        2 => &agreement.application_number,
+        // It is read only on demand, because an MPICH process without a launcher starts one for it.
+        _ => {
+            static UNIVERSE_SIZE: OnceLock<i32> = OnceLock::new();
+            let native_size = native::find_world_attribute(get_abi().attribute_keys[index])?.unwrap_or(0);
+            UNIVERSE_SIZE.get_or_init(|| native_size.max(session.endpoint.get_job().get_world_size() as i32))
+        }
+    };
+    flag.write(1).map(|()| Some(value))
 }
 
-pub fn get_attribute(call: &Call, _comm: Address, key: i32, output: Slot<Address>, flag: Slot<i32>) -> Result<()> {
+pub fn get_attribute(call: &Call, comm: Comm, key: i32, output: Slot<Address>, flag: Slot<i32>) -> Result<()> {
     call.forward()?;
-    find_override(key, flag)?.map_or(Ok(()), |value| output.write(Address(std::ptr::from_ref(value) as usize)))
+    let value = find_override(key, flag, comm == get_abi().comm_world)?;
+    value.map_or(Ok(()), |value| output.write(Address(std::ptr::from_ref(value) as usize)))
 }
 
 /// In MPICH, the Fortran key of a predefined attribute is the C key plus one, and yields the value, not its address.
 pub fn get_mpich_attribute(
     call: &Call,
-    _comm: Address,
+    comm: Comm,
     key: i32,
     output: Slot<isize>,
     flag: Slot<i32>,
     _kind: i32,
 ) -> Result<()> {
     call.forward()?;
-    find_override(key.wrapping_sub(1), flag)?.map_or(Ok(()), |value| output.write(*value as isize))
+    find_override(key.wrapping_sub(1), flag, comm == get_abi().comm_world)?
+        .map_or(Ok(()), |value| output.write(*value as isize))
 }
 
 /// In Open MPI, keys are unique across communicators, datatypes and windows.
@@ -43,5 +60,5 @@ pub fn get_open_mpi_attribute<T: Value + From<i32>>(
     flag: Slot<i32>,
 ) -> Result<()> {
     call.forward()?;
-    find_override(key, flag)?.map_or(Ok(()), |value| output.write((*value).into()))
+    find_override(key, flag, false)?.map_or(Ok(()), |value| output.write((*value).into()))
 }

@@ -235,7 +235,7 @@ fn find_parent(comm: AnyCommunicator, group: GroupHandle) -> Result<Option<Spann
     if comm.spanning.is_none() && group::has_remote_member(group) {
         return Err(Error::new(ErrorClass::Group, "group has members at another site, but comm has none"));
     }
-    Ok(comm.spanning.as_deref().cloned())
+    Ok(comm.spanning)
 }
 
 pub fn create_from_group(call: &Call, comm: AnyCommunicator, group: GroupHandle, output: Slot<Comm>) -> Result<()> {

@@ -3,7 +3,7 @@
 use farlink_collective::Group;
 
 use super::constructors::{confirm_members, create_communicator, gather_choices};
-use super::{find_cached_communicator, find_groups};
+use super::{find_communicator, find_groups};
 use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::error::{Error, Result};
@@ -24,7 +24,7 @@ fn describe_words(words: &mut [[u8; 8]]) -> Data {
 
 /// Exchanges descriptions with the remote leader. A description is a context id, a member count and the members.
 fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32) -> Result<Vec<u64>> {
-    let peer = AnyCommunicator { handle: peer, spanning: find_cached_communicator(peer) };
+    let peer = AnyCommunicator { handle: peer, spanning: find_communicator(peer) };
     if find_groups(&peer)?.is_none() {
         return Ok(vec![FORWARD_NATIVELY, 0]);
     }

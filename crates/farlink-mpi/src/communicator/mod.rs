@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use farlink_collective::Group;
 use farlink_proto::RankSet;
-pub use registry::{find_cached_communicator, find_communicator};
+pub use registry::{find_communicator, find_native_rank};
 
 use crate::abi::{Comm, ErrorClass, GroupHandle, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
@@ -108,11 +108,15 @@ impl Communicator {
         self.remote_group.as_ref().unwrap_or(&self.group)
     }
 
-    #[inline]
+    #[inline(always)]
+    fn find_native_rank(&self, rank: i32) -> Option<i32> {
+        self.native_ranks.get(rank as usize).copied().flatten().filter(|_| !get_session().converts_messages())
+    }
+
     pub fn find_peer(&self, rank: i32) -> Result<Peer> {
-        match self.native_ranks.get(rank as usize) {
-            Some(&Some(native_rank)) if !get_session().converts_messages() => Ok(Peer::Native(native_rank)),
-            _ => group::get_member(self.get_peers(), rank).map(Peer::Endpoint),
+        match self.find_native_rank(rank) {
+            Some(native_rank) => Ok(Peer::Native(native_rank)),
+            None => group::get_member(self.get_peers(), rank).map(Peer::Endpoint),
         }
     }
 

@@ -1,35 +1,52 @@
 //! Finds the spanning communicator of a handle.
+#![allow(unsafe_code)]
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
 
+use super::Communicator;
 use crate::abi::Comm;
 use crate::call::Spanning;
 use crate::error::Result;
 use crate::handle_table::HandleTable;
 
-const CACHE_LENGTH: usize = 4;
+const BUCKET_BITS: u32 = 12;
 
 static COMMUNICATORS: HandleTable<Comm, Spanning> = HandleTable::new();
-/// Increases after each change of a look-up's result.
-static GENERATION: AtomicU64 = AtomicU64::new(0);
 
-/// A thread's latest look-ups, the newest first. The `Rc` lets a call retain a communicator with plain instructions.
-struct Cache {
-    generation: u64,
-    entries: Vec<(Comm, Option<Rc<Spanning>>)>,
+/// Answers most look-ups with plain loads. An atomic read-modify-write instruction waits for the native library's
+/// pending stores to shared memory, which costs a site-local message tens of nanoseconds.
+///
+/// It is written under the lock of `COMMUNICATORS`. A handle reaches another thread only through the program's own
+/// synchronization, so relaxed order suffices.
+struct Bucket {
+    /// The number of spanning communicators whose handles have this bucket.
+    count: AtomicUsize,
+    /// The handle of one of them, or 0.
+    handle: AtomicUsize,
+    communicator: AtomicPtr<Communicator>,
 }
 
-thread_local!(static CACHE: RefCell<Cache> = const { RefCell::new(Cache { generation: 0, entries: Vec::new() }) });
+static BUCKETS: [Bucket; 1 << BUCKET_BITS] = [const {
+    Bucket { count: AtomicUsize::new(0), handle: AtomicUsize::new(0), communicator: AtomicPtr::new(ptr::null_mut()) }
+}; 1 << BUCKET_BITS];
+
+#[inline(always)]
+fn get_bucket(handle: Comm) -> &'static Bucket {
+    &BUCKETS[handle.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (usize::BITS - BUCKET_BITS)]
+}
 
 fn get_thread_id() -> usize {
     thread_local!(static MARKER: u8 = const { 0 });
-    MARKER.with(|marker| std::ptr::from_ref(marker) as usize)
+    MARKER.with(|marker| ptr::from_ref(marker) as usize)
 }
 
+#[inline]
 pub fn find_communicator(handle: Comm) -> Option<Spanning> {
+    if get_bucket(handle).count.load(Ordering::Relaxed) == 0 {
+        return None;
+    }
     // During a free, the handle is valid in that thread's attribute callbacks. Other threads may see it reused.
     COMMUNICATORS.find(handle).filter(|found| {
         let id = found.freeing_thread.load(Ordering::Relaxed);
@@ -37,49 +54,48 @@ pub fn find_communicator(handle: Comm) -> Option<Spanning> {
     })
 }
 
-/// Like `find_communicator`, without an atomic read-modify-write instruction. Each of those waits for the native
-/// library's pending stores to shared memory, which costs a site-local message tens of nanoseconds.
-#[inline]
-pub fn find_cached_communicator(handle: Comm) -> Option<Rc<Spanning>> {
-    let generation = GENERATION.load(Ordering::Acquire);
-    let search_cache = |cache: &RefCell<Cache>| {
-        let cache = cache.borrow();
-        let entry = cache.entries.iter().find(|entry| entry.0 == handle && cache.generation == generation);
-        entry.map(|entry| entry.1.clone())
-    };
-    CACHE.try_with(search_cache).ok().flatten().unwrap_or_else(|| fill_cache(handle, generation))
-}
-
-#[cold]
-fn fill_cache(handle: Comm, generation: u64) -> Option<Rc<Spanning>> {
-    let found = find_communicator(handle).map(Rc::new);
-    // The cache is gone if the program calls MPI while the thread exits.
-    let _ = CACHE.try_with(|cache| {
-        let cache = &mut *cache.borrow_mut();
-        let is_current = std::mem::replace(&mut cache.generation, generation) == generation;
-        cache.entries.truncate(if is_current { CACHE_LENGTH - 1 } else { 0 });
-        cache.entries.insert(0, (handle, found.clone()));
-    });
-    found
+/// Returns the native rank of the peer `rank`, if it is at this site and `is_valid` holds or the communicator is
+/// native. It may return `None` in any case.
+#[inline(always)]
+pub fn find_native_rank(handle: Comm, rank: i32, is_valid: impl FnOnce() -> bool) -> Option<i32> {
+    let bucket = get_bucket(handle);
+    if bucket.count.load(Ordering::Relaxed) == 0 {
+        return Some(rank);
+    }
+    if bucket.handle.load(Ordering::Relaxed) != handle.0 || handle.0 == 0 || !is_valid() {
+        return None;
+    }
+    // SAFETY: `COMMUNICATORS` retains the communicator until its handle has left the bucket, and a program may not free
+    // a handle while another thread passes it to a call.
+    unsafe { &*bucket.communicator.load(Ordering::Relaxed) }.find_native_rank(rank)
 }
 
 pub(super) fn insert_communicator(communicator: Spanning) {
-    COMMUNICATORS.insert(communicator.handle, communicator);
-    GENERATION.fetch_add(1, Ordering::Release);
+    COMMUNICATORS.update(|entries| {
+        let bucket = get_bucket(communicator.handle);
+        bucket.count.fetch_add(1, Ordering::Relaxed);
+        if bucket.handle.load(Ordering::Relaxed) == 0 {
+            bucket.communicator.store(Arc::as_ptr(&communicator).cast_mut(), Ordering::Relaxed);
+            bucket.handle.store(communicator.handle.0, Ordering::Relaxed);
+        }
+        entries.insert(communicator.handle, communicator)
+    });
 }
 
 /// Removes `communicator` if `free_handle` succeeds.
 pub(super) fn remove_communicator(communicator: &Spanning, free_handle: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (handle, bucket) = (communicator.handle, get_bucket(communicator.handle));
     communicator.freeing_thread.store(get_thread_id(), Ordering::Relaxed);
-    GENERATION.fetch_add(1, Ordering::Release);
+    COMMUNICATORS.update(|_| bucket.handle.compare_exchange(handle.0, 0, Ordering::Relaxed, Ordering::Relaxed).ok());
     let result = free_handle();
     COMMUNICATORS.update(|entries| {
         if result.is_err() {
-            communicator.freeing_thread.store(0, Ordering::Relaxed);
-        } else if entries.get(&communicator.handle).is_some_and(|entry| Arc::ptr_eq(entry, communicator)) {
-            entries.remove(&communicator.handle);
+            return communicator.freeing_thread.store(0, Ordering::Relaxed);
+        }
+        bucket.count.fetch_sub(1, Ordering::Relaxed);
+        if entries.get(&handle).is_some_and(|entry| Arc::ptr_eq(entry, communicator)) {
+            entries.remove(&handle);
         }
     });
-    GENERATION.fetch_add(1, Ordering::Release);
     result
 }

@@ -13,10 +13,11 @@ pub use buffer::Buffer;
 pub use decode::TypeMap;
 pub use shape::Shape;
 
-use crate::abi::{Address, Datatype, ErrorClass, Slot, get_abi};
+use crate::abi::{Address, Array, Datatype, ErrorClass, Slot, get_abi};
 use crate::call::{Call, Count, Counts, Spanning};
 use crate::error::{Error, Result, check_count};
 use crate::handle_table::HandleTable;
+use crate::native::{self, Variable};
 use crate::session::get_session;
 
 /// The datatypes that have crossed sites. Operations retain their own reference.
@@ -41,6 +42,28 @@ pub fn get_type_map(datatype: Datatype) -> Result<Arc<TypeMap>> {
     }
     TYPE_MAPS.insert(datatype, map.clone());
     Ok(map)
+}
+
+/// A committed datatype of packed bytes, for a length that is too large for an `int` count.
+pub struct PackedType(pub Datatype);
+
+impl PackedType {
+    pub fn create(length: usize) -> Result<Self> {
+        const BLOCK_LENGTH: usize = 1 << 30;
+        let starts = (0..length).step_by(BLOCK_LENGTH);
+        let mut lengths = Array::from_values(starts.clone().map(|start| (length - start).min(BLOCK_LENGTH) as i32));
+        let (count, mut starts) = (starts.len() as i32, Array::from_values(starts.map(|start| start as i64)));
+        let created = Self(native::create_indexed_type(count, &mut lengths, &mut starts, get_abi().packed)?);
+        native::commit_type(&mut Variable::new(created.0)).map(|()| created)
+    }
+}
+
+impl Drop for PackedType {
+    fn drop(&mut self) {
+        TYPE_MAPS.remove(self.0);
+        // The native library has already passed any error to the error handler.
+        let _ = native::release_type(self.0);
+    }
 }
 
 pub fn free_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {

@@ -3,6 +3,7 @@
 use super::{Data, Route, STANDARD, post_receive, post_send, route_receive, route_send};
 use crate::abi::{Address, Datatype, Request, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
+use crate::datatype::PackedType;
 use crate::error::{Error, Result};
 use crate::request::progress::wait_operation;
 use crate::request::{self, Completion, Operation};
@@ -25,16 +26,17 @@ struct Exchange {
 impl Exchange {
     fn post(mut outgoing: Side, incoming: Side, comm: &AnyCommunicator, is_in_place: bool) -> Result<Self> {
         route_send(comm, outgoing.rank, outgoing.tag)?;
-        let mut packed = Vec::new();
+        let (mut packed, mut _packed_type) = (Vec::new(), None);
         if is_in_place {
             let buffer = outgoing.data.to_buffer()?;
             let is_converted = comm.spanning.is_some() && crate::session::get_session().converts_messages();
             packed = if is_converted { buffer.pack_portable() } else { buffer.pack_bytes() };
-            outgoing.data = Data {
-                address: Address(packed.as_ptr() as usize),
-                count: packed.len() as i64,
-                datatype: get_abi().packed,
-            };
+            let address = Address(packed.as_ptr() as usize);
+            outgoing.data = Data { address, count: packed.len() as i64, datatype: get_abi().packed };
+            if packed.len() > i32::MAX as usize {
+                let datatype = _packed_type.insert(PackedType::create(packed.len())?).0;
+                outgoing.data = Data { address, count: 1, datatype };
+            }
         }
         let mut receive = post_receive(incoming.data, incoming.rank, incoming.tag, comm)?;
         let send = post_send(STANDARD, outgoing.data, outgoing.rank, outgoing.tag, comm, false).inspect_err(|_| {

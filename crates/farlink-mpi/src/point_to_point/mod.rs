@@ -30,7 +30,7 @@ pub const SYNCHRONOUS: usize = 2;
 pub const READY: usize = 3;
 
 /// The index of the destination or source among the arguments of the send and receive functions.
-const PEER_INDEX: usize = 3;
+pub const PEER_INDEX: usize = 3;
 
 /// The buffer arguments of a call.
 #[derive(Clone, Copy)]
@@ -62,16 +62,17 @@ enum Route<'a> {
 }
 
 #[inline(always)]
-pub fn check_tag(tag: i32) -> Result<()> {
-    let bound = get_session().get_agreement().tag_bound;
-    if (0..=bound).contains(&tag) {
-        Ok(())
-    } else {
-        Err(Error::new(ErrorClass::Tag, format!("tag {tag} is outside 0..={bound}")))
-    }
+pub fn is_tag_valid(tag: i32) -> bool {
+    (0..=get_session().get_agreement().tag_bound).contains(&tag)
 }
 
-#[inline(always)]
+pub fn check_tag(tag: i32) -> Result<()> {
+    if is_tag_valid(tag) {
+        return Ok(());
+    }
+    Err(Error::new(ErrorClass::Tag, format!("tag {tag} is outside 0..={}", get_session().get_agreement().tag_bound)))
+}
+
 fn route_send(comm: &AnyCommunicator, destination: i32, tag: i32) -> Result<Route<'_>> {
     match &comm.spanning {
         Some(communicator) if destination != get_abi().proc_null => {
@@ -85,7 +86,6 @@ fn route_send(comm: &AnyCommunicator, destination: i32, tag: i32) -> Result<Rout
     }
 }
 
-#[inline(always)]
 fn route_receive(comm: &AnyCommunicator, source: i32, tag: i32) -> Result<Route<'_>> {
     let tag = if tag == get_abi().any_tag { 0 } else { tag };
     match &comm.spanning {
@@ -141,7 +141,6 @@ pub fn post_receive(data: Data, source: i32, tag: i32, comm: &AnyCommunicator) -
     }
 }
 
-#[inline]
 pub fn send<const MODE: usize>(
     call: &Call,
     address: Address,
@@ -160,7 +159,6 @@ pub fn send<const MODE: usize>(
     }
 }
 
-#[inline]
 pub fn receive(
     call: &Call,
     address: Address,

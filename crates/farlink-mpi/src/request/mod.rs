@@ -183,6 +183,11 @@ pub fn set_source(handle: Request, source: i32) {
     REQUESTS.insert(handle, Entry::Source(source));
 }
 
+#[inline(always)]
+pub fn has_registered_requests() -> bool {
+    !REQUESTS.is_empty()
+}
+
 pub fn is_registered(handle: Request) -> bool {
     REQUESTS.find(handle).is_some()
 }

@@ -56,6 +56,8 @@ pub(super) struct Inbound {
     next_sequence: u64,
     /// Matched messages that wait for data or for a predecessor, as `(context, tag, sequence)`.
     completion_order: BTreeSet<(u64, u32, u64)>,
+    /// Deferred messages that are stored once they fit. A synchronous one is not: its notice would complete the send.
+    deferred: BTreeSet<u64>,
     /// The number of messages that were matched or rejected.
     consumed_count: u64,
     credit: u64,
@@ -128,6 +130,7 @@ impl Inbound {
                     Destination::Stored(Vec::new())
                 } else {
                     shared.statistics.deferred_messages += 1;
+                    self.deferred.extend((!message.is_synchronous).then_some(sequence));
                     Destination::Deferred
                 };
         }
@@ -190,7 +193,24 @@ impl Inbound {
         if is_ordered {
             self.completion_order.insert((envelope.context, envelope.tag, sequence));
         }
+        self.deferred.remove(&sequence);
         self.complete_messages(shared, sequence);
+        self.request_deferred_messages(shared);
+    }
+
+    /// Requests the oldest deferred messages that fit the budget. Otherwise a receiver that posts one receive at a time
+    /// would wait a round trip for each.
+    fn request_deferred_messages(&mut self, shared: &mut Shared) {
+        while let Some(&sequence) = self.deferred.first() {
+            let message = self.messages.get_mut(&sequence).expect("a deferred message is retained");
+            if !fits_budget(shared.receive_budget, shared.statistics.buffered_receive_bytes, message.envelope.length) {
+                return;
+            }
+            shared.statistics.buffered_receive_bytes += message.envelope.length;
+            message.destination = Destination::Stored(Vec::new());
+            self.deferred.remove(&sequence);
+            self.notices.push(Notice::Matched(sequence));
+        }
     }
 
     /// Completes the message if it can, and then the successors on its channel that waited for it.
@@ -216,7 +236,7 @@ impl Inbound {
 
     fn remove_message(&mut self, shared: &mut Shared, sequence: u64, error: Option<&Error>) {
         let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
-
+        self.deferred.remove(&sequence);
         match destination {
             Destination::Matched { operation, buffer, .. } => {
                 self.completion_order.remove(&(envelope.context, envelope.tag, sequence));

@@ -70,7 +70,8 @@ pub(crate) struct Receipt {
 /// A statement about messages, resent until it is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Notice {
-    /// The deferred or synchronous message with this sequence number has matched a receive.
+    /// The deferred or synchronous message with this sequence number has matched a receive, or a deferred one that
+    /// is not synchronous now fits the receive budget.
     Matched(u64),
     /// The message with this sequence number will never match, because the receiver is finalizing.
     Rejected(u64),

@@ -127,11 +127,28 @@ static void test_native_features(void) {
     MPI_Comm_free(&comm);
 }
 
+/* More communicators than fit the look-up table without collisions, with their handles reused by native ones. */
+static void test_many_communicators(void) {
+    enum { COUNT = 300 };
+    MPI_Comm comms[COUNT], reversed;
+    MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
+    for (int index = 0; index < COUNT; index++) MPI_Comm_dup(reversed, &comms[index]);
+    for (int index = 0; index < COUNT; index += 2) MPI_Comm_free(&comms[index]), MPI_Comm_dup(MPI_COMM_SELF, &comms[index]);
+    for (int index = 0; index < COUNT; index++) {
+        int peer = index % 2 ? (size - 1 - rank) ^ 1 : 0, value;
+        MPI_Status status;
+        MPI_Sendrecv(&rank, 1, MPI_INT, peer, 0, &value, 1, MPI_INT, peer, 0, comms[index], &status);
+        CHECK(value == (rank ^ index % 2) && status.MPI_SOURCE == peer);
+        MPI_Comm_free(&comms[index]);
+    }
+}
+
 int main(void) {
     start_test(MPI_THREAD_SINGLE);
     CHECK(size == 4);
     test_groups();
     for (int partner = 1; partner < 4; partner++) test_intercommunicator(partner);
+    test_many_communicators();
     test_attributes();
     test_native_features();
     finish_test();

@@ -3,10 +3,11 @@
 #include <stdio.h>
 
 int main(int argument_count, char **arguments) {
-    int size, provided;
+    int size, provided, flag, *number;
     if (argument_count > 1 && MPI_T_init_thread(MPI_THREAD_SINGLE, &provided) != MPI_SUCCESS) return 1;
     MPI_Init(NULL, NULL);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
-    printf("initialized with %d ranks\n", size);
+    MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, &number, &flag);
+    printf("initialized with %d ranks as program %d\n", size, flag ? *number : -1);
     return MPI_Finalize();
 }

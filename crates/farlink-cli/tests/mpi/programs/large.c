@@ -24,5 +24,11 @@ int main(void) {
         }
         MPI_Type_free(&whole);
     }
+    /* Rank 0 replaces more than 2^31 bytes, which it sends within its site. */
+    if (rank == 1) values = malloc(counts[2] * sizeof *values);
+    for (int index = 0; rank == 0 && index < counts[2]; index++) values[index] = index;
+    if (rank == 0) MPI_Sendrecv_replace(values, counts[2], MPI_UINT64_T, 1, 1, MPI_PROC_NULL, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (rank == 1) MPI_Recv(values, counts[2], MPI_UINT64_T, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (int index = 0; rank == 1 && index < counts[2]; index++) CHECK(values[index] == index);
     return finish_test();
 }

@@ -83,6 +83,26 @@ static void test_persistent_requests(int is_wildcard) {
     }
 }
 
+/* An array of only site-local receives is forwarded to the native library, and still reports this communicator's ranks. */
+static void test_local_sources(void) {
+    for (int function = 0; function < 7; function++) {
+        int values[MAX_SIZE], indexes[MAX_SIZE], pending_count = 2;
+        MPI_Request requests[MAX_SIZE];
+        MPI_Status statuses[MAX_SIZE];
+        for (int peer = 0; peer < size; peer++) {
+            requests[peer] = MPI_REQUEST_NULL;
+            if (peer / 2 == rank / 2) MPI_Irecv(&values[peer], 1, MPI_INT, peer, 7, comm, &requests[peer]);
+        }
+        MPI_Send(&rank, 1, MPI_INT, rank ^ 1, 7, comm), MPI_Send(&rank, 1, MPI_INT, rank, 7, comm);
+        while (pending_count > 0) {
+            for (int position = complete_requests(function, requests, indexes, statuses) - 1; position >= 0; position--) {
+                int peer = indexes[position];
+                if (peer / 2 == rank / 2) CHECK(statuses[position].MPI_SOURCE == peer && values[peer] == peer), pending_count--;
+            }
+        }
+    }
+}
+
 /* Local and remote messages race for the same wildcard receives. Each arrives once, in its sender's order. */
 static void test_wildcard_race(void) {
     enum { MESSAGE_COUNT = 1000, WINDOW = 8 };
@@ -210,6 +230,7 @@ int main(void) {
     test_send_modes();
     test_persistent_requests(0);
     test_persistent_requests(1);
+    test_local_sources();
     test_wildcard_race();
     test_synchronous_send_waits();
     test_probes();
