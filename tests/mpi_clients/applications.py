@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import gzip
-import itertools
 import os
 import re
 import shutil
 import statistics
+from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
@@ -18,6 +18,8 @@ OASIS_OUTPUTS = {"ocean": "FRECVOCN_model1_03.nc", "atmosphere": "FRECVATM_model
 OASIS_WEIGHTS = "rmp_lmdz_to_torc_BILINEAR.nc"
 # The tutorial is lengthened by this factor, so that a relay can die in mid-run.
 OASIS_LENGTH_FACTOR = 100
+NETPIPE_SIZES = (8, 1 << 10, 1 << 16, 1 << 20)
+NETPIPE_RUN_COUNT = 7
 NO_YIELD = {"OMPI_MCA_mpi_yield_when_idle": "0"}
 # A shell expression that gives the two ranks of a site a processor each.
 RANK_PROCESSOR = f"$(({max(os.sched_getaffinity(0))} - ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} % 2))"
@@ -151,21 +153,23 @@ def measure_netpipe(launcher: Launcher, directory: Path) -> str:
         run_tool([f"mpicc.{launcher.implementation}", "-O2", "-shared", "-fPIC", *flags, "-o", name, shim], run)
     executable = {"openmpi": "NPopenmpi", "mpich": "NPmpich2"}[launcher.implementation]
     launcher = replace(launcher, environment=NO_YIELD)
-    summary = "one-way time in ns, median (range) of 5 alternating runs"
-    for library, (size, repeat_count) in itertools.product(("world", "local"), ((8, 100_000), (1 << 20, 500))):
-        netpipe = f"{executable} -p 0 -n {repeat_count} -l {size} -u {size} -o times"
+    netpipe = f"{executable} -p 0 -n 200 -l {min(NETPIPE_SIZES)} -u {max(NETPIPE_SIZES)} -o times"
+    summary = f"one-way time in ns, median (range) of {NETPIPE_RUN_COUNT} alternating runs"
+    for library in ("world", "local"):
         program = ["sh", "-c", f'LD_PRELOAD="$PWD/{library}.so $LD_PRELOAD" exec taskset -c {RANK_PROCESSOR} {netpipe}']
-        times: dict[str, list[float]] = {"native": [], "Farlink": []}
-        for name in list(times) * 5:
+        times: dict[tuple[str, int], list[float]] = defaultdict(list)
+        for name in ["native", "Farlink"] * NETPIPE_RUN_COUNT:
             if name == "native":
                 require_success(launcher.run_natively([(3, program)], run, 600))
             else:
                 require_success(launcher.run_across_sites((2, 1), program, run, 600))
-            mebibits_per_second = float((run / "times").read_text().split()[1])
-            times[name].append(size * 8e9 / 2**20 / mebibits_per_second)
-        summary += f"\n  {library}, {size} bytes:"
-        for name, values in times.items():
-            summary += f" {name} {statistics.median(values):.0f} ({min(values):.0f}-{max(values):.0f})"
+            for size, mebibits_per_second, _ in map(str.split, (run / "times").read_text().splitlines()):
+                times[name, int(size)].append(int(size) * 8e9 / 2**20 / float(mebibits_per_second))
+        for length in NETPIPE_SIZES:
+            summary += f"\n  {library}, {length} bytes:"
+            for name in ("native", "Farlink"):
+                values = times[name, length]
+                summary += f" {name} {statistics.median(values):.0f} ({min(values):.0f}-{max(values):.0f})"
     return summary
 
 

@@ -29,6 +29,8 @@ int main() {
     bool periods[] = {true};
     CHECK(MPI::COMM_WORLD.Create_cart(1, dimensions, periods, false).Dup().Get_topology() == MPI::CART);
 
+    // Debian's Open MPI is built without exceptions.
+#ifndef OPEN_MPI
     reversed.Set_errhandler(MPI::ERRORS_THROW_EXCEPTIONS);
     try {
         reversed.Send(&value, 1, MPI::INT, 4, 0);
@@ -36,5 +38,6 @@ int main() {
     } catch (MPI::Exception &exception) {
         CHECK(exception.Get_error_class() == MPI_ERR_RANK);
     }
+#endif
     return finish_test();
 }
