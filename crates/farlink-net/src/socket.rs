@@ -12,7 +12,7 @@ use crate::quic::QuicListener;
 
 /// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
 /// most one chunk and a half.
-const BULK_UNSENT_LIMIT: u32 = 1 << 20;
+const BULK_UNSENT_LIMIT: u32 = 512 << 10;
 
 /// Every rank of a site may dial a restarted relay at once. The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65535;

@@ -31,18 +31,30 @@ const DRAIN_ROUND_COUNT: f64 = 1.5;
 const MIN_DRAIN_FACTOR: f64 = 0.3;
 /// Large steps pause while a queue reduces the rate below this.
 const MIN_PROBING_FACTOR: f64 = 0.99;
+/// A shallow queue or a policer drops the excess instead of delaying it, and TCP then holds more than this many rounds of
+/// bytes. Random loss adds less than one.
+const MAX_UNCONFIRMED_ROUND_COUNT: f64 = 1.8;
 /// The base rate after a standing queue, as a fraction of the delivery rate.
-const UTILIZATION: f64 = 0.99;
+const UTILIZATION: f64 = 0.982;
 /// Below this rate, a round has too few chunks to measure the delivery rate within a few percent.
 const MIN_PRECISE_RATE: f64 = 1e7;
 /// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
 /// `CAUTIOUS_STEP`, and then by doubling.
-const INITIAL_STEP: f64 = 0.002;
+const INITIAL_STEP: f64 = 0.0005;
 const CAUTIOUS_STEP: f64 = 0.01;
 const MAX_STEP: f64 = 0.35;
 /// The first step after the capacity has fallen below that fraction.
 const UNCERTAIN_STEP: f64 = 0.02;
 const STABLE_FRACTION: f64 = 0.93;
+/// A relay that returns to service has cold connections, and its ranks have yet to reconnect. The others yield only what
+/// it delivers, times this gain, for at most that long.
+const HANDOVER_GAIN: f64 = 1.1;
+const HANDOVER_DURATION: Duration = Duration::from_secs(5);
+/// A longer queue is not the effect of a handover.
+const MAX_HANDOVER_DELAY: Duration = Duration::from_millis(15);
+/// On a link that its siblings fill, a relay exceeds its delivery rate by at most this gain, from that part of its rate.
+const ENTRY_GAIN: f64 = 1.3;
+const ENTRY_FRACTION: f64 = 0.1;
 /// The capacity is known after this many standing queues.
 const CONVERGENCE_EPISODE_COUNT: u32 = 2;
 /// A delay is foreign if, after this many rounds, two further rounds have left this fraction of it.
@@ -52,8 +64,13 @@ const FOREIGN_FRACTION: f64 = 0.8;
 const FOREIGN_DECAY: f64 = 0.98;
 /// A longer foreign delay is the queue of loss-based flows.
 const MAX_JITTER: Duration = Duration::from_millis(8);
-/// The share of the link that the site takes while such flows fill the queue.
-const COMPETITIVE_SHARE: f64 = 0.45;
+/// The share of the capacity that the site takes while such flows fill the queue. Beside them, about 0.7 of the true
+/// capacity is measured.
+const COMPETITIVE_SHARE: f64 = 0.55;
+/// They hide the capacity, so the relay measures it by ignoring the queue as long as its delivery rate grows: until this
+/// many rounds have brought no growth, and at most once in that interval.
+const MEASURING_PLATEAU_ROUND_COUNT: u32 = 3;
+const MEASURING_INTERVAL: Duration = Duration::from_mins(10);
 /// That competition is over when the queue has been empty in this many consecutive rounds.
 const COMPETITION_END_ROUND_COUNT: u32 = 8;
 
@@ -63,10 +80,14 @@ pub(super) struct Feedback {
     /// The time from a change of the rate until feedback shows it.
     pub round_duration: Duration,
     pub own_rate: f64,
+    /// The bytes on the streams to live peers, beyond a few chunks.
+    pub unconfirmed_bytes: u64,
     /// The delivery rate of all relays of this site.
     pub site_rate: f64,
     /// The number of relays of this site that share the link.
     pub serving_count: usize,
+    /// The number of live relays of the other site.
+    pub peer_count: usize,
     /// The highest capacity estimate of the other relays of this site, or 0.
     pub sibling_capacity: f64,
 }
@@ -77,6 +98,8 @@ struct Round {
     start_time: Time,
     min_queue_delay: Option<Duration>,
     sample_count: f64,
+    /// The samples in which TCP held too many bytes.
+    excess_count: f64,
     /// The sums of the samples of the own and the site's delivery rate, and of the pacing rate.
     rate_sums: [f64; 3],
     max_site_rate: f64,
@@ -102,6 +125,11 @@ enum Mode {
         round_count: u32,
     },
     Tracking(Episode),
+    /// Like `Startup`, beside flows that keep the queue full.
+    Measuring {
+        reference_rate: f64,
+        round_count: u32,
+    },
     /// Loss-based flows keep the queue full, so delay says nothing about this relay's rate.
     Competing {
         empty_round_count: u32,
@@ -123,9 +151,13 @@ pub(super) struct RateController {
     last_capacity: f64,
     previous_capacity: f64,
     peak_capacity: f64,
+    next_measuring_time: Time,
     step: f64,
     episode_count: u32,
     serving_count: usize,
+    peer_count: usize,
+    handover_end: Option<Time>,
+    entry_limit: f64,
     round: Round,
 }
 
@@ -142,9 +174,13 @@ impl Default for RateController {
             last_capacity: 0.0,
             previous_capacity: 0.0,
             peak_capacity: 0.0,
+            next_measuring_time: Time(0),
             step: MAX_STEP,
             episode_count: 0,
             serving_count: 1,
+            peer_count: 0,
+            handover_end: None,
+            entry_limit: f64::INFINITY,
             round: Round::default(),
         }
     }
@@ -153,7 +189,8 @@ impl Default for RateController {
 impl RateController {
     /// Returns this relay's rate, given the configured `limit` of the whole site.
     pub fn get_rate(&self, limit: f64) -> f64 {
-        (self.base_rate.min(limit / self.serving_count as f64) * self.drain_factor).max(MIN_RATE)
+        let limit = if self.handover_end.is_some() { limit } else { limit / self.serving_count as f64 };
+        (self.base_rate.min(limit).min(self.entry_limit) * self.drain_factor).max(MIN_RATE)
     }
 
     /// Returns the measured capacity of the link, or 0.
@@ -175,7 +212,13 @@ impl RateController {
     }
 
     pub fn has_converged(&self) -> bool {
-        self.episode_count >= CONVERGENCE_EPISODE_COUNT
+        self.episode_count >= CONVERGENCE_EPISODE_COUNT && self.step <= CAUTIOUS_STEP && !self.is_in_doubt()
+    }
+
+    /// Returns whether a queue may yet turn out to be foreign, or the capacity is being measured beside one.
+    fn is_in_doubt(&self) -> bool {
+        matches!(&self.mode, Mode::Tracking(episode) if episode.round_count > 0)
+            || matches!(self.mode, Mode::Measuring { .. })
     }
 
     pub fn repeat_convergence(&mut self) {
@@ -204,10 +247,13 @@ impl RateController {
     /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
     /// halving, so the rate returns quickly if a single loss had another cause.
     pub fn handle_overflow(&mut self) {
+        if let Mode::Measuring { .. } = self.mode {
+            return self.start_competing();
+        }
         self.mode = Mode::Tracking(Episode::default());
         self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
         self.plateau = self.plateau.min(2.0 * self.base_rate);
-        self.peak_capacity = self.peak_capacity.min(self.plateau * self.serving_count as f64);
+
         (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, UNCERTAIN_STEP);
     }
 
@@ -224,35 +270,72 @@ impl RateController {
         };
     }
 
-    pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
+    /// Follows the failures and returns of the relays that share the link.
+    fn update_share(&mut self, now: Time, feedback: &Feedback) {
         let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
         if adopts_capacity {
             (self.mode, self.capacity) = (Mode::Tracking(Episode::default()), feedback.sibling_capacity);
             self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
         }
-        let serving_count = feedback.serving_count.max(1);
-        if std::mem::replace(&mut self.serving_count, serving_count) != serving_count || adopts_capacity {
+        let old_counts = (self.serving_count, self.peer_count);
+        (self.serving_count, self.peer_count) = (feedback.serving_count.max(1), feedback.peer_count);
+        if self.serving_count != old_counts.0 || adopts_capacity {
             self.take_equal_share();
+            self.handover_end = (self.serving_count > old_counts.0).then_some(now + HANDOVER_DURATION);
+        }
+        // The delivery rate says nothing about the capacity while the traffic moves to other relays.
+        if let Mode::Tracking(episode) = &mut self.mode
+            && old_counts != (self.serving_count, self.peer_count)
+        {
+            *episode = Episode::default();
+            self.round = Round { start_time: now, ..Round::default() };
         }
 
+        let (share, sibling_rate) = (self.capacity / self.serving_count as f64, feedback.site_rate - feedback.own_rate);
+        if let Some(end) = self.handover_end {
+            // The returning relay's rate is what the site delivers beyond the equal parts of the others.
+            let other_count = (self.serving_count - 1).max(1) as f64;
+            let entering_rate = (feedback.site_rate - other_count * feedback.own_rate).max(0.0);
+            let rate = (self.capacity - HANDOVER_GAIN * entering_rate) / other_count;
+            self.take_equal_share();
+            if now < end && rate > share && feedback.own_rate > 0.8 * share && !self.is_in_startup() {
+                self.base_rate = rate;
+            } else {
+                self.handover_end = None;
+            }
+        }
+        let is_link_taken = self.capacity > 0.0 && sibling_rate > self.capacity - 0.7 * self.base_rate;
+        self.entry_limit = if is_link_taken {
+            (ENTRY_GAIN * feedback.own_rate).max(ENTRY_FRACTION * self.base_rate)
+        } else {
+            f64::INFINITY
+        };
+    }
+
+    pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
+        self.update_share(now, feedback);
         let empty_delay = Duration::from_secs_f64(EMPTY_QUEUE_LENGTH / feedback.site_rate.max(self.base_rate));
         let delay = feedback.queue_delay.saturating_sub(empty_delay.clamp(MIN_EMPTY_DELAY, MAX_EMPTY_DELAY));
         let excess = delay.saturating_sub(self.foreign_delay);
         self.drain_factor = match self.mode {
-            Mode::Competing { .. } => 1.0,
+            Mode::Measuring { .. } | Mode::Competing { .. } => 1.0,
             _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR),
         };
+        let rates = [feedback.own_rate, feedback.site_rate, self.get_rate(f64::INFINITY)];
         let round = &mut self.round;
         round.min_queue_delay = Some(round.min_queue_delay.map_or(delay, |min_delay| min_delay.min(delay)));
         round.sample_count += 1.0;
+        let limit = MAX_UNCONFIRMED_ROUND_COUNT
+            * feedback.round_duration.as_secs_f64()
+            * feedback.own_rate.max(self.previous_rate);
+        round.excess_count += f64::from(u8::from(feedback.unconfirmed_bytes as f64 > limit));
         round.max_site_rate = round.max_site_rate.max(feedback.site_rate);
-        let rates = [feedback.own_rate, feedback.site_rate, self.base_rate * self.drain_factor];
         round.rate_sums.iter_mut().zip(rates).for_each(|(sum, rate)| *sum += rate);
-        if self.is_in_startup() {
+        if let Mode::Startup { .. } | Mode::Measuring { .. } = self.mode {
             self.base_rate = self.base_rate.max(feedback.own_rate * STARTUP_GAIN);
-            if excess > MIN_EMPTY_DELAY && self.round.is_backlogged {
-                self.end_startup();
-            }
+        }
+        if self.is_in_startup() && excess > MIN_EMPTY_DELAY && self.round.is_backlogged {
+            self.end_startup();
         }
         if now - self.round.start_time >= feedback.round_duration {
             let round = std::mem::replace(&mut self.round, Round { start_time: now, ..Round::default() });
@@ -274,9 +357,22 @@ impl RateController {
         if round.is_backlogged {
             self.foreign_delay = self.foreign_delay.mul_f64(FOREIGN_DECAY);
         }
-        let has_queue = delay > self.foreign_delay;
+        let has_queue = delay > self.foreign_delay || round.excess_count == round.sample_count;
+        // During a handover the rates follow from the capacity. A queue then only shows that they overlap.
+        let is_entering = self.entry_limit < self.base_rate;
+        if matches!(self.mode, Mode::Tracking(_))
+            && (self.handover_end.is_some() || is_entering)
+            && delay < MAX_HANDOVER_DELAY
+        {
+            return;
+        }
+        if let Mode::Measuring { .. } = self.mode {
+            self.peak_capacity = self.peak_capacity.max(site_rate);
+        }
         match &mut self.mode {
-            Mode::Startup { reference_rate, round_count } if own_rate > 1.2 * *reference_rate => {
+            Mode::Startup { reference_rate, round_count } | Mode::Measuring { reference_rate, round_count }
+                if own_rate > 1.2 * *reference_rate =>
+            {
                 (*reference_rate, *round_count) = (own_rate, 0);
             }
             // Something other than a queue limits the rate: a policer, packet loss or a processor.
@@ -286,14 +382,20 @@ impl RateController {
                     self.end_startup();
                 }
             }
+            Mode::Measuring { round_count, .. } => {
+                *round_count += u32::from(round.is_backlogged);
+                if *round_count >= MEASURING_PLATEAU_ROUND_COUNT {
+                    self.start_competing();
+                }
+            }
             Mode::Competing { empty_round_count } => {
                 *empty_round_count = if has_queue { 0 } else { *empty_round_count + 1 };
                 if *empty_round_count >= COMPETITION_END_ROUND_COUNT {
                     self.mode = Mode::Tracking(Episode::default());
-                } else if round.is_backlogged && own_rate < 0.5 * expected_rate {
+                } else if round.excess_count == round.sample_count && own_rate < 0.7 * expected_rate {
                     // The link is slower than it was.
-                    self.peak_capacity *= 0.9;
-                    self.set_base_rate(0.9 * self.base_rate, site_rate - own_rate);
+                    self.peak_capacity *= 0.7;
+                    self.start_competing();
                 }
             }
             Mode::Tracking(episode) if has_queue && round.is_backlogged => {
@@ -312,8 +414,11 @@ impl RateController {
                     self.handle_foreign_delay(delay, start_state, site_rate - own_rate);
                 } else if count >= 2 {
                     // The first round of a queue can follow an idle link, which the mean would include.
-                    let scale =
-                        if count == 2 { round.max_site_rate.midpoint(site_rate) / site_rate.max(1.0) } else { 1.0 };
+                    let scale = if count == 2 && site_rate < STABLE_FRACTION * self.last_capacity {
+                        round.max_site_rate.midpoint(site_rate) / site_rate.max(1.0)
+                    } else {
+                        1.0
+                    };
                     self.reduce_rate(count == 2, own_rate * scale, site_rate * scale);
                 }
             }
@@ -324,7 +429,9 @@ impl RateController {
                 // into a burst.
                 let is_precise = self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE;
                 let is_delivered = own_rate > expected_rate * if is_precise { 0.96 } else { 0.8 };
-                let has_room = !has_queue && (self.step <= CAUTIOUS_STEP || self.drain_factor > MIN_PROBING_FACTOR);
+                let has_room = !has_queue
+                    && round.excess_count == 0.0
+                    && (self.step <= CAUTIOUS_STEP || self.drain_factor > MIN_PROBING_FACTOR);
                 if has_room && round.is_paced && is_delivered {
                     self.raise_rate(own_rate, site_rate);
                 }
@@ -338,12 +445,20 @@ impl RateController {
             self.mode = Mode::Tracking(Episode::default());
             (self.foreign_delay, self.step) = (delay.mul_f64(1.25), step);
             self.set_base_rate(rate, sibling_rate);
+        } else if self.round.start_time >= self.next_measuring_time {
+            self.next_measuring_time = self.round.start_time + MEASURING_INTERVAL;
+            self.mode = Mode::Measuring { reference_rate: 0.0, round_count: 0 };
+            self.set_base_rate(rate, sibling_rate);
         } else {
-            self.mode = Mode::Competing { empty_round_count: 0 };
-            let share = self.peak_capacity / self.serving_count as f64;
-            let rate = self.base_rate.max(COMPETITIVE_SHARE * share);
-            self.set_base_rate(rate, rate * (self.serving_count - 1) as f64);
+            self.start_competing();
         }
+    }
+
+    fn start_competing(&mut self) {
+        self.mode = Mode::Competing { empty_round_count: 0 };
+        let rate = COMPETITIVE_SHARE * self.peak_capacity / self.serving_count as f64;
+        self.set_base_rate(rate, rate * (self.serving_count - 1) as f64);
+        (self.plateau, self.step) = (self.base_rate, INITIAL_STEP);
     }
 
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
@@ -353,7 +468,7 @@ impl RateController {
         let limit = (own_rate * STARTUP_GAIN).max(self.base_rate);
         self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
         if recovery <= self.step {
-            self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.4 } else { 2.0 }).min(MAX_STEP);
+            self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.25 } else { 2.0 }).min(MAX_STEP);
         }
         self.capacity = self.capacity.max(site_rate.min(self.base_rate * self.serving_count as f64));
     }

@@ -31,9 +31,9 @@ pub(super) const MIN_WINDOW: u64 = 32 << 10;
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const STREAM_WINDOW: f64 = 2e6;
 /// A lost packet stalls its stream, so there is also one for each `STREAM_RATE` in bytes per second, up to this count.
-/// On a slow link, the handshakes of that many would overflow the queue.
+/// Slower streams would cost a wake-up for every few packets.
 const LOSS_STREAM_COUNT: f64 = 16.0;
-const STREAM_RATE: f64 = 1e6;
+const STREAM_RATE: f64 = 1.5e7;
 const SETTLING_DURATION: Duration = Duration::from_millis(700);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Heartbeats are this far apart in bytes of the link's capacity for each pair of relays, within the following limits.
@@ -273,8 +273,13 @@ impl RelayEngine {
             queue_delay: queue_delay.saturating_sub(self.scheduling_delay),
             round_duration: self.links[site].get_round_duration(),
             own_rate,
+            unconfirmed_bytes: live_peers()
+                .map(|peer| peer.unconfirmed_bytes)
+                .sum::<u64>()
+                .saturating_sub(4 * self.links[site].get_chunk_length()),
             site_rate,
             serving_count: 1 + sibling_count.unwrap_or(0),
+            peer_count: live_peers().count(),
             sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
         };
         let round_trip_time = live_peers().map(Peer::get_round_trip_time).min().unwrap_or_default();

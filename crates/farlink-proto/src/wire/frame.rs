@@ -12,7 +12,7 @@ use super::pool::PooledBuffer;
 /// The size of a frame header in bytes.
 pub const HEADER_LENGTH: usize = 22;
 /// The largest payload of a frame.
-pub(crate) const MAX_PAYLOAD_LENGTH: usize = 1 << 20;
+pub(crate) const MAX_PAYLOAD_LENGTH: usize = 512 << 10;
 /// The largest metadata of a frame. A report with fragmented rank sets is the largest message.
 const MAX_METADATA_LENGTH: usize = 16 << 20;
 const CRC_LENGTH: usize = size_of::<u32>();

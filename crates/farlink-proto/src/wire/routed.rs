@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Frame, Lane};
 
 /// The most message data in one frame, before compression.
-pub(crate) const MAX_DECODED_LENGTH: u64 = 8 << 20;
+pub(crate) const MAX_DECODED_LENGTH: u64 = 4 << 20;
 
 /// From this [`Route::failure_count`] on, a pair has one frame in flight on the lane, and searches for a working path.
 pub(crate) const PROBING_FAILURE_COUNT: u32 = 2;

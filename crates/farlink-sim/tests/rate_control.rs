@@ -1,0 +1,48 @@
+//! Rate control in virtual time, where exchange times depend on nothing but the seed.
+
+use farlink_scenario::Scenario;
+use farlink_sim::simulate_scenario;
+
+/// Returns each exchange's time divided by the floor of a 400 Mbps link.
+fn compute_floor_ratios(relay_count: usize, link: &str, faults: &str) -> Vec<f64> {
+    let create_site = |name| format!(r#"{{ name = "{name}", ranks = 8, relays = {relay_count}, start_delay = "4s" }}"#);
+    let text = format!(
+        r#"site = [{}, {}]
+        link = {{ rate = "400 Mbps", {link} }}
+        workload = {{ exchanges = 3, bytes = "120 MB", pairs = 20, control_messages = 100 }}
+        fault = [{faults}]"#,
+        create_site("a"),
+        create_site("b")
+    );
+    let report = simulate_scenario(&Scenario::parse(&text).unwrap()).unwrap();
+    assert_eq!(report.check.find_first_violation(), None, "{text}");
+    report
+        .measurements
+        .exchanges
+        .iter()
+        .map(|exchange| exchange.duration.unwrap().div_duration_f64(exchange.floor))
+        .collect()
+}
+
+#[test]
+fn jitter_does_not_lower_the_rate() {
+    let ratios = compute_floor_ratios(2, r#"jitter = "5ms""#, "");
+    assert!(ratios.iter().all(|ratio| *ratio < 1.08), "{ratios:?}");
+}
+
+#[test]
+fn slow_gateway_costs_only_its_share() {
+    let fault = r#"{ action = "slow", gateway = "a-1", rate = "40 Mbps", from_launch = true }"#;
+    let ratios = compute_floor_ratios(2, "mtu = 9000", fault);
+    assert!(ratios[1..].iter().all(|ratio| *ratio < 1.1), "{ratios:?}");
+}
+
+#[test]
+fn link_stays_full_while_a_relay_leaves_and_returns() {
+    for action in ["kill", "drain"] {
+        let fault =
+            format!(r#"{{ action = "{action}", relay = "a-1", exchange = 2, progress = 0.2, duration = "1s" }}"#);
+        let ratios = compute_floor_ratios(2, "mtu = 9000", &fault);
+        assert!(ratios.iter().all(|ratio| *ratio < 1.1), "{action}: {ratios:?}");
+    }
+}
