@@ -6,6 +6,7 @@ use std::time::Duration;
 use farlink_scenario::workload::{MessageKind, Plan};
 use farlink_scenario::{Event, ExchangeRecord, Measurements, ProcessMemory};
 
+use crate::failure::resolve_member_failures;
 use crate::protocol::Log;
 
 /// What the ranks of a run recorded.
@@ -72,7 +73,8 @@ impl RecordingBuilder {
     }
 
     pub(crate) fn build_recording(mut self) -> Recording {
-        let measurements = &mut self.recording.measurements;
+        resolve_member_failures(&mut self.recording.ranks);
+let measurements = &mut self.recording.measurements;
         measurements.control_latencies.sort_by_key(|sample| sample.time);
         self.send_lateness.sort_unstable();
         measurements.send_lateness_p99 = self.send_lateness.get(self.send_lateness.len() * 99 / 100).copied();
