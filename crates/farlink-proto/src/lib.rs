@@ -34,6 +34,6 @@ pub use relay::api::*;
 pub use time::Time;
 pub use totals::RunTotals;
 pub use wire::{
-    Frame, FrameDecoder, HEADER_LENGTH, Hop, WireError, decode_operator_response, describe_frame,
+    Frame, FrameDecoder, HEADER_LENGTH, Hop, INITIAL_SEQUENCE, WireError, decode_operator_response, describe_frame,
     encode_operator_request,
 };

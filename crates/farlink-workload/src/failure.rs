@@ -48,7 +48,8 @@ mod tests {
             let kind = EventKind::Complete(Outcome::Failed { cause, message });
             vec![Event { time: Default::default(), operation_id: 0, kind }]
         };
-        let quote_error = |cause, text: &str| create_events(cause, Error::MemberFailed { cause: text.into() }.to_string());
+        let quote_error =
+            |cause, text: &str| create_events(cause, Error::MemberFailed { cause: text.into() }.to_string());
         let mut ranks = [
             quote_error(FailureCause::Other, "rank 7 exited"),
             quote_error(FailureCause::Other, "rank 8 exited"),

@@ -74,7 +74,7 @@ impl RecordingBuilder {
 
     pub(crate) fn build_recording(mut self) -> Recording {
         resolve_member_failures(&mut self.recording.ranks);
-let measurements = &mut self.recording.measurements;
+        let measurements = &mut self.recording.measurements;
         measurements.control_latencies.sort_by_key(|sample| sample.time);
         self.send_lateness.sort_unstable();
         measurements.send_lateness_p99 = self.send_lateness.get(self.send_lateness.len() * 99 / 100).copied();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::outbound::Piece;
+use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::routed::{Notice, PROBING_FAILURE_COUNT};
 use crate::{Lane, Time};
 
@@ -81,7 +82,7 @@ pub(super) struct Flight {
 impl Default for Flight {
     fn default() -> Self {
         Self {
-            next_transmission: 0,
+            next_transmission: INITIAL_SEQUENCE,
             pending: BTreeMap::new(),
             expired: BTreeMap::new(),
             lanes: Default::default(),

@@ -8,6 +8,7 @@ use super::api::{Error, OperationId, RankEvent, ReceiveBuffer};
 use super::compression::{ReceivedHistory, VerifiedChunk};
 use super::shared::{Shared, fits_budget};
 use crate::defect::Defect;
+use crate::wire::INITIAL_SEQUENCE;
 
 use crate::wire::routed::{Notice, Segment};
 use crate::{Envelope, WireError};
@@ -67,6 +68,10 @@ pub(super) struct Inbound {
 }
 
 impl Inbound {
+    pub fn new() -> Self {
+        Self { next_sequence: INITIAL_SEQUENCE, credit: INITIAL_SEQUENCE, ..Self::default() }
+    }
+
     pub fn get_consumed_count(&self) -> u64 {
         self.consumed_count
     }
@@ -265,14 +270,14 @@ impl Inbound {
 
     /// Returns whether the sender has used all its credit.
     pub fn is_credit_exhausted(&self) -> bool {
-        self.credit > 0 && self.next_sequence >= self.credit
+        self.credit > INITIAL_SEQUENCE && self.next_sequence >= self.credit
     }
 
     /// Raises the sender's credit to `window` envelopes beyond those received, or at least to its guaranteed credit.
     pub fn extend_credit(&mut self, receive_budget: u64, window: u64) {
         let guaranteed = get_guaranteed_credit(receive_budget);
         let window = window.min(MAX_CREDIT_WINDOW);
-        let credit = (self.next_sequence + window).max(self.consumed_count + guaranteed);
+        let credit = (self.next_sequence + window).max(INITIAL_SEQUENCE + self.consumed_count + guaranteed);
         let step = if self.is_credit_exhausted() { 1 } else { window.max(guaranteed) / 4 };
         if credit >= self.credit + step {
             self.credit = credit;

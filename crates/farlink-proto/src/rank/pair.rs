@@ -51,7 +51,7 @@ impl Pair {
     pub fn new(shared: &Shared) -> Self {
         Self {
             outbound: Outbound::new(get_guaranteed_credit(shared.receive_budget)),
-            inbound: Inbound::default(),
+            inbound: Inbound::new(),
             flight: Flight::default(),
             receipts: Vec::new(),
             recent_transmissions: VecDeque::new(),

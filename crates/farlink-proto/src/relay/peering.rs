@@ -7,6 +7,7 @@ use super::peer::{ControlConnection, Session, Stream};
 use super::unconfirmed::Unconfirmed;
 use super::{RelayEngine, Role};
 use crate::connection::HANDSHAKE_TIMEOUT;
+use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::handshake::{Client, decode_answer, encode_hello};
 use crate::wire::hop::{PeerHeartbeat, PeerMessage, SourceReport, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Time, WireError};
@@ -93,9 +94,9 @@ impl RelayEngine {
                     is_inbound,
                     is_listed: false,
                     unconfirmed,
-                    confirmed_bytes: 0,
+                    confirmed_bytes: INITIAL_BYTE_COUNT,
                     progress_time: now,
-                    reported_bytes: 0,
+                    reported_bytes: INITIAL_BYTE_COUNT,
                 };
                 peer.streams.insert(connection, stream);
             }
@@ -121,7 +122,7 @@ impl RelayEngine {
             Lane::Bulk => {
                 peer.read_bytes += byte_count;
                 // A new stream's handshake does not show that bulk bytes pass.
-                if self.table.get_counts(Some(connection)).read >= PROGRESS_LENGTH {
+                if self.table.get_counts(Some(connection)).read >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH {
                     peer.bulk_input_time = now;
                 }
                 let site = peer.site;
@@ -211,7 +212,7 @@ impl RelayEngine {
             if count > stream.confirmed_bytes {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
-                has_progress |= count >= PROGRESS_LENGTH;
+                has_progress |= count >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH;
             }
         }
         let old_sources = peer.session.heartbeat.iter().flat_map(|old| &old.sources);

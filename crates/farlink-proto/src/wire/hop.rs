@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::time::Timestamp;
+use crate::wire::INITIAL_BYTE_COUNT;
 use crate::{ConnectError, Frame, Ledger, RankSet, RunTotals};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
@@ -77,10 +78,16 @@ pub(crate) struct Grant {
 }
 
 /// The byte counts of one end of a connection.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ByteCounts {
     pub read: u64,
     pub written: u64,
+}
+
+impl Default for ByteCounts {
+    fn default() -> Self {
+        Self { read: INITIAL_BYTE_COUNT, written: INITIAL_BYTE_COUNT }
+    }
 }
 
 /// What a relay tells a rank. Ages are relative to `timestamp`.

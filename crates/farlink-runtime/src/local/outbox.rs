@@ -80,7 +80,7 @@ impl Outbox {
         Self {
             swaps_bytes: false,
             credit,
-            next_sequence: 0,
+            next_sequence: farlink_proto::INITIAL_SEQUENCE,
             controls: VecDeque::new(),
             posted: VecDeque::new(),
             announced: FxHashMap::default(),

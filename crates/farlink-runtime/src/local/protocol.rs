@@ -460,7 +460,7 @@ impl Protocol {
         self.peers[index].get_or_insert_with(|| {
             Box::new(Peer {
                 outbox: Outbox::new(self.credit_window),
-                next_incoming_sequence: 0,
+                next_incoming_sequence: farlink_proto::INITIAL_SEQUENCE,
                 released_credit: 0,
                 notice_index: None,
                 is_in_backlog: false,

@@ -14,6 +14,7 @@ use super::inline_budget::ALWAYS_INLINE_LENGTH;
 use super::shared::{SMALL_MESSAGE_LENGTH, Shared, fits_budget};
 use crate::Time;
 use crate::defect::Defect;
+use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::pool::PooledBuffer;
 use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, MessageClass, Segment};
@@ -159,8 +160,8 @@ impl Outbound {
         Self {
             history: History::default(),
             messages: BTreeMap::new(),
-            next_sequence: 0,
-            credit,
+            next_sequence: INITIAL_SEQUENCE,
+            credit: INITIAL_SEQUENCE + credit,
             envelope_queue: BTreeSet::new(),
             announced_end: 0,
             bulk_queue: BTreeSet::new(),
