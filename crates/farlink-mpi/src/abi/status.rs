@@ -33,6 +33,12 @@ impl Status {
         status
     }
 
+    /// Clears the cancelled flag, which is undefined after a probe. MPICH's OFI transport leaves it uninitialized.
+    pub fn clear_cancelled(mut self) -> Self {
+        self.0[Self::get_cancelled_index()] &= !1;
+        self
+    }
+
     pub fn is_cancelled(&self) -> bool {
         self.0[Self::get_cancelled_index()] & 1 != 0
     }

@@ -77,7 +77,9 @@ fn find_message(
             None => native::probe_message(rank, tag, comm.handle)
                 .map(|(flag, status)| (flag, get_abi().message_null, status))?,
         };
-        let Some(status) = (flag != 0).then(|| native_status.map_source(translate)) else { return Ok(None) };
+        let Some(status) = (flag != 0).then(|| native_status.clear_cancelled().map_source(translate)) else {
+            return Ok(None);
+        };
         if let Some(output) = output {
             output.write(message)?;
             if status.get_source() != native_status.get_source() {
