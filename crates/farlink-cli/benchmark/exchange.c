@@ -32,6 +32,7 @@
 #define BARRIER_POLL_INTERVAL_NS 2000000
 #define LEAD_TIME_NS 200000000
 #define VERIFY_BLOCK_VALUES 1024
+#define STRIDE_BLOCK_VALUES 8
 #define WEYL_INCREMENT UINT64_C(0x9e3779b97f4a7c15)
 
 enum message_kind { BULK, CONTROL, LOCAL };
@@ -48,11 +49,13 @@ struct operation {
     int message_index, control_index, is_send, is_complete;
     int64_t send_offset_ns, post_offset_ns;
     uint64_t first_value_index, *values;
+    uint64_t *strided_values; /* if not NULL, the buffer that MPI uses, as one element of strided_type */
+    MPI_Datatype strided_type;
     MPI_Request request;
 };
 
 static struct {
-    int exchange_count, field_file_count, operation_count, message_count, control_count;
+    int exchange_count, is_strided, field_file_count, operation_count, message_count, control_count;
     int64_t idle_ns, compute_ns, round_trip_ns;
     uint64_t key;
     struct field_file *field_files;
@@ -113,16 +116,31 @@ static int compare_operations(const void *left_pointer, const void *right_pointe
     return left->is_send != right->is_send ? left->is_send - right->is_send : left->message_index - right->message_index;
 }
 
+static size_t get_strided_index(size_t index) { return index + index / STRIDE_BLOCK_VALUES * STRIDE_BLOCK_VALUES; }
+
+/* The type has whole blocks with a gap after each, and then the remaining values. */
+static void create_strided_buffer(struct operation *operation) {
+    int block_count = operation->value_count / STRIDE_BLOCK_VALUES;
+    int lengths[2] = {1, operation->value_count % STRIDE_BLOCK_VALUES};
+    MPI_Aint displacements[2] = {0, (MPI_Aint)block_count * 2 * STRIDE_BLOCK_VALUES * sizeof(double)};
+    MPI_Datatype types[2] = {MPI_DATATYPE_NULL, MPI_DOUBLE};
+    MPI_Type_vector(block_count, STRIDE_BLOCK_VALUES, 2 * STRIDE_BLOCK_VALUES, MPI_DOUBLE, &types[0]);
+    MPI_Type_create_struct(2, lengths, displacements, types, &operation->strided_type);
+    MPI_Type_commit(&operation->strided_type);
+    MPI_Type_free(&types[0]);
+    operation->strided_values = allocate_array(2 * (size_t)operation->value_count, sizeof(uint64_t));
+}
+
 static void read_plan(const char *path) {
     FILE *file = fopen(path, "r");
     require_condition(file != NULL, "cannot open the plan file");
     int planned_rank_count;
     int count = fscanf(file,
                        " ranks %d exchanges %d idle_ns %" SCNd64 " compute_ns %" SCNd64 " round_trip_ns %" SCNd64
-                       " key %" SCNu64 " field_files %d messages %d",
+                       " key %" SCNu64 " is_strided %d field_files %d messages %d",
                        &planned_rank_count, &plan.exchange_count, &plan.idle_ns, &plan.compute_ns, &plan.round_trip_ns,
-                       &plan.key, &plan.field_file_count, &plan.message_count);
-    require_condition(count == 8, "malformed header in the plan");
+                       &plan.key, &plan.is_strided, &plan.field_file_count, &plan.message_count);
+    require_condition(count == 9, "malformed header in the plan");
     require_condition(planned_rank_count == rank_count, "the size of MPI_COMM_WORLD differs from the plan's rank count");
     plan.field_files = allocate_array(plan.field_file_count, sizeof *plan.field_files);
     for (int index = 0; index < plan.field_file_count; index++) read_field_file(file, &plan.field_files[index]);
@@ -146,6 +164,7 @@ static void read_plan(const char *path) {
         operation.post_offset_ns = operation.is_send ? operation.send_offset_ns : receive_offset_ns;
         operation.value_count = (int)value_count;
         operation.values = allocate_array(value_count, sizeof(uint64_t));
+        if (plan.is_strided && operation.kind == BULK) create_strided_buffer(&operation);
         plan.operations[plan.operation_count++] = operation;
     }
     fclose(file);
@@ -201,11 +220,15 @@ static void prepare_buffers(int exchange) {
             fill_values(operation, exchange, 0, operation->values, operation->value_count);
         else
             memset(operation->values, 0xa5, (size_t)operation->value_count * 8);
+        for (int index = 0; operation->strided_values && index < operation->value_count; index++)
+            operation->strided_values[get_strided_index(index)] = operation->values[index];
     }
 }
 
 static int verify_payload(const struct operation *operation, int exchange) {
     uint64_t expected[VERIFY_BLOCK_VALUES];
+    for (int index = 0; operation->strided_values && index < operation->value_count; index++)
+        operation->values[index] = operation->strided_values[get_strided_index(index)];
     for (size_t offset = 0; offset < (size_t)operation->value_count; offset += VERIFY_BLOCK_VALUES) {
         size_t count = operation->value_count - offset;
         if (count > VERIFY_BLOCK_VALUES) count = VERIFY_BLOCK_VALUES;
@@ -249,12 +272,13 @@ static int64_t wait_for_all_ranks(void) {
 }
 
 static void post_operation(struct operation *operation) {
+    uint64_t *buffer = operation->strided_values ? operation->strided_values : operation->values;
+    int count = operation->strided_values ? 1 : operation->value_count;
+    MPI_Datatype type = operation->strided_values ? operation->strided_type : MPI_DOUBLE;
     if (operation->is_send)
-        MPI_Isend(operation->values, operation->value_count, MPI_DOUBLE, operation->destination, operation->tag,
-                  MPI_COMM_WORLD, &operation->request);
+        MPI_Isend(buffer, count, type, operation->destination, operation->tag, MPI_COMM_WORLD, &operation->request);
     else
-        MPI_Irecv(operation->values, operation->value_count, MPI_DOUBLE, operation->source, operation->tag,
-                  MPI_COMM_WORLD, &operation->request);
+        MPI_Irecv(buffer, count, type, operation->source, operation->tag, MPI_COMM_WORLD, &operation->request);
 }
 
 static int test_operation(struct operation *operation) {

@@ -110,11 +110,13 @@ pub enum Shape {
     Asymmetric,
     /// As `Uneven`, but ranks wait for their bulk operations only `delay` after posting them.
     Compute,
+    /// As `Uneven`, but the MPI program's bulk messages are derived datatypes: blocks of 8 values, with gaps as long.
+    Strided,
 }
 
 impl Shape {
     /// Every shape.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Uneven,
         Self::Equal,
         Self::Zipf,
@@ -124,6 +126,7 @@ impl Shape {
         Self::SmallFields,
         Self::Asymmetric,
         Self::Compute,
+        Self::Strided,
     ];
 
     /// Returns the name in scenario files and on the command line.
@@ -138,6 +141,7 @@ impl Shape {
             Self::SmallFields => "small-fields",
             Self::Asymmetric => "asymmetric",
             Self::Compute => "compute",
+            Self::Strided => "strided",
         }
     }
 }

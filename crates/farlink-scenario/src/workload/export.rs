@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use super::{MessageKind, Plan};
+use super::{MessageKind, Plan, Shape};
 use crate::Scenario;
 
 impl Plan {
@@ -13,6 +13,7 @@ impl Plan {
         writeln!(output, "idle_ns {}", scenario.workload.idle.as_nanos())?;
         writeln!(output, "compute_ns {}", self.get_compute_time().as_nanos())?;
         writeln!(output, "round_trip_ns {}\nkey {}", scenario.link.round_trip.as_nanos(), self.payloads.key)?;
+        writeln!(output, "is_strided {}", u8::from(scenario.workload.shape == Shape::Strided))?;
         writeln!(output, "field_files {}\nmessages {}", self.payloads.field_files.len(), self.get_messages().len())?;
         for file in &self.payloads.field_files {
             file.write_description(output)?;
