@@ -51,9 +51,10 @@ def run_clients() -> int:
     parser.add_argument("--quick", action="store_true", help="run a subset of each suite")
     parser.add_argument("--jobs", type=int, default=1, help="suite cases to run at once, each with up to 4 ranks")
     parser.add_argument("--filter", default="", help="a regular expression that selects suite cases")
+    parser.add_argument("--timeout", type=float, default=400, help="seconds for one suite case across sites")
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)
-    options = suites.Options(arguments.quick, arguments.jobs, arguments.filter)
+    options = suites.Options(arguments.quick, arguments.jobs, arguments.filter, arguments.timeout)
     status = 0
     for client in arguments.clients:
         for implementation in LAUNCHERS if client in MPICH_CLIENTS else ["openmpi"]:

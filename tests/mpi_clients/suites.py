@@ -39,7 +39,7 @@ CONNECTION_TESTS = tuple(
 )
 # In seconds.
 NATIVE_TIMEOUT = 120
-CROSS_SITE_TIMEOUT = 400
+SLOW_CASE_TIME = 40
 REFUSAL = re.compile(r"(MPIX?_\w+)(?: failed)?: not supported")
 
 
@@ -58,6 +58,8 @@ class Options:
     job_count: int
     # A regular expression that selects cases by name.
     pattern: str
+    # The seconds that a case may take across sites.
+    timeout: float
 
 
 def compare_runs(
@@ -80,9 +82,9 @@ def compare_runs(
         if not expected:
             return Counter(["cases without a native pass"])
         rank_counts = ((case.rank_count + 1) // 2, case.rank_count // 2)
-        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, CROSS_SITE_TIMEOUT)
+        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, options.timeout)
         log.with_suffix(".log").write_text(outcome.output)
-        if outcome.seconds > CROSS_SITE_TIMEOUT / 10:
+        if outcome.seconds > SLOW_CASE_TIME:
             print(f"  slow: {case.name}: {outcome.seconds:.0f} s, natively {native_seconds:.0f} s", flush=True)
         passes = list_passes(outcome)
 

@@ -101,8 +101,8 @@ impl<'a> Ranks<'a> {
         RankEnvironment { config, site: site.name.clone(), rank: rank - site.ranks.start, supervisor: None }
     }
 
-    fn create_program_command(&self, program: &Program, site: usize) -> Command {
-        let (deployment, site) = (self.deployment, &self.deployment.scenario.sites[site]);
+    fn create_program_command(&self, program: &Program, site_index: usize) -> Command {
+        let (deployment, site) = (self.deployment, &self.deployment.scenario.sites[site_index]);
         let expand = |text: &String| text.replace("{site}", &site.name).replace("{ranks}", &site.ranks.to_string());
         let launcher: Vec<_> = program.launcher.iter().map(expand).collect();
         let mut command = deployment.create_command(&launcher, site.byte_order);
@@ -110,6 +110,8 @@ impl<'a> Ranks<'a> {
         command.arg("--").args(program.arguments.iter().map(expand));
         // Launchers name their session files by process id, which is not unique across PID namespaces.
         command.env("TMPDIR", deployment.get_directory());
+        // Two of Open MPI's launchers that create the same session directory at once fail.
+        command.env("OMPI_MCA_orte_tmpdir_base", deployment.get_directory().join(format!("mpi-{site_index}")));
         if program.redirects_output {
             command.stdout(std::io::stderr());
         }
