@@ -29,10 +29,19 @@ struct Path {
     bits_per_second: u64,
     /// Index into `Links::queue_ends`.
     queue_index: usize,
+    /// The queue index and the rate of the destination's and of the source's gateway, if a fault slows it.
+    access_links: [Option<(usize, u64)>; 2],
     delay: Duration,
     jitter: Duration,
     loss: f64,
     max_packet_size: u32,
+}
+
+impl Path {
+    /// Returns the index and the rate of each queue on the path.
+    fn iter_queues(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.access_links.into_iter().flatten().chain([(self.queue_index, self.bits_per_second)])
+    }
 }
 
 /// The LAN of each site, which has only a delay, and the wide-area links.
@@ -107,6 +116,7 @@ impl Links {
             is_cut: false,
             bits_per_second: link.rate.get_bits_per_second(),
             queue_index,
+            access_links: [None; 2],
             delay: link.round_trip / 2,
             jitter: link.jitter,
             loss: link.loss,
@@ -119,10 +129,14 @@ impl Links {
                 _ if !self.is_in_scope(scope, Host::Relay(source), Host::Relay(destination)) => {}
                 LinkEffect::Cut => path.is_cut = true,
                 LinkEffect::Slow(rate) => {
-                    path.bits_per_second = path.bits_per_second.min(rate.get_bits_per_second());
-                    if let LinkScope::Gateway(relay) = scope {
-                        path.queue_index = self.site_count * self.site_count + 2 * relay + usize::from(relay == source);
-                    }
+                    let limit = if let LinkScope::Gateway(relay) = scope {
+                        let end = usize::from(relay == source);
+                        let queue_index = self.site_count * self.site_count + 2 * relay + end;
+                        &mut path.access_links[end].get_or_insert((queue_index, u64::MAX)).1
+                    } else {
+                        &mut path.bits_per_second
+                    };
+                    *limit = rate.get_bits_per_second().min(*limit);
                 }
                 LinkEffect::Delay(delay) => path.delay += delay,
                 LinkEffect::Jitter(jitter) => path.jitter += jitter,
@@ -159,7 +173,8 @@ impl Links {
     /// Returns how many bytes may travel as one event: up to a millisecond of the link, in whole packets.
     pub fn get_burst_size(&self, source: Host, destination: Host) -> usize {
         const MAX_BURST_BYTES: u64 = 64 << 10;
-        let bytes = self.find_path(source, destination).map_or(MAX_BURST_BYTES, |path| path.bits_per_second / 8000);
+        let rate = self.find_path(source, destination).and_then(|path| path.iter_queues().map(|(_, rate)| rate).min());
+        let bytes = rate.map_or(MAX_BURST_BYTES, |rate| rate / 8000);
         (bytes.min(MAX_BURST_BYTES) as usize / self.get_segment_size()).max(1) * self.get_segment_size()
     }
 
@@ -178,18 +193,22 @@ impl Links {
         let segment_size = self.get_segment_size();
         let packet_count = length.div_ceil(segment_size).max(1);
         let packet_size = self.settings.mtu as usize - segment_size.saturating_sub(length);
-        let queue_end = &mut self.queue_ends[path.queue_index];
-        let is_queue_full = *queue_end > now + self.settings.queue;
+        let is_queue_full = path.iter_queues().any(|(index, _)| self.queue_ends[index] > now + self.settings.queue);
         if path.is_cut || is_queue_full || packet_size > path.max_packet_size as usize {
             return None;
         }
         let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES as usize) as u64;
-        *queue_end = now.max(*queue_end) + Duration::from_nanos(bit_count * 1_000_000_000 / path.bits_per_second);
+        let mut departure = now;
+        for (index, rate) in path.iter_queues() {
+            self.queue_ends[index] =
+                now.max(self.queue_ends[index]) + Duration::from_nanos(bit_count * 1_000_000_000 / rate);
+            departure = departure.max(self.queue_ends[index]);
+        }
         if path.loss > 0.0 && (0..packet_count).any(|_| self.random.random_bool(path.loss)) {
             return None;
         }
         let jitter =
             if path.jitter.is_zero() { path.jitter } else { self.random.random_range(Duration::ZERO..path.jitter) };
-        Some(*queue_end + path.delay + jitter)
+        Some(departure + path.delay + jitter)
     }
 }

@@ -27,7 +27,7 @@ const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(750);
 const RECONNECTION_DURATION: Duration = Duration::from_millis(400);
 /// Evidence is older than this only during an outage.
 const MAX_HEALTHY_AGE: Duration = Duration::from_millis(1200);
-/// The first evidence is dated this much after the commit, because other sites commit later.
+/// The first evidence of ranks is dated this much after the commit, because other sites commit later.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(500);
 
 /// Only positive reports advance these times, so a relay's restart changes nothing.
@@ -50,7 +50,7 @@ impl Evidence {
         let rank_times = RangeMap::from_iter([(0..job.get_world_size(), start)]);
         Self {
             rank_times,
-            link_times: vec![start; job.sites.len()],
+            link_times: vec![now; job.sites.len()],
             relay_time: start,
             contact_start: Time(0),
             stable_relay_time: start,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RelayEngine;
+use crate::wire::routed::Route;
 use crate::{Frame, Time};
 
 /// Control frames for a connection that has this many bytes unwritten are dropped.
@@ -29,16 +30,23 @@ pub(super) struct ControlQueue {
 
 impl RelayEngine {
     /// Forwards a control frame: at once on an idle lane, and otherwise with the next batch.
-    pub(super) fn queue_peer_control(&mut self, now: Time, relay: usize, frame: Frame, is_redundant: bool) {
+    pub(super) fn queue_peer_control(&mut self, now: Time, relay: usize, frame: Frame, route: Route) {
         let site = self.peers[relay].site;
         let link = &mut self.links[site];
+        // On a slow link a receipt must not wait behind long frames, or be dropped with them: its peer would take that
+        // for a failure. The frames that arrive bound the rate of receipts.
+        if route.transmission.is_none() && link.control.send_time > now + BURST_DURATION {
+            link.control.send_time =
+                link.control.send_time + Duration::from_secs_f64(frame.get_length() as f64 / link.get_rate());
+            return self.send_peer_control(relay, frame, false);
+        }
         let is_limited = link.control.send_time > now;
         if is_limited && link.control.bytes > link.convert_to_bytes(MAX_WAIT).max(MIN_QUEUE_LIMIT) {
             self.statistics.dropped_frames += 1;
             return link.handle_control_overload(now);
         }
         link.control.bytes += frame.get_length() as u64;
-        link.control.frames.push_back((relay, frame, is_redundant));
+        link.control.frames.push_back((relay, frame, route.is_redundant));
         self.flush_control_queue(now, site);
     }
 

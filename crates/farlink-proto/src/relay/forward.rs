@@ -76,10 +76,10 @@ impl RelayEngine {
             None
         };
         if let Some((_, relay)) = second {
-            self.queue_peer_control(now, relay, frame.clone(), true);
+            self.queue_peer_control(now, relay, frame.clone(), Route { is_redundant: true, ..route });
         }
         self.statistics.control_frames += 1;
-        self.queue_peer_control(now, best, frame, route.is_redundant);
+        self.queue_peer_control(now, best, frame, route);
     }
 
     fn deliver_frame(&mut self, now: Time, route: Route, mut frame: Frame) -> Result<(), WireError> {
