@@ -174,10 +174,12 @@ impl Relay {
     fn take_sample(&self) -> io::Result<Sample> {
         let (resident_bytes, socket_bytes) = (memory::measure_resident_bytes()?, memory::measure_socket_bytes()?);
         let process_id = std::process::id();
+        let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         Ok(self.driver.with_engine(|inner, now| Sample {
             monotonic_nanoseconds: now.0,
             unix_nanoseconds: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
             process_id,
+            cpu_nanoseconds: cpu_time.tv_sec as u64 * 1_000_000_000 + cpu_time.tv_nsec as u64,
             resident_bytes,
             socket_bytes,
             drain_state: inner.engine.get_drain_state(),

@@ -12,6 +12,8 @@ pub struct Sample {
     pub unix_nanoseconds: u64,
     /// The process id. Counters restart from zero with each process.
     pub process_id: u32,
+    /// The processor time of all threads.
+    pub cpu_nanoseconds: u64,
     /// The resident set size.
     pub resident_bytes: u64,
     /// The kernel memory in the queues of the relay's sockets.

@@ -126,6 +126,8 @@ pub struct Measurements {
     pub emulator_lateness_max: Option<Duration>,
     /// The rate of other users' traffic during the exchanges, in bits per second each way.
     pub competing_rate: Option<f64>,
+    /// The relays' processor time for each GB that one of them forwarded, while they forwarded any.
+    pub relay_cpu_seconds_per_gigabyte: Option<f64>,
     /// Named totals, such as how often each recovery path ran.
     pub counters: std::collections::BTreeMap<String, u64>,
 }

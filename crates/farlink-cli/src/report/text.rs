@@ -128,6 +128,9 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
     if let Some(bytes) = summary.saved_bytes.filter(|&bytes| bytes > 0) {
         add_figure("Saved by compression", format_bytes(bytes), describe_share(bytes));
     }
+    if let Some(cost) = report.measurements.relay_cpu_seconds_per_gigabyte {
+        add_figure("Relay CPU", format!("{cost:.2} s/GB"), "for each GB that a relay forwarded".into());
+    }
     if let Some(rate) = report.measurements.competing_rate {
         add_figure("Competing traffic", format!("{:.0} Mbps", rate / 1e6), "each way, during the exchanges".into());
     }

@@ -141,8 +141,20 @@ pub fn add_relay_samples(
             *measurements.counters.entry(format!("relay_{name}")).or_default() += value;
         }
     }
+    measurements.relay_cpu_seconds_per_gigabyte = compute_cpu_cost(relay_samples);
     let get_peak_memory = |relay: &RelayTimeline| relay.samples.iter().map(|sample| sample.memory_bytes).max();
     Ok(measurements.relays.iter().map(|relay| get_peak_memory(relay).unwrap_or(0)).collect())
+}
+
+/// Returns nanoseconds for each forwarded byte, over the sample intervals that forwarded any.
+fn compute_cpu_cost(relay_samples: &[Vec<Vec<Sample>>]) -> Option<f64> {
+    let count_bytes = |sample: &Sample| sample.statistics.outbound_bytes + sample.statistics.inbound_bytes;
+    let intervals = relay_samples.iter().flatten().flat_map(|samples| samples.windows(2));
+    let (bytes, nanoseconds) = intervals
+        .map(|pair| (count_bytes(&pair[1]) - count_bytes(&pair[0]), pair[1].cpu_nanoseconds - pair[0].cpu_nanoseconds))
+        .filter(|(bytes, _)| *bytes > 0)
+        .fold((0, 0), |sums, interval| (sums.0 + interval.0, sums.1 + interval.1));
+    (nanoseconds > 0).then(|| nanoseconds as f64 / bytes as f64)
 }
 
 fn merge_incarnations(incarnations: &[Vec<Sample>], monotonic_launch: Duration) -> Vec<RelaySample> {

@@ -7,8 +7,13 @@
 //!
 //! A delay that the reduction does not remove is foreign: jitter if it is short, and other users' traffic if it is long.
 
+mod competition;
+mod share;
+
 use std::time::Duration;
 
+use self::competition::Competition;
+use self::share::Share;
 use crate::Time;
 
 /// In bytes per second, like every rate here.
@@ -36,6 +41,8 @@ const MIN_PROBING_FACTOR: f64 = 0.99;
 const MAX_UNCONFIRMED_ROUND_COUNT: f64 = 1.8;
 /// The base rate after a standing queue, as a fraction of the delivery rate.
 const UTILIZATION: f64 = 0.982;
+/// The factor by which that delivery rate may be raised toward the smoothed one.
+const MAX_DISCOUNT: f64 = 1.1;
 /// Below this rate, a round has too few chunks to measure the delivery rate within a few percent.
 const MIN_PRECISE_RATE: f64 = 1e7;
 /// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
@@ -43,18 +50,12 @@ const MIN_PRECISE_RATE: f64 = 1e7;
 const INITIAL_STEP: f64 = 0.0005;
 const CAUTIOUS_STEP: f64 = 0.01;
 const MAX_STEP: f64 = 0.35;
-/// The first step after the capacity has fallen below that fraction.
+/// The least step while the site delivers less than that fraction of the usual capacity: the last reduction may have
+/// been wrong, or its cause gone.
 const UNCERTAIN_STEP: f64 = 0.02;
-const STABLE_FRACTION: f64 = 0.93;
-/// A relay that returns to service has cold connections, and its ranks have yet to reconnect. The others yield only what
-/// it delivers, times this gain, for at most that long.
-const HANDOVER_GAIN: f64 = 1.1;
-const HANDOVER_DURATION: Duration = Duration::from_secs(5);
-/// A longer queue is not the effect of a handover.
-const MAX_HANDOVER_DELAY: Duration = Duration::from_millis(15);
-/// On a link that its siblings fill, a relay exceeds its delivery rate by at most this gain, from that part of its rate.
-const ENTRY_GAIN: f64 = 1.3;
-const ENTRY_FRACTION: f64 = 0.1;
+const STABLE_FRACTION: f64 = 0.92;
+/// The weight of a standing queue in the usual capacity.
+const USUAL_CAPACITY_GAIN: f64 = 0.25;
 /// The capacity is known after this many standing queues.
 const CONVERGENCE_EPISODE_COUNT: u32 = 2;
 /// A delay is foreign if, after this many rounds, two further rounds have left this fraction of it.
@@ -64,15 +65,6 @@ const FOREIGN_FRACTION: f64 = 0.8;
 const FOREIGN_DECAY: f64 = 0.98;
 /// A longer foreign delay is the queue of loss-based flows.
 const MAX_JITTER: Duration = Duration::from_millis(8);
-/// The share of the capacity that the site takes while such flows fill the queue. Beside them, about 0.7 of the true
-/// capacity is measured.
-const COMPETITIVE_SHARE: f64 = 0.55;
-/// They hide the capacity, so the relay measures it by ignoring the queue as long as its delivery rate grows: until this
-/// many rounds have brought no growth, and at most once in that interval.
-const MEASURING_PLATEAU_ROUND_COUNT: u32 = 3;
-const MEASURING_INTERVAL: Duration = Duration::from_mins(10);
-/// That competition is over when the queue has been empty in this many consecutive rounds.
-const COMPETITION_END_ROUND_COUNT: u32 = 8;
 
 /// What the other site's relays have measured.
 pub(super) struct Feedback {
@@ -102,10 +94,16 @@ struct Round {
     excess_count: f64,
     /// The sums of the samples of the own and the site's delivery rate, and of the pacing rate.
     rate_sums: [f64; 3],
-    max_site_rate: f64,
+
     /// Whether frames waited for the pacer, and whether they waited at all.
     is_paced: bool,
     is_backlogged: bool,
+}
+
+impl Round {
+    fn is_backed_up(&self) -> bool {
+        self.excess_count == self.sample_count
+    }
 }
 
 /// Consecutive rounds that had a queue throughout.
@@ -116,24 +114,34 @@ struct Episode {
     delays: [Duration; 2],
     /// The base rate and the step before the first.
     start_state: (f64, f64),
+    /// The site's highest delivery rate.
+    site_rate: f64,
+}
+
+/// The delivery rate at its last substantial growth, and the number of backlogged rounds since.
+#[derive(Default)]
+struct Growth {
+    reference_rate: f64,
+    round_count: u32,
+}
+
+impl Growth {
+    /// Returns whether the growth has ended.
+    fn add_round(&mut self, own_rate: f64, is_backlogged: bool) -> bool {
+        self.round_count += u32::from(is_backlogged && own_rate > 0.0);
+        if own_rate > 1.2 * self.reference_rate {
+            *self = Self { reference_rate: own_rate, round_count: 0 };
+        }
+        self.round_count >= STARTUP_PLATEAU_ROUND_COUNT
+    }
 }
 
 enum Mode {
-    /// With the delivery rate at its last substantial growth, and the number of rounds since.
-    Startup {
-        reference_rate: f64,
-        round_count: u32,
-    },
+    Startup(Growth),
     Tracking(Episode),
     /// Like `Startup`, beside flows that keep the queue full.
-    Measuring {
-        reference_rate: f64,
-        round_count: u32,
-    },
-    /// Loss-based flows keep the queue full, so delay says nothing about this relay's rate.
-    Competing {
-        empty_round_count: u32,
-    },
+    Measuring(Growth),
+    Competing,
 }
 
 pub(super) struct RateController {
@@ -147,40 +155,36 @@ pub(super) struct RateController {
     plateau: f64,
     /// The capacity for all relays of this site. Zero until it is measured.
     capacity: f64,
-    /// The capacity that the last two standing queues have shown, and the highest that any has.
-    last_capacity: f64,
-    previous_capacity: f64,
-    peak_capacity: f64,
-    next_measuring_time: Time,
+    /// The smoothed capacity that standing queues have shown, and the site's smoothed delivery rate under load.
+    usual_capacity: f64,
+    throughput: f64,
+    /// The site's delivery rate in the last three rounds. The repair of a loss releases a burst, which only their
+    /// minimum excludes.
+    site_rates: [f64; 3],
     step: f64,
     episode_count: u32,
-    serving_count: usize,
-    peer_count: usize,
-    handover_end: Option<Time>,
-    entry_limit: f64,
+    share: Share,
+    competition: Competition,
     round: Round,
 }
 
 impl Default for RateController {
     fn default() -> Self {
         Self {
-            mode: Mode::Startup { reference_rate: 0.0, round_count: 0 },
+            mode: Mode::Startup(Growth::default()),
             base_rate: INITIAL_RATE,
             previous_rate: INITIAL_RATE,
             drain_factor: 1.0,
             foreign_delay: Duration::ZERO,
             plateau: 0.0,
             capacity: 0.0,
-            last_capacity: 0.0,
-            previous_capacity: 0.0,
-            peak_capacity: 0.0,
-            next_measuring_time: Time(0),
+            usual_capacity: 0.0,
+            throughput: 0.0,
+            site_rates: [0.0; 3],
             step: MAX_STEP,
             episode_count: 0,
-            serving_count: 1,
-            peer_count: 0,
-            handover_end: None,
-            entry_limit: f64::INFINITY,
+            share: Share::new(1),
+            competition: Competition::default(),
             round: Round::default(),
         }
     }
@@ -189,8 +193,7 @@ impl Default for RateController {
 impl RateController {
     /// Returns this relay's rate, given the configured `limit` of the whole site.
     pub fn get_rate(&self, limit: f64) -> f64 {
-        let limit = if self.handover_end.is_some() { limit } else { limit / self.serving_count as f64 };
-        (self.base_rate.min(limit).min(self.entry_limit) * self.drain_factor).max(MIN_RATE)
+        (self.base_rate.min(self.share.get_limit(limit)) * self.drain_factor).max(MIN_RATE)
     }
 
     /// Returns the measured capacity of the link, or 0.
@@ -200,37 +203,36 @@ impl RateController {
 
     /// Returns the capacity, or during startup the rate that the site has reached.
     pub fn estimate_capacity(&self) -> f64 {
-        if self.is_in_startup() { self.base_rate / STARTUP_GAIN * self.serving_count as f64 } else { self.capacity }
+        if self.is_in_startup() {
+            self.base_rate / STARTUP_GAIN * self.share.serving_count as f64
+        } else {
+            self.capacity
+        }
     }
 
     fn is_in_startup(&self) -> bool {
-        matches!(self.mode, Mode::Startup { .. })
+        matches!(self.mode, Mode::Startup(_))
     }
 
     pub fn is_serving_alone(&self) -> bool {
-        self.serving_count == 1
+        self.share.serving_count == 1
     }
 
     pub fn has_converged(&self) -> bool {
-        self.episode_count >= CONVERGENCE_EPISODE_COUNT && self.step <= CAUTIOUS_STEP && !self.is_in_doubt()
+        self.episode_count >= CONVERGENCE_EPISODE_COUNT
+            && self.throughput > STABLE_FRACTION * self.usual_capacity
+            && self.step <= CAUTIOUS_STEP
+            && !self.is_in_doubt()
     }
 
     /// Returns whether a queue may yet turn out to be foreign, or the capacity is being measured beside one.
     fn is_in_doubt(&self) -> bool {
         matches!(&self.mode, Mode::Tracking(episode) if episode.round_count > 0)
-            || matches!(self.mode, Mode::Measuring { .. })
+            || matches!(self.mode, Mode::Measuring(_))
     }
 
     pub fn repeat_convergence(&mut self) {
         self.episode_count = 0;
-    }
-
-    /// Takes an equal share of the capacity, which the other relays of the site do at the same events.
-    pub fn take_equal_share(&mut self) {
-        if !self.is_in_startup() {
-            self.base_rate = (self.capacity / self.serving_count as f64).max(MIN_RATE);
-            self.plateau = self.base_rate;
-        }
     }
 
     /// Tests the estimate soon, because it may date from a time when the link or a gateway was busy.
@@ -247,14 +249,14 @@ impl RateController {
     /// Reacts to a queue so full that it drops the heartbeats that would report it. The plateau lags by one
     /// halving, so the rate returns quickly if a single loss had another cause.
     pub fn handle_overflow(&mut self) {
-        if let Mode::Measuring { .. } = self.mode {
-            return self.start_competing();
+        if let Mode::Measuring(_) = self.mode {
+            return self.end_measuring();
         }
         self.mode = Mode::Tracking(Episode::default());
         self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
         self.plateau = self.plateau.min(2.0 * self.base_rate);
 
-        (self.capacity, self.step) = (self.base_rate * self.serving_count as f64, UNCERTAIN_STEP);
+        (self.capacity, self.step) = (self.base_rate * self.share.serving_count as f64, UNCERTAIN_STEP);
     }
 
     /// Reacts to a link that does not even carry new connections. The capacity is then unknown, so probing is fast.
@@ -264,51 +266,9 @@ impl RateController {
             mode: Mode::Tracking(Episode::default()),
             base_rate: rate,
             previous_rate: rate,
-            capacity: rate * self.serving_count as f64,
-            serving_count: self.serving_count,
+            capacity: rate * self.share.serving_count as f64,
+            share: Share::new(self.share.serving_count),
             ..Self::default()
-        };
-    }
-
-    /// Follows the failures and returns of the relays that share the link.
-    fn update_share(&mut self, now: Time, feedback: &Feedback) {
-        let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
-        if adopts_capacity {
-            (self.mode, self.capacity) = (Mode::Tracking(Episode::default()), feedback.sibling_capacity);
-            self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
-        }
-        let old_counts = (self.serving_count, self.peer_count);
-        (self.serving_count, self.peer_count) = (feedback.serving_count.max(1), feedback.peer_count);
-        if self.serving_count != old_counts.0 || adopts_capacity {
-            self.take_equal_share();
-            self.handover_end = (self.serving_count > old_counts.0).then_some(now + HANDOVER_DURATION);
-        }
-        // The delivery rate says nothing about the capacity while the traffic moves to other relays.
-        if let Mode::Tracking(episode) = &mut self.mode
-            && old_counts != (self.serving_count, self.peer_count)
-        {
-            *episode = Episode::default();
-            self.round = Round { start_time: now, ..Round::default() };
-        }
-
-        let (share, sibling_rate) = (self.capacity / self.serving_count as f64, feedback.site_rate - feedback.own_rate);
-        if let Some(end) = self.handover_end {
-            // The returning relay's rate is what the site delivers beyond the equal parts of the others.
-            let other_count = (self.serving_count - 1).max(1) as f64;
-            let entering_rate = (feedback.site_rate - other_count * feedback.own_rate).max(0.0);
-            let rate = (self.capacity - HANDOVER_GAIN * entering_rate) / other_count;
-            self.take_equal_share();
-            if now < end && rate > share && feedback.own_rate > 0.8 * share && !self.is_in_startup() {
-                self.base_rate = rate;
-            } else {
-                self.handover_end = None;
-            }
-        }
-        let is_link_taken = self.capacity > 0.0 && sibling_rate > self.capacity - 0.7 * self.base_rate;
-        self.entry_limit = if is_link_taken {
-            (ENTRY_GAIN * feedback.own_rate).max(ENTRY_FRACTION * self.base_rate)
-        } else {
-            f64::INFINITY
         };
     }
 
@@ -318,7 +278,7 @@ impl RateController {
         let delay = feedback.queue_delay.saturating_sub(empty_delay.clamp(MIN_EMPTY_DELAY, MAX_EMPTY_DELAY));
         let excess = delay.saturating_sub(self.foreign_delay);
         self.drain_factor = match self.mode {
-            Mode::Measuring { .. } | Mode::Competing { .. } => 1.0,
+            Mode::Measuring(_) | Mode::Competing => 1.0,
             _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR),
         };
         let rates = [feedback.own_rate, feedback.site_rate, self.get_rate(f64::INFINITY)];
@@ -328,10 +288,11 @@ impl RateController {
         let limit = MAX_UNCONFIRMED_ROUND_COUNT
             * feedback.round_duration.as_secs_f64()
             * feedback.own_rate.max(self.previous_rate);
-        round.excess_count += f64::from(u8::from(feedback.unconfirmed_bytes as f64 > limit));
-        round.max_site_rate = round.max_site_rate.max(feedback.site_rate);
+        let is_backed_up = feedback.unconfirmed_bytes as f64 > limit;
+        round.excess_count += f64::from(u8::from(is_backed_up));
+
         round.rate_sums.iter_mut().zip(rates).for_each(|(sum, rate)| *sum += rate);
-        if let Mode::Startup { .. } | Mode::Measuring { .. } = self.mode {
+        if matches!(self.mode, Mode::Startup(_) | Mode::Measuring(_)) && !is_backed_up {
             self.base_rate = self.base_rate.max(feedback.own_rate * STARTUP_GAIN);
         }
         if self.is_in_startup() && excess > MIN_EMPTY_DELAY && self.round.is_backlogged {
@@ -352,83 +313,68 @@ impl RateController {
 
     fn finish_round(&mut self, round: Round) {
         let [own_rate, site_rate, pacing_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
-        let expected_rate = pacing_rate.min(std::mem::replace(&mut self.previous_rate, pacing_rate));
+        let previous_rate = std::mem::replace(&mut self.previous_rate, pacing_rate);
+        let expected_rates = pacing_rate.min(previous_rate)..pacing_rate.max(previous_rate);
+        self.site_rates = [self.site_rates[1], self.site_rates[2], site_rate];
         let delay = round.min_queue_delay.unwrap_or_default();
         if round.is_backlogged {
             self.foreign_delay = self.foreign_delay.mul_f64(FOREIGN_DECAY);
-        }
-        let has_queue = delay > self.foreign_delay || round.excess_count == round.sample_count;
-        // During a handover the rates follow from the capacity. A queue then only shows that they overlap.
-        let is_entering = self.entry_limit < self.base_rate;
-        if matches!(self.mode, Mode::Tracking(_))
-            && (self.handover_end.is_some() || is_entering)
-            && delay < MAX_HANDOVER_DELAY
-        {
-            return;
-        }
-        if let Mode::Measuring { .. } = self.mode {
-            self.peak_capacity = self.peak_capacity.max(site_rate);
-        }
-        match &mut self.mode {
-            Mode::Startup { reference_rate, round_count } | Mode::Measuring { reference_rate, round_count }
-                if own_rate > 1.2 * *reference_rate =>
-            {
-                (*reference_rate, *round_count) = (own_rate, 0);
+            // The first round of an exchange delivers little.
+            if own_rate > 0.7 * expected_rates.start {
+                self.throughput += (site_rate - self.throughput) / 3.0;
             }
-            // Something other than a queue limits the rate: a policer, packet loss or a processor.
-            Mode::Startup { round_count, .. } => {
-                *round_count += u32::from(round.is_backlogged && own_rate > 0.0);
-                if *round_count >= STARTUP_PLATEAU_ROUND_COUNT {
+        }
+        let has_queue = delay > self.foreign_delay || round.is_backed_up();
+        let is_handover = self.is_handover_delay(delay);
+        match &mut self.mode {
+            // Something other than a queue can limit the rate: a policer, packet loss or a processor.
+            Mode::Startup(growth) => {
+                if growth.add_round(own_rate, round.is_backlogged) {
                     self.end_startup();
                 }
             }
-            Mode::Measuring { round_count, .. } => {
-                *round_count += u32::from(round.is_backlogged);
-                if *round_count >= MEASURING_PLATEAU_ROUND_COUNT {
-                    self.start_competing();
+            Mode::Measuring(growth) => {
+                let sustained_rate = compute_minimum(self.site_rates);
+                self.competition.record_capacity(sustained_rate);
+                self.capacity = self.capacity.max(sustained_rate);
+                if growth.add_round(own_rate, round.is_backlogged) {
+                    self.end_measuring();
                 }
             }
-            Mode::Competing { empty_round_count } => {
-                *empty_round_count = if has_queue { 0 } else { *empty_round_count + 1 };
-                if *empty_round_count >= COMPETITION_END_ROUND_COUNT {
-                    self.mode = Mode::Tracking(Episode::default());
-                } else if round.excess_count == round.sample_count && own_rate < 0.7 * expected_rate {
-                    // The link is slower than it was.
-                    self.peak_capacity *= 0.7;
-                    self.start_competing();
-                }
-            }
+            Mode::Competing => self.finish_competing_round(&round, has_queue, own_rate > 0.7 * expected_rates.start),
+            Mode::Tracking(_) if is_handover => {}
             Mode::Tracking(episode) if has_queue && round.is_backlogged => {
                 if episode.round_count == 0 {
                     episode.start_state = (self.base_rate, self.step);
                 }
                 episode.round_count += 1;
+                episode.site_rate = episode.site_rate.max(site_rate);
                 let earlier_delay = episode.delays[0];
                 episode.delays = [episode.delays[1], delay];
-                let (count, start_state) = (episode.round_count, episode.start_state);
+                let (count, (start_rate, start_step)) = (episode.round_count, episode.start_state);
                 // While a queue of this relay's own drains, more is delivered than sent.
                 let is_foreign = count >= FOREIGN_ROUND_COUNT
                     && delay > earlier_delay.mul_f64(FOREIGN_FRACTION)
-                    && (0.9 * pacing_rate..1.2 * pacing_rate).contains(&own_rate);
-                if is_foreign {
-                    self.handle_foreign_delay(delay, start_state, site_rate - own_rate);
+                    && (0.9 * expected_rates.start..1.2 * expected_rates.end).contains(&own_rate);
+                // Other users take what the site yields. If it delivers as much as before, the queue is a sibling's.
+                if is_foreign && delay > MAX_JITTER && site_rate < 0.7 * episode.site_rate {
+                    self.start_competing();
+                } else if is_foreign && delay <= MAX_JITTER {
+                    *episode = Episode::default();
+                    (self.foreign_delay, self.step) = (delay.mul_f64(1.25), start_step);
+                    self.set_base_rate(start_rate, site_rate - own_rate);
                 } else if count >= 2 {
-                    // The first round of a queue can follow an idle link, which the mean would include.
-                    let scale = if count == 2 && site_rate < STABLE_FRACTION * self.last_capacity {
-                        round.max_site_rate.midpoint(site_rate) / site_rate.max(1.0)
-                    } else {
-                        1.0
-                    };
+                    // Packet loss makes delivery uneven, so one low round is partly discounted.
+                    let scale = (self.throughput / site_rate.max(1.0)).clamp(1.0, MAX_DISCOUNT);
                     self.reduce_rate(count == 2, own_rate * scale, site_rate * scale);
                 }
             }
             Mode::Tracking(episode) => {
                 *episode = Episode::default();
-
                 // Once the capacity is known, a rate far above the delivery rate would only turn each scheduling delay
                 // into a burst.
                 let is_precise = self.episode_count > 0 && self.base_rate > MIN_PRECISE_RATE;
-                let is_delivered = own_rate > expected_rate * if is_precise { 0.96 } else { 0.8 };
+                let is_delivered = own_rate > expected_rates.start * if is_precise { 0.96 } else { 0.8 };
                 let has_room = !has_queue
                     && round.excess_count == 0.0
                     && (self.step <= CAUTIOUS_STEP || self.drain_factor > MIN_PROBING_FACTOR);
@@ -439,55 +385,41 @@ impl RateController {
         }
     }
 
-    /// Takes back the reductions of an episode.
-    fn handle_foreign_delay(&mut self, delay: Duration, (rate, step): (f64, f64), sibling_rate: f64) {
-        if delay <= MAX_JITTER {
-            self.mode = Mode::Tracking(Episode::default());
-            (self.foreign_delay, self.step) = (delay.mul_f64(1.25), step);
-            self.set_base_rate(rate, sibling_rate);
-        } else if self.round.start_time >= self.next_measuring_time {
-            self.next_measuring_time = self.round.start_time + MEASURING_INTERVAL;
-            self.mode = Mode::Measuring { reference_rate: 0.0, round_count: 0 };
-            self.set_base_rate(rate, sibling_rate);
-        } else {
-            self.start_competing();
-        }
-    }
-
-    fn start_competing(&mut self) {
-        self.mode = Mode::Competing { empty_round_count: 0 };
-        let rate = COMPETITIVE_SHARE * self.peak_capacity / self.serving_count as f64;
-        self.set_base_rate(rate, rate * (self.serving_count - 1) as f64);
-        (self.plateau, self.step) = (self.base_rate, INITIAL_STEP);
-    }
-
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
     fn raise_rate(&mut self, own_rate: f64, site_rate: f64) {
+        if self.throughput.max(site_rate) < STABLE_FRACTION * self.usual_capacity {
+            self.step = self.step.max(UNCERTAIN_STEP);
+        }
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
         // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
-        let limit = (own_rate * STARTUP_GAIN).max(self.base_rate);
+        let limit = (own_rate.min(self.site_rates[1]) * STARTUP_GAIN).max(self.base_rate);
         self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
         if recovery <= self.step {
             self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.25 } else { 2.0 }).min(MAX_STEP);
         }
-        self.capacity = self.capacity.max(site_rate.min(self.base_rate * self.serving_count as f64));
+        self.capacity =
+            self.capacity.max(site_rate.min(self.site_rates[1]).min(self.base_rate * self.share.serving_count as f64));
     }
 
     fn reduce_rate(&mut self, is_new_episode: bool, own_rate: f64, site_rate: f64) {
         if is_new_episode {
             self.plateau = self.base_rate.min(self.plateau.max(own_rate)).midpoint(own_rate);
             self.episode_count = self.episode_count.saturating_add(1);
-            self.previous_capacity = std::mem::replace(&mut self.last_capacity, site_rate);
+            let gain = if self.usual_capacity < site_rate / 2.0 { 1.0 } else { USUAL_CAPACITY_GAIN };
+            self.usual_capacity += gain * (site_rate - self.usual_capacity);
         }
-        // A capacity that has just fallen may be wrong, or may soon return.
-        self.step = if site_rate < STABLE_FRACTION * self.previous_capacity { UNCERTAIN_STEP } else { INITIAL_STEP };
+        self.step = INITIAL_STEP;
         let rate = (own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate);
         self.set_base_rate(rate, (site_rate - own_rate) * UTILIZATION);
-        self.peak_capacity = self.peak_capacity.max(site_rate);
+        self.competition.record_capacity(compute_minimum(self.site_rates));
     }
 
     fn set_base_rate(&mut self, rate: f64, sibling_rate: f64) {
         self.base_rate = rate.max(MIN_RATE);
         self.capacity = self.base_rate + sibling_rate.max(0.0);
     }
+}
+
+fn compute_minimum(rates: [f64; 3]) -> f64 {
+    rates.into_iter().fold(f64::INFINITY, f64::min)
 }

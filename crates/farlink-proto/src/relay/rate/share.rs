@@ -1,0 +1,90 @@
+//! How the relays of a site divide the capacity when one of them fails or returns.
+
+use std::time::Duration;
+
+use super::{Episode, Feedback, INITIAL_STEP, MAX_STEP, MIN_RATE, Mode, RateController, Round};
+use crate::Time;
+
+/// A relay that returns to service has cold connections, and its ranks have yet to reconnect. The others yield only what
+/// it delivers, times this gain, for at most that long.
+const HANDOVER_GAIN: f64 = 1.1;
+const HANDOVER_DURATION: Duration = Duration::from_secs(5);
+/// A longer queue is not the effect of a handover.
+const MAX_HANDOVER_DELAY: Duration = Duration::from_millis(15);
+/// On a link that its siblings fill, a relay exceeds its delivery rate by at most this gain, from that part of its rate.
+const ENTRY_GAIN: f64 = 1.3;
+const ENTRY_FRACTION: f64 = 0.1;
+
+pub(super) struct Share {
+    pub serving_count: usize,
+    peer_count: usize,
+    /// The end of a handover to a returning relay, and this relay's fraction of the capacity meanwhile.
+    handover: Option<(Time, f64)>,
+    entry_limit: f64,
+}
+
+impl Share {
+    pub fn new(serving_count: usize) -> Self {
+        Self { serving_count, peer_count: 0, handover: None, entry_limit: f64::INFINITY }
+    }
+
+    /// Returns the highest rate of this relay, given the configured `limit` of the whole site.
+    pub fn get_limit(&self, limit: f64) -> f64 {
+        let fraction = self.handover.map_or(1.0 / self.serving_count as f64, |(_, fraction)| fraction);
+        self.entry_limit.min(limit * fraction)
+    }
+}
+
+impl RateController {
+    /// Takes an equal share of the capacity, which the other relays of the site do at the same events.
+    pub fn take_equal_share(&mut self) {
+        if !self.is_in_startup() {
+            self.base_rate = (self.capacity / self.share.serving_count as f64).max(MIN_RATE);
+            self.plateau = self.base_rate;
+        }
+    }
+
+    /// During a handover the rates follow from the capacity. A short queue then only shows that they overlap.
+    pub(super) fn is_handover_delay(&self, delay: Duration) -> bool {
+        (self.share.handover.is_some() || self.share.entry_limit < self.base_rate) && delay < MAX_HANDOVER_DELAY
+    }
+
+    pub(super) fn update_share(&mut self, now: Time, feedback: &Feedback) {
+        let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
+        if adopts_capacity {
+            (self.mode, self.capacity) = (Mode::Tracking(Episode::default()), feedback.sibling_capacity);
+            self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
+        }
+        let old_counts = (self.share.serving_count, self.share.peer_count);
+        let counts = (feedback.serving_count.max(1), feedback.peer_count);
+        (self.share.serving_count, self.share.peer_count) = counts;
+        if counts.0 != old_counts.0 || adopts_capacity {
+            self.take_equal_share();
+            self.share.handover = (counts.0 > old_counts.0).then_some((now + HANDOVER_DURATION, 1.0));
+        }
+        // The delivery rate says nothing about the capacity while the traffic moves to other relays.
+        if let Mode::Tracking(episode) = &mut self.mode
+            && counts != old_counts
+        {
+            *episode = Episode::default();
+            self.round = Round { start_time: now, ..Round::default() };
+        }
+
+        // After an overload the capacity is yet to be found, which a handover would delay.
+        let is_capacity_known = self.capacity > 0.7 * self.usual_capacity;
+        if let Some((end, _)) = self.share.handover.take().filter(|_| is_capacity_known) {
+            // The returning relay's rate is what the site delivers beyond the equal parts of the others.
+            let other_count = (counts.0 - 1).max(1) as f64;
+            let entering_rate = (feedback.site_rate - other_count * feedback.own_rate).max(0.0);
+            let rate = (self.capacity - HANDOVER_GAIN * entering_rate) / other_count;
+            self.take_equal_share();
+            if now < end && rate > self.base_rate && feedback.own_rate > 0.8 * self.base_rate && !self.is_in_startup() {
+                (self.base_rate, self.share.handover) = (rate, Some((end, rate / self.capacity)));
+            }
+        }
+        let sibling_rate = feedback.site_rate - feedback.own_rate;
+        let is_link_taken = is_capacity_known && sibling_rate > self.capacity - 0.7 * self.base_rate;
+        let entry_limit = (ENTRY_GAIN * feedback.own_rate).max(ENTRY_FRACTION * self.base_rate);
+        self.share.entry_limit = if is_link_taken { entry_limit } else { f64::INFINITY };
+    }
+}
