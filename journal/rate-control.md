@@ -21,6 +21,20 @@ to 200), one run each. They show directions, not small differences. Times are mu
 Step 7 gained little by itself, because most of the remaining delay was the control thread's wait for a core.
 Steps 2 and 3 each combine changes that were not timed separately.
 
+The later steps were each run in the simulator (16 + 16 ranks, 1 Gbps, 300 MB; exchanges 2 to 4), or on real processes
+with builds stopped, one run each.
+
+| Step | Change | Before | After |
+| --- | --- | --- | --- |
+| 9 | Remove step 7, and treat a delay that survives five rounds of reductions as foreign | Simulated: 1.030; with 5 ms of jitter 1.052 | 1.017; 1.035 |
+| 10 | Weight each peer by its queueing delay, and remove the rule that raised a slow relay toward an equal share | Simulated, one gateway at a tenth of the rate: 1.09–1.89, 42 MB resent | 0.93 (that gateway's own link adds a tenth), none resent |
+| 11 | Space heartbeats by the number of relay pairs; restart probing at 2% after a fall in capacity; cap each step at 1.6 times the delivery rate | Simulated, 8 + 8 gateways capped to 0.8 of the link (1.25 is ideal): 1.42 | 1.32 |
+| 12 | Hand over to a returning relay only what it delivers (together with 512 KiB frames, see `relay-cpu.md`) | 480 + 480, fault of 1 s: kill 1.19, pause 1.22, drain 1.11 | 1.12, 1.13, 1.03 |
+| 13 | Aim at 98.2% instead of 99%, and probe from 0.05% instead of 0.2% (in the same runs as step 12) | Control p50 26.1 ms; 1.016 | 25.2 ms; 1.016 |
+| 14 | Measure the capacity beside Reno flows once, and take a share of it | Unlimited Reno that started first: 1% of 1 Gbps | 21% of 1 Gbps, but 6% of 10 Gbps |
+| 15 | Repeat that measurement while it finds more | | 36–65% of 2.5 Gbps, while Reno keeps 35% |
+| 16 | Probe at 2% or more while the throughput is under 92% of the usual capacity | 0.1% loss, MTU 1500: 1.07, 1.32, 1.10 | 1.23, 1.14, 1.12, on a busier machine: no gain shown |
+
 ## What the traces showed
 
 - **Grants, not the link, were the first limit.** The relay's queue was empty while 12 MB of grants were outstanding.
@@ -33,8 +47,22 @@ Steps 2 and 3 each combine changes that were not timed separately.
   then gets a burst. Cutting the rate for each of these ratcheted the estimate from 1,240 MB/s down to 1,030. The
   remedy is CoDel's test: only a queue that never empties says that the rate is too high.
 
+- **Step 7 was a trap on real machines.** It lowered the rate while bursts queued and the link stayed near its peak
+  throughput. But the peak was the relay's own, so under permanent jitter the rate never grew: gateways on virtual
+  machines settled at 0.7 to 0.85 of what bare TCP reached.
+- **A relay's return cost more than its failure.** The survivor carried 95% of the link alone. It then gave up half at
+  the first heartbeat of the restarted relay, whose ranks had not reconnected and whose TCP windows were cold.
+- **Heartbeats grow with the square of the relay count.** With 8 + 8 relays they took 11% of 800 Mbps.
+- **Packet loss makes the delivery rate spike.** Streams deliver in order, so the repair of a loss releases a burst: one
+  round showed 846 MB/s on a link of 312. Only the minimum of three rounds counts as capacity.
+
 ## Wrong guesses
 
+- *A queue that survives a relay's reduction belongs to other users.* It can belong to a sibling. Eight relays then
+  took turns measuring the capacity against each other (simulated: 1.47–1.66 instead of 1.32). The site's whole delivery
+  rate must have fallen too.
+- *A tiny first probing step is free.* It is only when the last reduction was right. After a wrong one the link stayed
+  at 60% for 1.5 s, which led to step 16.
 - *The delivery rate at the first sign of a queue is the capacity.* It is averaged over a period that began earlier,
   and jitter makes it wrong by 5% either way. It is reliable only once the queue has stood for two rounds.
 - *Real-time priority makes the emulated relays more like separate machines.* They starved the ranks that they woke on

@@ -57,6 +57,31 @@ itself, in alternating runs. The lower rate has smaller chunks and the same hear
 
 What remains is the control thread's one system call for each small frame, and rustls's copies.
 
+## Frames, not bytes
+
+At 480 + 480 ranks the machine's cores limited the exchange, and a profile of the whole machine showed why. Copying and
+encryption were a sixth of the time. Most of the rest was wake-ups and the system calls of small frames: a chunk of
+256 KiB caused a grant, a report, and a receipt in two copies on each of three hops, and nearly each woke a process with
+cold caches. Each relay's control thread was three quarters busy at half the link rate.
+
+| Change | Control frames in the relays for each exchange | Exchanges ÷ floor |
+| --- | --- | --- |
+| Before, other work on the machine | 135,000 | 1.74–1.95 |
+| One copy of a receipt, and frames of 1 MiB, the same load | 47,000 | 1.22–1.70 |
+| The same, with the benchmark's scheduling weight raised | 46,000 | First 1.15, then 1.016 |
+| Frames of 512 KiB, likewise | 59,000 | First 1.08, then 1.016 |
+
+The first two changes were timed together. With the receipts' change and 256 KiB frames, under the same load as its
+neighbor of 1 MiB, the first two exchanges took 1.48 and 1.42 against 1.66 and 1.43: the receipts are most of the gain.
+
+- **Frames of 1 MiB** (commit `cc051bb`) made each rank touch 4 MB of new buffers, and those page faults cost the first
+  exchange 0.3 s. They also let a relay exceed its memory bound (311 MiB), because an expired grant freed its part of the
+  budget although its frame still came. An expired grant now counts for a further 400 ms.
+- **Long payloads are encrypted 256 KiB at a time**, so a larger frame neither leaves the L2 cache nor delays a control
+  frame on a rank's single thread.
+- **A single receipt** can be lost with a relay. Ranks send two copies for a second after any sign of failure, and the
+  rest costs a resend.
+
 ## Ranks: threads on demand
 
 With `--ranks 1 --shape one-pair`, a rank's single thread used 8.7, 10.0 and 11.9 s for 9 GB each way: 1.0 to 1.3 s per
