@@ -59,7 +59,7 @@ fn the_demo_sizes_itself_to_two_cores_and_survives_its_relay_kill() {
     let output = command.current_dir(&directory).output().unwrap();
     let report = get_stdout(&output);
     for expected in [
-        &format!("{0} + {0} ranks", 4 * cores.len()),
+        "4 + 4 ranks",
         "kill relay",
         "hit traffic in flight",
         "the link floor",

@@ -20,7 +20,9 @@ Examples:
 
 /// From this many cores, the demo uses the main job's link rate and bytes.
 const FULL_RATE_CORE_COUNT: u64 = 32;
-const RANKS_PER_CORE: u64 = 4;
+const RANKS_PER_CORE: u64 = 2;
+/// The least share of the main job, in units of 1 / `FULL_RATE_CORE_COUNT`²: 78 Mbps.
+const MIN_SHARE: u64 = 8;
 /// Available memory per byte sent each way. The buffers of both sites take 4.
 const MEMORY_PER_BYTE: u64 = 10;
 
@@ -39,15 +41,23 @@ pub struct Arguments {
 }
 
 /// Scales the link rate with the bytes, so that an exchange takes the same time on any machine.
+///
+/// Heartbeats and the emulator take about a core at any rate, and a lower rate has smaller frames, which cost more for
+/// each byte. So the rate follows the square of the core count.
 fn scale_scenario(scenario: &mut Scenario, core_count: u64, available_memory: u64) {
-    let full_bytes = scenario.workload.bytes.as_u64();
-    let share_by_memory = available_memory / MEMORY_PER_BYTE * FULL_RATE_CORE_COUNT / full_bytes;
-    let share = core_count.min(share_by_memory).clamp(1, FULL_RATE_CORE_COUNT);
-    let scale_value = |value: u64| value * share / FULL_RATE_CORE_COUNT;
+    let core_count = core_count.clamp(2, FULL_RATE_CORE_COUNT);
+    let (full_bytes, full_share) = (scenario.workload.bytes.as_u64(), FULL_RATE_CORE_COUNT.pow(2));
+    let share_by_memory = available_memory / MEMORY_PER_BYTE * full_share / full_bytes;
+    let share = core_count.pow(2).min(share_by_memory).max(MIN_SHARE);
+    let scale_value = |value: u64| value * share / full_share;
     scenario.link.rate = BitRate::from_bits_per_second(scale_value(scenario.link.rate.get_bits_per_second()));
-    scenario.workload.bytes = ByteSize::b(scale_value(full_bytes));
+    let workload = &mut scenario.workload;
+    workload.bytes = ByteSize::b(scale_value(full_bytes));
+    for count in [&mut workload.pairs, &mut workload.control_messages, &mut workload.local_messages] {
+        *count = *count * core_count as u32 / FULL_RATE_CORE_COUNT as u32;
+    }
     for Site { ranks, .. } in &mut scenario.sites {
-        *ranks = (share * RANKS_PER_CORE) as u32;
+        *ranks = (core_count * RANKS_PER_CORE) as u32;
     }
 }
 
@@ -74,10 +84,11 @@ mod tests {
     fn the_demo_fits_the_cores_and_the_memory_and_keeps_its_exchange_time() {
         let full_floor = create_main_job("demo").get_link_floor();
         for (core_count, memory, expected_ranks, expected_bytes) in [
-            (1, 0, 4, 93_750_000),
-            (2, 8 << 30, 8, 187_500_000),
-            (64, 4 << 30, 16, 375_000_000),
-            (256, 1 << 40, 128, 3_000_000_000),
+            (1, 0, 4, 23_437_500),
+            (2, 8 << 30, 4, 23_437_500),
+            (8, 8 << 30, 16, 187_500_000),
+            (64, 3_750_000_000, 64, 375_000_000),
+            (256, 1 << 40, 64, 3_000_000_000),
         ] {
             let mut scenario = create_main_job("demo");
             scale_scenario(&mut scenario, core_count, memory);
