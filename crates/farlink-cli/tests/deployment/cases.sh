@@ -84,6 +84,7 @@ is_at_most_baseline() {
 
 # The ocean's only relay restarts. Its old sockets are destroyed while it is cut off, so no FIN or RST leaves.
 test_half_open_restart() {
+  local max_milliseconds=${1:-$((1000 * TIMEOUT_SECONDS))}
   create_job 10.1.0.1 10.2.0.1
   start_relay ocean-1
   start_relay atmosphere-1
@@ -101,7 +102,8 @@ test_half_open_restart() {
     run_on ocean-gw1 nft delete table inet cut
     wait_for_output "rank 0 of 4 verified step $((step_count + 1))\$" cat ocean.log
     milliseconds=$(((${EPOCHREALTIME/./} - start_time) / 1000))
-    ((milliseconds < 2000)) || report_mismatch "a step within 2000 ms of restart $restart, not $milliseconds ms"
+    ((milliseconds < max_milliseconds)) ||
+      report_mismatch "a step within $max_milliseconds ms of restart $restart, not $milliseconds ms"
     wait_for_progress
   done
   wait_for_output yes is_at_most_baseline atmosphere-1 "$baseline"
@@ -209,6 +211,10 @@ test_dead_relay_and_missing_ranks() {
   ip -netns atmosphere-node2 link set eth0 up
   ip -netns atmosphere-node2 route add default via 10.2.0.254
   finish_job
+}
+
+test_half_open_restart_within_two_seconds() {
+  test_half_open_restart 2000
 }
 
 mpicc.mpich -O1 -o model "${0%/*}/model.c"

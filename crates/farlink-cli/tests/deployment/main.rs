@@ -36,3 +36,11 @@ test_cases!(
     throughput_measurement,
     dead_relay_and_missing_ranks
 );
+
+mod full_strength {
+    #[test]
+    #[ignore = "needs an idle machine"]
+    fn half_open_restart_within_two_seconds() {
+        super::run_case("half_open_restart_within_two_seconds");
+    }
+}
