@@ -103,6 +103,7 @@ pub struct Ledger {
     /// Closed ranks whose messages are all acknowledged or rejected.
     pub settled: RankSet,
     /// Settled ranks that know that every rank that they can reach is settled. They may exit at any time.
+    /// A settled rank that has died is entered by another rank of its site.
     pub confirmed: RankSet,
 }
 

@@ -86,6 +86,17 @@ impl Evidence {
         ranks.iter_ranges().filter_map(find_latest).max()
     }
 
+    /// Returns those of `ranks` that have been silent for the length of a verdict while this rank heard its relays.
+    pub fn find_silent_ranks(&self, now: Time, job: &Job, ranks: &RankSet) -> RankSet {
+        let mut silent = RankSet::default();
+        if now - self.stable_relay_time <= MAX_STATUS_INTERVAL {
+            let expired =
+                self.rank_times.iter().filter(|(_, time)| now - **time >= job.failure_timeout + VERDICT_SLACK);
+            expired.for_each(|(range, _)| silent.insert_range(range.clone()));
+        }
+        silent.intersect_with(ranks)
+    }
+
     /// Returns the time since the last evidence of `peer` or of its link, if that is long enough to show an outage.
     pub fn find_outage(&self, now: Time, job: &Job, peer: u32) -> Option<Range<Time>> {
         let time = self.link_times[job.find_site_of_rank(peer)].min(*self.rank_times.get(&peer)?);

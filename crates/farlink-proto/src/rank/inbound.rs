@@ -119,6 +119,11 @@ impl Inbound {
         Some((self.next_sequence - 1, envelope))
     }
 
+    /// Returns whether a message whose envelope has arrived needs no further data.
+    pub fn has_all_data(&self, sequence: u64) -> bool {
+        self.messages.get(&sequence).is_none_or(|message| message.missing.is_empty())
+    }
+
     /// Stores the verified `data` of a message from `offset`. Returns false if the message is deferred.
     pub fn accept_data(&mut self, shared: &mut Shared, sequence: u64, offset: u64, data: &[u8]) -> bool {
         let Some(message) = self.messages.get_mut(&sequence) else {

@@ -431,6 +431,15 @@ impl RankEngine {
         if let Some(end) = linger_end.max(publication_end).filter(|end| now < *end) {
             return self.schedule_timeout(end);
         }
+        // Ranks that get summaries cannot see that a settled rank has died, and no verdict follows any more.
+        let neighbors = peers.intersect_with(&self.job.sites[self.site].ranks.clone().into());
+        if let Some(run) = self.run.as_ref().filter(|_| !self.is_recovering(now)) {
+            let silent = run.evidence.find_silent_ranks(now, &self.job, &neighbors);
+            if !silent.is_empty() {
+                self.ledger.confirmed.insert_all(&silent);
+                self.send_heartbeats(now);
+            }
+        }
         self.phase = Phase::Finalized;
         let error = error.filter(|_| !Defect::HideFinalizeError.is_active());
         let report = FinalizeReport { error, unreceived_message_count: self.unreceived_message_count };

@@ -126,6 +126,9 @@ impl Pair {
 
             self.outbound.acknowledge_piece(shared, piece, is_deferred);
         }
+        for sequence in &receipt.complete {
+            self.outbound.acknowledge_piece(shared, (*sequence, 0..u64::MAX), false);
+        }
     }
 
     pub fn handle_notice(&mut self, shared: &mut Shared, peer: u32, notice: Notice) {

@@ -69,7 +69,11 @@ impl RankEngine {
             Ok(())
         });
         if let Some(transmission) = route.transmission.filter(|_| result.is_ok()) {
-            pair.add_receipt(Receipt { transmission, deferred, retained_step_counts }, route.failure_count);
+            let resent = transfer.segments.iter().filter(|segment| route.failure_count > 0 && segment.chunk.is_some());
+            let complete =
+                resent.map(|segment| segment.sequence).filter(|sequence| pair.inbound.has_all_data(*sequence));
+            let complete = complete.collect();
+            pair.add_receipt(Receipt { transmission, deferred, complete, retained_step_counts }, route.failure_count);
         }
         if transfer.segments.is_empty() {
             self.schedule_pair(peer);

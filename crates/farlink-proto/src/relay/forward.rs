@@ -35,7 +35,12 @@ impl RelayEngine {
         let length = frame.get_length() as u64;
         if Defect::AcknowledgeAtRelay.is_active() {
             self.answer_source(now, route, |transmission| {
-                let receipts = vec![Receipt { transmission, deferred: Vec::new(), retained_step_counts: Vec::new() }];
+                let receipts = vec![Receipt {
+                    transmission,
+                    deferred: Vec::new(),
+                    complete: Vec::new(),
+                    retained_step_counts: Vec::new(),
+                }];
                 Body::Transfer(Transfer { receipts, ..Transfer::default() })
             });
         }

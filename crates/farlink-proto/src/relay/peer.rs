@@ -31,6 +31,7 @@ pub(super) struct Stream {
     /// The same at both ends.
     pub id: u64,
     pub is_inbound: bool,
+    pub start_time: Time,
     /// Whether a heartbeat of the peer has listed it.
     pub is_listed: bool,
     pub unconfirmed: Unconfirmed,

@@ -53,6 +53,11 @@ impl RelayEngine {
             let timeout = SUSPICION_TIMEOUT + self.estimate_response_time(relay);
             if lane == Lane::Control && now - self.peers[relay].bulk_input_time > timeout {
                 self.close_silent_controls(now, relay, timeout);
+                // The streams share their fate, even if a new control connection of the peer has kept them open.
+                let streams = self.peers[relay].streams.iter().filter(|(_, stream)| now - stream.start_time > timeout);
+                for stream in streams.map(|(id, _)| *id).collect::<Vec<_>>() {
+                    self.close_peer_connection(now, stream, ConnectError::Timeout);
+                }
             }
             self.close_peer_connection(now, suspected, ConnectError::Timeout);
         }
@@ -92,6 +97,7 @@ impl RelayEngine {
                 let stream = Stream {
                     id,
                     is_inbound,
+                    start_time: now,
                     is_listed: false,
                     unconfirmed,
                     confirmed_bytes: INITIAL_BYTE_COUNT,

@@ -63,6 +63,8 @@ pub(crate) struct Transfer {
 pub(crate) struct Receipt {
     pub transmission: u64,
     pub deferred: Vec<u64>,
+    /// For a resend, its messages of which the receiver needs nothing more. Their other receipts may have been lost.
+    pub complete: Vec<u64>,
     /// For each segment, the number of steps in the block that its chunk has become. Trailing zeros are omitted.
     pub retained_step_counts: Vec<u8>,
 }
