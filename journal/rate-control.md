@@ -47,9 +47,9 @@ with builds stopped, one run each.
   then gets a burst. Cutting the rate for each of these ratcheted the estimate from 1,240 MB/s down to 1,030. The
   remedy is CoDel's test: only a queue that never empties says that the rate is too high.
 
-- **Step 7 was a trap on real machines.** It lowered the rate while bursts queued and the link stayed near its peak
-  throughput. But the peak was the relay's own, so under permanent jitter the rate never grew: gateways on virtual
-  machines settled at 0.7 to 0.85 of what bare TCP reached.
+- **Step 7 could hold the rate down.** It lowered the rate while bursts queued and the link stayed near its peak
+  throughput. But the peak was the relay's own, so under permanent jitter the rate never grew. That is the likely reason why
+  gateways on virtual machines settled at 0.7 to 0.9 of what bare TCP reached.
 - **A relay's return cost more than its failure.** The survivor carried 95% of the link alone. It then gave up half at
   the first heartbeat of the restarted relay, whose ranks had not reconnected and whose TCP windows were cold.
 - **Heartbeats grow with the square of the relay count.** With 8 + 8 relays they took 11% of 800 Mbps.

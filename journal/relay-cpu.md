@@ -62,7 +62,7 @@ What remains is the control thread's one system call for each small frame, and r
 At 480 + 480 ranks the machine's cores limited the exchange, and a profile of the whole machine showed why. Copying and
 encryption were a sixth of the time. Most of the rest was wake-ups and the system calls of small frames: a chunk of
 256 KiB caused a grant, a report, and a receipt in two copies on each of three hops, and nearly each woke a process with
-cold caches. Each relay's control thread was three quarters busy at half the link rate.
+cold caches. Each relay's control thread was up to three quarters busy at half the link rate.
 
 | Change | Control frames in the relays for each exchange | Exchanges ÷ floor |
 | --- | --- | --- |
@@ -86,7 +86,8 @@ neighbor of 1 MiB, the first two exchanges took 1.48 and 1.42 against 1.66 and 1
 
 With `--ranks 1 --shape one-pair`, a rank's single thread used 8.7, 10.0 and 11.9 s for 9 GB each way: 1.0 to 1.3 s per
 GB, where 10 Gbps allows 0.8. With two bulk threads, each used 4.4 to 4.7 s (0.5 s per GB), and all threads together 10.7
-and 12.3 s. Most ranks never need them, so a rank starts its two bulk threads only when it moves 800 MB/s, and hands its
+and 12.3 s. Most ranks never need them, so a rank starts its two bulk threads only when it moves 400 MB/s (a thread that shared its core never
+reached the first threshold, 800 MB/s), and hands its
 bulk connections over. A rank that is bound to one core never does. The gain in exchange time is not measured: on this
 machine both variants were limited by drops while the rank was descheduled.
 

@@ -18,8 +18,9 @@ use crate::{AcceptStatistics, Credentials, Listener};
 
 /// A rank has one bulk connection for each relay, and a site usually has two relays.
 const RANK_BULK_WORKER_COUNT: usize = 2;
-/// About half of what one thread can carry. Below it, more threads only add wake-ups (journal/relay-cpu.md).
-const RANK_BULK_START_RATE: u64 = 800_000_000;
+/// About a quarter of what one thread can carry, so that one which shares its core still reaches it.
+/// Below it, more threads only add wake-ups (journal/relay-cpu.md).
+const RANK_BULK_START_RATE: u64 = 400_000_000;
 
 /// The settings of a [`Driver`].
 #[derive(Debug)]
