@@ -1,16 +1,19 @@
-"""Runs an MPI program natively, or split over two sites by `farlink run`."""
+"""Runs an MPI program natively, or split over two sites: on an emulated link, or on loopback."""
 
 from __future__ import annotations
 
 import json
 import os
+import secrets
 import shlex
 import signal
 import subprocess
 import tempfile
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -88,6 +91,41 @@ class Launcher:
             shlex.split(f"{LAUNCHERS[self.implementation]} {parts}"), directory, timeout
         )
         return Outcome(status == 0, status is None, output + errors, time.monotonic() - start)
+
+    def run_on_loopback(
+        self, rank_counts: tuple[int, int], program: Sequence[str], directory: Path, timeout: float
+    ) -> Outcome:
+        """Runs two sites with one relay each and no emulator, which would take most of the time of a small message."""
+        # Concurrent jobs have the same ports, each at its own loopback address.
+        host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
+        with tempfile.TemporaryDirectory() as name, ExitStack() as relays, ThreadPoolExecutor() as executor:
+            job, text = Path(name) / "job.toml", "name = 'suite'\nsecret_file = 'job.secret'\n"
+            for site, count, port in zip(SITES, rank_counts, (27400, 27402), strict=True):
+                addresses = f"lan_address = '{host}:{port}', wan_address = '{host}:{port + 1}'"
+                text += f"[[site]]\nname = '{site}'\nranks = {count}\nrelay = [{{ name = '{site}', {addresses} }}]\n"
+            job.write_text(text)
+            job.with_suffix(".secret").touch(0o600)
+            job.with_suffix(".secret").write_text(secrets.token_hex(32))
+            for site in SITES:
+                relay = subprocess.Popen(
+                    [self.farlink, "relay", "--config", job, "--name", site], env={**os.environ, "FARLINK_LOG": "off"}
+                )
+                relays.enter_context(relay)
+                relays.callback(relay.kill)
+
+            def run_site(site: str, rank_count: int) -> Outcome:
+                # Two of Open MPI's launchers that create the same session directory at once fail.
+                environment = {**self.environment, "OMPI_MCA_orte_tmpdir_base": f"{name}/{site}"}
+                command = [str(self.farlink), "exec", "--config", str(job), "--site", site, "--", *program]
+                return replace(self, environment=environment).run_natively([(rank_count, command)], directory, timeout)
+
+            first, second = executor.map(run_site, SITES, rank_counts)
+        return Outcome(
+            first.has_succeeded and second.has_succeeded,
+            first.has_timed_out or second.has_timed_out,
+            first.output + second.output,
+            max(first.seconds, second.seconds),
+        )
 
     def run_across_sites(
         self,

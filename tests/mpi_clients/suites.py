@@ -82,7 +82,7 @@ def compare_runs(
         if not expected:
             return Counter(["cases without a native pass"])
         rank_counts = ((case.rank_count + 1) // 2, case.rank_count // 2)
-        outcome = case_launcher.run_across_sites(rank_counts, case.program, case.directory, options.timeout)
+        outcome = case_launcher.run_on_loopback(rank_counts, case.program, case.directory, options.timeout)
         log.with_suffix(".log").write_text(outcome.output)
         if outcome.seconds > SLOW_CASE_TIME:
             print(f"  slow: {case.name}: {outcome.seconds:.0f} s, natively {native_seconds:.0f} s", flush=True)
@@ -202,4 +202,6 @@ def check_mpi4py(launcher: Launcher, directory: Path, python: Path, options: Opt
         is_aborted = test in CONNECTION_TESTS and REFUSAL.search(outcome.output)
         return bool(is_aborted) or test in names or test.rpartition(".")[0] in names
 
-    return compare_runs(launcher, cases, list_passes, is_refused, source / f"results-{launcher.implementation}", options)
+    return compare_runs(
+        launcher, cases, list_passes, is_refused, source / f"results-{launcher.implementation}", options
+    )
