@@ -201,6 +201,8 @@ impl RelayEngine {
         let expected_delay = convert_to_duration(target)
             + convert_to_duration(unconfirmed_bytes).max(link.round_trip_time + link.queue_delay);
         let slack = link.scheduler.slack.compute_slack(now, convert_to_duration(link.queued_bytes));
+        let is_link_full =
+            link.scheduler.slack.check_link_full(now, link.delivery_rate, link.controller.estimate_capacity());
         let limit = target.min(self.budget.grants.saturating_sub(link.scheduler.expired_bytes));
         while link.queued_bytes + link.scheduler.granted_bytes < limit
             && let Some((rank, length)) = link.scheduler.select_rank(full_length, target)
@@ -209,7 +211,14 @@ impl RelayEngine {
             let bulk = bulk.expect("a rank with demand has a bulk connection");
             bulk.grants.push_back(OpenGrant { site, length, deadline: now + GRANT_LIFETIME });
             self.grant_deadlines.push_back((now + GRANT_LIFETIME, rank));
-            let grant = Grant { site, length: length as u32, full_length: full_length as u32, expected_delay, slack };
+            let grant = Grant {
+                site,
+                length: length as u32,
+                full_length: full_length as u32,
+                expected_delay,
+                slack,
+                is_link_full,
+            };
             self.table.send_frame(bulk.connection, encode_hop_message(&RelayMessage::Grant(grant)));
         }
     }

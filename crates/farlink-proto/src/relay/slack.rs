@@ -13,6 +13,12 @@ const GRACE_PERIOD: Duration = Duration::from_millis(20);
 /// Savings that are older than this do not justify a slow encoder now.
 const MAX_LEAD: Duration = Duration::from_secs(1);
 
+/// The link is full while it delivers this part of its peak rate.
+const FULL_UTILIZATION: f64 = 0.9;
+/// The peak rate decays with this time constant, during transfers only.
+const PEAK_DECAY_TIME: Duration = Duration::from_secs(30);
+const MAX_DECAY_STEP: Duration = Duration::from_millis(100);
+
 /// Follows a hypothetical link that carries the same frames uncompressed.
 ///
 /// A short queue does not show that compression costs time: it is also the result of compression that works. But while
@@ -24,6 +30,8 @@ pub(super) struct SlackMeter {
     had_slack: bool,
     /// When the first frame arrived that left no slack, if no later one has.
     no_slack_since: Option<Time>,
+    /// The highest recent delivery rate, and when it was updated.
+    peak_rate: Option<(f64, Time)>,
 }
 
 impl SlackMeter {
@@ -33,6 +41,16 @@ impl SlackMeter {
         self.raw_finish_time = (self.raw_finish_time.max(now) + duration).min(now + MAX_LEAD);
         self.no_slack_since = (self.raw_finish_time - now < 2 * MIN_SLACK).then(|| self.no_slack_since.unwrap_or(now));
         self.had_slack = self.no_slack_since.is_none_or(|since| self.had_slack && now - since < GRACE_PERIOD);
+    }
+
+    /// Returns whether `delivery_rate` is near its peak, which starts at `capacity`. The pacing rate cannot show this,
+    /// because it falls when hosts are short of processors.
+    pub fn check_link_full(&mut self, now: Time, delivery_rate: f64, capacity: f64) -> bool {
+        let (peak_rate, update_time) = self.peak_rate.unwrap_or((capacity, now));
+        let decay = 1.0 - (now - update_time).min(MAX_DECAY_STEP).div_duration_f64(PEAK_DECAY_TIME);
+        let peak_rate = delivery_rate.max(peak_rate * decay);
+        self.peak_rate = Some((peak_rate, now));
+        delivery_rate >= FULL_UTILIZATION * peak_rate
     }
 
     /// Returns half of the time for which either link stays busy. The other half covers the frame's way to the relay.
@@ -53,6 +71,14 @@ mod tests {
             meter.record_frame(now, raw_rate / 1000, 1e9);
         }
         meter.compute_slack(now, Duration::ZERO)
+    }
+
+    #[test]
+    fn link_that_has_slowed_down_counts_as_full_again() {
+        let mut meter = SlackMeter::default();
+        let mut check_link_full = |step| meter.check_link_full(Time(0) + step * MAX_DECAY_STEP, 5e8, 1e9);
+        let first_full_step = (0..1000).find(|step| check_link_full(*step));
+        assert!(first_full_step.is_some_and(|step| (150..200).contains(&step)), "{first_full_step:?}");
     }
 
     #[test]

@@ -158,6 +158,7 @@ impl History {
         pipeline: &mut Pipeline,
         (peer, sequence): (u32, u64),
         values: Vec<u8>,
+        may_add_step: bool,
     ) -> EncodingJob {
         let (entry, offset) = (&self.entries[&sequence], pipeline.encoded_end);
         let (layout, byte_order) = (entry.layout.clone(), shared.byte_order);
@@ -183,6 +184,7 @@ impl History {
             reference,
             earlier,
             is_noise: reference.is_none() && spatial_fraction > MAX_SPATIAL_FRACTION,
+            may_add_step,
             crc: None,
             output: shared.encoder.take_output_buffer(),
         }
@@ -223,7 +225,8 @@ impl History {
         };
         let length = values.len();
         let is_retained = !job.is_noise && (reference.is_some() || length < SUFFICIENT_RATIO * output.len());
-        let max_step_count = if is_retained { MAX_REFERENCE_COUNT.min(earlier.len() + 1) } else { 0 };
+        let max_step_count =
+            if is_retained { (earlier.len() + usize::from(job.may_add_step)).clamp(1, MAX_REFERENCE_COUNT) } else { 0 };
         if shared.sent_history.get_free_bytes() < (max_step_count * length) as u64 {
             self.evict_blocks(now, shared, 2 * self.period.unwrap_or(DEFAULT_PERIOD));
         }

@@ -26,6 +26,7 @@ pub struct EncodingJob {
     pub(super) reference: Option<Reference>,
     pub(super) earlier: EarlierSteps,
     pub(super) is_noise: bool,
+    pub(super) may_add_step: bool,
     /// Present once the job has run.
     pub(super) crc: Option<u32>,
     /// The encoded form, or a copy of `values` if that is no shorter.

@@ -19,6 +19,8 @@ const MAX_OUTPUT_BUFFER_COUNT: usize = 32;
 pub(crate) struct FramePolicy {
     /// Whether data that is not yet encoded is left for the encoder, if the frame has anything else.
     pub is_encoding: bool,
+    /// Whether a block may keep more steps than its reference. New memory costs page faults, and the first step gives most of the gain.
+    pub may_add_step: bool,
     /// The length of a full grant.
     pub frame_length: u64,
 }
@@ -60,6 +62,7 @@ impl EncoderSchedule {
             let is_encoding = self.is_enabled && !grant.slack.is_zero();
             *policy = FramePolicy {
                 is_encoding,
+                may_add_step: grant.is_link_full,
                 frame_length: u64::from(grant.full_length).clamp(1, MAX_PAYLOAD_LENGTH as u64),
             };
         }
@@ -104,7 +107,7 @@ impl RankEngine {
         (self.shared.encoder.may_have_job, self.shared.encoder.is_job_running) = (next.is_some(), next.is_some());
         let (peer, sequence, policy) = next?;
         let outbound = &mut self.pairs.get_mut(&peer).expect("a queued pair exists").outbound;
-        Some(outbound.create_encoding_job(&mut self.shared, (peer, sequence), policy.get_block_length()))
+        Some(outbound.create_encoding_job(&mut self.shared, (peer, sequence), policy))
     }
 
     /// Visits the pairs in the order in which grants serve them.

@@ -80,15 +80,21 @@ impl Outbound {
         &mut self,
         shared: &mut Shared,
         (peer, sequence): (u32, u64),
-        block_length: u64,
+        policy: FramePolicy,
     ) -> EncodingJob {
         let message = self.messages.get_mut(&sequence).expect("the message is outstanding");
         let pipeline = message.pipeline.take().expect("the message is compressible");
         let start = pipeline.get_encoded_end();
-        let end = pipeline.find_chunk_end(&message.class.layout, block_length).min(message.length);
+        let end = pipeline.find_chunk_end(&message.class.layout, policy.get_block_length()).min(message.length);
         let mut values = shared.sent_history.allocate_buffer((end - start) as usize);
         message.read_range(start, &mut values);
-        self.history.create_job(shared, message.pipeline.insert(pipeline), (peer, sequence), values)
+        self.history.create_job(
+            shared,
+            message.pipeline.insert(pipeline),
+            (peer, sequence),
+            values,
+            policy.may_add_step,
+        )
     }
 
     pub fn finish_encoding_job(&mut self, now: Time, shared: &mut Shared, job: EncodingJob) {
