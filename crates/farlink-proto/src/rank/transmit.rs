@@ -33,8 +33,8 @@ impl RankEngine {
             self.bulk_queue.insert(peer);
             self.shared.encoder.request_job(self.job.find_site_of_rank(peer));
             self.wake_connections(Lane::Bulk);
-        } else {
-            self.bulk_queue.remove(&peer);
+        } else if self.bulk_queue.remove(&peer) && self.bulk_queue.is_empty() {
+            self.shared.encoder.handle_empty_backlog();
         }
     }
 

@@ -6,6 +6,8 @@ use crate::Time;
 
 /// With less, the link is not the bottleneck.
 const MIN_SLACK: Duration = Duration::from_millis(2);
+/// Covers the encoding of a first frame, and a small part of the time for which grants are issued ahead.
+const GRACE_SLACK: Duration = Duration::from_millis(10);
 /// Well within the lifetime of a grant.
 const MAX_SLACK: Duration = Duration::from_millis(40);
 /// A transfer starts without a lead. If the previous one had a lead, it gets this long to build its own.
@@ -17,7 +19,10 @@ const MAX_LEAD: Duration = Duration::from_secs(1);
 const FULL_UTILIZATION: f64 = 0.9;
 /// The peak rate decays with this time constant, during transfers only.
 const PEAK_DECAY_TIME: Duration = Duration::from_secs(30);
-const MAX_DECAY_STEP: Duration = Duration::from_millis(100);
+/// A transfer ends with this long a time without a grant.
+const TRANSFER_GAP: Duration = Duration::from_millis(100);
+/// A shorter transfer ends before its delivery rate is known.
+const MIN_MEASURED_DURATION: Duration = Duration::from_millis(300);
 
 /// Follows a hypothetical link that carries the same frames uncompressed.
 ///
@@ -32,6 +37,8 @@ pub(super) struct SlackMeter {
     no_slack_since: Option<Time>,
     /// The highest recent delivery rate, and when it was updated.
     peak_rate: Option<(f64, Time)>,
+    transfer_start: Time,
+    previous_transfer_duration: Duration,
 }
 
 impl SlackMeter {
@@ -43,20 +50,25 @@ impl SlackMeter {
         self.had_slack = self.no_slack_since.is_none_or(|since| self.had_slack && now - since < GRACE_PERIOD);
     }
 
-    /// Returns whether `delivery_rate` is near its peak, which starts at `capacity`. The pacing rate cannot show this,
+    /// Returns whether `delivery_rate` is near its peak, which starts at `capacity`, or cannot be known. The pacing rate cannot show this,
     /// because it falls when hosts are short of processors.
     pub fn check_link_full(&mut self, now: Time, delivery_rate: f64, capacity: f64) -> bool {
-        let (peak_rate, update_time) = self.peak_rate.unwrap_or((capacity, now));
-        let decay = 1.0 - (now - update_time).min(MAX_DECAY_STEP).div_duration_f64(PEAK_DECAY_TIME);
+        let (peak_rate, update_time) = self.peak_rate.unwrap_or((capacity, self.transfer_start));
+        if now - update_time > TRANSFER_GAP {
+            self.previous_transfer_duration = update_time - std::mem::replace(&mut self.transfer_start, now);
+        }
+        let decay = 1.0 - (now - update_time).min(TRANSFER_GAP).div_duration_f64(PEAK_DECAY_TIME);
         let peak_rate = delivery_rate.max(peak_rate * decay);
         self.peak_rate = Some((peak_rate, now));
         delivery_rate >= FULL_UTILIZATION * peak_rate
+            || self.previous_transfer_duration.max(now - self.transfer_start) < MIN_MEASURED_DURATION
     }
 
     /// Returns half of the time for which either link stays busy. The other half covers the frame's way to the relay.
     pub fn compute_slack(&self, now: Time, queue_duration: Duration) -> Duration {
         let slack = queue_duration.max(self.raw_finish_time - now) / 2;
-        if slack >= MIN_SLACK || self.had_slack { slack.clamp(MIN_SLACK, MAX_SLACK) } else { Duration::ZERO }
+        let slack = if self.had_slack { slack.max(GRACE_SLACK) } else { slack };
+        if slack < MIN_SLACK { Duration::ZERO } else { slack.min(MAX_SLACK) }
     }
 }
 
@@ -76,8 +88,8 @@ mod tests {
     #[test]
     fn link_that_has_slowed_down_counts_as_full_again() {
         let mut meter = SlackMeter::default();
-        let mut check_link_full = |step| meter.check_link_full(Time(0) + step * MAX_DECAY_STEP, 5e8, 1e9);
-        let first_full_step = (0..1000).find(|step| check_link_full(*step));
+        let mut check_link_full = |step| meter.check_link_full(Time(0) + step * TRANSFER_GAP, 5e8, 1e9);
+        let first_full_step = (0..1000).find(|step| check_link_full(*step) && *step > 3);
         assert!(first_full_step.is_some_and(|step| (150..200).contains(&step)), "{first_full_step:?}");
     }
 
@@ -85,7 +97,7 @@ mod tests {
     fn empty_queue_has_slack_only_if_ranks_exceed_the_raw_link_rate() {
         let (mut meter, get_time) = (SlackMeter::default(), |seconds| Time(0) + Duration::from_secs(seconds));
         assert_eq!(run_transfer(&mut meter, get_time(0), 1_100_000_000), MAX_SLACK);
-        assert_eq!(meter.compute_slack(get_time(20), Duration::ZERO), MIN_SLACK);
+        assert_eq!(meter.compute_slack(get_time(20), Duration::ZERO), GRACE_SLACK);
         assert_eq!(run_transfer(&mut meter, get_time(20), 990_000_000), Duration::ZERO);
         assert_eq!(meter.compute_slack(get_time(40), Duration::ZERO), Duration::ZERO);
     }

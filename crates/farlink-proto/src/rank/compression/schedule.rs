@@ -68,6 +68,11 @@ impl EncoderSchedule {
         }
     }
 
+    /// Stops encoding until the next grant. Otherwise all ranks of a host would fill a frame at the start of a step.
+    pub fn handle_empty_backlog(&mut self) {
+        self.policies.iter_mut().for_each(|policy| policy.is_encoding = false);
+    }
+
     /// Makes the engine look for a job for `site`.
     pub fn request_job(&mut self, site: usize) {
         self.may_have_job |= self.policies[site].is_encoding;
