@@ -142,7 +142,6 @@ pub fn encode_blocks<const SIZE: usize>(
     references: References,
     symbols: &mut Vec<u8>,
     writer: &mut BitWriter,
-    collected: &mut Option<&mut Vec<u64>>,
 ) {
     let mut buffer = [0; BLOCK_LENGTH];
     for (block_index, words) in data.as_chunks::<SIZE>().0.chunks(BLOCK_LENGTH).enumerate() {
@@ -161,10 +160,6 @@ pub fn encode_blocks<const SIZE: usize>(
         symbols.extend([predictor as u8, shift]);
         if shift != EXACT_SHIFT {
             residuals.iter_mut().for_each(|residual| *residual = encode_zigzag(*residual as i64 >> shift));
-            if let Some(collected) = collected {
-                collected.extend_from_slice(residuals);
-                continue;
-            }
             let start = symbols.len();
             symbols.resize(start + words.len(), 0);
             writer.write_values(residuals, &mut symbols[start..]);
@@ -178,7 +173,6 @@ pub fn decode_blocks<const SIZE: usize>(
     references: References,
     mut symbols: &[u8],
     reader: &mut BitReader,
-    mut collected: Option<&[u64]>,
 ) -> Result<(), DecodeError> {
     let mut buffer = [0; BLOCK_LENGTH];
     for (block_index, words) in data.as_chunks_mut::<SIZE>().0.chunks_mut(BLOCK_LENGTH).enumerate() {
@@ -188,8 +182,6 @@ pub fn decode_blocks<const SIZE: usize>(
         let residuals = &mut buffer[..words.len()];
         if shift == EXACT_SHIFT {
             residuals.fill(0);
-        } else if let Some(collected) = &mut collected {
-            residuals.copy_from_slice(collected.split_off(..words.len()).ok_or(DecodeError)?);
         } else {
             reader.read_values(symbols.split_off(..words.len()).ok_or(DecodeError)?, residuals)?;
         }

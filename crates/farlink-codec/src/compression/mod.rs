@@ -31,7 +31,6 @@
 //! | a multiple of 8 | The bit stream: each residual without its leading one, least significant bit first |
 //! | the rest | A zstd frame of symbols. For each block: the predictor, the shift, and the bit length of each residual |
 
-mod alternatives;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_avx512.rs")]
 mod avx512;
 mod bit_stream;
@@ -119,7 +118,6 @@ pub fn estimate_size_fraction(format: ChunkFormat, data: &[u8], references: &[&[
 #[derive(Default)]
 pub struct Encoder {
     symbols: Vec<u8>,
-    residuals: Vec<u64>,
     context: Option<CCtx<'static>>,
 }
 
@@ -153,22 +151,17 @@ impl Encoder {
         let avx512 = Avx512::detect_support();
         let mut writer = BitWriter::new(output, avx512);
         self.symbols.clear();
-        self.residuals.clear();
-        let mut collected = alternatives::CODER.map(|_| &mut self.residuals);
         let (words, symbols) = (&data[words], &mut self.symbols);
         run_vectorized(
             avx512,
             #[inline(always)]
             || match word_format.word_size {
-                2 => block::encode_blocks::<2>(words, references, symbols, &mut writer, &mut collected),
-                4 => block::encode_blocks::<4>(words, references, symbols, &mut writer, &mut collected),
-                _ => block::encode_blocks::<8>(words, references, symbols, &mut writer, &mut collected),
+                2 => block::encode_blocks::<2>(words, references, symbols, &mut writer),
+                4 => block::encode_blocks::<4>(words, references, symbols, &mut writer),
+                _ => block::encode_blocks::<8>(words, references, symbols, &mut writer),
             },
         );
-        match *alternatives::CODER {
-            Some(coder) => coder.encode_residuals(&self.residuals, output),
-            None => writer.finish_stream(),
-        }
+        writer.finish_stream();
         let stream_size = (output.len() - stream_start) as u32;
         output[start + 2..start + HEADER_SIZE].copy_from_slice(&stream_size.to_le_bytes());
 
@@ -206,7 +199,6 @@ fn create_context() -> CCtx<'static> {
 #[derive(Default)]
 pub struct Decoder {
     symbols: Vec<u8>,
-    residuals: Vec<u64>,
     context: Option<DCtx<'static>>,
 }
 
@@ -244,21 +236,17 @@ impl Decoder {
         // The reader loads one word beyond the stream, which is part of the frame.
         let avx512 = Avx512::detect_support();
         let mut reader = BitReader::new(stream, avx512);
-        if let Some(coder) = *alternatives::CODER {
-            coder.decode_residuals(&stream[..stream_size], &mut self.residuals)?;
-        }
-        let collected = alternatives::CODER.map(|_| &self.residuals[..]);
         let (words, symbols) = (&mut output[words], &self.symbols[..symbol_count]);
         run_vectorized(
             avx512,
             #[inline(always)]
             || match word_size {
-                2 => block::decode_blocks::<2>(words, references, symbols, &mut reader, collected),
-                4 => block::decode_blocks::<4>(words, references, symbols, &mut reader, collected),
-                _ => block::decode_blocks::<8>(words, references, symbols, &mut reader, collected),
+                2 => block::decode_blocks::<2>(words, references, symbols, &mut reader),
+                4 => block::decode_blocks::<4>(words, references, symbols, &mut reader),
+                _ => block::decode_blocks::<8>(words, references, symbols, &mut reader),
             },
         )?;
-        if collected.is_none() && reader.get_stream_size() != stream_size {
+        if reader.get_stream_size() != stream_size {
             return Err(DecodeError);
         }
         if format.byte_order == ByteOrder::Big {
