@@ -29,8 +29,22 @@ patterns. Each cell is ratio, then encode / decode in GB/s.
 
 Below its leading one a residual is noise, so only its bit length is worth entropy coding. That sends one byte in eight
 through zstd instead of all eight, and it has both the best ratio and more than twice the speed of byte planes.
-Bit-packing is faster still, but at 1.36 the harder direction needs 1.8 s on the reference link against 1.4 s. These two
-times are computed from the ratios; the other coders were not run end to end.
+Bit-packing is faster still, but its ratio is far lower.
+
+## End to end
+
+Commit `6bb501f` has a bit-packer (`bitpacking`, 256 values, two 32-bit halves) and `pco` (level 4, no detection) on the
+same residuals, selected by `FARLINK_CODER`; `8e61f9c` removes them. `farlink bench --fields DIRECTORY --relays 1 --ranks 120
+--pairs 100 --rate 4Gbps --bytes 1200MB` ran each three times, alternately, on 32 otherwise idle cores. Raw takes 2.48 s.
+
+| Coder | Mean of exchanges 4 to 6 (s) | Bytes saved | Control p99 (ms) | Encode / decode (GB/s, busy host) |
+| --- | --- | --- | --- | --- |
+| **Huffman-coded bit lengths** | 1.54, 1.46, 1.46 | 45–46% | 41, 31, 32 | 1.1 / 2.3–2.9 |
+| `pco` | 1.53, 1.52, 1.59 | 40–43% | 35, 36, 39 | 0.17 / 0.9–1.1 |
+| Bit-packer | 1.98, 1.98, 1.97 | 22% | 31, 30, 30 | 1.4–1.9 / 2.7–5.4 |
+
+With cores to spare, `pco` is within 4% on average. It needs about 35 CPU-seconds to encode a full-size exchange, where
+this machine has no such reserve. Nobody would choose the bit-packer on a link that is the bottleneck.
 
 ## What each part gains
 
@@ -49,7 +63,10 @@ Rows marked "model" are sizes computed from entropies, not encoded.
 | Prediction in floating point (model) | At most 1.4%; the result would depend on flush-to-zero modes and NaN propagation | No |
 | Bit lengths relative to the previous one or a block's mean (model) | At most 1.1% | No |
 | Bit-packing in groups of 8, without and with a mask of zeros (model) | Atmosphere 600 s: 1.60 and 1.69. Ocean 1800 s: 2.24 and 2.30 | No |
-| Compiling for x86-64-v3 or v4 | At most 20%, close to the noise; not worth run-time dispatch | No |
+| Compiling the scalar loops for x86-64-v3 or v4 | At most 20%, close to the noise | No |
+| AVX-512 loops for the same bit stream, with prefix sums of the lengths | Data in memory, 25 alternating runs on a busy host: encoding 0.69–0.74 to 1.04 GB/s, decoding 1.15–1.27 to 1.94 | Yes |
+| Software prefetch of the references, one or two groups ahead | None, although the loads are where the profile stalls | No |
+| A step of 16 in zstd's match finder | Encoding 6–10% faster, ratio 0.4% lower; needs zstd's experimental API | No |
 
 Two guesses were wrong. Smooth fields were expected to gain several bits from their neighbours in space, but after the
 differences in time little is left that a neighbour predicts. The branch-free bit writer was expected to reach 10 GB/s,
@@ -68,14 +85,21 @@ similar shares of its time.
 A random 256 KiB chunk with three references is rejected in 1.8 µs as f64 and 2.4 µs as f32, with a warm cache. Given
 the previous step's fields as candidates, the same 16 samples chose the right one for all 90 messages.
 
-## In the engine
+## Other data
 
-- **References.** The sender decides what both ends retain and release, and names only copies that the receiver has
-  confirmed. The alternative, a receiver that evicts by itself, misses every time once a cycle of fields exceeds its
-  budget. It was not built.
-- **Where it runs.** A chunk is encoded when it is granted, on the thread that sends it, because 256 KiB takes about
-  0.2 ms. Each grant says whether frames wait for the link; if not, the chunk goes raw.
-- **Result.** On one machine that rule turns compression off most of the time, since the ranks are short of processors:
-  480 + 480 ranks saved 13–15% of their bytes and reached 0.81–0.97 times the floor after four exchanges. The first four
-  took 1.08–1.29 times the floor, no better than incompressible data; first-touch page faults of the history are the
-  suspected cause.
+To check that nothing is fitted to the four files: a pseudo-spectral model of two-dimensional turbulence with a tracer
+(velocities, vorticity, temperature), on grids of 130 × 210 with one model step between outputs and 301 × 173 with twenty.
+No constant was changed afterwards. The ratios are for the sixth step.
+
+| Data | Ratio with 0, 1, 2, 3 references |
+| --- | --- |
+| Short steps, dense | 1.22, 1.32, 1.42, 1.51 |
+| … with 35% fill values of 1e20 | 1.72, 1.99, 2.14, 2.27 |
+| … rounded to three decimals | 1.23, 1.36, 1.82, 1.91 |
+| … f32 widened to f64 | 2.75, 3.29, 4.02, 4.80 |
+| Long steps, dense | 1.21, 1.21, 1.20, 1.19 |
+| … with 35% NaN | 1.69, 1.76, 1.76, 1.76 |
+| … clipped at zero | 2.13, 2.11, 2.10, 2.09 |
+
+Once a field moves by several cells in a step, history is worthless, and a choice among more predictors from 9 samples
+even costs 2%. The engine then uses no reference. [compression-engine.md](compression-engine.md) has the rest.

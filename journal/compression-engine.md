@@ -1,0 +1,61 @@
+# Compression in the engine
+
+## Problem
+
+The [codec](compression-codec.md) saves 43–59% of real fields, but the first integration saved 2–15% end to end. It kept
+whole messages, encoded on the progress thread at grant time, and did so only while frames queued at the relay.
+
+## Roofline
+
+For 3 GB each way, with ratios of 1.74 and 2.46, the link needs 1.43 s. The CPU figures are from profiles of the 32-core
+virtual machine, which also runs four relays and the emulator.
+
+| Work | CPU-seconds an exchange |
+| --- | --- |
+| Encoder threads: read, search, CRC and encode 6 GB | 5 to 6 |
+| Decode, CRC and store 6 GB | 3 to 4 |
+| TLS, TCP, relays and emulator for 2.9 GB on the link, with their wake-ups | 19 to 25 |
+| Sum, against the 46 that 32 cores have in 1.43 s | 27 to 35 |
+| First touch of one step of history, 12 GB, at 0.74 GB/s a core, or 0.14 if the host must supply the page | 16 to 86 |
+
+So compression saves more CPU time in transport than it costs, and a steady state fits. The page faults do not.
+
+## Where the saving was lost
+
+- **The signal.** A short queue was taken to mean that compression costs time. It is also the result of compression that
+  works, and of a machine that is busy with transport, which compression relieves.
+- **Memory.** Four steps were kept whether or not anything was encoded: 37 GB, first touched during exchanges 1 to 4.
+  Forcing the encoder on saved 45% of the bytes, and took 7.8, 5.8, 5.4, 5.6, 3.8 and 3.8 s on a busy host.
+- **Passes over memory.** Each end copied every chunk into the history. The sender also copied the end of each message to
+  complete the send early, and the receiver decoded a whole frame before it stored any of it.
+
+## Changes
+
+| Change | Effect by itself |
+| --- | --- |
+| Blocks that rotate in place, an encoder thread, and the slack signal, together | Three alternating runs on a host short of CPU: 36–38% saved instead of 2%; exchanges 5 and 6 took 2.6–2.8 s instead of 3.1–3.4 |
+| Storing each chunk while it is cached; completing sends from retained blocks | Two passes fewer; not measured apart from larger frames |
+| A second and third step only while the link is full | History 12–15 GB instead of 28 on a saturated machine. Where the link can be filled, exchange 2 is already at the steady state |
+| No encoding before a transfer's first grant | Removes a burst from all ranks of a host; the gain was within the noise |
+
+- **Slack.** A relay follows a hypothetical link that carries the same frames raw. While that link is behind, no raw
+  transfer could be faster, so ranks encode, and a grant may wait for half of the lead.
+- **Consuming blocks.** A chunk takes its reference's steps, so a steady state needs no release notice, no copy and no
+  fourth buffer. Receipts confirm blocks, and say how many steps the receiver had room for.
+- **One step first.** One reference gives 1.69 on the harder direction, and three give 1.74, for three times the faults.
+
+## Wrong guesses
+
+- Huge pages were expected to cheapen the first touch. They were five times slower here (0.14 against 0.74 GB/s a core),
+  because the host reclaims free huge pages. `MADV_POPULATE_WRITE` gained 18%, and was not kept.
+- The codec was expected to dominate the profile. It was 6%; wake-ups for each frame were several times that.
+- The pacing rate was expected to show whether the link is full. It falls when hosts are short of CPU, so frames queue
+  anyway. Growth is gated by the delivery rate against its peak instead.
+- Following the last match was not enough for 60 messages on one tag: after a few raw ones the search never recovered.
+  The index within the step is now a candidate too.
+
+## Not solved
+
+- On a fast link the relay's queue is sometimes long enough to start the encoder, so the first exchange pays for page faults.
+- A receiver that is the bottleneck does not turn compression off, and it decodes on its progress thread.
+- A rank has one encoder thread, so a single pair cannot gain on a 10 Gbps link.
