@@ -66,9 +66,10 @@ impl RelayEngine {
     /// Handles the silence of a peer that had been heard since `live_since`.
     pub(super) fn detect_outage(&mut self, now: Time, relay: usize, live_since: Time) {
         let peer = &self.peers[relay];
+        // A draining peer gets no load that it could confirm, and is expected to stop.
         if peer.session.heartbeat_time - live_since > CONFIRMED_DURATION
             && peer.confirmation_time > live_since
-            && peer.session.heartbeat_time - peer.confirmation_time < 2 * CONFIRMED_DURATION
+            && (peer.is_draining() || peer.session.heartbeat_time - peer.confirmation_time < 2 * CONFIRMED_DURATION)
         {
             self.links[peer.site].overload.outage_time = now;
         }
