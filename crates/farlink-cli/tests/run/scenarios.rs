@@ -88,6 +88,7 @@ define_scenario_tests! {
     mtu_black_hole: |report| assert!(report.measurements.counters["link_lost_packets"] > 0);
     no_faults: assert_local_traffic_continued;
     node_pause;
+    node_pause_near_timeout;
     node_power_loss;
     operator_drain: |report| assert_relay_returned(report, 2);
     random_faults;

@@ -9,6 +9,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::{SockAddr, Socket, Type};
 
+use super::backoff::limit_backoff;
 use super::contact::Listeners;
 use super::directory::Directory;
 use super::handshake::{Handshake, Progress};
@@ -195,7 +196,8 @@ impl Connector {
 
     /// Registers the socket. Its first readiness event starts the handshake.
     fn add_handshake(&mut self, handshake: Handshake) -> io::Result<Token> {
-        self.last_token.0 += 1;
+        limit_backoff(&handshake.socket);
+self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut SourceFd(&handshake.socket.as_raw_fd()), self.last_token, interest)?;
         self.handshakes.insert(self.last_token, handshake);

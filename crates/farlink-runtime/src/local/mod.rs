@@ -3,6 +3,7 @@
 //! A thread that posts or waits moves data itself, and a progress thread takes over when none does. The path shares no
 //! lock, pool or queue with the wide area, and detects failures by itself.
 
+mod backoff;
 mod connection;
 mod connector;
 mod contact;

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use super::backoff::MAX_RETRANSMISSION_TIMEOUT;
+
 /// The time between an answered probe and the next one.
-const PROBE_INTERVAL: Duration = Duration::from_millis(750);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The time without an answer after which further successors are probed.
-const EXPANSION_INTERVAL: Duration = Duration::from_millis(150);
-/// Added to `failure_timeout` for the time that a resumed rank needs to answer.
-const VERDICT_SLACK: Duration = Duration::from_millis(500);
+const EXPANSION_INTERVAL: Duration = Duration::from_millis(120);
+/// Added to `failure_timeout` for the retransmission of a probe after a cut, and for the answer.
+const VERDICT_SLACK: Duration = MAX_RETRANSMISSION_TIMEOUT.saturating_add(Duration::from_millis(150));
 
 /// The failure detector of one rank.
 pub(super) struct Monitor {
