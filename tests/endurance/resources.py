@@ -7,15 +7,16 @@ import json
 import statistics
 import sys
 import time
+from itertools import pairwise
 from pathlib import Path
 
-# The growth from the second to the last quarter of a process's lifetime that counts as a leak.
+# The growth from the second to the last quarter of a process's lifetime above which it is reported.
 GROWTH_LIMITS = {"anonymous_kib": 2048, "descriptors": 4, "threads": 1}
 MEMORY_GROWTH_FRACTION = 0.1
 MIN_SAMPLE_COUNT = 8
 
 
-def name_process(directory):
+def name_process(directory: Path) -> str | None:
     """Returns the name of a relay or rank, or None for any other process."""
     arguments = (directory / "cmdline").read_bytes().decode(errors="replace").split("\0")
     if arguments[1:2] == ["relay"] and "--name" in arguments and "--supervise" not in arguments:
@@ -27,7 +28,7 @@ def name_process(directory):
     return None
 
 
-def read_sample(directory, executables):
+def read_sample(directory: Path, executables: set[Path]) -> dict[str, object] | None:
     """Returns the sample of a relay or rank that runs one of `executables`, or None."""
     try:
         name = (directory / "exe").readlink() in executables and name_process(directory)
@@ -47,7 +48,7 @@ def read_sample(directory, executables):
         return None
 
 
-def sample_processes(arguments):
+def sample_processes(arguments: argparse.Namespace) -> None:
     executables = {path.resolve() for path in arguments.executables}
     while True:
         for directory in Path("/proc").glob("[0-9]*"):
@@ -56,33 +57,33 @@ def sample_processes(arguments):
         time.sleep(arguments.interval)
 
 
-def report_growth(arguments):
-    processes = collections.defaultdict(list)
+def report_growth(arguments: argparse.Namespace) -> None:
+    histories = collections.defaultdict(list)
     for path in arguments.files:
         for sample in map(json.loads, path.read_text().splitlines()):
-            processes[sample["name"], sample["process_id"]].append(sample)
-    min_count = max(MIN_SAMPLE_COUNT, max(map(len, processes.values()), default=0) // 2)
-    processes = {key: samples for key, samples in processes.items() if len(samples) >= min_count}
+            histories[sample["name"], sample["process_id"]].append(sample)
+    min_count = max(MIN_SAMPLE_COUNT, max(map(len, histories.values()), default=0) // 2)
+    processes = {key: samples for key, samples in histories.items() if len(samples) >= min_count}
     if not processes:
         sys.exit(f"no process has {min_count} samples")
-    leak_count = 0
+    growth_count = 0
     for metric, limit in GROWTH_LIMITS.items():
         groups = collections.defaultdict(list)
         for (name, _), samples in sorted(processes.items()):
             bounds = [len(samples) * index // 4 for index in range(5)]
-            quarters = [statistics.median(s[metric] for s in samples[a:b]) for a, b in zip(bounds, bounds[1:])]
+            quarters = [statistics.median(s[metric] for s in samples[a:b]) for a, b in pairwise(bounds)]
             groups[name if name.startswith("relay") else "ranks"].append(quarters)
             margin = MEMORY_GROWTH_FRACTION * quarters[1] if metric == "anonymous_kib" else 0
             if quarters[3] - quarters[1] > limit + margin:
-                leak_count += 1
+                growth_count += 1
                 print(f"GROWTH: {metric} of {name} by quarter: {quarters}")
         for group, rows in groups.items():
-            means = ", ".join(f"{statistics.mean(column):.1f}" for column in zip(*rows))
+            means = ", ".join(f"{statistics.mean(column):.1f}" for column in zip(*rows, strict=True))
             print(f"{metric} of {group} (mean of {len(rows)}) by quarter: {means}")
-    sys.exit(1 if leak_count else 0)
+    sys.exit(1 if growth_count else 0)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     sample = commands.add_parser("sample", help="print one JSON line for each process and interval, until killed")

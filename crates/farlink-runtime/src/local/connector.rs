@@ -197,7 +197,7 @@ impl Connector {
     /// Registers the socket. Its first readiness event starts the handshake.
     fn add_handshake(&mut self, handshake: Handshake) -> io::Result<Token> {
         limit_backoff(&handshake.socket);
-self.last_token.0 += 1;
+        self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut SourceFd(&handshake.socket.as_raw_fd()), self.last_token, interest)?;
         self.handshakes.insert(self.last_token, handshake);

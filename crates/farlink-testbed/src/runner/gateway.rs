@@ -148,8 +148,8 @@ impl<'a> Gateway<'a> {
         }
         if let Some(status) = exit_status {
             // A machine loses its interfaces before its relay is killed, so a starting relay can fail to listen.
-let is_killed = relay.state == RunState::Dead || self.machine_state == RunState::Dead;
-if !(is_killed || (relay.is_terminated && status.success())) {
+            let is_killed = relay.state == RunState::Dead || self.machine_state == RunState::Dead;
+            if !(is_killed || (relay.is_terminated && status.success())) {
                 let name = format!("relay {}", self.deployment.job.relays[self.index].name);
                 self.crash = Some(relay.process.describe_exit(&name, status));
             }

@@ -1,0 +1,56 @@
+# Runs on separate machines, and long runs
+
+## Problem
+
+Every earlier result came from one machine: one clock, one kernel, one MPI transport, and runs of a minute. The figures
+of the runs below are in [machines.md](../docs/machines.md).
+
+## Recording a history without a coordinator
+
+The testbed's ranks take commands over a Unix socket. A coordinator over TCP would be cut off by the partitions under
+test, so ranks now agree on each exchange's start through an allreduce, and write their own files. That puts a
+collective and the local path's TCP under every fault, which found the second and third defects below. A rank reads the
+wall clock only at its launch, so a clock step cannot distort the history.
+
+## What broke
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An MPI job on 24 machines hung within 12 exchanges | MPICH's OFI transport returns a probe's status with the cancelled flag set at random. Farlink leaves the source of a cancelled status alone, so it reported the site's native rank. The next receive waited for the wrong rank, or took its message | Clear the flag after a native probe | `probe_translates_its_source_although_the_cancelled_flag_is_set` |
+| A compute machine that was cut off for 20 s failed the job, with a timeout of 30 s | TCP's backoff: the local path's next SYN or retransmission came after the verdict | `TCP_RTO_MAX_MS` of 1 s, and a verdict slack that covers it. Probes are more frequent, to stay within 3 s | `scenarios/node-pause-near-timeout.toml` |
+| The checker called 95 errors unjustified after a node loss | They were `MemberFailed`, which quotes another rank's error as text. The workload recorded no cause for it | It gets the cause of the error that it quotes, if some rank recorded that one | `member_failure_has_a_cause_only_if_a_rank_recorded_the_quoted_error` |
+| The first message after join took 1 to 2.9 s | Each site's first rank sent 480 tables of 480 contacts through each of four relays, and its message queued behind them | Short contact lists, through one relay. The first allreduce now takes 0.15 s | The tests of large sites |
+| A relay grew from 75 to 154 descriptors in 25 minutes of faults | The stream count followed spikes of the capacity estimate, and never fell | The count ignores spikes: 73 throughout | `scenarios/full/endurance.toml` |
+| 1.28–1.57 × the floor at 3 Gbps, where bare TCP carried 2.95 Gbps; 1.03–1.14 × at 1.5 Gbps | Scheduling jitter of 5 to 15 ms counted as a queue, and relays settled at unequal rates (220 and 1,000 Mbps). Small grants then cost up to 130 control frames a message | [Rate control](rate-control.md) that tolerates jitter, and single receipts: 1.01 × at 2 Gbps | `jitter_does_not_lower_the_rate` |
+| The testbed reported a crashed relay | A gateway loses its interfaces just before its relay dies, and a relay that was starting could not listen | An exit on a dead machine is no crash | None: the window is a few milliseconds |
+
+### Wrong guesses
+
+- The MPI hang looked like a lost message: MPICH's source ignores whether the network half of a cancelled wildcard
+  receive had matched. Three native tests of that race, with 3,000 attempts for each transport, lost nothing. Printing
+  each probe's result showed the wrong source at once.
+- An earlier hang in `MPI_Finalize`, under Debian's MPICH 4.0.2 with UCX over TCP, also occurs without Farlink.
+- The stall after join looked like a dropped frame and the resend timer of one second. The ranks' event times showed
+  that it grew with the duration of the join.
+
+### Older kernels
+
+`TCP_RTO_MAX_MS` exists since Linux 6.15. The wide area avoids the backoff by replacing connections, but the local path
+has no resend layer, so it cannot. Raising `TCP_USER_TIMEOUT` step by step would cap the timer on any kernel, but a
+pause of the process would then end the connection. Neither was built; the limit is in the guarantees.
+
+## Counters near 2³²
+
+| Option | Cost |
+| --- | --- |
+| A build feature or a job setting | A second wire format, which few tests would run |
+| **Always start there** | Up to 4 more bytes for each sequence number or count in a frame, which a long run pays in part anyway |
+
+With the second, every test crosses 2³² within four messages of a pair and 64 KiB of a connection. Nothing broke.
+
+## Memory
+
+A relay's resident memory rises in steps over the first minutes. To tell a leak from a high-water mark, `mallinfo2` was
+sampled in two relays under three times the endurance scenario's fault rate. The bytes in use rose from 9.6 to 10.2 MB
+and from 12.6 to 13.8 MB in two minutes, and by less than 0.15 MB in the next four, with about 500 faults. The buffer
+pool keeps up to 16 MiB a process, and an outage fills it.
