@@ -46,3 +46,10 @@ fn link_stays_full_while_a_relay_leaves_and_returns() {
         assert!(ratios.iter().all(|ratio| *ratio < 1.1), "{action}: {ratios:?}");
     }
 }
+
+#[test]
+fn rate_returns_after_a_link_has_been_a_thousand_times_slower() {
+    let fault = r#"{ action = "slow", rate = "400 kbps", exchange = 1, progress = 0.2, duration = "20s" }"#;
+    let ratios = compute_floor_ratios(2, "mtu = 9000", fault);
+    assert!(ratios[0] < 20.0 && ratios[2] < 1.1, "{ratios:?}");
+}

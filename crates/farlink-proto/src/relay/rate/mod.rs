@@ -45,6 +45,8 @@ const UTILIZATION: f64 = 0.982;
 const MAX_DISCOUNT: f64 = 1.1;
 /// Below this rate, a round has too few chunks to measure the delivery rate within a few percent.
 const MIN_PRECISE_RATE: f64 = 1e7;
+/// Below this one, a round may deliver no chunk at all.
+const MIN_MEASURABLE_RATE: f64 = 2e5;
 /// The first relative increase beyond the last known capacity, and the limit. The step grows in each round: slowly up to
 /// `CAUTIOUS_STEP`, and then by doubling.
 const INITIAL_STEP: f64 = 0.0005;
@@ -387,12 +389,14 @@ impl RateController {
 
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
     fn raise_rate(&mut self, own_rate: f64, site_rate: f64) {
-        if self.throughput.max(site_rate) < STABLE_FRACTION * self.usual_capacity {
+        let is_measurable = self.base_rate > MIN_MEASURABLE_RATE;
+        if !is_measurable || self.throughput.max(site_rate) < STABLE_FRACTION * self.usual_capacity {
             self.step = self.step.max(UNCERTAIN_STEP);
         }
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
         // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
-        let limit = (own_rate.min(self.site_rates[1]) * STARTUP_GAIN).max(self.base_rate);
+        let delivery_rate = if is_measurable { own_rate.min(self.site_rates[1]) } else { own_rate };
+        let limit = (delivery_rate * STARTUP_GAIN).max(self.base_rate);
         self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
         if recovery <= self.step {
             self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.25 } else { 2.0 }).min(MAX_STEP);

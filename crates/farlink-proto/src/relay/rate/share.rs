@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Episode, Feedback, INITIAL_STEP, MAX_STEP, MIN_RATE, Mode, RateController, Round};
+use super::{Episode, Feedback, INITIAL_STEP, MAX_STEP, MIN_MEASURABLE_RATE, MIN_RATE, Mode, RateController, Round};
 use crate::Time;
 
 /// A relay that returns to service has cold connections, and its ranks have yet to reconnect. The others yield only what
@@ -83,7 +83,12 @@ impl RateController {
             }
         }
         let sibling_rate = feedback.site_rate - feedback.own_rate;
-        let is_link_taken = is_capacity_known && sibling_rate > self.capacity - 0.7 * self.base_rate;
+        let share = self.capacity / counts.0 as f64;
+        // On a slow link the delivery rate is too coarse to limit anything.
+        let is_link_taken = is_capacity_known
+            && share > MIN_MEASURABLE_RATE
+            && feedback.own_rate < 0.7 * share
+            && sibling_rate > self.capacity - 0.7 * share;
         let entry_limit = (ENTRY_GAIN * feedback.own_rate).max(ENTRY_FRACTION * self.base_rate);
         self.share.entry_limit = if is_link_taken { entry_limit } else { f64::INFINITY };
     }
