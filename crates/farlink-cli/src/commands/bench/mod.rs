@@ -27,6 +27,8 @@ const MAIN_JOB_RANK_COUNT: u32 = 480;
 const RANK_START_DELAY: Duration = Duration::from_secs(4);
 /// An estimate of the memory of a rank process, without its message buffers.
 const BYTES_PER_RANK: u64 = 2 << 20;
+/// Compression keeps up to this many earlier steps of each buffer.
+const RETAINED_STEP_COUNT: u64 = 3;
 /// Each message leaves four events in the history, and a latency sample.
 const HISTORY_BYTES_PER_MESSAGE: u64 = (4 * size_of::<Event>() + size_of::<LatencySample>()) as u64;
 
@@ -54,6 +56,8 @@ pub(super) fn check_scenario(scenario: &Scenario) -> Result<Plan, ConfigError> {
     scenario.validate()?;
     let plan = scenario.create_plan().map_err(ConfigError::new)?;
     let buffer_bytes: u64 = plan.get_messages().iter().map(|message| 2 * message.length).sum();
+    let is_compressed = scenario.compression && !scenario.workload.fields.is_empty();
+    let buffer_bytes = buffer_bytes * if is_compressed { 1 + RETAINED_STEP_COUNT } else { 1 };
     let history_bytes =
         plan.get_messages().len() as u64 * u64::from(scenario.workload.exchanges) * HISTORY_BYTES_PER_MESSAGE;
     let required_memory = buffer_bytes + history_bytes + u64::from(scenario.get_world_size()) * BYTES_PER_RANK;
