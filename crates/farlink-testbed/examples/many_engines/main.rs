@@ -1,0 +1,209 @@
+//! Runs all rank engines of one site in one process, against real relays. See docs/scale.md.
+//!
+//! `farlink run SCENARIO --launcher many_engines -- SCENARIO` starts it once for each site. Each node is one thread with
+//! real sockets and TLS toward the relays. It sends the scenario's bulk messages, verifies every byte, and prints times.
+
+mod node;
+
+use std::any::Any;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use anyhow::{Context, bail, ensure};
+use farlink_codec::{ByteOrder, Layout};
+use farlink_config::{Job, Secret};
+use farlink_net::{Driver, DriverOptions, read_clock};
+use farlink_proto::{
+    ForwarderEngine, OperationId, Pattern, RankEngine, RankEvent, RankOptions, ReceiveRequest, SendMode, SendRequest,
+    Time,
+};
+use farlink_scenario::Scenario;
+use farlink_scenario::workload::{Message, MessageKind, Plan};
+use rustc_hash::FxHashMap;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use zerocopy::IntoBytes;
+
+use crate::node::Node;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The time from a barrier to the start of an exchange, in which each node gets its sends.
+const START_DELAY: Duration = Duration::from_secs(1);
+/// About the length of a contact with one IPv4 address.
+const CONTACT_LENGTH: usize = 26;
+
+struct Site {
+    index: usize,
+    job: Arc<Job>,
+    ranks_per_node: u32,
+    nodes: Vec<Driver<Node>>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments: Vec<_> = env::args().collect();
+    let find_value = |option: &str| {
+        let index = arguments.iter().position(|argument| argument == option);
+        index.and_then(|index| arguments.get(index + 1)).with_context(|| format!("{option} has no value"))
+    };
+    let scenario = Scenario::load(&PathBuf::from(find_value("--")?))?;
+    let (job, plan) = (Arc::new(Job::load(find_value("--config")?)?), scenario.create_plan()?);
+    let index = job.require_site(find_value("--site")?)?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+    let site = Site::start_nodes(job, index, scenario.sites[index].ranks_per_node)?;
+    let rank_count = site.job.sites[index].ranks.len();
+    let start_time = site.wait_for_sites("start", read_clock())?;
+    let join_time = site.collect_events(rank_count, |_, event| matches!(event, RankEvent::Joined { .. }))?;
+    let join_seconds = (site.wait_for_sites("join", join_time)? - start_time).as_secs_f64();
+    let joined_kibibytes = read_resident_kibibytes()?;
+    let mut floor_ratios = Vec::new();
+    for exchange in 0..scenario.workload.exchanges {
+        floor_ratios.push(site.run_exchange(&plan, exchange)?.div_duration_f64(scenario.get_link_floor()));
+    }
+    let finalize_start = read_clock();
+    for node in &site.nodes {
+        node.with_engine(|node, now| {
+            (0..node.get_ranks().len()).for_each(|index| node.call_rank(now, index, |rank| rank.begin_finalize(now)));
+        });
+    }
+    let finalize_end = site.collect_events(rank_count, |_, event| matches!(event, RankEvent::Finalized(_)))?;
+    let list_statistics =
+        |node: &mut Node, _| node.get_ranks().iter().map(RankEngine::get_statistics).collect::<Vec<_>>();
+    let statistics: Vec<_> = site.nodes.iter().flat_map(|node| node.with_engine(list_statistics)).collect();
+    let figures = serde_json::json!({
+        "site": site.job.sites[index].name,
+        "ranks": site.job.get_world_size(),
+        "join_seconds": join_seconds,
+        "floor_ratios": floor_ratios,
+        "finalize_seconds": (finalize_end - finalize_start).as_secs_f64(),
+        "joined_kibibytes": joined_kibibytes,
+        "resent_bytes": statistics.iter().map(|rank| rank.resent_bytes).sum::<u64>(),
+        "lost_connections": statistics.iter().map(|rank| rank.lost_connections).sum::<u64>(),
+    });
+    println!("{figures}");
+    Ok(())
+}
+
+fn read_resident_kibibytes() -> anyhow::Result<u64> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next());
+    Ok(value.context("/proc/self/status has no VmRSS")?.parse()?)
+}
+
+impl Site {
+    fn start_nodes(job: Arc<Job>, index: usize, ranks_per_node: u32) -> anyhow::Result<Self> {
+        let (secret, ranks) = (Secret::load(&job.secret_file)?, job.sites[index].ranks.clone());
+        let DriverOptions { credentials, .. } = DriverOptions::new(job.clone(), &secret);
+        let start_node = |first_rank: u32| {
+            let create_rank = |rank| {
+                let mut contact = u64::from(first_rank).to_le_bytes().to_vec();
+                contact.resize(CONTACT_LENGTH, 0);
+                let (incarnation, byte_order) = (rand::random(), ByteOrder::NATIVE);
+                let options = RankOptions { rank, incarnation, supervisor: None, byte_order, contact };
+                RankEngine::new(read_clock(), job.clone(), options)
+            };
+            let engines = (first_rank..ranks.end.min(first_rank + ranks_per_node)).map(create_rank).collect();
+            let node = Node::new(engines, ForwarderEngine::new(&job, index));
+            let (job, credentials) = (job.clone(), credentials.clone());
+            let options =
+                DriverOptions { job, credentials, bulk_worker_count: 0, bulk_start_rate: 0, listeners: Vec::new() };
+            Driver::start(node, options, |_, _| ())
+        };
+        let nodes = ranks.clone().step_by(ranks_per_node as usize).map(start_node).collect::<Result<_, _>>()?;
+        Ok(Self { index, job, ranks_per_node, nodes })
+    }
+
+    /// Returns the index of the node of `rank` and its index there, if it belongs to this site.
+    fn locate_rank(&self, rank: u32) -> Option<(usize, usize)> {
+        let ranks = &self.job.sites[self.index].ranks;
+        let offset = ranks.contains(&rank).then(|| rank - ranks.start)?;
+        Some(((offset / self.ranks_per_node) as usize, (offset % self.ranks_per_node) as usize))
+    }
+
+    /// Returns the latest `time` of all sites, which share this machine's clock and temporary directory.
+    fn wait_for_sites(&self, name: &str, time: Time) -> anyhow::Result<Time> {
+        let get_path = |site: usize| env::temp_dir().join(format!("barrier-{name}-{site}"));
+        std::os::unix::fs::symlink(time.0.to_string(), get_path(self.index))?;
+        let wait_for_site = |site| loop {
+            match fs::read_link(get_path(site)) {
+                Ok(text) => return Ok(Time(text.to_string_lossy().parse()?)),
+                Err(_) => thread::sleep(POLL_INTERVAL),
+            }
+        };
+        (0..self.job.sites.len())
+            .map(wait_for_site)
+            .try_fold(time, |latest, time: anyhow::Result<_>| Ok(latest.max(time?)))
+    }
+
+    /// Waits for `count` events for which `accept_event` holds, and returns the time of the last. Any error ends it.
+    fn collect_events(
+        &self,
+        mut count: usize,
+        mut accept_event: impl FnMut((usize, usize), RankEvent) -> bool,
+    ) -> anyhow::Result<Time> {
+        let mut last_time = Time(0);
+        while count > 0 {
+            thread::sleep(POLL_INTERVAL);
+            for (node_index, node) in self.nodes.iter().enumerate() {
+                for (time, index, event) in node.with_engine(|node, _| std::mem::take(&mut node.events)) {
+                    match &event {
+                        RankEvent::JoinFailed(error) => bail!("{error}"),
+                        RankEvent::Verdict(verdict) => bail!("{}", verdict.cause),
+                        RankEvent::SendCompleted { result: Err(error), .. }
+                        | RankEvent::ReceiveCompleted { result: Err(error), .. } => bail!("{error}"),
+                        RankEvent::Finalized(report) => ensure!(report.error.is_none(), "{report:?}"),
+                        _ => {}
+                    }
+                    if accept_event((node_index, index), event) {
+                        (count, last_time) = (count - 1, last_time.max(time));
+                    }
+                }
+            }
+        }
+        Ok(last_time)
+    }
+
+    fn run_exchange(&self, plan: &Plan, exchange: u32) -> anyhow::Result<Duration> {
+        let mut sends: Vec<Vec<_>> = self.nodes.iter().map(|_| Vec::new()).collect();
+        let mut receives = FxHashMap::<((usize, usize), OperationId), &Message>::default();
+        for message in plan.get_messages().iter().filter(|message| message.kind == MessageKind::Bulk) {
+            let Message { source, destination, tag, .. } = *message;
+            if let Some((node, index)) = self.locate_rank(source) {
+                let mut values = vec![0; message.get_value_count()];
+                plan.fill_payload(exchange, message, &mut values);
+                let buffer = Box::new(values.as_bytes().to_vec());
+                let (layout, mode) = (Layout::primitive(8), SendMode::Standard);
+                sends[node].push((index, SendRequest { destination, context: 0, tag, layout, mode, buffer }));
+            }
+            if let Some((node, index)) = self.locate_rank(destination) {
+                let pattern = Pattern { source: Some(source), context: 0, tag: Some(tag) };
+                // The buffer is not zero, so that its pages exist before the exchange.
+                let buffer = Box::new(vec![1u8; message.length as usize]);
+                let request = ReceiveRequest { pattern, group: None, gate: None, buffer };
+                let post_receive =
+                    |node: &mut Node, now| node.call_rank(now, index, |rank| rank.post_receive(now, request));
+                receives.insert(((node, index), self.nodes[node].with_engine(post_receive)), message);
+            }
+        }
+        let start_time = self.wait_for_sites(&format!("ready-{exchange}"), read_clock() + START_DELAY)?;
+        for (node, sends) in self.nodes.iter().zip(sends) {
+            node.with_engine(|node, _| node.scheduled_sends = Some((start_time, sends)));
+        }
+        let mut received = Vec::new();
+        let end_time = self.collect_events(receives.len(), |rank, event| {
+            let RankEvent::ReceiveCompleted { operation, buffer, .. } = event else { return false };
+            received.push((receives[&(rank, operation)], buffer as Box<dyn Any>));
+            true
+        })?;
+        let end_time = self.wait_for_sites(&format!("end-{exchange}"), end_time)?;
+        for (message, buffer) in received {
+            let bytes = buffer.downcast_ref::<Vec<u8>>().context("the engine returned another buffer")?;
+            let values: Vec<_> = bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect();
+            let is_intact = bytes.len() as u64 == message.length && plan.verify_payload(exchange, message, &values);
+            ensure!(is_intact, "message {} of exchange {exchange} has wrong contents", message.index);
+        }
+        Ok(end_time - start_time)
+    }
+}
