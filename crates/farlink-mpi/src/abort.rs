@@ -48,7 +48,7 @@ fn find_abort_code(verdicts: &[Verdict]) -> Option<i32> {
 /// Returns whether this rank explains `cause` for its site: it is the first one that the cause has not ended.
 fn is_reporter(session: &Session, cause: &Cause) -> bool {
     let is_alive = |rank: &u32| match cause {
-        Cause::Silent { ranks, .. } => !ranks.contains(*rank),
+        Cause::Silent { ranks, .. } | Cause::ManyFailed { ranks, .. } => !ranks.contains(*rank),
         Cause::Exited { rank: ended, .. } => rank != ended,
         // The rank that aborts has printed the line for its site.
         Cause::Aborted { rank: ended, .. } => !session.site_ranks.contains(ended),

@@ -18,6 +18,8 @@ pub enum Cause {
     Silent { ranks: RankSet, site: String, timeout: Duration },
     /// The process of `rank` ended without finalizing. `status` describes how.
     Exited { rank: u32, status: String },
+    /// Each of `ranks` exited or was isolated, after many others. `example` is the cause for one of them.
+    ManyFailed { ranks: RankSet, example: String },
     /// The link between two `sites` made no progress for longer than `timeout`.
     LinkDown { sites: [String; 2], timeout: Duration },
     /// `rank` heard no relay of `site` for longer than `timeout`. `detail` has the last connection error.
@@ -36,6 +38,7 @@ impl fmt::Display for Cause {
             Cause::Exited { rank, status } => {
                 return write!(formatter, "rank {rank} ended without finalizing ({status})");
             }
+            Cause::ManyFailed { ranks, example } => return write!(formatter, "{ranks} failed; for example, {example}"),
             Cause::Aborted { rank, code } => return write!(formatter, "rank {rank} aborted the job with code {code}"),
             Cause::Revoked { rank } => return write!(formatter, "rank {rank} revoked cross-site communication"),
             Cause::Silent { ranks, site, timeout } => {
@@ -135,18 +138,21 @@ impl Ledger {
         is_new
     }
 
+    /// Adds the sets of `other`, and returns whether any rank is new.
+    pub(crate) fn merge_sets(&mut self, other: &Ledger) -> bool {
+        let has_news = !self.includes_sets(other);
+        if has_news {
+            self.closed.insert_all(&other.closed);
+            self.settled.insert_all(&other.settled);
+            self.confirmed.insert_all(&other.confirmed);
+        }
+        has_news
+    }
+
     /// Adds the facts of `other`, and returns whether any is new.
     pub(crate) fn merge_ledger(&mut self, other: &Ledger) -> bool {
-        if self.includes_ledger(other) {
-            return false;
-        }
-        self.closed.insert_all(&other.closed);
-        self.settled.insert_all(&other.settled);
-        self.confirmed.insert_all(&other.confirmed);
-        for verdict in &other.verdicts {
-            self.add_verdict(verdict);
-        }
-        true
+        let has_new_ranks = self.merge_sets(other);
+        other.verdicts.iter().fold(has_new_ranks, |has_news, verdict| self.add_verdict(verdict) | has_news)
     }
 
     /// Returns the ranks that a verdict separates from `rank`.

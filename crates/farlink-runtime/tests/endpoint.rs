@@ -447,3 +447,23 @@ fn progress_threads_block_signals_and_the_caller_does_not() {
         }
     }
 }
+
+#[test]
+fn forwarder_moves_to_another_rank_when_its_rank_stops() {
+    let deployment = Deployment::start_relays(&[4, 1], |job| job.attachment = Some(farlink_config::Attachment::Shared));
+    let join_rank = |rank: &u32| {
+        // Rank 1 starts the forwarder. The others start once it has reached a relay.
+        let has_started = || deployment.relays[0].with_engine(|relay, now| relay.get_status(now).reachable.contains(1));
+        while *rank != 1 && !has_started() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        Endpoint::join(deployment.create_options(*rank)).unwrap()
+    };
+    let mut endpoints = map_in_parallel(&[0, 2, 3, 4, 1], join_rank);
+    let payload = create_payload(1, 30 << 20);
+    let receive = post_receive(&endpoints[3], 2, 0);
+    post_send(&endpoints[1], 4, 0, payload.clone());
+    drop(endpoints.pop());
+    assert!(wait_payload(&endpoints[3], &receive) == payload);
+    wait_until(&endpoints[1], || endpoints[1].get_statistics().lost_connections > 0);
+}

@@ -7,7 +7,7 @@ use farlink_scenario::FailureCause;
 /// Returns what `cause` names when it fails an operation of `rank` with `peer`.
 pub fn classify_cause(cause: &Cause, job: &Job, rank: u32, peer: Option<u32>) -> FailureCause {
     let named_cause = match cause {
-        Cause::Silent { ranks, .. } => {
+        Cause::Silent { ranks, .. } | Cause::ManyFailed { ranks, .. } => {
             let mut candidates = peer.into_iter().chain([rank]).chain(ranks.iter_ranks());
             candidates.find(|rank| ranks.contains(*rank)).map(FailureCause::Rank)
         }

@@ -175,6 +175,7 @@ impl Recorder {
 
     pub fn count_verdict(&mut self, cause: &Cause) {
         let name = match cause {
+            Cause::ManyFailed { .. } => "verdict.many_failed",
             Cause::Silent { .. } => "verdict.silent",
             Cause::Exited { .. } => "verdict.exited",
             Cause::LinkDown { .. } => "verdict.link_down",

@@ -80,6 +80,7 @@ define_scenario_tests! {
     degraded_link: |report| assert!(report.measurements.counters["link_lost_packets"] > 0);
     firewall_restart: |report| assert!(report.measurements.counters["relay_replaced_connections"] > 0);
     flapping_link;
+    forwarder_pause: |report| assert!(report.measurements.counters["bypassed_forwarders"] > 0);
     gateway_pause: |report| assert_relay_returned(report, 3);
     gateway_power_loss: |report| assert_relay_returned(report, 0);
     half_open_restart: assert_resent;
@@ -108,8 +109,13 @@ define_scenario_tests! {
     };
     slow_link;
     slow_receiver: |report| assert!(report.measurements.counters["deferred_messages"] > 0);
+    subset_relays_dead: |report| assert!(get_forwarded_bytes(report, 0, report.measurements.exchanges[1].start) > 0);
     terminate_under_load: assert_nothing_resent;
     terminate_with_paused_rank;
+    three_sites: |report| {
+        assert_eq!(report.pair_exchanges.len(), 6);
+        assert!(report.pair_exchanges.iter().all(|pair| pair.durations[0] > pair.floor), "{:?}", report.pair_exchanges);
+    };
     two_relays_killed: assert_resent;
     udp_relay_restart: |report| assert_relay_returned(report, 0);
 }

@@ -90,7 +90,9 @@ impl RelayEngine {
                     OperatorRequest::SetDrain(is_requested) => self.set_operator_drain(now, is_requested),
                     OperatorRequest::SendPadding(duration) => self.start_padding(now, duration),
                     OperatorRequest::ReportExit { rank, supervisor, status } => {
-                        self.report_exit(now, rank, supervisor, status)
+                        self.report_exit(now, rank, supervisor, status);
+                        // Every rank ends with this request, so its answer must not take a pass over all ranks.
+                        return Ok((Role::Answered, encode_answer(Ok(self.describe_relay(now)))));
                     }
                 }
                 return Ok((Role::Answered, encode_answer(Ok(self.get_status(now)))));
@@ -110,6 +112,12 @@ impl RelayEngine {
         };
         let mut runs: Vec<_> = self.membership.runs.iter().collect();
         runs.sort_by_key(|(_, run)| std::cmp::Reverse(run.active_time));
+        let runs = runs.into_iter().map(describe_run).collect();
+        RelayStatus { reachable: self.compute_routes(None).reachable, runs, ..self.describe_relay(now) }
+    }
+
+    /// Returns the status without its ranks and runs.
+    fn describe_relay(&self, now: Time) -> RelayStatus {
         let describe_peer = |peer: &Peer| {
             let directions = || {
                 peer.controls
@@ -149,8 +157,8 @@ impl RelayEngine {
             uptime: now - self.start_time,
             drain_state: self.drain.state,
             drain_reasons: self.drain.list_reasons(),
-            reachable: self.compute_routes(None).reachable,
-            runs: runs.into_iter().map(describe_run).collect(),
+            reachable: RankSet::default(),
+            runs: Vec::new(),
             peers: self.peers.iter().filter(|peer| peer.site != self.site).map(describe_peer).collect(),
             links: self.list_remote_sites().map(describe_link).collect(),
             statistics: self.get_statistics(),

@@ -15,10 +15,15 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(5);
 const REFRESH_COST_PER_RANK: Duration = Duration::from_micros(100);
 /// The ledgers of this many runs are retained, for ranks that return late from a pause or a cut.
 const RETAINED_RUN_COUNT: usize = 4;
+/// Beyond this many verdicts, the failures of single ranks between two refreshes share one. Every rank gets each verdict
+/// and compares it with the others, and the loss of a site would otherwise make one for each of its ranks.
+const MAX_SEPARATE_VERDICT_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct RunState {
     pub ledger: Ledger,
+    /// Failed ranks that wait for a common verdict, and the cause for the first.
+    failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
     /// The last totals of each rank of this site.
     pub totals: BTreeMap<u32, RunTotals>,
@@ -49,7 +54,18 @@ impl RelayEngine {
         let run = runs.entry(run_id).or_default();
         run.active_time = now;
         let verdict_count = run.ledger.verdicts.len();
-        if run.ledger.merge_ledger(ledger) {
+        let mut has_news = run.ledger.merge_sets(ledger);
+        for verdict in &ledger.verdicts {
+            let is_single = matches!(verdict.cause, Cause::Exited { .. } | Cause::Isolated { .. });
+            if !is_single || run.ledger.verdicts.len() < MAX_SEPARATE_VERDICT_COUNT {
+                has_news |= run.ledger.add_verdict(verdict);
+            } else if !run.ledger.implies_verdict(verdict) {
+                let create_batch = || (RankSet::default(), verdict.cause.to_string());
+                run.failed_batch.get_or_insert_with(create_batch).0.insert_all(&verdict.first);
+                has_news = true;
+            }
+        }
+        if has_news {
             let verdicts = run.ledger.verdicts[verdict_count..].to_vec();
             verdicts.into_iter().for_each(|verdict| self.push_event(RelayEvent::Verdict(verdict)));
             self.invalidate_routes(now);
@@ -117,6 +133,7 @@ impl RelayEngine {
             return self.schedule_tick(self.membership.next_refresh_time);
         }
         self.detach_silent_ranks(now);
+        self.publish_failed_batches(now);
         let reports = self.collect_reports(now);
         let membership = &mut self.membership;
         let is_report_due = std::mem::take(&mut self.needs_report)
@@ -133,6 +150,16 @@ impl RelayEngine {
             self.send_sibling_reports(now);
         }
         self.update_views(now);
+    }
+
+    fn publish_failed_batches(&mut self, now: Time) {
+        let runs = self.membership.runs.iter_mut();
+        let batches: Vec<_> = runs.filter_map(|(run_id, run)| Some((*run_id, run.failed_batch.take()?))).collect();
+        for (run_id, (ranks, example)) in batches {
+            let (first, second) = (ranks.clone(), (0..self.job.get_world_size()).into());
+            let verdicts = vec![Verdict { first, second, cause: Cause::ManyFailed { ranks, example } }];
+            self.merge_ledger(now, run_id, &Ledger { verdicts, ..Ledger::default() });
+        }
     }
 
     fn collect_reports(&self, now: Time) -> Vec<RunReport> {

@@ -6,14 +6,14 @@ use std::thread;
 
 use farlink_config::{Job, Secret};
 use farlink_net::{Driver, DriverOptions, Listener, read_clock};
-use farlink_proto::{Network, RelayEngine};
+use farlink_proto::{Demultiplexer, Network, RelayEngine};
 use farlink_runtime::{Endpoint, JoinOptions};
 
 /// A job and its running relays.
 pub struct Deployment {
     pub job: Arc<Job>,
     pub secret: Secret,
-    pub relays: Vec<Driver<RelayEngine>>,
+    pub relays: Vec<Driver<Demultiplexer<RelayEngine>>>,
 }
 
 impl Deployment {
@@ -33,7 +33,7 @@ impl Deployment {
         configure(&mut job);
         let (job, secret) = (Arc::new(job), Secret::generate());
         let start_relay = |(index, listeners): (usize, [Listener; 2])| {
-            let engine = RelayEngine::new(read_clock(), job.clone(), index, rand::random());
+            let engine = Demultiplexer::new(RelayEngine::new(read_clock(), job.clone(), index, rand::random()));
             let options = DriverOptions {
                 listeners: listeners.into(),
                 bulk_worker_count: 2,
