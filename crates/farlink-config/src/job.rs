@@ -67,12 +67,11 @@ pub enum BulkTransport {
 pub enum Attachment {
     /// Each rank connects to each relay.
     Direct,
-    /// The ranks of a node share the connections of a forwarder, which runs in one of them.
+    /// Like `Subset`, and the ranks of a node share the connections of a forwarder, which runs in one of them.
     Shared,
-    /// Each rank connects to two relays, and to others while those are impaired. It divides the connections among
-    /// the relays without a forwarder's extra hop. It is never the default, because it needs a relay for every few
-    /// thousand ranks, and a cut makes every rank try every relay. Use it for a large site with few ranks on each
-    /// node and many gateways. See `journal/attachment.md`.
+    /// Each rank connects to two relays, and to others while those are impaired. It saves the forwarder's extra hop. It
+    /// is never the default, because a relay's handshakes and reads then grow with its ranks, not with their nodes. Use
+    /// it for a large site with few ranks on each node. See `journal/attachment.md`.
     Subset,
 }
 
@@ -138,6 +137,11 @@ impl Job {
     pub fn get_attachment(&self, site: usize) -> Attachment {
         let is_large = self.sites[site].ranks.len() > Self::MAX_DIRECT_RANK_COUNT;
         self.attachment.unwrap_or(if is_large { Attachment::Shared } else { Attachment::Direct })
+    }
+
+    /// Returns whether each rank of `site` uses two of its relays, and others only while those are impaired.
+    pub fn has_relay_subsets(&self, site: usize) -> bool {
+        self.get_attachment(site) != Attachment::Direct && self.sites[site].relays.len() > 2
     }
 
     /// Returns the bytes of earlier messages that one rank of `site` may keep, half for each direction.

@@ -63,7 +63,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let attachment = generator.choose(&[None, None, Some(Attachment::Shared), Some(Attachment::Subset)]);
     let site = &mut scenario.sites[0];
     match attachment {
-        Some(Attachment::Shared) => (site.ranks, site.ranks_per_node) = (site.ranks + 2, generator.choose(&[2, 4])),
+        Some(Attachment::Shared) => {
+            (site.ranks, site.ranks_per_node, site.relays) =
+                (site.ranks + 2, generator.choose(&[2, 4]), generator.choose(&[1, 2, 2, 3]))
+        }
         Some(Attachment::Subset) => (site.ranks, site.relays) = (site.ranks + 2, generator.choose(&[3, 4])),
         _ => {}
     }

@@ -39,6 +39,8 @@ struct Channel {
     hello: Option<Frame>,
     /// Whether the relay has yet to answer the hello or a heartbeat.
     is_waiting: bool,
+    /// The newest heartbeat since then. It follows the answer, so a busy relay has no backlog to work off.
+    held_heartbeat: Option<Frame>,
 }
 
 struct Trunk {
@@ -106,7 +108,9 @@ impl ForwarderEngine {
         };
         self.set_role(connection, Role::Channel(index));
         self.table.push_action(Action::Classify { connection, lane });
-        self.trunks[index].channels.insert(connection, Channel { hello: Some(frame), is_waiting: true });
+        self.trunks[index]
+            .channels
+            .insert(connection, Channel { hello: Some(frame), is_waiting: true, held_heartbeat: None });
         self.schedule_notices(now);
         self.open_channels(now, index);
     }
@@ -140,8 +144,10 @@ impl ForwarderEngine {
             self.table.send_frame(connection, frame);
         } else if frame.is_routed {
             self.table.try_send_frame(connection, frame, TRUNK_QUEUE_LIMIT);
-        } else {
-            trunk.channels.entry(channel).and_modify(|channel| channel.is_waiting = true);
+        } else if let Some(channel) = trunk.channels.get_mut(&channel) {
+            if std::mem::replace(&mut channel.is_waiting, true) {
+                return channel.held_heartbeat = Some(frame);
+            }
             trunk.silent_since.get_or_insert(now);
             trunk.batch.push(frame);
             if trunk.channels.len() <= MAX_UNBATCHED_CHANNEL_COUNT {
@@ -165,9 +171,11 @@ impl ForwarderEngine {
                 let connection = ConnectionId(std::mem::take(&mut frame.hop_sequence));
                 let Some(channel) = trunk.channels.get_mut(&connection) else { return };
                 channel.is_waiting &= frame.is_routed;
+                let heartbeat = channel.held_heartbeat.take_if(|_| !channel.is_waiting);
                 // A later status replaces a dropped one.
                 let limit = if trunk.lane == Lane::Control { RANK_QUEUE_LIMIT } else { u64::MAX };
                 self.table.try_send_frame(connection, frame, limit);
+                heartbeat.into_iter().for_each(|frame| self.forward_to_relay(now, index, connection, frame));
             }
             Some(Ok(ChannelMessage::Close(id))) => {
                 if trunk.channels.remove(&ConnectionId(id)).is_some() {

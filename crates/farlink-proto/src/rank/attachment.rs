@@ -15,6 +15,9 @@ const SUBSET_LENGTH: u32 = 2;
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 /// The same during join, when all ranks start at once and no verdict is near.
 const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(1400);
+/// From this `failure_timeout` on there is time to wait for a slow relay. If it is merely busy, ranks that add relays
+/// make all of them busier.
+const LONG_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A further relay is released when it has not been needed for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
 /// New connections bypass a forwarder for this long after it did not answer.
@@ -42,7 +45,7 @@ pub(super) fn create_links(job: &Job, site: usize, options: &RankOptions) -> Vec
     let attachment = get_rank_attachment(job, site, options.rank);
     let create_link = |(index, relay)| {
         let mut link = RelayLink::new(relay, index, options.incarnation);
-        link.selection.take_if(|_| attachment == Attachment::Subset);
+        link.selection.take_if(|_| attachment != Attachment::Direct && job.has_relay_subsets(site));
         link.forwarding = (attachment == Attachment::Shared).then(Forwarding::default);
         link
     };
@@ -56,7 +59,7 @@ fn get_rank_attachment(job: &Job, site: usize, rank: u32) -> Attachment {
 
 impl RankEngine {
     fn uses_subset(&self) -> bool {
-        get_rank_attachment(&self.job, self.site, self.options.rank) == Attachment::Subset
+        !self.join.is_leader() && self.job.has_relay_subsets(self.site)
     }
 
     fn get_answer_timeout(&self) -> Duration {
@@ -84,7 +87,9 @@ impl RankEngine {
         let mut missing_count =
             SUBSET_LENGTH.saturating_add(stall_count).saturating_add(failure_counts.max().unwrap_or(0) / 2);
 
-        let (ranks, timeout) = (&self.job.sites[self.site].ranks, self.get_answer_timeout());
+        let is_urgent = self.job.failure_timeout < LONG_FAILURE_TIMEOUT;
+        let timeout = if is_urgent { self.get_answer_timeout() } else { JOIN_ANSWER_TIMEOUT };
+        let ranks = &self.job.sites[self.site].ranks;
         let first_index = (self.options.rank - ranks.start) as usize * self.links.len() / ranks.len();
         for index in (first_index..self.links.len()).chain(0..first_index) {
             let link = &mut self.links[index];
@@ -92,12 +97,16 @@ impl RankEngine {
                 let start_time = link.selection.map_or(now, |selection| selection.start_time);
                 link.selection = Some(Selection { start_time, need_time: now });
                 let is_working = match &link.status {
-                    Some(status) => !status.is_impaired && !link.is_suspected(now) && now >= link.quarantine_end,
+                    Some(status) => {
+                        !status.is_impaired && !(is_urgent && link.is_suspected(now)) && now >= link.quarantine_end
+                    }
                     None => link.get_error().is_none() && now < start_time + timeout,
                 };
                 missing_count -= u32::from(is_working);
-                let suspicion_time =
-                    link.unanswered_since.map(|since| since + SUSPICION_TIMEOUT + Duration::from_millis(1));
+                let suspicion_time = link
+                    .unanswered_since
+                    .filter(|_| is_urgent)
+                    .map(|since| since + SUSPICION_TIMEOUT + Duration::from_millis(1));
                 self.schedule_timeout(
                     suspicion_time.into_iter().chain([start_time + timeout]).filter(|time| *time > now).min(),
                 );
@@ -108,6 +117,7 @@ impl RankEngine {
             {
                 link.reset_link(&mut self.table);
                 link.get_dialer(Lane::Control).last_error = None;
+                link.forwarding.iter_mut().for_each(|forwarding| forwarding.dial_time = None);
                 self.update_routes(now);
             }
         }
@@ -134,7 +144,7 @@ impl RankEngine {
     /// Bypasses a forwarder that neither delivers an answer nor says that it waits for one: its process is paused.
     pub(super) fn run_forwarder_timer(&mut self, now: Time, index: usize) {
         let (timeout, link) = (self.get_answer_timeout(), &mut self.links[index]);
-        let Some(mut forwarding) = link.forwarding.take() else { return };
+        let Some(mut forwarding) = link.forwarding.take_if(|_| link.selection.is_some()) else { return };
         let connection = link.get_connection(Lane::Control);
         let is_forwarded = link.get_dialer(Lane::Control).uses_forwarder;
         let wait_start = if connection.is_some() { link.unanswered_since } else { forwarding.dial_time };

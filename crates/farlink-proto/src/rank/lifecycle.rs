@@ -10,10 +10,11 @@ use super::evidence::{Evidence, VERDICT_SLACK};
 use super::join::{JoinOutcome, JoinOutput, JoinPath};
 use crate::defect::Defect;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
-use crate::{Cause, ConnectError, ConnectionId, Contacts, Lane, RankSet, Refusal, Time, Verdict};
+use crate::{Cause, ConnectError, Contacts, Lane, RankSet, Refusal, Time, Verdict};
 
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_QUEUE_LIMIT: u64 = 1 << 20;
+const MAX_QUEUED_ANSWER_COUNT: usize = 1024;
 /// The time after which a waiting join is explained, and after which a conflict with a running process is final.
 const JOIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// The time for which a rank that was itself paused collects evidence before it makes a verdict. With
@@ -112,10 +113,10 @@ impl RankEngine {
         }
     }
 
-    fn select_join_connections(&self, now: Time, destination: u32, path: JoinPath) -> Vec<ConnectionId> {
+    fn select_join_links(&self, now: Time, destination: u32, path: JoinPath) -> Vec<usize> {
         let rate_link = |index: usize| self.links[index].rate_route(now, None, Lane::Control, destination);
         let indexes = 0..self.links.len();
-        let selected: Vec<_> = match path {
+        match path {
             JoinPath::All => indexes.collect(),
             JoinPath::Reverse(index) => vec![index],
             JoinPath::Rotating => {
@@ -125,13 +126,12 @@ impl RankEngine {
                 let turn = (now - Time(0)).div_duration_f64(JOIN_RETRY_INTERVAL) as usize + self.options.rank as usize;
                 Vec::from_iter(turn.checked_rem(best.len()).map(|index| best[index]))
             }
-        };
-        selected.into_iter().filter_map(|index| self.links[index].get_connection(Lane::Control)).collect()
+        }
     }
 
     fn apply_join_step(&mut self, now: Time, output: JoinOutput, outcome: Option<JoinOutcome>) {
         // Each rank repeats its request, so answers must not accumulate behind those that the commit has queued.
-        let queue_limit = if outcome.is_some() { u64::MAX } else { JOIN_QUEUE_LIMIT };
+        let is_backlogged = self.links.iter().any(|link| link.join_answers.len() > MAX_QUEUED_ANSWER_COUNT);
         for (destination, path, message) in output {
             let source = self.options.rank;
             let route = Route {
@@ -145,8 +145,14 @@ impl RankEngine {
                 saved_length: 0,
             };
             let frame = encode_routed_frame(route, &Body::Join(message), Bytes::new());
-            for connection in self.select_join_connections(now, destination, path) {
-                self.table.try_send_frame(connection, frame.clone(), queue_limit);
+            for index in self.select_join_links(now, destination, path) {
+                let Some(connection) = self.links[index].get_connection(Lane::Control) else { continue };
+                if !matches!(path, JoinPath::Reverse(_)) {
+                    self.table.try_send_frame(connection, frame.clone(), JOIN_QUEUE_LIMIT);
+                } else if !is_backlogged {
+                    self.links[index].join_answers.push_back(frame.clone());
+                    self.table.wake_connection(connection);
+                }
             }
         }
         match outcome.filter(|_| matches!(self.phase, Phase::Joining(_))) {

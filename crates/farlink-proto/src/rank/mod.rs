@@ -228,7 +228,12 @@ impl Engine for RankEngine {
         let LinkRole { link, lane } = self.get_role(connection)?;
         if self.links[link].get_connection(lane) == Some(connection) {
             match lane {
-                Lane::Control => self.flush_control_queue(now),
+                Lane::Control => {
+                    self.flush_control_queue(now);
+                    let answer =
+                        self.links[link].join_answers.pop_front_if(|_| self.table.get_queued_bytes(connection) == 0);
+                    answer.into_iter().for_each(|frame| _ = self.table.send_frame(connection, frame));
+                }
                 Lane::Bulk if self.table.get_queued_bytes(connection) == 0 => {
                     self.fill_bulk_connection(now, link, connection)
                 }

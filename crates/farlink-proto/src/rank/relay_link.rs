@@ -7,7 +7,7 @@ use super::attachment::{Forwarding, Selection};
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
 use crate::wire::hop::{ByteCounts, Grant, RANK_HEARTBEAT_INTERVAL, Status};
-use crate::{ConnectError, ConnectionId, Lane, Ledger, Network, Time};
+use crate::{ConnectError, ConnectionId, Frame, Lane, Ledger, Network, Time};
 
 /// The mean interval between connection attempts.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -59,6 +59,8 @@ pub(super) struct RelayLink {
     pub bulk: BulkState,
     /// The number of the rank's first verdicts that the relay is known to have.
     published_verdict_count: usize,
+    /// A leader's answers to join requests. Other frames pass them, so that heartbeats do not wait for a whole site's.
+    pub join_answers: VecDeque<Frame>,
     /// Absent while the rank does not use this relay.
     pub selection: Option<Selection>,
     /// Present if the ranks of a node share their connections.
@@ -80,6 +82,7 @@ impl RelayLink {
             quarantine_end: Time(0),
             bulk: BulkState::default(),
             published_verdict_count: 0,
+            join_answers: VecDeque::new(),
             selection: Some(Selection::default()),
             forwarding: None,
         }
@@ -179,7 +182,7 @@ impl RelayLink {
     fn forget_relay(&mut self, table: &mut ConnectionTable<LinkRole>) {
         self.get_dialer(Lane::Bulk).reset_dialer(table);
         (self.status, self.unanswered_since, self.clock) = (None, None, PeerClock::default());
-        self.published_verdict_count = 0;
+        (self.published_verdict_count, self.join_answers) = (0, VecDeque::new());
     }
 
     /// Closes a connection or an attempt. The loss of the control connection also closes the bulk connection.

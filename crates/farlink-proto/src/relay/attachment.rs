@@ -255,7 +255,7 @@ impl RelayEngine {
                 && now - attachment.input_time > DETACHMENT_TIMEOUT
         };
         let silent: Vec<_> =
-            self.attachments.iter().filter(|(_, attachment)| is_silent(attachment)).map(|(rank, _)| *rank).collect();
+            self.attachments.iter().filter(|(_, attachment)| is_silent(attachment)).map(|(rank, _)| rank).collect();
         for rank in silent {
             self.detach_rank(now, rank, Lane::Control);
             self.detach_rank(now, rank, Lane::Bulk);

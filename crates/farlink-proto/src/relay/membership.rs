@@ -26,7 +26,7 @@ pub(super) struct RunState {
     failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
     /// The last totals of each rank of this site.
-    pub totals: BTreeMap<u32, RunTotals>,
+    pub totals: rustc_hash::FxHashMap<u32, RunTotals>,
 }
 
 #[derive(Default)]
@@ -166,13 +166,13 @@ impl RelayEngine {
         let runs = self.membership.runs.iter().map(|(run_id, run)| (Some(*run_id), run.ledger.clone()));
         let create_report = |(run_id, ledger)| RunReport { run_id, ledger, ..RunReport::default() };
         let mut reports: Vec<_> = [(None, Ledger::default())].into_iter().chain(runs).map(create_report).collect();
-        for (rank, attachment) in &self.attachments {
+        for (rank, attachment) in self.attachments.iter() {
             let Some(report) = reports.iter_mut().find(|report| report.run_id == attachment.run_id) else { continue };
             if attachment.control.is_some() && attachment.bulk.is_some() {
-                report.attached.insert(*rank);
+                report.attached.insert(rank);
             }
             if attachment.is_heard(now) {
-                report.heard.insert(*rank);
+                report.heard.insert(rank);
             }
         }
         reports

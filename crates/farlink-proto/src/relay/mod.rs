@@ -16,6 +16,7 @@ mod membership;
 mod overload;
 mod peer;
 mod peering;
+mod rank_table;
 mod rate;
 mod siblings;
 mod site_link;
@@ -97,7 +98,7 @@ pub struct RelayEngine {
     /// When a pacer permits its next frame, or a batch of control frames is due.
     pacer_time: Option<Time>,
 
-    attachments: BTreeMap<u32, Attachment>,
+    attachments: rank_table::RankTable<Attachment>,
     grant_deadlines: VecDeque<(Time, u32)>,
     expired_grant_deadlines: VecDeque<(Time, u32)>,
     /// The unconfirmed bytes of all ranks' bulk connections.
@@ -153,7 +154,7 @@ impl RelayEngine {
             tick_time: now,
             scheduling_delay: Duration::ZERO,
             pacer_time: None,
-            attachments: BTreeMap::new(),
+            attachments: rank_table::RankTable::new(job.sites[site].ranks.clone()),
             grant_deadlines: VecDeque::new(),
             expired_grant_deadlines: VecDeque::new(),
             delivery_bytes: 0,

@@ -1,23 +1,25 @@
 //! Reports between the relays of one site, whose ranks attach to subsets of them.
 //!
 //! A rank judges the other ranks of its site, and finalizes with them, also while the wide area is cut. With
-//! [`Attachment::Subset`] it shares no relay with most of them, so the relays exchange their reports over the LAN.
+//! [`Job::has_relay_subsets`] it shares no relay with most of them, so the relays exchange their reports over the LAN.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farlink_config::{Attachment, Job};
+use farlink_config::Job;
 
 use super::{RelayEngine, Role};
 use crate::connection::Dialer;
 use crate::time::PeerClock;
 use crate::wire::handshake::{Client, decode_answer, encode_hello};
-use crate::wire::hop::{PeerMessage, RunReport, encode_hop_message};
+use crate::wire::hop::{RunReport, SiblingReport, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Network, Time, WireError};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection is replaced after this silence, which is that of four reports.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
+/// After a cut, the relays of a site reconnect within this time of each other, and no rank needs to move.
+const ADVANTAGE_DELAY: Duration = Duration::from_millis(200);
 const QUEUE_LIMIT: u64 = 1 << 20;
 
 #[derive(Default)]
@@ -27,6 +29,8 @@ pub(super) struct Sibling {
     connection: Option<ConnectionId>,
     clock: PeerClock,
     input_time: Time,
+    /// The sites to which it has a good path, each with the time since which it has reported that.
+    sites: BTreeMap<usize, Time>,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.
     pub report_time: Option<Time>,
@@ -39,7 +43,7 @@ pub(super) fn create_siblings(job: &Job, own: usize) -> BTreeMap<usize, Sibling>
         (relay, Sibling { dialer, ..Sibling::default() })
     };
     let others = job.sites[site].relays.clone().filter(|relay| *relay != own);
-    others.filter(|_| job.get_attachment(site) == Attachment::Subset).map(create_sibling).collect()
+    others.filter(|_| job.has_relay_subsets(site)).map(create_sibling).collect()
 }
 
 impl RelayEngine {
@@ -90,7 +94,10 @@ impl RelayEngine {
                 }
                 Err(error) => self.close_sibling_connection(now, relay, connection, error),
             }
-        } else if let PeerMessage::Report { timestamp, runs } = frame.decode_message()? {
+        } else {
+            let SiblingReport { timestamp, runs, sites } = frame.decode_message()?;
+            sibling.sites =
+                sites.into_iter().map(|site| (site, sibling.sites.get(&site).copied().unwrap_or(now))).collect();
             sibling.clock.observe_timestamp(now, &timestamp);
             (sibling.report_time, sibling.input_time) = (timestamp.get_send_time(now), now);
             sibling.reports.clone_from(&runs);
@@ -104,10 +111,25 @@ impl RelayEngine {
         Ok(())
     }
 
+    fn has_good_path(&self, site: usize) -> bool {
+        self.get_site_peers(site).iter().any(|peer| peer.rate_path() == Some(0))
+    }
+
+    /// Returns whether this relay's ranks gain by another one. During a cut of the whole link they do not.
+    pub(super) fn is_impaired(&self, now: Time) -> bool {
+        let siblings = || self.siblings.values().filter(|sibling| sibling.connection.is_some());
+        let is_served = |site| {
+            siblings().any(|sibling| sibling.sites.get(&site).is_some_and(|since| now - *since >= ADVANTAGE_DELAY))
+        };
+        (self.drain.is_requested() && !self.siblings.is_empty())
+            || self.list_remote_sites().any(|site| !self.has_good_path(site) && is_served(site))
+    }
+
     pub(super) fn send_sibling_reports(&mut self, now: Time) {
+        let sites: Vec<_> = self.list_remote_sites().filter(|site| self.has_good_path(*site)).collect();
         for (sibling, connection) in self.siblings.values().filter_map(|sibling| Some((sibling, sibling.connection?))) {
             let (timestamp, runs) = (sibling.clock.create_timestamp(now), self.membership.reports.clone());
-            let frame = encode_hop_message(&PeerMessage::Report { timestamp, runs });
+            let frame = encode_hop_message(&SiblingReport { timestamp, runs, sites: sites.clone() });
             self.table.try_send_frame(connection, frame, QUEUE_LIMIT);
         }
     }

@@ -51,7 +51,7 @@ impl RelayEngine {
     /// Recomputes the views, and queues a status for each rank whose part of its view has changed.
     pub(super) fn update_views(&mut self, now: Time) {
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
-        let views = run_ids.map(|run_id| (run_id, self.create_view(run_id))).collect();
+        let views = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
         let previous = std::mem::replace(&mut self.views.by_run, views);
         let is_forced = std::mem::take(&mut self.needs_status_push);
         let subscription = &Subscription::default();
@@ -62,12 +62,12 @@ impl RelayEngine {
             self.views.by_run.iter().filter(|(run_id, view)| is_forced || previous.get(run_id) != Some(view))
         {
             let concerns_all = is_forced || previous.get(run_id).map(summarize) != Some(summarize(view));
-            for (rank, attachment) in &mut self.attachments {
+            for (rank, attachment) in self.attachments.iter_mut() {
                 if attachment.run_id == *run_id
                     && (concerns_all || attachment.subscription.is_exact)
                     && !std::mem::replace(&mut attachment.needs_status, true)
                 {
-                    self.views.push_queue.push_back(*rank);
+                    self.views.push_queue.push_back(rank);
                 }
             }
         }
@@ -87,16 +87,15 @@ impl RelayEngine {
         self.schedule_tick((!self.views.push_queue.is_empty()).then_some(self.views.next_push_time));
     }
 
-    fn create_view(&self, run_id: Option<u64>) -> View {
+    fn create_view(&self, now: Time, run_id: Option<u64>) -> View {
         let routes = self.compute_routes(run_id);
         if let Some(run) = run_id.and_then(|run_id| self.membership.runs.get(&run_id)) {
-            let has_path = |site| self.get_site_peers(site).iter().any(|peer| peer.rate_path() == Some(0));
             let is_heard = |rank| self.list_heard_ranks(run_id).any(|(_, heard)| heard.contains(rank));
             return View {
                 routes,
                 disruption_count: self.disruption_count,
                 ledger: run.ledger.clone(),
-                is_impaired: self.drain.is_requested() || !self.list_remote_sites().all(has_path),
+                is_impaired: self.is_impaired(now),
                 is_exact: !iter_auditors(self.job.sites[self.site].ranks.clone()).any(is_heard),
                 join_report: None,
             };
@@ -116,7 +115,7 @@ impl RelayEngine {
     }
 
     pub(super) fn send_status(&mut self, now: Time, rank: u32) {
-        self.attachments.entry(rank).and_modify(|attachment| attachment.needs_status = false);
+        self.attachments.get_mut(&rank).into_iter().for_each(|attachment| attachment.needs_status = false);
         let attachment = &self.attachments[&rank];
         let Some(connection) = attachment.control else { return };
         let (run_id, subscription) = (attachment.run_id, &attachment.subscription);

@@ -108,7 +108,7 @@ pub(crate) struct Status {
     pub first_verdict_index: usize,
     /// Whether `routes` and `heard` may have too many ranks, and the sets of `ledger` too few. See `crate::summary`.
     pub is_summary: bool,
-    /// Whether the relay drains, or lacks a good path to some site.
+    /// Whether the relay drains, or lacks a good path that another relay of its site has.
     pub is_impaired: bool,
     /// Indexed by site.
     pub links: Vec<LinkReport>,
@@ -156,6 +156,15 @@ pub(crate) enum PeerMessage {
     Report { timestamp: Timestamp, runs: Vec<RunReport> },
     /// On a bulk stream. Its payload proves that full-size packets pass, and measures the link.
     Padding,
+}
+
+/// The only message between two relays of one site.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SiblingReport {
+    pub timestamp: Timestamp,
+    pub runs: Vec<RunReport>,
+    /// The sites to which the sender has a good path.
+    pub sites: Vec<usize>,
 }
 
 /// Feedback about the receiver's traffic, several times a round trip.
