@@ -15,11 +15,11 @@ use crate::wire::hop::Subscription;
 
 const AUDITOR_COUNT: u32 = 32;
 
-/// Iterates over the auditors of a site. The first is its leader. Their distances vary, so that they are on different
-/// nodes under a cyclic placement too.
+/// Iterates over the auditors of a site. The leader, which join keeps busy, is none. Their distances vary, so that
+/// they are on different nodes under a cyclic placement too.
 pub(crate) fn iter_auditors(site_ranks: Range<u32>) -> impl Iterator<Item = u32> {
     let stride = (site_ranks.len() as u32).div_ceil(AUDITOR_COUNT).max(2);
-    let ranks = (0..).map(move |index| site_ranks.start + index * stride + index % stride);
+    let ranks = (0..).map(move |index| site_ranks.start + index * stride + (index + 1) % stride);
     ranks.take_while(move |rank| *rank < site_ranks.end)
 }
 

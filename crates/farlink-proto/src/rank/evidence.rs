@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use farlink_config::Job;
-use rangemap::RangeMap;
 
+use super::rank_times::RankTimes;
 use crate::defect::Defect;
 use crate::wire::hop::Status;
 use crate::{Cause, Ledger, RankSet, Time, Verdict};
@@ -32,7 +32,7 @@ const COMMIT_ALLOWANCE: Duration = Duration::from_millis(500);
 
 /// Only positive reports advance these times, so a relay's restart changes nothing.
 pub(super) struct Evidence {
-    rank_times: RangeMap<u32, Time>,
+    rank_times: RankTimes,
     /// Indexed by site.
     link_times: Vec<Time>,
     relay_time: Time,
@@ -47,7 +47,7 @@ pub(super) struct Evidence {
 impl Evidence {
     pub fn new(now: Time, job: &Job) -> Self {
         let start = now + COMMIT_ALLOWANCE;
-        let rank_times = RangeMap::from_iter([(0..job.get_world_size(), start)]);
+        let rank_times = RankTimes::new(job.get_world_size(), start);
         Self {
             rank_times,
             link_times: vec![now; job.sites.len()],
@@ -70,19 +70,13 @@ impl Evidence {
             *time = link.progress_age.map_or(*time, |age| (send_time - age).max(*time));
         }
         for (age, ranks) in &status.heard {
-            let time = send_time - *age;
-            for range in ranks.iter_ranges() {
-                let older = self.rank_times.overlapping(&range).filter(|(_, known)| **known < time);
-                let older: Vec<_> =
-                    older.map(|(part, _)| part.start.max(range.start)..part.end.min(range.end)).collect();
-                self.rank_times.extend(older.into_iter().map(|part| (part, time)));
-            }
+            self.rank_times.advance_times(ranks, send_time - *age);
         }
     }
 
     /// Returns the last time at which any of `ranks` was heard.
     pub fn find_last_heard_time(&self, ranks: &RankSet) -> Option<Time> {
-        let find_latest = |range| self.rank_times.overlapping(range).map(|(_, time)| *time).max();
+        let find_latest = |range| self.rank_times.iter_overlapping(range).map(|(_, time)| time).max();
         ranks.iter_ranges().filter_map(find_latest).max()
     }
 
@@ -99,7 +93,7 @@ impl Evidence {
 
     /// Returns the time since the last evidence of `peer` or of its link, if that is long enough to show an outage.
     pub fn find_outage(&self, now: Time, job: &Job, peer: u32) -> Option<Range<Time>> {
-        let time = self.link_times[job.find_site_of_rank(peer)].min(*self.rank_times.get(&peer)?);
+        let time = self.link_times[job.find_site_of_rank(peer)].min(self.find_last_heard_time(&peer.into())?);
         (now - time > MAX_HEALTHY_AGE).then_some(time..now)
     }
 
@@ -125,7 +119,7 @@ impl Evidence {
         let mut oldest = None;
         for (index, site) in job.sites.iter().enumerate() {
             for range in monitored.intersect_with(&site.ranks.clone().into()).iter_ranges() {
-                let rank_times = self.rank_times.overlapping(&range).map(|(_, time)| *time);
+                let rank_times = self.rank_times.iter_overlapping(range).map(|(_, time)| time);
                 let times = rank_times.chain((index != own_index).then(|| self.link_times[index] + LINK_ALLOWANCE));
                 oldest = times.map(|time| (time, index)).chain(oldest).min();
             }
@@ -159,8 +153,10 @@ impl Evidence {
             });
         }
         let mut silent = RankSet::default();
-        for (range, _) in self.rank_times.iter().filter(|(_, heard_time)| **heard_time <= time) {
-            silent.insert_range(range.clone());
+        for (range, _) in
+            self.rank_times.iter_overlapping(site.ranks.clone()).filter(|(_, heard_time)| *heard_time <= time)
+        {
+            silent.insert_range(range);
         }
         let silent = silent.intersect_with(&monitored).intersect_with(&site.ranks.clone().into());
         // Only their own site can tell silent ranks from a failure on the way.

@@ -238,7 +238,7 @@ impl RankEngine {
             }
         });
         let text = obstacles.collect::<Vec<_>>().join("; ");
-        if self.has_summary() {
+        if self.has_summary() && !self.join.is_leader() {
             format!("many ranks have no connection; rank {} lists them", self.job.sites[self.site].ranks.start)
         } else if text.is_empty() {
             "every rank is connected, but another site is still in an earlier run".into()

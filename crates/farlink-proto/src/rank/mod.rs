@@ -17,6 +17,7 @@ mod matching;
 mod operations;
 mod outbound;
 mod pair;
+mod rank_times;
 mod receive;
 mod relay_link;
 mod shared;

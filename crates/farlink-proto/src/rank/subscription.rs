@@ -17,7 +17,10 @@ impl RankEngine {
     pub(super) fn create_subscription(&self, link: usize) -> Subscription {
         let status = self.links[link].status.as_ref().filter(|status| status.run_id == self.get_run_id());
         let known_verdict_count = status.map_or(0, |status| status.ledger.verdicts.len());
-        let is_exact = self.is_auditor || self.pairs.len() > MAX_RANGE_COUNT;
+        let is_exact = match self.run {
+            Some(_) => self.is_auditor || self.pairs.len() > MAX_RANGE_COUNT,
+            None => self.join.is_leader(),
+        };
         let minimal = Subscription { known_verdict_count, is_exact, ..Subscription::default() };
         if is_exact || !self.has_summary() {
             return minimal;

@@ -48,7 +48,7 @@ pub(super) struct Views {
 }
 
 impl RelayEngine {
-    /// Recomputes the views, and queues a status for each rank whose part of its view has changed.
+    /// Recomputes the views, and queues a status for each rank whose view has another summary than before.
     pub(super) fn update_views(&mut self, now: Time) {
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
         let views = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
@@ -58,15 +58,13 @@ impl RelayEngine {
         let summarize = |view: &View| {
             view.summarize_view(&mut Summarizer { job: &self.job, subscription, is_exact: false, is_summary: false }, 0)
         };
-        for (run_id, view) in
-            self.views.by_run.iter().filter(|(run_id, view)| is_forced || previous.get(run_id) != Some(view))
-        {
-            let concerns_all = is_forced || previous.get(run_id).map(summarize) != Some(summarize(view));
-            for (rank, attachment) in self.attachments.iter_mut() {
-                if attachment.run_id == *run_id
-                    && (concerns_all || attachment.subscription.is_exact)
-                    && !std::mem::replace(&mut attachment.needs_status, true)
-                {
+        let has_changed = |(run_id, view): &(&Option<u64>, &View)| {
+            is_forced || previous.get(*run_id).map(summarize) != Some(summarize(view))
+        };
+        for (run_id, _) in self.views.by_run.iter().filter(has_changed) {
+            for (rank, attachment) in self.attachments.iter_mut().filter(|(_, attachment)| attachment.run_id == *run_id)
+            {
+                if !std::mem::replace(&mut attachment.needs_status, true) {
                     self.views.push_queue.push_back(rank);
                 }
             }

@@ -47,7 +47,9 @@ fn main() -> anyhow::Result<()> {
         index.and_then(|index| arguments.get(index + 1)).with_context(|| format!("{option} has no value"))
     };
     let scenario = Scenario::load(&PathBuf::from(find_value("--")?))?;
-    let (job, plan) = (Arc::new(Job::load(find_value("--config")?)?), scenario.create_plan()?);
+    // Without a send budget no send is copied. The page faults of all nodes would wait for one address space.
+    let job = Arc::new(Job { send_buffer: 0, ..Job::load(find_value("--config")?)? });
+    let plan = scenario.create_plan()?;
     let index = job.require_site(find_value("--site")?)?;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
