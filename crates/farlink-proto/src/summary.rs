@@ -14,6 +14,9 @@ use crate::RankSet;
 use crate::wire::hop::Subscription;
 
 const AUDITOR_COUNT: u32 = 32;
+/// Evidence is exact up to this many ranges, whatever `max_status_range_count` is. A site with more has at least as many
+/// auditors, and timely verdicts then need only one of them.
+const EXACT_EVIDENCE_RANGE_COUNT: usize = AUDITOR_COUNT as usize / 2;
 
 /// Iterates over the auditors of a site. The leader, which join keeps busy, is none. Their distances vary, so that
 /// they are on different nodes under a cyclic placement too.
@@ -34,16 +37,20 @@ pub(crate) struct Summarizer<'a> {
 impl Summarizer<'_> {
     /// Returns a short set that includes `set`.
     pub fn compute_superset(&mut self, set: &RankSet) -> RankSet {
-        self.summarize_set(set, true)
+        self.summarize_set(set, true, self.job.max_status_range_count)
+    }
+
+    /// Like `compute_superset`, for ranks that are heard.
+    pub fn summarize_evidence(&mut self, set: &RankSet) -> RankSet {
+        self.summarize_set(set, true, EXACT_EVIDENCE_RANGE_COUNT)
     }
 
     /// Returns a short set that `set` includes.
     pub fn compute_subset(&mut self, set: &RankSet) -> RankSet {
-        self.summarize_set(set, false)
+        self.summarize_set(set, false, self.job.max_status_range_count)
     }
 
-    fn summarize_set(&mut self, set: &RankSet, is_superset: bool) -> RankSet {
-        let limit = self.job.max_status_range_count;
+    fn summarize_set(&mut self, set: &RankSet, is_superset: bool, limit: usize) -> RankSet {
         if self.is_exact || set.iter_ranges().len() <= limit {
             return set.clone();
         }

@@ -59,6 +59,16 @@ fn scattered_silent_ranks_fail_in_time_although_statuses_are_summaries() {
 }
 
 #[test]
+fn scattered_silent_ranks_fail_although_every_auditor_was_paused() {
+    let ranks = (2..128).step_by(4).map(|rank| format!(r#"{{ action = "pause", rank = {rank}, at = "100ms" }}"#));
+    let nodes =
+        (0..2).map(|node| format!(r#"{{ action = "pause", node = {node}, at = "10ms", duration = "1200ms" }}"#));
+    let faults = ranks.chain(nodes).collect::<Vec<_>>().join(",");
+    let report = simulate_sites(128, &format!("expect = \"fails\"\nfault = [{faults}]"));
+    assert!(get_counter(&report, "verdict.silent") > 0);
+}
+
+#[test]
 fn failure_of_the_rank_that_runs_the_forwarder_fails_no_other_pair() {
     // Rank 0 is the leader, which needs no forwarder, so rank 1 is the first to dial it.
     let simulate_fault = |action: &str| {

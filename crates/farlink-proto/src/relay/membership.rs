@@ -25,6 +25,10 @@ pub(super) struct RunState {
     /// Failed ranks that wait for a common verdict, and the cause for the first.
     failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
+    /// Whether any auditor of this site is heard.
+    pub has_auditor: bool,
+    /// Until this time every rank gets exact sets, because all auditors were silent.
+    pub exact_end: Time,
     /// The last totals of each rank of this site.
     pub totals: rustc_hash::FxHashMap<u32, RunTotals>,
 }

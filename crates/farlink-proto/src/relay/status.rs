@@ -9,11 +9,13 @@ use crate::summary::{Summarizer, iter_auditors};
 use crate::wire::hop::{
     JoinReport, LinkReport, RelayMessage, Routes, RunReport, Status, Subscription, encode_hop_message,
 };
-use crate::{ConnectError, Lane, Ledger, Time};
+use crate::{Cause, ConnectError, Lane, Ledger, RankSet, Time, Verdict};
 
 /// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
 const PUSH_BATCH_LENGTH: usize = 512;
 const PUSH_INTERVAL: Duration = Duration::from_millis(1);
+/// Every verdict is made within this time after `failure_timeout`.
+const VERDICT_MARGIN: Duration = Duration::from_secs(3);
 
 /// What the ranks of one run, or those that have not joined, were last told.
 #[derive(Default, PartialEq)]
@@ -22,7 +24,7 @@ struct View {
     disruption_count: u64,
     ledger: Ledger,
     is_impaired: bool,
-    /// Whether no auditor is heard, so that every rank must get exact sets.
+    /// Whether the auditors may miss a verdict, so that every rank must get exact sets.
     is_exact: bool,
     join_report: Option<JoinReport>,
 }
@@ -50,6 +52,7 @@ pub(super) struct Views {
 impl RelayEngine {
     /// Recomputes the views, and queues a status for each rank whose view has another summary than before.
     pub(super) fn update_views(&mut self, now: Time) {
+        self.track_auditors(now);
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
         let views = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
         let previous = std::mem::replace(&mut self.views.by_run, views);
@@ -72,6 +75,18 @@ impl RelayEngine {
         self.push_statuses(now);
     }
 
+    /// An auditor that was silent may have been paused, and then judges only for itself.
+    fn track_auditors(&mut self, now: Time) {
+        for run_id in self.membership.runs.keys().copied().collect::<Vec<_>>() {
+            let is_heard = |rank| self.list_heard_ranks(Some(run_id)).any(|(_, heard)| heard.contains(rank));
+            let has_auditor = iter_auditors(self.job.sites[self.site].ranks.clone()).any(is_heard);
+            let run = self.membership.runs.get_mut(&run_id).expect("the run was just listed");
+            if std::mem::replace(&mut run.has_auditor, has_auditor) && !has_auditor {
+                run.exact_end = now + self.job.failure_timeout + VERDICT_MARGIN;
+            }
+        }
+    }
+
     pub(super) fn push_statuses(&mut self, now: Time) {
         if now >= self.views.next_push_time && !self.views.push_queue.is_empty() {
             self.views.next_push_time = now + PUSH_INTERVAL;
@@ -88,13 +103,14 @@ impl RelayEngine {
     fn create_view(&self, now: Time, run_id: Option<u64>) -> View {
         let routes = self.compute_routes(run_id);
         if let Some(run) = run_id.and_then(|run_id| self.membership.runs.get(&run_id)) {
-            let is_heard = |rank| self.list_heard_ranks(run_id).any(|(_, heard)| heard.contains(rank));
             return View {
                 routes,
                 disruption_count: self.disruption_count,
                 ledger: run.ledger.clone(),
                 is_impaired: self.is_impaired(now),
-                is_exact: !iter_auditors(self.job.sites[self.site].ranks.clone()).any(is_heard),
+                is_exact: !run.has_auditor
+                    || now < run.exact_end
+                    || has_partial_verdict(&run.ledger, self.job.get_world_size()),
                 join_report: None,
             };
         }
@@ -124,10 +140,10 @@ impl RelayEngine {
             Summarizer { job: &self.job, subscription, is_exact: subscription.is_exact, is_summary: false };
         let view = exact.summarize_view(&mut summarizer, first_verdict_index);
         let heard = self.list_heard_ranks(run_id).filter(|_| run_id.is_some());
-        let mut heard: Vec<_> = heard.map(|(time, ranks)| (now - time, summarizer.compute_superset(ranks))).collect();
+        let mut heard: Vec<_> = heard.map(|(time, ranks)| (now - time, summarizer.summarize_evidence(ranks))).collect();
         // A confirmed rank may exit, so a rank that is not told of it must not find it silent.
         if view.ledger.confirmed != exact.ledger.confirmed {
-            heard.push((Duration::ZERO, summarizer.compute_superset(&exact.ledger.confirmed)));
+            heard.push((Duration::ZERO, summarizer.summarize_evidence(&exact.ledger.confirmed)));
         }
         let describe_link = |link: &super::SiteLink| LinkReport {
             round_trip_time: link.round_trip_time + link.queue_delay,
@@ -151,4 +167,15 @@ impl RelayEngine {
         };
         self.send_rank_control(connection, encode_hop_message(&RelayMessage::Status(Box::new(status))));
     }
+}
+
+/// Returns whether a rank that was paused has found others silent, and no verdict says so for the whole job.
+fn has_partial_verdict(ledger: &Ledger, world_size: u32) -> bool {
+    let is_partial =
+        |verdict: &&Verdict| matches!(verdict.cause, Cause::Silent { .. }) && verdict.second.count_ranks() == 1;
+    let mut silent = RankSet::default();
+    ledger.verdicts.iter().filter(is_partial).for_each(|verdict| silent.insert_all(&verdict.first));
+    let general = ledger.verdicts.iter().filter(|verdict| verdict.second == RankSet::from(0..world_size));
+    general.for_each(|verdict| silent.remove_all(&verdict.first));
+    !silent.is_empty()
 }
