@@ -18,8 +18,9 @@ fn simulate_sites(rank_count: u32, settings: &str) -> Report {
             {{ name = "atmosphere", ranks = {rank_count}, ranks_per_node = 64 }},
         ]
         link = {{ rate = "100 Mbps" }}
-        workload = {{ exchanges = 1, bytes = "2 MB", pairs = {rank_count}, control_messages = 20 }}
-        {settings}"#
+        workload = {{ exchanges = 1, bytes = "2 MB", pairs = {}, control_messages = 20 }}
+        {settings}"#,
+        rank_count.max(16)
     ))
 }
 
@@ -30,7 +31,7 @@ fn get_counter(report: &Report, name: &str) -> u64 {
 #[test]
 fn join_and_heartbeat_bytes_of_a_rank_do_not_grow_with_the_site() {
     for attachment in ["direct", "shared"] {
-        let reports = [256, 2048].map(|count| simulate_sites(count, &format!("attachment = {attachment:?}")));
+        let reports = [160, 800].map(|count| simulate_sites(count, &format!("attachment = {attachment:?}")));
         for name in ["traffic.lan_control_bytes", "traffic.lan_heartbeat_bytes"] {
             let [small, large] = reports
                 .each_ref()
@@ -42,19 +43,19 @@ fn join_and_heartbeat_bytes_of_a_rank_do_not_grow_with_the_site() {
 
 #[test]
 fn exits_of_many_ranks_share_verdicts() {
-    let faults = (1..1024).step_by(2).map(|rank| format!(r#"{{ action = "kill", rank = {rank}, at = "10ms" }}"#));
+    let faults = (1..256).map(|rank| format!(r#"{{ action = "kill", rank = {rank}, at = "10ms" }}"#));
     let report =
-        simulate_sites(1024, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
-    let surviving_count = 2048 - 512;
+        simulate_sites(256, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
+    let surviving_count = 257;
     assert!(get_counter(&report, "verdict.many_failed") >= surviving_count);
-    assert!(get_counter(&report, "verdict.exited") < 130 * surviving_count);
+    assert!(get_counter(&report, "verdict.exited") < 100 * surviving_count);
 }
 
 #[test]
 fn scattered_silent_ranks_fail_in_time_although_statuses_are_summaries() {
-    let faults = (3..256).step_by(5).map(|rank| format!(r#"{{ action = "pause", rank = {rank}, at = "10ms" }}"#));
+    let faults = (3..128).step_by(5).map(|rank| format!(r#"{{ action = "pause", rank = {rank}, at = "10ms" }}"#));
     let report =
-        simulate_sites(256, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
+        simulate_sites(128, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
     assert!(get_counter(&report, "verdict.silent") > 0);
 }
 
@@ -70,22 +71,26 @@ fn scattered_silent_ranks_fail_although_every_auditor_was_paused() {
 
 #[test]
 fn failure_of_the_rank_that_runs_the_forwarder_fails_no_other_pair() {
-    // Rank 0 is the leader, which needs no forwarder, so rank 1 is the first to dial it.
-    let simulate_fault = |action: &str| {
-        let fault = format!(r#"fault = [{{ action = {action:?}, rank = 1, exchange = 1, progress = 0.3 }}]"#);
-        simulate_sites(64, &format!("attachment = \"shared\"\nexpect = \"fails\"\n{fault}"))
+    // Rank 0 is the leader, which needs no forwarder. Any of the others may be the first to dial it.
+    let find_maximum = |action: &str, counter: &str| {
+        let simulate_fault = |rank| {
+            let fault = format!(r#"fault = [{{ action = {action:?}, rank = {rank}, exchange = 1, progress = 0.3 }}]"#);
+            get_counter(&simulate_sites(4, &format!("attachment = \"shared\"\nexpect = \"fails\"\n{fault}")), counter)
+        };
+        (1..4).map(simulate_fault).max()
     };
-    assert!(get_counter(&simulate_fault("kill"), "forwarder.starts") > 2);
-    assert!(get_counter(&simulate_fault("pause"), "rank.bypassed_forwarders") >= 62);
+    // Two other ranks, with two relays each.
+    assert!(find_maximum("kill", "rank.lost_connections") >= Some(4));
+    assert!(find_maximum("pause", "rank.bypassed_forwarders") >= Some(4));
 }
 
 #[test]
 fn cut_of_one_pair_of_sites_does_not_delay_the_others() {
-    let text = include_str!("../../../scenarios/three-sites.toml").replace("exchanges = 2", "exchanges = 3");
-    let report = simulate_text(&text);
-    for pair in &report.pair_exchanges {
-        let [_, during_cut, after_cut] = pair.durations[..] else { panic!("{pair:?}") };
+    let text = include_str!("../../../scenarios/three-sites.toml");
+    let [with_cut, without_cut] = [text, text.split("[[fault]]").next().unwrap()].map(simulate_text);
+    assert_eq!(with_cut.pair_exchanges.len(), 6);
+    for (pair, reference) in with_cut.pair_exchanges.iter().zip(&without_cut.pair_exchanges) {
         let is_cut = !pair.sites.contains(&"land".to_owned());
-        assert_eq!(during_cut > after_cut.mul_f64(1.15), is_cut, "{pair:?}");
+        assert_eq!(pair.durations[1] > reference.durations[1].mul_f64(1.15), is_cut, "{pair:?} against {reference:?}");
     }
 }

@@ -98,7 +98,7 @@ impl RankEngine {
                 link.selection = Some(Selection { start_time, need_time: now });
                 let is_working = match &link.status {
                     Some(status) => {
-                        !status.is_impaired && !(is_urgent && link.is_suspected(now)) && now >= link.quarantine_end
+                        !(status.is_impaired || (is_urgent && link.is_suspected(now)) || now < link.quarantine_end)
                     }
                     None => link.get_error().is_none() && now < start_time + timeout,
                 };

@@ -27,8 +27,9 @@ pub(super) struct RunState {
     pub active_time: Time,
     /// Whether any auditor of this site is heard.
     pub has_auditor: bool,
-    /// Until this time every rank gets exact sets, because all auditors were silent.
-    pub exact_end: Time,
+    /// The ranks below this one get exact sets instead of the auditors, until the deadline or while none is heard.
+    pub deputy_end: u32,
+    pub deputy_deadline: Time,
     /// The last totals of each rank of this site.
     pub totals: rustc_hash::FxHashMap<u32, RunTotals>,
 }

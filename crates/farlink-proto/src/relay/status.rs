@@ -16,6 +16,9 @@ const PUSH_BATCH_LENGTH: usize = 512;
 const PUSH_INTERVAL: Duration = Duration::from_millis(1);
 /// Every verdict is made within this time after `failure_timeout`.
 const VERDICT_MARGIN: Duration = Duration::from_secs(3);
+/// The ranges that one status for each deputy may have in total.
+const DEPUTY_RANGE_BUDGET: usize = 100_000;
+const MIN_DEPUTY_COUNT: usize = 4;
 
 /// What the ranks of one run, or those that have not joined, were last told.
 #[derive(Default, PartialEq)]
@@ -24,7 +27,7 @@ struct View {
     disruption_count: u64,
     ledger: Ledger,
     is_impaired: bool,
-    /// Whether the auditors may miss a verdict, so that every rank must get exact sets.
+    /// Whether every rank must get exact sets, because the auditors have judged only for themselves.
     is_exact: bool,
     join_report: Option<JoinReport>,
 }
@@ -75,15 +78,27 @@ impl RelayEngine {
         self.push_statuses(now);
     }
 
-    /// An auditor that was silent may have been paused, and then judges only for itself.
+    /// Appoints deputies while all auditors are silent, and for a timeout after that, since they may have been paused.
+    ///
+    /// Auditors also fall silent when the relay is overloaded, so the deputies' statuses have a budget.
     fn track_auditors(&mut self, now: Time) {
         for run_id in self.membership.runs.keys().copied().collect::<Vec<_>>() {
             let is_heard = |rank| self.list_heard_ranks(Some(run_id)).any(|(_, heard)| heard.contains(rank));
             let has_auditor = iter_auditors(self.job.sites[self.site].ranks.clone()).any(is_heard);
+            let range_count: usize =
+                self.list_heard_ranks(Some(run_id)).map(|(_, heard)| heard.iter_ranges().len()).sum();
+            let deputy_count = (DEPUTY_RANGE_BUDGET / range_count.max(1)).max(MIN_DEPUTY_COUNT);
+            let reports = self.membership.reports.iter().filter(|report| report.run_id == Some(run_id));
+            let candidates = reports.flat_map(|report| report.heard.iter_ranks()).take(deputy_count);
             let run = self.membership.runs.get_mut(&run_id).expect("the run was just listed");
             if std::mem::replace(&mut run.has_auditor, has_auditor) && !has_auditor {
-                run.exact_end = now + self.job.failure_timeout + VERDICT_MARGIN;
+                run.deputy_deadline = now + self.job.failure_timeout + VERDICT_MARGIN;
             }
+            run.deputy_end = match !has_auditor || now < run.deputy_deadline {
+                false => 0,
+                true if deputy_count >= self.attachments.len() => u32::MAX,
+                true => candidates.last().map_or(0, |rank| rank + 1),
+            };
         }
     }
 
@@ -108,9 +123,7 @@ impl RelayEngine {
                 disruption_count: self.disruption_count,
                 ledger: run.ledger.clone(),
                 is_impaired: self.is_impaired(now),
-                is_exact: !run.has_auditor
-                    || now < run.exact_end
-                    || has_partial_verdict(&run.ledger, self.job.get_world_size()),
+                is_exact: has_partial_verdict(&run.ledger, self.job.get_world_size()),
                 join_report: None,
             };
         }
@@ -136,8 +149,9 @@ impl RelayEngine {
         // The view of a new run follows with the next refresh, which also sends the status.
         let Some(exact) = self.views.by_run.get(&run_id) else { return };
         let first_verdict_index = subscription.known_verdict_count.min(exact.ledger.verdicts.len());
-        let mut summarizer =
-            Summarizer { job: &self.job, subscription, is_exact: subscription.is_exact, is_summary: false };
+        let is_deputy = run_id.and_then(|id| self.membership.runs.get(&id)).is_some_and(|run| rank < run.deputy_end);
+        let is_exact = subscription.is_exact || is_deputy;
+        let mut summarizer = Summarizer { job: &self.job, subscription, is_exact, is_summary: false };
         let view = exact.summarize_view(&mut summarizer, first_verdict_index);
         let heard = self.list_heard_ranks(run_id).filter(|_| run_id.is_some());
         let mut heard: Vec<_> = heard.map(|(time, ranks)| (now - time, summarizer.summarize_evidence(ranks))).collect();

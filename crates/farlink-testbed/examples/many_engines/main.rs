@@ -59,6 +59,7 @@ fn main() -> anyhow::Result<()> {
     let start_time = site.wait_for_sites("start", read_clock())?;
     let join_time = site.collect_events(rank_count, |_, event| matches!(event, RankEvent::Joined { .. }))?;
     let join_seconds = (site.wait_for_sites("join", join_time)? - start_time).as_secs_f64();
+    eprintln!("joined after {join_seconds:.3} s");
     let joined_kibibytes = read_resident_kibibytes()?;
     let mut floor_ratios = Vec::new();
     for exchange in 0..scenario.workload.exchanges {
