@@ -22,8 +22,6 @@ const LONG_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
 /// New connections bypass a forwarder for this long after it did not answer.
 const BYPASS_DURATION: Duration = Duration::from_secs(10);
-/// A join is stalled if every rank has been connected for this long.
-const JOIN_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// When a relay was added to the subset, and when it was last needed.
 #[derive(Clone, Copy, Default)]
@@ -78,16 +76,17 @@ impl RankEngine {
         let is_complete =
             self.run.is_none() && !self.has_summary() && self.reachable == RankSet::from(0..self.job.get_world_size());
         self.join_complete_time = is_complete.then(|| self.join_complete_time.unwrap_or(now));
-        // A relay that damages frames looks healthy, so repeated timeouts also add relays.
+        // A relay that damages frames looks healthy, so repeated timeouts and a stalled join also add relays.
         let pairs = self.active_pairs.iter().filter_map(|peer| self.pairs.get(peer));
         let failure_counts =
             pairs.flat_map(|pair| [Lane::Control, Lane::Bulk].map(|lane| pair.flight.get_failure_count(lane)));
-        let stall_count =
-            self.join_complete_time.map_or(0, |time| (now - time).div_duration_f64(JOIN_STALL_TIMEOUT) as u32);
-        let mut missing_count =
-            SUBSET_LENGTH.saturating_add(stall_count).saturating_add(failure_counts.max().unwrap_or(0) / 2);
-
+        let stall_count = self
+            .join_complete_time
+            .map_or(0, |time| (now - time).div_duration_f64(self.join.get_request_lifetime()) as u32);
         let is_urgent = self.job.failure_timeout < LONG_FAILURE_TIMEOUT;
+        let added_count = failure_counts.max().unwrap_or(0) / if is_urgent { 2 } else { 3 };
+        let mut missing_count = SUBSET_LENGTH.saturating_add(stall_count).saturating_add(added_count);
+
         let timeout = if is_urgent { self.get_answer_timeout() } else { JOIN_ANSWER_TIMEOUT };
         let ranks = &self.job.sites[self.site].ranks;
         let first_index = (self.options.rank - ranks.start) as usize * self.links.len() / ranks.len();

@@ -84,9 +84,9 @@ impl Evidence {
     pub fn find_silent_ranks(&self, now: Time, job: &Job, ranks: &RankSet) -> RankSet {
         let mut silent = RankSet::default();
         if now - self.stable_relay_time <= MAX_STATUS_INTERVAL {
-            let expired =
-                self.rank_times.iter().filter(|(_, time)| now - **time >= job.failure_timeout + VERDICT_SLACK);
-            expired.for_each(|(range, _)| silent.insert_range(range.clone()));
+            let entries = self.rank_times.iter_overlapping(0..job.get_world_size());
+            let expired = entries.filter(|(_, time)| now - *time >= job.failure_timeout + VERDICT_SLACK);
+            expired.for_each(|(range, _)| silent.insert_range(range));
         }
         silent.intersect_with(ranks)
     }

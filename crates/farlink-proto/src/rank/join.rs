@@ -12,8 +12,11 @@ use sha2::{Digest, Sha256};
 use crate::wire::routed::JoinMessage;
 use crate::{ContactTable, Contacts, RankOptions, RankSet, Time};
 
-/// A request or a proposal that has not been repeated for this long is void.
-const ENTRY_LIFETIME: Duration = Duration::from_secs(3);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The ranks of a large site repeat their requests less often, so that the leader has this much time for each.
+const TIME_PER_REQUEST: Duration = Duration::from_micros(30);
+/// A request or a proposal that has not been repeated in this many intervals is void.
+const LIFETIME_INTERVAL_COUNT: u32 = 6;
 /// A leader remembers this many of the runs that it has echoed.
 const MAX_ECHO_COUNT: usize = 8;
 
@@ -40,7 +43,7 @@ pub(super) enum JoinOutcome {
 /// The relays that carry a join message.
 #[derive(Clone, Copy)]
 pub(super) enum JoinPath {
-    /// A request takes one relay, and the next request another: the leader gets two a second from each rank.
+    /// A request takes one relay, and the next request another: the leader gets those of a whole site.
     Rotating,
     /// An answer returns through the relay with this index among those of the site.
     Reverse(usize),
@@ -61,6 +64,7 @@ pub(super) struct Join {
     rank: u32,
     leader: u32,
     own: Member,
+    request_interval: Duration,
     /// The following fields are used only by a leader.
     members: BTreeMap<u32, Member>,
     proposals: BTreeMap<usize, Proposal>,
@@ -85,6 +89,7 @@ impl Join {
                 request_time: Time(0),
                 link: 0,
             },
+            request_interval: MIN_RETRY_INTERVAL.max(TIME_PER_REQUEST * job.sites[site].ranks.len() as u32),
             members: BTreeMap::new(),
             proposals: BTreeMap::new(),
             last_proposal: None,
@@ -92,6 +97,14 @@ impl Join {
             contact_table: None,
             is_committed: false,
         }
+    }
+
+    pub fn get_retry_interval(&self) -> Duration {
+        if self.is_leader() { MIN_RETRY_INTERVAL } else { self.request_interval }
+    }
+
+    pub fn get_request_lifetime(&self) -> Duration {
+        LIFETIME_INTERVAL_COUNT * self.request_interval
     }
 
     pub fn is_leader(&self) -> bool {
@@ -138,8 +151,9 @@ impl Join {
                 }
                 let previous = self.members.insert(source, Member { incarnation, contact, request_time: now, link });
                 // A mere repetition changes nothing, and must not cost a pass over the table.
-                let is_repetition =
-                    |old: Member| old.incarnation == incarnation && now - old.request_time <= ENTRY_LIFETIME;
+                let is_repetition = |old: Member| {
+                    old.incarnation == incarnation && now - old.request_time <= self.get_request_lifetime()
+                };
                 if previous.is_some_and(is_repetition) {
                     None
                 } else {
@@ -178,12 +192,13 @@ impl Join {
         let ranks = &job.sites[self.site].ranks;
         if self.members.len() < ranks.len()
             || !reachable.contains_all(&ranks.clone().into())
-            || self.members.values().any(|member| now - member.request_time > ENTRY_LIFETIME)
+            || self.members.values().any(|member| now - member.request_time > self.get_request_lifetime())
         {
             return None;
         }
         let site_digest = compute_digest(self.members.values().map(|member| member.incarnation));
-        self.proposals.retain(|_, proposal| now - proposal.arrival_time <= ENTRY_LIFETIME);
+        self.proposals
+            .retain(|_, proposal| now - proposal.arrival_time <= LIFETIME_INTERVAL_COUNT * MIN_RETRY_INTERVAL);
         let digests = (0..job.sites.len()).map(|site| match site == self.site {
             true => Some(site_digest),
             false => self.proposals.get(&site).map(|proposal| proposal.site_digest),

@@ -12,7 +12,6 @@ use crate::defect::Defect;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
 use crate::{Cause, ConnectError, Contacts, Lane, RankSet, Refusal, Time, Verdict};
 
-const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const JOIN_QUEUE_LIMIT: u64 = 1 << 20;
 const MAX_QUEUED_ANSWER_COUNT: usize = 1024;
 /// The time after which a waiting join is explained, and after which a conflict with a running process is final.
@@ -123,7 +122,8 @@ impl RankEngine {
                 let best_rating = indexes.clone().filter_map(rate_link).min();
                 let best: Vec<_> =
                     indexes.filter(|index| best_rating.is_some() && rate_link(*index) == best_rating).collect();
-                let turn = (now - Time(0)).div_duration_f64(JOIN_RETRY_INTERVAL) as usize + self.options.rank as usize;
+                let turn = (now - Time(0)).div_duration_f64(self.join.get_retry_interval()) as usize
+                    + self.options.rank as usize;
                 Vec::from_iter(turn.checked_rem(best.len()).map(|index| best[index]))
             }
         }
@@ -298,7 +298,7 @@ impl RankEngine {
         }
         let is_retry_due = joining.next_retry_time <= now;
         if is_retry_due {
-            joining.next_retry_time = now + JOIN_RETRY_INTERVAL;
+            joining.next_retry_time = now + self.join.get_retry_interval();
         }
         let next_time = joining.next_retry_time.min(start_time + self.job.join_timeout);
         self.schedule_timeout(next_time);
