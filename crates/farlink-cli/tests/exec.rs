@@ -31,7 +31,8 @@ impl Fixture {
         let mut job = Job::new("test", "job.secret");
         for site in ["atmosphere", "ocean"] {
             job.add_site(site, 3);
-            job.add_relay(format!("{site}-1"), address.into(), address.into());
+            let wan_address = std::net::SocketAddr::from(([127, 0, 0, 2], address.port()));
+            job.add_relay(format!("{site}-1"), address.into(), wan_address.into());
         }
         fs::write(directory.path().join("job.toml"), job.to_toml()).unwrap();
         Secret::generate().save(directory.path().join("job.secret")).unwrap();

@@ -48,14 +48,21 @@ impl fmt::Display for ConfigError {
 
 /// Reads a UTF-8 text file.
 pub fn read_text(path: impl AsRef<Path>) -> Result<String, ConfigError> {
-    std::fs::read_to_string(&path).map_err(|error| ConfigError::new(error).with_path(path))
+    let bytes = std::fs::read(&path).map_err(|error| ConfigError::new(error).with_path(&path))?;
+    String::from_utf8(bytes).map_err(|error| {
+        let valid_text = String::from_utf8_lossy(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
+        let span = valid_text.len()..valid_text.len();
+        ConfigError::from_span(&valid_text, span, "invalid UTF-8; save the file with the UTF-8 encoding")
+            .with_path(path)
+    })
 }
 
 /// Deserializes TOML. An error names its line but never quotes it, because the text might be a secret file.
 pub fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
     toml::from_str(text).map_err(|error| match error.span() {
         Some(span) => {
-            let mut error = ConfigError::from_span(text, span, error.message());
+            let mut error =
+                ConfigError::from_span(text, span, error.message().replace("expected i64", "expected an integer"));
             let line = error.line.and_then(|number| text.lines().nth(number - 1)).unwrap_or_default();
             // Text that is pasted from a web page or a word processor has these, and they look correct.
             let is_confusable = |character: &char| {

@@ -98,6 +98,14 @@ fn errors_name_the_line_and_the_cause() {
         ("\"atmosphere\"]", "\"ocean\"]", 31, "two different sites"),
         ("max_rate", "[[link]]\nsites = [\"atmosphere\", \"ocean\"]\nmax_rate", 33, "duplicate link"),
         ("[[link]]", "[[site]]\nname = \"land\"\nranks = 1\n[[link]]", 31, "has no [[site.relay]]"),
+        ("[[site]]", "[site]", 6, "invalid table header [site]: expected [[site]]"),
+        ("[[site.relay]]", "[[relay]] # gateway", 10, "expected [[site.relay]]"),
+        ("[[link]]", "[link]", 30, "expected [[link]]"),
+        ("max_rate", "join_timeout", 32, "`join_timeout` is a top-level key"),
+        ("sites =", "site =", 31, "unknown field `site`"),
+        ("480", "\"480\"", 8, "expected an integer"),
+        ("job.secret", "~/job.secret", 2, "not expanded"),
+        ("198.51.100.1:7401", "192.0.2.1:7400", 13, "need different ports"),
         ("10 Gbps", "10", 32, "no unit"),
         ("\"10 Gbps\"", "10000", 32, "no unit"),
         ("10 Gbps", "10 GB", 32, "unknown unit"),
@@ -114,6 +122,15 @@ fn errors_name_the_line_and_the_cause() {
             );
         }
     }
+}
+
+#[test]
+fn another_encoding_is_refused_with_its_line() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("job.toml");
+    fs::write(&path, b"name = 'run'\n# M\xe9t\xe9o\n").unwrap();
+    let error = Job::load(&path).unwrap_err();
+    assert!(error.line == Some(2) && error.message.contains("UTF-8 encoding"), "{error}");
 }
 
 #[test]

@@ -157,26 +157,36 @@ impl FromIterator<u32> for RankSet {
     }
 }
 
-/// Writes `(start, count)` pairs. In a binary format, each start is relative to the end of the previous range.
+/// Writes `(first, last)` pairs in a text format. A binary format has `(gap, count)` pairs, where `gap` is the distance
+/// from the end of the previous range.
 impl Serialize for RankSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (is_relative, mut origin) = (!serializer.is_human_readable(), 0);
-        serializer.collect_seq(self.0.iter().map(|ranks| {
-            let start = ranks.start - std::mem::replace(&mut origin, if is_relative { ranks.end } else { 0 });
-            (start, ranks.end - ranks.start)
-        }))
+        if serializer.is_human_readable() {
+            return serializer.collect_seq(self.0.iter().map(|ranks| (ranks.start, ranks.end - 1)));
+        }
+        let mut origin = 0;
+        serializer.collect_seq(
+            self.0
+                .iter()
+                .map(|ranks| (ranks.start - std::mem::replace(&mut origin, ranks.end), ranks.end - ranks.start)),
+        )
     }
 }
 
 impl<'de> Deserialize<'de> for RankSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_relative, mut origin) = (!deserializer.is_human_readable(), 0u32);
-        let decode_range = |(start, count): (u32, u32)| {
-            let ranks = origin.saturating_add(start)..origin.saturating_add(start).saturating_add(count);
-            origin = if is_relative { ranks.end } else { 0 };
-            ranks
+        let is_text = deserializer.is_human_readable();
+        let pairs = Vec::<(u32, u32)>::deserialize(deserializer)?.into_iter();
+        if is_text {
+            return Ok(Self::from_ranges(pairs.map(|(first, last)| first..last.saturating_add(1)).collect()));
+        }
+        let mut origin = 0u32;
+        let decode_range = |(gap, count)| {
+            let start = origin.saturating_add(gap);
+            origin = start.saturating_add(count);
+            start..origin
         };
-        Ok(Self::from_ranges(Vec::deserialize(deserializer)?.into_iter().map(decode_range).collect()))
+        Ok(Self::from_ranges(pairs.map(decode_range).collect()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The relay's log lines, and the bound on their rate.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -49,10 +49,27 @@ fn take_token(refill_time: &mut Instant, now: Instant) -> bool {
     is_allowed
 }
 
-pub(crate) fn log_event(job: &Job, event: &RelayEvent) {
+/// Logs each of `events`, in order.
+pub(crate) fn log_events(job: &Job, events: impl IntoIterator<Item = RelayEvent>) {
+    let mut live_peers = HashSet::new();
+    events.into_iter().for_each(|event| log_event(job, &event, &mut live_peers));
+}
+
+fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
     match event {
-        RelayEvent::PeerUp { relay } => tracing::info!(peer = job.relays[*relay].name, "peer relay is up"),
-        RelayEvent::PeerDown { relay } => tracing::warn!(peer = job.relays[*relay].name, "peer relay is silent"),
+        RelayEvent::PeerUp { relay } => {
+            live_peers.insert(*relay);
+            tracing::info!(peer = job.relays[*relay].name, "peer relay is up");
+        }
+        RelayEvent::PeerDown { relay } => {
+            live_peers.remove(relay);
+            tracing::warn!(peer = job.relays[*relay].name, "peer relay is silent");
+        }
+        // This is the normal state behind a one-way firewall.
+        RelayEvent::PeerUnreachable { relay, error } if live_peers.contains(relay) && !error.is_misconfiguration() => {
+            let peer = &job.relays[*relay];
+            tracing::info!(peer = peer.name, address = %peer.wan_address, error = error.to_string(), "cannot dial peer relay, which is up; using the connections that it dials");
+        }
         RelayEvent::PeerUnreachable { relay, error } => {
             let peer = &job.relays[*relay];
             tracing::warn!(peer = peer.name, address = %peer.wan_address, error = error.to_string(), "cannot dial peer relay");

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::corruption::CorruptibleEngine;
 use crate::listeners::bind_listeners;
-use crate::logging::{SUPPRESSED_LINE_COUNT, SummaryLogger, log_event};
+use crate::logging::{SUPPRESSED_LINE_COUNT, SummaryLogger, log_events};
 use crate::sensor::SensorState;
 use crate::{DescriptorLimit, Sample, memory, metrics};
 
@@ -264,8 +264,7 @@ fn start_driver(index: usize, options: DriverOptions) -> io::Result<Driver<Corru
     let job = options.job.clone();
     let engine = Demultiplexer::new(RelayEngine::new(farlink_net::read_clock(), job.clone(), index, rand::random()));
     let (sender, receiver) = mpsc::sync_channel(EVENT_QUEUE_LENGTH);
-    let log_events = move || receiver.iter().for_each(|event| log_event(&job, &event));
-    std::thread::Builder::new().name("farlink-log".into()).spawn(log_events)?;
+    std::thread::Builder::new().name("farlink-log".into()).spawn(move || log_events(&job, receiver))?;
     Driver::start(CorruptibleEngine { engine, corruption_count: 0 }, options, move |inner, _| {
         while let Some(event) = inner.engine.poll_event() {
             if sender.try_send(event).is_err() {

@@ -132,7 +132,10 @@ impl WideAreaEndpoint {
             result = outcomes.join_result.take();
             drop(outcomes);
             if let Some(obstacle) = obstacle.filter(|_| rank == site.ranks.start) {
-                print_diagnostic(&format!("site {:?} is waiting to join: {obstacle}", site.name));
+                print_diagnostic(&format!(
+                    "site {:?} is waiting to join: {obstacle}; `farlink status` has details",
+                    site.name
+                ));
             }
             result.is_some()
         });

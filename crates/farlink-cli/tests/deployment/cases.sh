@@ -39,6 +39,7 @@ test_one_way_firewall() {
   done
   wait_for_output '^HEALTHY: finished' run_farlink ocean-node1 status --site ocean
   expect_output '^ocean +[0-9].*%\) +[1-9][0-9]* +[1-9][0-9.]* [kM]B'
+  wait_for_output 'INFO cannot dial peer relay, which is up' cat atmosphere-1.log
 }
 
 test_ipv6() {
@@ -200,7 +201,7 @@ test_dead_relay_and_missing_ranks() {
   start_relays
   start_site ocean
   wait_for_output '^HEALTHY: joining, waiting for ranks 2-3 of site atmosphere' run_farlink ocean-node1 status
-  wait_for_output 'waiting to join: .*atmosphere' cat ocean.log
+  wait_for_output 'waiting to join: .*atmosphere.*farlink status' cat ocean.log
   start_site atmosphere
   wait_for_progress
   stop_relay ocean-2 KILL

@@ -27,6 +27,8 @@ fn status_names_missing_ranks_dead_relays_silent_ranks_and_outages() {
     let output = waiter.wait_with_output().unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), "all ranks of site atmosphere have started");
     deployment.wait_for_report("HEALTHY: running, 4 of 4 ranks connected, all 3 relays up");
+    let report: Value = serde_json::from_str(&deployment.run_command(&["status", "--json"], 0)).unwrap();
+    assert_eq!(report["ranks"]["connected"], serde_json::json!([[0, 3]]));
 
     drop(relays.remove(0));
     assert_contains(&deployment.wait_for_report("DEGRADED: relay ocean-1 gives no status"), "is the relay running?");

@@ -1,5 +1,6 @@
 //! The TOML form of a job, and its validation.
 
+mod layout;
 mod sensor;
 
 use std::fmt::Display;
@@ -83,10 +84,15 @@ struct Timeout(#[serde(with = "crate::duration")] Duration);
 struct Size(#[serde(with = "crate::size")] u64);
 
 pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError> {
-    let table: JobTable = parse_toml(text)?;
+    let table: JobTable = parse_toml(text).map_err(|error| layout::explain_error(text, error))?;
     let validator = Validator { text };
     if table.secret_file.get_ref().is_empty() {
         return validator.reject(&table.secret_file, "secret_file is empty");
+    }
+    if table.secret_file.get_ref().starts_with(['~', '$']) {
+        let cause =
+            "~ and variables are not expanded in secret_file; write an absolute path, or one relative to the job file";
+        return validator.reject(&table.secret_file, cause);
     }
     let mut job = Job::new(validator.check_name(&table.name)?, directory.join(table.secret_file.get_ref()));
     for (key, value, setting) in [
@@ -219,6 +225,13 @@ impl Validator<'_> {
         let relay = job.add_relay(name, table.lan_address.get_ref().clone(), table.wan_address.get_ref().clone());
         relay.lan_listen.clone_from(&table.lan_listen);
         relay.wan_listen.clone_from(&table.wan_listen);
+        let address = relay.get_wan_listen_address();
+        if address == relay.get_lan_listen_address() {
+            let cause = format!(
+                "relay {name:?} would listen twice on {address}; lan_address and wan_address need different ports"
+            );
+            return self.reject(&table.wan_address, cause);
+        }
         Ok(())
     }
 
