@@ -37,7 +37,12 @@ allgather that it needs anyway.
 | Concatenating without a reference count for each part; 8-byte all-to-all, 480 + 480 ranks | 390, 546, 440 ms | 655, 217, 176 ms |
 
 The last two are within the noise of one run. Aggregation is kept mainly because the direct form would create state for all 920,000
-ordered pairs of 960 ranks. The 32 MiB allreduce is far from its 50 ms link floor; it has not been profiled.
+ordered pairs of 960 ranks.
+
+On 22 otherwise idle cores the 32 MiB allreduce takes 416 ms, against a link floor of 50 ms. About half of the processor time is
+page faults and `munmap`: each of the 32 ranks allocates its packed input, the received pieces, their concatenation and the result anew
+in every call. Copies are 11%, the reduction 2% and TLS 1%. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, which asks for huge pages,
+it takes 256 ms (one run each). Reusing buffers between calls, and writing pieces straight to the output, are the untried next steps.
 
 Every call uses new tags, which would expose state that the engines keep for each channel. Over 60,000 rounds of duplicate,
 allreduce and barrier at 2 + 2 ranks, rank 0's anonymous memory was 3.5 MB after 10,000 rounds and 3.8 MB at the end.

@@ -56,5 +56,43 @@ virtual machine (load average about 120): the native 8-byte time alone ranged fr
 
 The estimate for the first version had been 25 ns, from the cost of four uncontended atomic instructions. The likely
 reason for the rest, not confirmed with counters, is that each waits for the native library's stores to a cache line
-that the other rank holds. A non-blocking local receive whose rank differs from its native rank still takes a mutex, to
-record the source for its status; that path has not been timed.
+that the other rank holds.
+
+Those runs timed only the first site's world, whose ranks equal the native ones. With translated ranks, as at every other
+site, the added time was twice as large. The disassembly showed wide loads of narrow stores, in the copy of a decoded
+argument and in the status whose source is replaced. Three runs under each MPI on an otherwise idle machine, added ns:
+
+| Calls | Thread cache, handlers only | Shortcuts before decoding, a table of atomics, single status fields |
+| --- | --- | --- |
+| Site-local communicator | 21 to 49 | 0 to 10 |
+| World, native ranks | 25 to 64 | 4 to 24 |
+| Translated `Recv` | 50 to 99 | 3 to 20 |
+| Translated `Irecv` with `Wait` or `Waitall` | 53 to 112 | 9 to 43 |
+
+The three changes were not measured separately. A translated `MPI_Irecv` still records its source under a mutex, which
+is about 12 of those nanoseconds; a lock-free table was not worth a second structure.
+
+## A failure during the creation of a communicator
+
+The agreement across sites can succeed at one member of a site and fail at another, which has learned of a verdict. The
+first then waited forever in the native creation. The members of a site now vote on a channel that no other site's
+failure affects. A member that has failed votes without waiting, since the others may never arrive. A death inside the
+native call remains: MPI has no non-blocking `MPI_Comm_create_group`, so the stranded ranks exit with the cause.
+
+## A flood at one message for each round trip
+
+A flood of 1 KiB messages ran at 460 to 5,500 a second. The credit counter was blamed first, but was a symptom. The
+envelope credit admits more such messages than `receive_buffer` stores, the rest are deferred, and only its match
+requested a deferred payload. A receiver that posts one receive at a time then paid a round trip for each. Requesting the
+oldest deferred messages whenever a match frees room gave 28,000 to 67,000 a second (4 MiB budgets, 4 ms, busy machine).
+
+## The suites' timeout
+
+The timeout of a case had been raised from 400 s to 900 s without a cause. Nothing hung: `ctxalloc` creates 200,000
+communicators, `ctxsplit` 100,000, and `sendflood` and mpi4py's collective modules are similar. Each creation is a
+crossing, which took 1.2 to 2.4 ms through the emulator on idle cores and 7 ms on busy ones. The emulator and the relays
+used 70% of the processor time. The suites now run on loopback with one relay a site.
+
+mpi4py's connection tests hung because one end was refused while the other waited; that refusal is now fatal. Its spawn
+tests hang under Open MPI 4.1.4 alone: one class in one run of six, and the whole module in two of two on busy cores.
+Concurrent spawns were suspected, but ranks that took turns hung too. The suite runs only the spawns that span sites.

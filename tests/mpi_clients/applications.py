@@ -162,7 +162,7 @@ def measure_netpipe(launcher: Launcher, directory: Path) -> str:
             if name == "native":
                 require_success(launcher.run_natively([(3, program)], run, 600))
             else:
-                require_success(launcher.run_across_sites((2, 1), program, run, 600))
+                require_success(launcher.run_on_loopback((2, 1), program, run, 600))
             for size, mebibits_per_second, _ in map(str.split, (run / "times").read_text().splitlines()):
                 times[name, int(size)].append(int(size) * 8e9 / 2**20 / float(mebibits_per_second))
         for length in NETPIPE_SIZES:
@@ -179,5 +179,5 @@ def measure_overhead(launcher: Launcher, directory: Path) -> str:
     run_tool([f"mpicc.{launcher.implementation}", "-O2", "-o", "overhead", source], run)
     launcher = replace(launcher, environment=NO_YIELD)
     program = ["sh", "-c", f"exec taskset -c {RANK_PROCESSOR} ./overhead"]
-    outputs = [require_success(launcher.run_across_sites((2, 1), program, run, 600)).output for _ in range(3)]
+    outputs = [require_success(launcher.run_on_loopback((2, 1), program, run, 600)).output for _ in range(3)]
     return "one-way time in ns of 3 runs\n  " + "\n  ".join(sorted(re.findall("median: (.*)", "".join(outputs))))

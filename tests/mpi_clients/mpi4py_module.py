@@ -1,25 +1,12 @@
 """Runs a module or a test of mpi4py's suite. Each rank prints a line for each test that passes or meets a refusal."""
 
-import fcntl
 import os
 import re
 import sys
 import unittest
 
-SPAWN_LOCK = os.open(__file__, os.O_RDONLY)
-
 
 class Result(unittest.TextTestResult):
-    def startTest(self, test: unittest.TestCase) -> None:
-        # Open MPI 4.1.4 hangs in about one run in six if several ranks spawn from MPI_COMM_SELF at once, also natively.
-        if re.match(r"test_spawn\.\w+Self", test.id()):
-            fcntl.flock(SPAWN_LOCK, fcntl.LOCK_EX)
-        super().startTest(test)
-
-    def stopTest(self, test: unittest.TestCase) -> None:
-        super().stopTest(test)
-        fcntl.flock(SPAWN_LOCK, fcntl.LOCK_UN)
-
     def addSuccess(self, test: unittest.TestCase) -> None:
         os.write(2, f"passed: {test.id()};\n".encode())
 

@@ -37,6 +37,12 @@ QUICK_MODULES = (
 CONNECTION_TESTS = tuple(
     f"test_dynproc.TestDPM.test{name}" for name in ("AcceptConnect", "ConnectAccept", "Join", "NamePublishing")
 )
+# The other spawn tests use MPI_COMM_SELF, and so only the native library. They hang at random under Open MPI 4.1.4, also
+# without Farlink, and Debian's MPICH cannot spawn.
+SPAWN_CLASSES = tuple(
+    f"test_spawn.TestSpawn{name}" for name in ("SingleWorld", "SingleWorldMany", "MultipleWorld", "MultipleWorldMany")
+)
+MODULE_PARTS = {"test_dynproc": CONNECTION_TESTS, "test_spawn": SPAWN_CLASSES}
 # In seconds.
 NATIVE_TIMEOUT = 120
 SLOW_CASE_TIME = 40
@@ -186,7 +192,7 @@ def check_mpi4py(launcher: Launcher, directory: Path, python: Path, options: Opt
             (source / "libmpi.so.12").symlink_to(next(Path("/usr/lib").glob("*/libmpich.so.12")))
         environment["LD_LIBRARY_PATH"] = str(source)
     modules = QUICK_MODULES if options.is_quick else sorted(path.stem for path in source.glob("test/test_*.py"))
-    names = [name for module in modules for name in (CONNECTION_TESTS if module == "test_dynproc" else [module])]
+    names = [name for module in modules for name in MODULE_PARTS.get(module, [module])]
     runner = str(Path(__file__).resolve().with_name("mpi4py_module.py"))
     cases = [Case(name, 3, [str(python), runner, name], source / "test", environment) for name in names]
     threads = str(Path(__file__).resolve().with_name("mpi4py_threads.py"))

@@ -25,10 +25,12 @@ fn five_million_messages_stay_within_the_budgets() {
 #[ignore = "takes minutes"]
 fn exit_without_finalize_fails_in_each_of_200_runs() {
     std::thread::scope(|scope| {
-        for implementations in [[Mpi::OpenMpi, Mpi::Mpich], [Mpi::Mpich, Mpi::OpenMpi]] {
+        // MPICH's launcher reports 1 if it sees a rank's connection close before the rank's exit, also without Farlink.
+        let cases = [([Mpi::OpenMpi, Mpi::Mpich], &[3][..]), ([Mpi::Mpich, Mpi::OpenMpi], &[1, 3])];
+        for (implementations, statuses) in cases.repeat(2) {
             scope.spawn(move || {
                 let fixture = Fixture::new(implementations, "failures.c", &[]);
-                (0..100).for_each(|_| expect_exit_without_finalize(&fixture));
+                (0..50).for_each(|_| expect_exit_without_finalize(&fixture, statuses));
             });
         }
     });
