@@ -128,6 +128,8 @@ pub struct Measurements {
     pub competing_rate: Option<f64>,
     /// The relays' processor time for each GB that one of them forwarded, while they forwarded any.
     pub relay_cpu_seconds_per_gigabyte: Option<f64>,
+    /// The launch on `CLOCK_MONOTONIC`, which relates the times of a program's own log to those of the report.
+    pub monotonic_launch: Option<Duration>,
     /// Named totals, such as how often each recovery path ran.
     pub counters: std::collections::BTreeMap<String, u64>,
 }

@@ -132,6 +132,7 @@ pub fn add_relay_samples(
     relay_samples: &[Vec<Vec<Sample>>],
     monotonic_launch: Duration,
 ) -> anyhow::Result<Vec<u64>> {
+    measurements.monotonic_launch = Some(monotonic_launch);
     for (name, incarnations) in scenario.list_relay_names().into_iter().zip(relay_samples) {
         measurements.relays.push(RelayTimeline { name, samples: merge_incarnations(incarnations, monotonic_launch) });
     }
