@@ -49,8 +49,8 @@ impl fmt::Display for Cause {
                 write!(formatter, "the link between sites {first:?} and {second:?} made no progress")?;
                 timeout
             }
-            Cause::Isolated { rank, site, timeout, detail } => {
-                write!(formatter, "rank {rank} reached no relay of site {site:?} ({detail})")?;
+            Cause::Isolated { rank, site, timeout, .. } => {
+                write!(formatter, "rank {rank} reached no relay of site {site:?}")?;
                 timeout
             }
             Cause::Unreachable { source, destination, timeout } => {
@@ -58,7 +58,9 @@ impl fmt::Display for Cause {
                 timeout
             }
         };
-        write!(formatter, " for longer than failure_timeout ({timeout:?})")
+        write!(formatter, " for longer than failure_timeout ({timeout:?})")?;
+        // The detail comes last, because `MPI_Error_string` truncates a long text.
+        if let Cause::Isolated { detail, .. } = self { write!(formatter, ": {detail}") } else { Ok(()) }
     }
 }
 

@@ -250,12 +250,17 @@ impl Endpoint {
     pub fn get_finalize_report(&self) -> Option<FinalizeReport> {
         let wide_area = self.wide_area.get_finalize_report()?;
         let local = self.local.get_finalize_report()?;
-        // A failure is the cause of the rejections that follow it.
-        let errors = local.error.into_iter().chain(wide_area.error);
-        Some(FinalizeReport {
-            error: errors.min_by_key(|error| !matches!(error, Error::Failed(_))),
-            unreceived_message_count: local.unreceived_message_count + wide_area.unreceived_message_count,
-        })
+        let unreceived_message_count = local.unreceived_message_count + wide_area.unreceived_message_count;
+        let mut errors = Vec::from_iter(local.error.into_iter().chain(wide_area.error));
+        // A failure is the cause of the rejections that follow it, even one between other ranks: it ends collectives
+        // whose messages are then never received.
+        if !errors.is_empty() || unreceived_message_count > 0 {
+            errors.extend(
+                self.wide_area.get_verdicts().first().map(|verdict| Error::Failed(verdict.cause.clone().into())),
+            );
+        }
+        let error = errors.into_iter().min_by_key(|error| !matches!(error, Error::Failed(_)));
+        Some(FinalizeReport { error, unreceived_message_count })
     }
 
     /// Waits until this rank's messages have arrived and every live rank has finalized, then stops the threads.
