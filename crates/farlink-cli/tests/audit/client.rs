@@ -118,7 +118,11 @@ impl Client {
         let (tag, length, is_field) = match lane.name {
             "fields" => (index % 2, if is_busy_pair { 20_000 } else { 3_001 }, true),
             "mixed" if is_busy_pair && index % 50 == 12 => (0, MAX_LENGTH - random.random_range(0..9), index > 50),
-            _ => (random.random_range(0..3), 2f64.powf(random.random_range(0.0..16.0)) as usize - 1, index.is_multiple_of(4)),
+            _ => (
+                random.random_range(0..3),
+                2f64.powf(random.random_range(0.0..16.0)) as usize - 1,
+                index.is_multiple_of(4),
+            ),
         };
         let create_value = |position: usize| match position % 997 {
             0 => f64::from_bits(random.random()),
