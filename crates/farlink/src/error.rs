@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use farlink_collective::CollectiveError;
+use farlink_proto::describe_truncation;
 
 use crate::{Cause, LayoutError, Status};
 
@@ -19,9 +20,8 @@ pub enum Error {
     /// The matching message is longer than the receive buffer. The buffer is unchanged, and the message remains
     /// available to the next receive.
     #[error(
-        "the message from rank {} with tag {} has {} bytes, but the receive buffer holds {capacity}; \
-         the message remains available",
-        status.source, status.tag, status.byte_count
+        "{}; the message remains available",
+        describe_truncation(status.source, status.tag, status.byte_count, *capacity)
     )]
     BufferTooSmall {
         /// The message that did not fit.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use farlink_codec::Layout;
-use farlink_proto::{MatchGate, Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest};
+use farlink_proto::{
+    MatchGate, Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest, describe_truncation,
+};
 use farlink_runtime::{ClaimedMessage, Request};
 
 use super::{BUFFERED, SYNCHRONOUS, create_pattern};
@@ -127,10 +129,7 @@ impl Operation for Receive {
         let result = if envelope.length <= capacity {
             Ok(())
         } else {
-            let (tag, length) = (envelope.tag, envelope.length);
-            let cause = format!(
-                "the message from rank {source} with tag {tag} has {length} bytes, but the receive buffer holds {capacity}"
-            );
+            let cause = describe_truncation(source as u32, envelope.tag, envelope.length, capacity);
             Err(Error::new(ErrorClass::Truncate, cause))
         };
         Some(Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result })

@@ -148,9 +148,8 @@ pub enum Error {
     Failed(Arc<Cause>),
     /// The receive buffer is too small. The message stays available to the next receive.
     #[error(
-        "the message from rank {} with tag {} has {} bytes, but the receive buffer holds {capacity}; \
-         the message remains available",
-        envelope.source, envelope.tag, envelope.length
+        "{}; the message remains available",
+        describe_truncation(envelope.source, envelope.tag, envelope.length, *capacity)
     )]
     Truncated { envelope: Envelope, capacity: u64 },
     /// The peer is finalizing: it sends no further message, or it rejected this one.
@@ -168,6 +167,11 @@ pub enum Error {
     /// The operation was posted before join completed or after finalize began.
     #[error("the rank has not joined or has begun to finalize")]
     NotRunning,
+}
+
+/// Describes a message that exceeds its receive buffer. A front end passes `source` as a rank of its communicator.
+pub fn describe_truncation(source: u32, tag: u32, length: u64, capacity: u64) -> String {
+    format!("the message from rank {source} with tag {tag} has {length} bytes, but the receive buffer holds {capacity}")
 }
 
 /// The failure of a join.

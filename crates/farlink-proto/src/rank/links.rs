@@ -27,7 +27,7 @@ impl RankEngine {
             byte_order: options.byte_order,
         };
         let link = &mut self.links[link];
-        let hello = encode_hello(&self.job, link.relay, Client::Rank { identity, lane });
+        let hello = encode_hello(self.job_digest, link.relay, Client::Rank { identity, lane });
         link.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, REPLACEMENT_TIMEOUT);
         self.schedule_timeout(now + REPLACEMENT_TIMEOUT);
     }

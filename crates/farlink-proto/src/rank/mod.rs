@@ -53,6 +53,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
 /// After any call with `&mut self`, drain [`poll_event`](Self::poll_event) as well as [`Engine::poll_action`].
 pub struct RankEngine {
     job: Arc<Job>,
+    job_digest: u64,
     options: RankOptions,
     site: usize,
     shared: Shared,
@@ -142,6 +143,7 @@ impl RankEngine {
             next_credit_check_time: now,
             unreceived_message_count: 0,
             meter: RunMeter::default(),
+            job_digest: job.compute_digest(),
             job,
             options,
         }

@@ -53,7 +53,7 @@ impl RelayEngine {
         network: Network,
         hello: Hello,
     ) -> Result<(Role, Frame), Refusal> {
-        if hello.job_digest != self.job.compute_digest() {
+        if hello.job_digest != self.job_digest {
             return Err(Refusal::JobMismatch);
         }
         let is_expected = match &hello.client {

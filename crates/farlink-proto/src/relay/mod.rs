@@ -84,6 +84,7 @@ struct Budget {
 /// After any call with `&mut self`, drain [`poll_event`](Self::poll_event) as well as [`Engine::poll_action`].
 pub struct RelayEngine {
     job: Arc<Job>,
+    job_digest: u64,
     relay: usize,
     site: usize,
     incarnation: u64,
@@ -172,6 +173,7 @@ impl RelayEngine {
             last_refusal: None,
             statistics: RelayStatistics::default(),
             events: VecDeque::new(),
+            job_digest: job.compute_digest(),
             job,
         }
     }

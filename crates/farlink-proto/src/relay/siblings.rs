@@ -48,7 +48,7 @@ pub(super) fn create_siblings(job: &Job, own: usize) -> BTreeMap<usize, Sibling>
 
 impl RelayEngine {
     pub(super) fn send_sibling_hello(&mut self, now: Time, relay: usize, connection: ConnectionId) {
-        let hello = encode_hello(&self.job, relay, Client::Sibling { relay: self.relay });
+        let hello = encode_hello(self.job_digest, relay, Client::Sibling { relay: self.relay });
         if let Some(dialer) = self.siblings.get_mut(&relay).and_then(|sibling| sibling.dialer.as_mut()) {
             dialer.handle_connected(now, &mut self.table, connection, hello, SILENCE_TIMEOUT);
         }

@@ -20,14 +20,14 @@ pub enum Hop {
 
 /// Returns the decoded contents of a frame that follows the handshake, or the reason why it cannot be decoded.
 pub fn describe_frame(frame: &Frame, hop: Hop) -> String {
-    fn describe<T: DeserializeOwned + Debug>(frame: &Frame) -> String {
+    fn describe_message<T: DeserializeOwned + Debug>(frame: &Frame) -> String {
         frame.decode_message::<T>().map_or_else(|error| error.to_string(), |message| format!("{message:?}"))
     }
     match hop {
-        _ if decode_channel_message(frame).is_some() => describe::<ChannelMessage>(frame),
-        _ if frame.is_routed => describe::<(Route, Body)>(frame),
-        Hop::RankToRelay => describe::<RankMessage>(frame),
-        Hop::RelayToRank => describe::<RelayMessage>(frame),
-        Hop::RelayToRelay => describe::<PeerMessage>(frame),
+        _ if decode_channel_message(frame).is_some() => describe_message::<ChannelMessage>(frame),
+        _ if frame.is_routed => describe_message::<(Route, Body)>(frame),
+        Hop::RankToRelay => describe_message::<RankMessage>(frame),
+        Hop::RelayToRank => describe_message::<RelayMessage>(frame),
+        Hop::RelayToRelay => describe_message::<PeerMessage>(frame),
     }
 }

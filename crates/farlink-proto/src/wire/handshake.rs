@@ -46,8 +46,8 @@ pub(crate) struct RankIdentity {
     pub byte_order: ByteOrder,
 }
 
-pub(crate) fn encode_hello(job: &Job, relay: usize, client: Client) -> Frame {
-    Frame::encode_message(false, &Hello { version: PROTOCOL_VERSION, job_digest: job.compute_digest(), relay, client })
+pub(crate) fn encode_hello(job_digest: u64, relay: usize, client: Client) -> Frame {
+    Frame::encode_message(false, &Hello { version: PROTOCOL_VERSION, job_digest, relay, client })
 }
 
 /// The answer to a rank or a relay is the incarnation, and the answer to an operator is the status.
@@ -61,7 +61,7 @@ pub(crate) fn decode_answer<T: DeserializeOwned>(frame: &Frame) -> Result<T, Con
 
 /// Returns the only frame that an operator sends on a new connection to either address of `relay`.
 pub fn encode_operator_request(job: &Job, relay: usize, request: OperatorRequest) -> Frame {
-    encode_hello(job, relay, Client::Operator(request))
+    encode_hello(job.compute_digest(), relay, Client::Operator(request))
 }
 
 /// Decodes the relay's answer to an operator request.

@@ -44,7 +44,7 @@ pub fn simulate_scenario(scenario: &Scenario) -> Result<Report, ConfigError> {
     Ok(report)
 }
 
-/// The place of one process, which faults may stop, pause and restart.
+/// Holds one process, which faults may stop, pause and restart.
 struct Slot<P> {
     process: Option<P>,
     is_paused: bool,

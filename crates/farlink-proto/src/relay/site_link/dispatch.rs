@@ -1,0 +1,184 @@
+//! Puts queued frames, padding and probes on streams: the pacer, and the choice of peer and stream.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::MIN_WINDOW;
+use crate::relay::RelayEngine;
+use crate::relay::peer::Peer;
+use crate::relay::peering::PROBE_LENGTH;
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::hop::{PeerMessage, encode_hop_message};
+use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
+use crate::{ConnectionId, Frame, Time};
+
+/// The pacer makes up for a late timer by at most this much.
+const BURST_DURATION: Duration = Duration::from_millis(2);
+/// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
+const WINDOW_GAIN: f64 = 3.0;
+/// The longest padding that an operator can request.
+const MAX_PADDING_DURATION: Duration = Duration::from_secs(10);
+
+static PADDING: [u8; MAX_PAYLOAD_LENGTH] = [0; MAX_PAYLOAD_LENGTH];
+
+/// The reason why a frame cannot leave now.
+enum Blockage {
+    NoRoute,
+    NoStream,
+}
+
+impl RelayEngine {
+    pub(in crate::relay) fn get_site_peers(&self, site: usize) -> &[Peer] {
+        &self.peers[self.job.sites[site].relays.clone()]
+    }
+
+    pub(in crate::relay) fn sum_unconfirmed_bytes(&self, site: usize) -> u64 {
+        self.get_site_peers(site).iter().map(|peer| peer.unconfirmed_bytes).sum()
+    }
+
+    /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
+    fn select_stream(&self, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
+        // The sender changes its own relay with each timeout, so this sequence of peers tries every path.
+        let relays = &self.job.sites[site].relays;
+        let period = relays.len().max(self.job.sites[self.site].relays.len());
+        let failure_count = route.map_or(0, |route| route.failure_count as usize);
+        let retry_relay =
+            (failure_count > 0).then(|| relays.start + (failure_count + failure_count / period) % relays.len());
+        let rate_peer = |peer: &Peer| {
+            let rating = route.map_or(peer.rate_peer(), |route| peer.rate_route(route.destination))?;
+            // The best-rated peer may be the one that damages payloads, which only the receiving rank notices.
+            let is_due = failure_count > PROBING_FAILURE_COUNT as usize && retry_relay == Some(peer.relay);
+            Some(if is_due && peer.is_live() && !peer.needs_probe { 0 } else { rating })
+        };
+        let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
+        let link = &self.links[site];
+        let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
+        if self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window) {
+            return Err(Blockage::NoStream);
+        }
+        let has_window = |peer: &&Peer| {
+            peer.session.heartbeat.as_ref().is_some_and(|heartbeat| peer.unconfirmed_bytes < heartbeat.window)
+        };
+        let peers =
+            self.get_site_peers(site).iter().filter(|peer| peer.is_live() && rate_peer(peer) == Some(best_rating));
+        let streams = peers.filter(has_window).flat_map(|peer| {
+            let idle = peer
+                .streams
+                .iter()
+                .filter(|(id, _)| self.table.get_connection(**id).is_some_and(|connection| connection.is_idle));
+            let weighted_bytes =
+                (peer.unconfirmed_bytes + link.get_chunk_length()) as f64 / peer.session.weight.get_value();
+            let load = (retry_relay != Some(peer.relay), weighted_bytes as u64);
+            idle.map(move |(id, stream)| (load, stream.unconfirmed.get_bytes(), peer.relay, *id))
+        });
+        streams.min().map(|(_, _, relay, connection)| (relay, connection)).ok_or(Blockage::NoStream)
+    }
+
+    fn send_stream_frame(
+        &mut self,
+        now: Time,
+        (relay, connection): (usize, ConnectionId),
+        frame: Frame,
+        route: Option<Route>,
+    ) {
+        let length = frame.get_length() as u64;
+        let end_offset = self.table.send_frame(connection, frame);
+        let peer = &mut self.peers[relay];
+        let stream = peer.streams.get_mut(&connection).expect("a selected stream exists");
+        if stream.unconfirmed.get_bytes() == 0 {
+            stream.progress_time = now;
+        }
+        stream.unconfirmed.add_frame(end_offset, length, route);
+        peer.unconfirmed_bytes += length;
+        self.links[peer.site].bytes_since_probe += length;
+    }
+
+    /// Moves queued frames to streams as the pacer permits, and then grants what that has freed.
+    pub(in crate::relay) fn dispatch_frames(&mut self, now: Time, site: usize) {
+        loop {
+            let link = &self.links[site];
+            let route = link.queue.front().map(|(route, _)| *route);
+            if route.is_none() && !link.is_warming_up() && now >= link.padding_end {
+                break;
+            }
+            if link.send_time > now {
+                self.schedule_pacer(link.send_time);
+                self.links[site].controller.record_backlog(true);
+                break;
+            }
+            let selection = self.select_stream(site, route);
+            let link = &mut self.links[site];
+            if let (Err(Blockage::NoStream), _) | (Err(_), None) = (&selection, route) {
+                link.controller.record_backlog(false);
+                break;
+            }
+            let frame = match link.queue.pop_front() {
+                Some((_, frame)) => frame,
+                None => create_padding(link.get_chunk_length()),
+            };
+            let length = frame.get_length() as u64;
+            if route.is_some() {
+                link.queued_bytes -= length;
+                link.padding_end = now;
+            }
+            let Ok(stream) = selection else {
+                route.into_iter().for_each(|route| self.drop_frame(now, route, false));
+                continue;
+            };
+            link.send_time = link.send_time.max(now - BURST_DURATION - 2 * self.scheduling_delay)
+                + Duration::from_secs_f64(length as f64 / link.get_rate());
+
+            if route.is_some() && !std::mem::replace(&mut link.has_carried_payload, true) {
+                link.controller.repeat_probing();
+            }
+            self.statistics.outbound_bytes += route.map_or(0, |_| length);
+            self.send_stream_frame(now, stream, frame, route);
+            self.record_bulk_activity(now, site, 2 * length);
+        }
+        self.issue_grants(now, site);
+    }
+
+    pub(in crate::relay) fn start_padding(&mut self, now: Time, duration: Duration) {
+        for site in self.list_remote_sites() {
+            self.links[site].padding_end = now + duration.min(MAX_PADDING_DURATION);
+            self.links[site].controller.repeat_probing();
+        }
+        self.schedule_pacer(now);
+    }
+
+    /// Sends a full-size probe on the next stream of the next peer, unless other frames have served that purpose.
+    ///
+    /// One probe serves the whole site: a probe for each pair of relays would fill a slow link.
+    pub(in crate::relay) fn send_probe(&mut self, now: Time, site: usize) {
+        let link = &mut self.links[site];
+        if now < link.probe_time {
+            return;
+        }
+        let interval = link.get_probe_interval();
+        let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + interval)
+            || link.bytes_since_probe < PROBE_LENGTH;
+        // A peer that has yet to confirm earlier bytes gets probes at half the rate.
+        let is_overdue = now - link.probe_time > interval;
+        let peers = &self.peers[self.job.sites[site].relays.clone()];
+        let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
+        let stream = rotation.find_map(|peer| {
+            let first_index = (link.probe_count / peers.len())
+                .checked_rem(peer.streams.len())
+                .filter(|_| peer.is_live() && (peer.unconfirmed_bytes == 0 || is_overdue))?;
+            let mut streams = peer.streams.iter().cycle().skip(first_index).take(peer.streams.len());
+            streams.find(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| (peer.relay, *id))
+        });
+        let Some(stream) = stream else { return };
+        link.probe_time = now + interval;
+        if is_needed || peers.iter().any(|peer| peer.is_live() && peer.needs_probe) {
+            link.probe_count += 1;
+            self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH), None);
+        }
+        self.links[site].bytes_since_probe = 0;
+    }
+}
+
+fn create_padding(length: u64) -> Frame {
+    Frame { payload: Bytes::from_static(&PADDING[..length as usize]), ..encode_hop_message(&PeerMessage::Padding) }
+}

@@ -1,0 +1,82 @@
+//! Updates a site's link from the traffic and the heartbeats of its relays.
+
+use std::time::Duration;
+
+use super::PROBE_INTERVAL;
+use crate::Time;
+use crate::relay::RelayEngine;
+use crate::relay::peer::Peer;
+use crate::relay::peering::PROBE_LENGTH;
+use crate::relay::rate::Feedback;
+
+const SETTLING_DURATION: Duration = Duration::from_millis(700);
+
+impl RelayEngine {
+    /// Switches to frequent heartbeats when more than a probe is sent or received.
+    pub(in crate::relay) fn record_bulk_activity(&mut self, now: Time, site: usize, length: u64) {
+        if length > PROBE_LENGTH * 3 / 2 {
+            let link = &mut self.links[site];
+            link.activity_time = now;
+            link.next_heartbeat_time = link.next_heartbeat_time.min(now + link.get_heartbeat_interval(now));
+            let heartbeat_time = link.next_heartbeat_time;
+            self.schedule_tick(heartbeat_time);
+        }
+    }
+
+    pub(in crate::relay) fn record_progress(&mut self, now: Time, site: usize, time: Time) {
+        let link = &mut self.links[site];
+        let is_recovery = link.progress_time.is_none_or(|previous| time - previous > 4 * PROBE_INTERVAL);
+        link.progress_time = link.progress_time.max(Some(time));
+        link.warm_up_start.get_or_insert(now);
+        if is_recovery {
+            self.needs_status_push = true;
+            self.invalidate_routes(now);
+        }
+    }
+
+    /// Combines the latest heartbeats of the site's relays into feedback for the rate controller.
+    pub(in crate::relay) fn update_rate(&mut self, now: Time, site: usize) {
+        let own_index = self.relay - self.job.sites[self.site].relays.start;
+        let live_peers = || self.get_site_peers(site).iter().filter(|peer| peer.is_live());
+        let heartbeats = || live_peers().filter_map(|peer| peer.session.heartbeat.as_ref());
+        let siblings = || {
+            heartbeats().map(|heartbeat| heartbeat.sources.iter().enumerate().filter(|(index, _)| *index != own_index))
+        };
+        let sibling_count = siblings().map(|sources| sources.filter(|(_, source)| source.is_serving).count()).max();
+        let [own_rate, site_rate] =
+            [0, 1].map(|index| live_peers().map(|peer| peer.session.delivery.get_rates()[index]).sum());
+        let queue_delay = heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default();
+        let feedback = Feedback {
+            queue_delay: queue_delay.saturating_sub(self.scheduling_delay),
+            round_duration: self.links[site].get_round_duration(),
+            own_rate,
+            unconfirmed_bytes: live_peers()
+                .map(|peer| peer.unconfirmed_bytes)
+                .sum::<u64>()
+                .saturating_sub(4 * self.links[site].get_chunk_length()),
+            site_rate,
+            serving_count: 1 + sibling_count.unwrap_or(0),
+            peer_count: live_peers().count(),
+            sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
+        };
+        let round_trip_time = live_peers().map(Peer::get_round_trip_time).min().unwrap_or_default();
+        // The first samples of a new connection can include a retransmission.
+        let settled_peers =
+            live_peers().filter(|peer| peer.live_since.is_some_and(|since| now - since > SETTLING_DURATION));
+        let base_round_trip_time =
+            settled_peers.filter_map(|peer| peer.session.min_round_trip_time).min().unwrap_or_default();
+
+        let link = &mut self.links[site];
+        (link.round_trip_time, link.queue_delay, link.delivery_rate) =
+            (round_trip_time, feedback.queue_delay, site_rate);
+        link.controller.handle_feedback(now, &feedback);
+        link.update_warm_up(now);
+        if now - link.activity_time < feedback.round_duration {
+            for Peer { session, .. } in &mut self.peers[self.job.sites[site].relays.clone()] {
+                let delay = session.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| heartbeat.queue_delay);
+                session.weight.update_weight(now, delay.saturating_sub(queue_delay), feedback.round_duration);
+            }
+        }
+        link.update_stream_count(base_round_trip_time);
+    }
+}

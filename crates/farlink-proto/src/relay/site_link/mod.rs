@@ -1,0 +1,211 @@
+//! The state of the link to one other site, and the sizes and intervals that follow from its rate.
+
+mod dispatch;
+mod feedback;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use farlink_config::Job;
+
+use super::control_lane::ControlQueue;
+use super::grants::GrantScheduler;
+use super::overload::Overload;
+use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT};
+use super::rate::RateController;
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::routed::Route;
+use crate::{Frame, Time};
+
+const MIN_CHUNK_LENGTH: u64 = 8 << 10;
+/// A chunk takes this long at the pacing rate, within the limits of its length.
+const CHUNK_DURATION: Duration = Duration::from_micros(2000);
+/// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
+const GRANT_HORIZON: Duration = Duration::from_millis(40);
+pub(super) const MIN_WINDOW: u64 = 32 << 10;
+/// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
+const STREAM_WINDOW: f64 = 2e6;
+/// A lost packet stalls its stream, so there is also one for each `STREAM_RATE` in bytes per second, up to this count.
+/// Slower streams would cost a wake-up for every few packets.
+const LOSS_STREAM_COUNT: f64 = 16.0;
+const STREAM_RATE: f64 = 1.5e7;
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Heartbeats are this far apart in bytes of the link's capacity for each pair of relays, within the following limits.
+const HEARTBEAT_SPACING: f64 = 4e4;
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// On a slow link, the heartbeats of one pair of relays are this far apart in bytes of the capacity, and probes that far.
+/// Each then takes about a tenth of it.
+const PAIR_HEARTBEAT_SPACING: f64 = 6e3;
+const PROBE_SPACING: f64 = 7e4;
+/// However slow the link is, `failure_timeout` spans this many heartbeats, and that many probes.
+const MIN_HEARTBEAT_COUNT: u32 = 20;
+const MIN_PROBE_COUNT: u32 = 6;
+/// A shorter timeout counts as this long, because the slack of a verdict adds to it.
+const MIN_EVIDENCE_PERIOD: Duration = Duration::from_secs(4);
+/// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
+/// many rounds. That also opens the streams' congestion windows before the first exchange.
+const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
+/// Packet headers and Ethernet framing for each TCP segment, with timestamps, over IPv4.
+const PACKET_OVERHEAD: f64 = 90.0;
+/// The share of TLS records and frame headers that is payload, less a margin for the control lane.
+const FRAMING_EFFICIENCY: f64 = 0.995;
+
+#[derive(Default)]
+pub(super) struct SiteLink {
+    pub queue: VecDeque<(Route, Frame)>,
+    pub queued_bytes: u64,
+    pub scheduler: GrantScheduler,
+    pub controller: RateController,
+    pub control: ControlQueue,
+    pub overload: Overload,
+    pair_count: usize,
+    /// The number of relays of this site, each of which sends probes.
+    source_count: usize,
+    failure_timeout: Duration,
+    /// The configured cap in bytes per second, packet headers included.
+    max_rate: Option<f64>,
+    pub segment_size: Option<u32>,
+    /// The pacer permits the next frame at this time.
+    send_time: Time,
+    pub next_heartbeat_time: Time,
+    pub next_report_time: Time,
+    activity_time: Time,
+    pub round_trip_time: Duration,
+    pub queue_delay: Duration,
+    pub delivery_rate: f64,
+    /// A lower bound of the last time at which this site's bulk bytes were confirmed.
+    pub progress_time: Option<Time>,
+    pub stream_count: usize,
+    probe_time: Time,
+    probe_count: usize,
+    bytes_since_probe: u64,
+    warm_up_start: Option<Time>,
+    is_warmed_up: bool,
+    has_carried_payload: bool,
+    /// Until this time, padding fills the link for an operator's measurement.
+    padding_end: Time,
+}
+
+impl SiteLink {
+    pub fn new(job: &Job, own_site: usize, site: usize) -> Self {
+        Self {
+            max_rate: job.get_max_rate(own_site, site).map(|rate| rate.get_bits_per_second() as f64 / 8.0),
+            source_count: job.sites[own_site].relays.len(),
+            pair_count: job.sites[own_site].relays.len() * job.sites[site].relays.len(),
+            failure_timeout: job.failure_timeout,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        let segment_size = f64::from(self.segment_size.unwrap_or(1448));
+        let efficiency = FRAMING_EFFICIENCY * segment_size / (segment_size + PACKET_OVERHEAD);
+        self.controller.get_rate(self.max_rate.map_or(f64::INFINITY, |rate| rate * efficiency))
+    }
+
+    pub fn convert_to_bytes(&self, duration: Duration) -> u64 {
+        (self.get_rate() * duration.as_secs_f64()) as u64
+    }
+
+    pub fn get_chunk_length(&self) -> u64 {
+        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, MAX_PAYLOAD_LENGTH as u64)
+    }
+
+    /// Returns the bytes that grants and queued frames should cover.
+    pub fn get_grant_target(&self) -> u64 {
+        self.convert_to_bytes(GRANT_HORIZON).max(2 * self.get_chunk_length())
+    }
+
+    /// Returns the time in which the link carries `length` bytes, but at most one `count`th of the evidence period.
+    fn compute_spacing(&self, length: f64, count: u32) -> Duration {
+        let capacity = self.controller.get_capacity();
+        let seconds = if capacity > 0.0 { length / capacity.max(self.delivery_rate) } else { 0.0 };
+        Duration::from_secs_f64(seconds).min(self.failure_timeout.max(MIN_EVIDENCE_PERIOD) / count)
+    }
+
+    /// Returns the shortest interval of heartbeats, reports and connection attempts that the link can afford.
+    pub fn get_heartbeat_period(&self) -> Duration {
+        self.compute_spacing(PAIR_HEARTBEAT_SPACING * self.pair_count as f64, MIN_HEARTBEAT_COUNT)
+    }
+
+    /// Returns whether the link cannot afford the usual heartbeats.
+    pub fn is_slow(&self) -> bool {
+        self.get_heartbeat_period() > MAX_HEARTBEAT_INTERVAL
+    }
+
+    pub fn get_probe_interval(&self) -> Duration {
+        self.compute_spacing(PROBE_SPACING * self.source_count as f64, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
+    }
+
+    fn get_active_heartbeat_interval(&self) -> Duration {
+        let interval = Duration::from_secs_f64(
+            HEARTBEAT_SPACING * self.pair_count as f64 / self.controller.estimate_capacity().max(self.delivery_rate),
+        );
+        interval.clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL).max(self.get_heartbeat_period())
+    }
+
+    pub fn get_heartbeat_interval(&self, now: Time) -> Duration {
+        let is_active = now - self.activity_time < PROBE_INTERVAL;
+        self.get_active_heartbeat_interval().max(if is_active { Duration::ZERO } else { IDLE_HEARTBEAT_INTERVAL })
+    }
+
+    pub fn get_round_duration(&self) -> Duration {
+        self.round_trip_time + 2 * self.get_active_heartbeat_interval() + MIN_HEARTBEAT_INTERVAL
+    }
+
+    /// Returns the period over which the delivery rate is averaged.
+    pub fn get_measurement_window(&self) -> Duration {
+        (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time).max(Duration::from_millis(30))
+    }
+
+    fn is_warming_up(&self) -> bool {
+        !self.is_warmed_up && self.warm_up_start.is_some()
+    }
+
+    pub fn start_warm_up(&mut self, now: Time) {
+        (self.warm_up_start, self.is_warmed_up) = (Some(now), false);
+        self.controller.repeat_convergence();
+    }
+
+    /// Starts an unfinished warm-up again at the next progress. It would otherwise expire during an outage.
+    pub fn suspend_warm_up(&mut self) {
+        self.warm_up_start = None;
+    }
+
+    pub fn end_warm_up(&mut self) {
+        self.is_warmed_up = true;
+    }
+
+    /// Control frames exceed the rate. Only bulk bytes can show that it is too low.
+    pub fn handle_control_overload(&mut self, now: Time) {
+        self.overload.time = Some(now);
+        if !self.is_warming_up() {
+            self.start_warm_up(now);
+        }
+    }
+
+    /// Returns the number of streams to each peer. Any one pair of relays can carry the whole link, in case the others
+    /// fail. The count only falls on a link that is too slow for their handshakes.
+    pub fn get_stream_count(&self) -> usize {
+        self.stream_count.max(MIN_STREAM_COUNT)
+    }
+
+    fn update_stream_count(&mut self, base_round_trip_time: Duration) {
+        // Either figure can spike after a fault, but not both.
+        let capacity = self.controller.estimate_capacity().min(1.25 * self.delivery_rate);
+        let needed = capacity * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
+        let needed = needed.max((capacity / STREAM_RATE).min(LOSS_STREAM_COUNT));
+        self.stream_count = self.stream_count.max((needed as usize).next_multiple_of(4).min(MAX_STREAM_COUNT));
+    }
+
+    fn update_warm_up(&mut self, now: Time) {
+        let is_overdue =
+            self.warm_up_start.is_some_and(|start| now - start > MAX_WARM_UP_ROUND_COUNT * self.get_round_duration());
+        if self.is_warming_up() && (is_overdue || self.controller.has_converged()) {
+            self.is_warmed_up = true;
+            self.controller.take_equal_share();
+        }
+    }
+}
