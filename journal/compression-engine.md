@@ -59,3 +59,10 @@ So compression saves more CPU time in transport than it costs, and a steady stat
 - On a fast link the relay's queue is sometimes long enough to start the encoder, so the first exchange pays for page faults.
 - A receiver that is the bottleneck does not turn compression off, and it decodes on its progress thread.
 - A rank has one encoder thread, so a single pair cannot gain on a 10 Gbps link.
+
+## A slow receiver
+
+With many senders and one slow receiver, compression made the exchange 18% slower (1.71 s against 1.45 s): the link had
+slack, but decoding loaded the receiver further. A sender now stops compressing toward a receiver for which relays have
+dropped six of its frames. `bench --ranks 48 --shape many-to-one --bytes 1GB --fields` then took 2.19–2.30 times the floor
+with compression and 2.22–2.51 without, in one run each on a busy machine.

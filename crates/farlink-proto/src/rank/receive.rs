@@ -25,7 +25,10 @@ impl RankEngine {
             Body::Transfer(transfer) => self.handle_transfer(now, route, transfer, frame)?,
             Body::Dropped { transmission, is_overflow } => {
                 self.shared.statistics.dropped_frames += 1;
-                let pair = self.pairs.get_mut(&route.source);
+                let mut pair = self.pairs.get_mut(&route.source);
+                pair.iter_mut()
+                    .filter(|_| is_overflow)
+                    .for_each(|pair| pair.outbound.receiver_load.record_overflow(now));
                 let deadline = pair.and_then(|pair| pair.flight.handle_drop(now, transmission, is_overflow));
                 self.schedule_timeout(deadline);
             }

@@ -12,6 +12,7 @@ mod history;
 mod job;
 mod pipeline;
 mod received;
+pub(super) mod receiver_load;
 mod schedule;
 mod search;
 

@@ -9,6 +9,7 @@ use farlink_codec::compute_canonical_crc;
 use rangemap::RangeSet;
 
 use super::api::{Error, OperationId, RankEvent, SendBuffer, SendMode, SendRequest};
+use super::compression::receiver_load::ReceiverLoad;
 use super::compression::{EncodedChunk, FramePolicy, History, Pipeline};
 use super::inline_budget::ALWAYS_INLINE_LENGTH;
 use super::shared::{SMALL_MESSAGE_LENGTH, Shared, fits_budget};
@@ -141,6 +142,7 @@ pub(super) struct Batch {
 
 pub(super) struct Outbound {
     pub history: History,
+    pub receiver_load: ReceiverLoad,
     messages: BTreeMap<u64, Message>,
     next_sequence: u64,
     /// Messages from this sequence number on wait for credit.
@@ -159,6 +161,7 @@ impl Outbound {
     pub fn new(credit: u64) -> Self {
         Self {
             history: History::default(),
+            receiver_load: ReceiverLoad::default(),
             messages: BTreeMap::new(),
             next_sequence: INITIAL_SEQUENCE,
             credit: INITIAL_SEQUENCE + credit,
@@ -190,7 +193,7 @@ impl Outbound {
         request: SendRequest,
         is_inline: bool,
     ) {
-        let is_candidate = shared.encoder.is_enabled && !is_inline;
+        let is_candidate = shared.encoder.is_enabled && !is_inline && !self.receiver_load.is_slow(now);
         let pipeline =
             is_candidate.then(|| self.history.add_message(now, shared, self.next_sequence, &request)).flatten();
         let SendRequest { context, tag, layout, mode, buffer, .. } = request;
