@@ -59,11 +59,11 @@ fn unsupported_call_is_named() {
 
 #[test]
 fn exit_without_finalize_ends_the_other_site() {
-    expect_exit_without_finalize(&create_fixture(), &[3]);
+    let outcome = expect_exit_without_finalize(&create_fixture());
+    assert_eq!(outcome.get_exit_status("ocean"), 3, "{}", outcome.output);
 }
 
-/// `launcher_statuses` are the exit statuses with which the ocean's launcher may report status 3.
-pub fn expect_exit_without_finalize(fixture: &Fixture, launcher_statuses: &[i32]) {
+pub fn expect_exit_without_finalize(fixture: &Fixture) -> Outcome {
     let outcome = fixture.run_program("failure_timeout = '10m'", &["exit"]);
     assert_eq!(outcome.exit_code, Some(1), "{}", outcome.output);
     let mut directories =
@@ -73,9 +73,9 @@ pub fn expect_exit_without_finalize(fixture: &Fixture, launcher_statuses: &[i32]
     let [ocean_count, atmosphere_count] = SITES.map(|site| outcome.count_lines(&format!("site {site:?}: rank ")));
     assert!(ocean_count <= 1 && atmosphere_count == 1, "{}", outcome.output);
     assert_eq!(outcome.count_lines("ended without finalizing"), ocean_count + atmosphere_count, "{}", outcome.output);
-    assert!(launcher_statuses.contains(&outcome.get_exit_status("ocean")), "{}", outcome.output);
     assert_ne!(outcome.count_lines("ended without finalizing (exit status: 3)"), 0, "{}", outcome.output);
-    assert_ne!(outcome.get_exit_status("atmosphere"), 0);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0), "{}", outcome.output);
+    outcome
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub struct Fixture {
     pub link_rate: &'static str,
     pub timeout: &'static str,
     pub launcher_options: &'static str,
+    /// A command through which the launcher starts `farlink exec`.
+    pub wrapper: &'static str,
     /// Shell commands that each rank runs before the program.
     pub prologue: &'static str,
     implementations: [Mpi; 2],
@@ -70,7 +72,15 @@ impl Fixture {
             let mut command = Command::new(implementation.get_tool(compiler));
             run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).arg(&source_path).args(flags));
         }
-        Self { directory, link_rate: "1 Gbps", timeout: "3m", launcher_options: "", prologue: "", implementations }
+        Self {
+            directory,
+            link_rate: "1 Gbps",
+            timeout: "3m",
+            launcher_options: "",
+            wrapper: "",
+            prologue: "",
+            implementations,
+        }
     }
 
     /// Checks that every rank of a self-checking program passes.
@@ -86,7 +96,8 @@ impl Fixture {
         let mut scenario = format!("{scenario_head}\n[link]\nrate = '{}'\nround_trip = '4ms'\n", self.link_rate);
         for (site, implementation) in SITES.iter().zip(self.implementations) {
             scenario += &format!("[[site]]\nname = '{site}'\nranks = 2\n");
-            let launcher = format!("{} {} -np 2", implementation.get_launcher(), self.launcher_options);
+            let launcher =
+                format!("{} {} -np 2 {}", implementation.get_launcher(), self.launcher_options, self.wrapper);
             let script = format!(
                 "{launcher} \"$@\"\nstatus=$?\ntouch {site}.exited\necho \"{site} exited with $status\"\nexit $status\n"
             );

@@ -25,12 +25,16 @@ fn five_million_messages_stay_within_the_budgets() {
 #[ignore = "takes minutes"]
 fn exit_without_finalize_fails_in_each_of_200_runs() {
     std::thread::scope(|scope| {
-        // MPICH's launcher reports 1 if it sees a rank's connection close before the rank's exit, also without Farlink.
-        let cases = [([Mpi::OpenMpi, Mpi::Mpich], &[3][..]), ([Mpi::Mpich, Mpi::OpenMpi], &[1, 3])];
-        for (implementations, statuses) in cases.repeat(2) {
+        for implementations in [[Mpi::OpenMpi, Mpi::Mpich], [Mpi::Mpich, Mpi::OpenMpi]].repeat(2) {
             scope.spawn(move || {
-                let fixture = Fixture::new(implementations, "failures.c", &[]);
-                (0..50).for_each(|_| expect_exit_without_finalize(&fixture, statuses));
+                let mut fixture = Fixture::new(implementations, "failures.c", &[]);
+                // The status of MPICH's launcher depends on the order of its events, also without Farlink.
+                fixture.wrapper = r#"sh -c '"$@"; status=$?; touch "exec-$status"; exit $status' wrapper"#;
+                for _ in 0..50 {
+                    let output = expect_exit_without_finalize(&fixture).output;
+                    let get_path = |status: i32| fixture.directory.path().join(format!("exec-{status}"));
+                    assert!(std::fs::remove_file(get_path(3)).is_ok() && !get_path(0).exists(), "{output}");
+                }
             });
         }
     });
