@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use farlink_config::{Sensor, SensorSource, Thresholds};
 
@@ -41,13 +41,30 @@ fn parse_reading(bytes: &[u8]) -> Result<f64, String> {
 fn read_hwmon(root: &Path, name: &str, thresholds: &Thresholds) -> Result<f64, String> {
     let (chip, attribute) = name.split_once('/').ok_or("expected CHIP/ATTRIBUTE")?;
     let entries = fs::read_dir(root).map_err(|error| format!("{}: {error}", root.display()))?;
-    let directories = (entries.flatten().map(|entry| entry.path()))
-        .filter(|directory| fs::read_to_string(directory.join("name")).is_ok_and(|text| text.trim() == chip));
-    let results: Vec<_> = directories.map(|directory| read_file(&directory.join(attribute))).collect();
+    // A driver has its attributes either in the class directory or in that of the physical device.
+    let find_chip = |entry: fs::DirEntry| {
+        let read_name = |directory: PathBuf| Some((fs::read_to_string(directory.join("name")).ok()?, directory));
+        let (name, directory) = [entry.path(), entry.path().join("device")].into_iter().find_map(read_name)?;
+        (name.trim() == chip).then_some(directory)
+    };
+    let directories = entries.flatten().filter_map(find_chip);
+    let results: Vec<_> = directories.map(|directory| read_attribute(&directory, attribute)).collect();
     let readings = results.iter().flatten().map(|reading| reading / get_hwmon_divisor(attribute));
     let worst = readings.max_by(|a, b| thresholds.compute_severity(*a).total_cmp(&thresholds.compute_severity(*b)));
     let first_error = results.into_iter().find_map(Result::err);
     worst.ok_or_else(|| first_error.unwrap_or_else(|| format!("no chip in {} is named {chip:?}", root.display())))
+}
+
+/// Refuses the measurement of a channel whose `fault` attribute is 1, as it is for an open diode: the kernel's hwmon
+/// sysfs interface declares it untrustworthy. A fan is exempt, because its fault is the failure that its sensor detects.
+fn read_attribute(directory: &Path, attribute: &str) -> Result<f64, String> {
+    if let Some(channel) = attribute.strip_suffix("_input").filter(|channel| !channel.starts_with("fan")) {
+        let fault_path = directory.join(format!("{channel}_fault"));
+        if read_file(&fault_path) == Ok(1.0) {
+            return Err(format!("{} is 1, so {attribute} is invalid", fault_path.display()));
+        }
+    }
+    read_file(&directory.join(attribute))
 }
 
 /// Converts the units of the kernel's hwmon sysfs interface to °C, V, A, W, J and percent.
@@ -100,5 +117,25 @@ mod tests {
         assert_eq!(read_hwmon(root.path(), "cpu/temp1_crit_alarm", &ascending), Ok(1.0));
         assert!(read_hwmon(root.path(), "gpu/temp1_input", &ascending).unwrap_err().contains("named \"gpu\""));
         assert!(read_hwmon(root.path(), "cpu/temp9_input", &ascending).unwrap_err().contains("temp9_input"));
+    }
+
+    #[test]
+    fn hwmon_finds_attributes_of_the_physical_device_and_refuses_a_faulty_channel() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("hwmon0/device");
+        fs::create_dir_all(&directory).unwrap();
+        let write_attribute = |file: &str, text: &str| fs::write(directory.join(file), text).unwrap();
+        let thresholds = Thresholds { clear: 1.0, warning: 2.0, critical: 3.0 };
+        let read_value = |attribute| read_hwmon(root.path(), &format!("board/{attribute}"), &thresholds);
+        for (file, text) in [("name", "board"), ("temp1_input", "127000"), ("temp1_fault", "0"), ("fan1_input", "0")] {
+            write_attribute(file, text);
+        }
+        assert_eq!(read_value("temp1_input"), Ok(127.0));
+
+        write_attribute("temp1_fault", "1");
+        write_attribute("fan1_fault", "1");
+        assert!(read_value("temp1_input").unwrap_err().contains("temp1_fault is 1"));
+        assert_eq!(read_value("temp1_fault"), Ok(1.0));
+        assert_eq!(read_value("fan1_input"), Ok(0.0));
     }
 }
