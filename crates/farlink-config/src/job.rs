@@ -36,6 +36,8 @@ pub struct Job {
     /// The most ranges of one site in a rank set that a relay reports to every rank. Only the simulator changes it.
     pub max_status_range_count: usize,
     /// The number of a signal that an MPI rank raises before a fatal wide-area error, to trigger a checkpoint.
+    /// Off by default, because the signal ends a program that has no handler. Set it for a model whose handler writes
+    /// a checkpoint. See `journal/operational-defaults.md`.
     pub abort_signal: Option<i32>,
     /// The time between `abort_signal` and the abort.
     pub abort_grace_period: Duration,
@@ -249,8 +251,7 @@ impl Job {
     }
 
     /// Returns a hash of what all processes must agree on: the name, `failure_timeout`, `bulk_transport`, `attachment`,
-    /// the sites
-    /// with their rank counts, and the relay names. Addresses and paths may differ between the copies of the file.
+    /// the sites with their rank counts, and the relay names. Addresses and paths may differ between copies of the file.
     pub fn compute_digest(&self) -> u64 {
         let timeout = self.failure_timeout.as_nanos();
         let mut text = format!("{}\n{timeout} {:?} {:?}", self.name, self.bulk_transport, self.attachment);

@@ -34,6 +34,8 @@ pub struct Arguments {
     #[arg(long, value_name = "RELAY")]
     name: String,
     /// Run the relay as a child process, and restart it whenever it crashes
+    // Off by default, because systemd restarts a relay by itself. Turn it on under a batch system or `nohup`.
+    // See `journal/operational-defaults.md`.
     #[arg(long)]
     supervise: bool,
     /// The longest drain after SIGTERM or SIGINT; senders resend whatever the relay still holds then
@@ -43,9 +45,13 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", value_parser = 1..=DriverOptions::MAX_BULK_WORKER_COUNT as i64)]
     threads: Option<i64>,
     /// Serve Prometheus metrics without authentication; a bare port binds 127.0.0.1
+    // Off by default, because other users can read the port. Turn it on where Prometheus watches the gateways.
+    // See `journal/operational-defaults.md`.
     #[arg(long, value_name = "[IP:]PORT", value_parser = parse_metrics_address)]
     metrics: Option<SocketAddr>,
     /// Append counters and measured memory to this file, as lines of JSON
+    // Off by default, because the file grows without a bound. Turn it on to let `farlink verify` check the relay's
+    // memory. See `journal/operational-defaults.md`.
     #[arg(long, value_name = "FILE")]
     statistics_file: Option<PathBuf>,
     /// The time between two lines of --statistics-file

@@ -1,0 +1,12 @@
+# Operational switches that are off by default
+
+No [promise](../docs/guarantees.md) depends on these switches. Their defaults follow from the reasons below, and not from
+measurements.
+
+| Switch | Gain | Why it is off | When to turn it on |
+| --- | --- | --- | --- |
+| `abort_signal` | A model with fatal MPI errors can write a checkpoint | Each permitted signal ends a program that has no handler, before the grace period | The model has a handler that writes a checkpoint |
+| `relay --supervise` | A crashed relay returns within a second | systemd restarts a relay by itself | Under a batch system or `nohup` |
+| `relay --metrics` | Alerts and history | The port has no authentication | Prometheus watches the gateways |
+| `relay --statistics-file` | `farlink verify` can check the relay's memory | The file grows by a line each interval, and a relay otherwise writes nothing to disk | To test a deployment |
+| `[[sensor]]` | A relay drains before its gateway fails, so nothing is resent | Chip names and safe thresholds differ between machines | The gateway has a sensor that predicts a shutdown |
