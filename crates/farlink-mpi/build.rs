@@ -47,7 +47,7 @@ fn main() {
             writeln!(
                 code,
                 "#[inline(never)] unsafe extern \"C-unwind\" fn serve_{name}({parameters}) -> i32 {{ unsafe {{ \
-                 Call::new(\"{name}\", &{name}_NATIVE, {is_large}, &[{words}]).run(|call| {body}) }} }}"
+                 Call::new(\"{name}\", &{name}_NATIVE, {is_large}, &[{words}]).run_handler(|call| {body}) }} }}"
             )
             .unwrap();
             let shortcut = operands.iter().find(|operand| operand.starts_with("shortcut::"));

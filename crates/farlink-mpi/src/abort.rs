@@ -179,6 +179,6 @@ pub fn abort_with_error(function: &str, error: &Error) -> ! {
 pub fn abort_job(call: &Call, _comm: Comm, code: i32) -> Result<()> {
     match find_session() {
         Some(_) => abort_everywhere(&format!("MPI_Abort was called with code {code}"), code),
-        None => call.forward(),
+        None => call.forward_natively(),
     }
 }

@@ -34,7 +34,7 @@ impl<'a> Call<'a> {
 
     /// Runs `handler`, and returns the call's error code.
     #[inline(always)]
-    pub fn run(&self, handler: impl FnOnce(&Self) -> Result<()>) -> i32 {
+    pub fn run_handler(&self, handler: impl FnOnce(&Self) -> Result<()>) -> i32 {
         handler(self).map_or_else(|error| self.report_error(error), |()| 0)
     }
 
@@ -64,7 +64,7 @@ impl<'a> Call<'a> {
 
     /// Calls the native function with the original arguments.
     #[inline(always)]
-    pub fn forward(&self) -> Result<()> {
+    pub fn forward_natively(&self) -> Result<()> {
         self.forward_words(self.words)
     }
 
@@ -80,7 +80,7 @@ impl<'a> Call<'a> {
     #[inline(always)]
     fn forward_words(&self, words: &[usize]) -> Result<()> {
         // SAFETY: guaranteed by the caller of `new`.
-        match unsafe { self.native.call(words) } {
+        match unsafe { self.native.call_function(words) } {
             Some(code) => check_code(code),
             None => Err(Error::new(ErrorClass::Unsupported, "the native MPI library does not have this function")),
         }
@@ -131,7 +131,7 @@ impl<'a> Call<'a> {
         if is_refused {
             Err(Error::new(ErrorClass::Unsupported, format!("not supported on {object}")))
         } else {
-            self.forward()
+            self.forward_natively()
         }
     }
 }

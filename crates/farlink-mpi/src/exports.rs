@@ -18,7 +18,7 @@ macro_rules! decode {
     ($call:ident, $index:literal) => {
         match $call.decode_argument($index) {
             Some(argument) => argument,
-            None => return $call.forward(),
+            None => return $call.forward_natively(),
         }
     };
 }

@@ -102,7 +102,7 @@ fn handle_groups<const N: usize>(
     handler: impl FnOnce(&[Group]) -> Result<()>,
 ) -> Result<()> {
     if !handles.into_iter().any(has_remote_member) {
-        return call.forward();
+        return call.forward_natively();
     }
     handler(&handles.into_iter().map(get_members).collect::<Result<Vec<_>>>()?)
 }
@@ -220,7 +220,7 @@ pub fn select_ranges<const INCLUDE: bool>(
 
 pub fn free_group(call: &Call, group: Slot<GroupHandle>) -> Result<()> {
     GROUPS.remove(group.read()?);
-    call.forward()
+    call.forward_natively()
 }
 
 pub fn create_rank_set(members: &[u32]) -> RankSet {

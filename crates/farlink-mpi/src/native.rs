@@ -94,7 +94,7 @@ impl<T: Value> Word for &mut Variable<T> {
 #[inline]
 pub unsafe fn call_symbol(symbol: &Symbol, name: &str, words: &[usize]) -> Result<()> {
     // SAFETY: guaranteed by the caller.
-    match unsafe { symbol.call(words) } {
+    match unsafe { symbol.call_function(words) } {
         Some(code) => check_code(code),
         None => Err(Error::new(ErrorClass::Unsupported, format!("the native MPI library does not have {name}"))),
     }

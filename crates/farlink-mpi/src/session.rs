@@ -129,7 +129,7 @@ fn join_job() -> Result<()> {
     let communicator = Communicator::new(world, WORLD_CONTEXT, group, None);
     let agreement = exchange_properties(&communicator)?;
     session.agreement.get_or_init(|| agreement);
-    communicator.register();
+    communicator.register_communicator();
 
     // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, the oldest one last. So the program's own
     // callbacks can still communicate across sites.
@@ -203,7 +203,7 @@ fn initialize_job(call: &Call, argument_count: Address, arguments: Address, requ
         }
         THREAD_LEVEL.get_or_init(|| required.clamp(THREAD_SINGLE, THREAD_MULTIPLE));
     } else {
-        call.forward()?;
+        call.forward_natively()?;
     }
     // A spawned process may inherit the environment, but is not a rank of the job.
     if is_launched() && native::get_parent()? == get_abi().comm_null {
@@ -212,7 +212,7 @@ fn initialize_job(call: &Call, argument_count: Address, arguments: Address, requ
     Ok(())
 }
 
-pub fn initialize(call: &Call, argument_count: Address, arguments: Address) -> Result<()> {
+pub fn initialize_session(call: &Call, argument_count: Address, arguments: Address) -> Result<()> {
     initialize_job(call, argument_count, arguments, THREAD_SINGLE)
 }
 
@@ -228,30 +228,30 @@ pub fn initialize_with_threads(
 }
 
 pub fn get_thread_level(call: &Call, provided: Slot<i32>) -> Result<()> {
-    call.forward()?;
+    call.forward_natively()?;
     THREAD_LEVEL.get().map_or(Ok(()), |level| provided.write(*level))
 }
 
 /// Serves the other functions that read the native library's settings.
 pub fn forward_without_guard(call: &Call) -> Result<()> {
     native::remove_initialization_guard();
-    call.forward()
+    call.forward_natively()
 }
 
 /// A module that is loaded after `MPI_Init` calls this first.
 pub fn test_initialized(call: &Call, _flag: Slot<i32>) -> Result<()> {
     hide_missing_functions();
-    call.forward()
+    call.forward_natively()
 }
 
-pub fn finalize(call: &Call) -> Result<()> {
-    call.forward().and_then(|()| check_code(FINALIZE_CODE.load(Ordering::Relaxed)))
+pub fn finalize_session(call: &Call) -> Result<()> {
+    call.forward_natively().and_then(|()| check_code(FINALIZE_CODE.load(Ordering::Relaxed)))
 }
 
 /// Serves the functions that describe a process set. The native library knows only this site's part of any but one.
 pub fn check_process_set(call: &Call, _session: Address, name: Slot<u8>, _output: Address) -> Result<()> {
     // The native call checks the name.
-    call.forward()?;
+    call.forward_natively()?;
     let is_self = b"mpi://SELF\0"
         .iter()
         .enumerate()

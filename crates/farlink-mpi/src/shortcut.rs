@@ -24,7 +24,7 @@ fn translate_rank(words: &mut [usize], rank_index: usize, comm_index: usize, is_
 #[inline(always)]
 unsafe fn call_with_status(native: &Symbol, words: &[usize], source: Option<i32>) -> Option<i32> {
     // SAFETY: guaranteed by the caller.
-    let (code, status) = unsafe { (native.call(words)?, Statuses::from_word(words[words.len() - 1])) };
+    let (code, status) = unsafe { (native.call_function(words)?, Statuses::from_word(words[words.len() - 1])) };
     // The native call has reported a null pointer.
     let _ = source.map(|source| status.replace_source(source));
     Some(code)
@@ -35,7 +35,7 @@ unsafe fn call_with_status(native: &Symbol, words: &[usize], source: Option<i32>
 pub unsafe fn forward_send<const N: usize>(native: &Symbol, mut words: [usize; N]) -> Option<i32> {
     translate_rank(&mut words, PEER_INDEX, 5, false)?;
     // SAFETY: guaranteed by the caller.
-    unsafe { native.call(&words) }
+    unsafe { native.call_function(&words) }
 }
 
 #[inline(always)]
@@ -57,7 +57,7 @@ pub unsafe fn forward_exchange(native: &Symbol, mut words: [usize; 12]) -> Optio
 pub unsafe fn forward_receive_start(native: &Symbol, mut words: [usize; 7]) -> Option<i32> {
     let source = translate_rank(&mut words, PEER_INDEX, 5, true)?;
     // SAFETY: guaranteed by the caller.
-    let (code, output) = unsafe { (native.call(&words)?, Slot::<Request>::new(words[6])) };
+    let (code, output) = unsafe { (native.call_function(&words)?, Slot::<Request>::new(words[6])) };
     if let (0, Some(source)) = (code, source)
         && let Ok(handle) = output.read()
     {
@@ -70,5 +70,5 @@ pub unsafe fn forward_receive_start(native: &Symbol, mut words: [usize; 7]) -> O
 #[inline(always)]
 pub unsafe fn forward_completion<const N: usize>(native: &Symbol, words: [usize; N]) -> Option<i32> {
     // SAFETY: guaranteed by the caller.
-    if request::has_registered_requests() { None } else { unsafe { native.call(&words) } }
+    if request::has_registered_requests() { None } else { unsafe { native.call_function(&words) } }
 }

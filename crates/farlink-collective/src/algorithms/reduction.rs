@@ -46,10 +46,10 @@ impl Participant {
         let mut builder = self.create_builder();
         let input =
             (root != Root::ThisRank).then(|| add_operand(&mut builder, data.expect("a member has data"), reduction));
-        // Only members of the reducing group take part, so an intercommunicator's root has no helpers.
-        let helpers = if self.is_intercommunicator() { &[call.root][..] } else { &call.root_site.members };
+        // Only members of the reducing group take part, so an intercommunicator's root folds every piece itself.
+        let reducers = if self.is_intercommunicator() { &[call.root][..] } else { &call.root_site.members };
         if let Some(result) =
-            self.reduce_to_root(&mut builder, call.group, input, length, (call.root, helpers), reduction)
+            self.reduce_to_root(&mut builder, call.group, input, length, (call.root, reducers), reduction)
         {
             builder.add_output(result, reduction.layout.clone());
         }
@@ -205,14 +205,14 @@ impl Participant {
         directions
     }
 
-    /// Reduces `input` over `group` to `root`. The `helpers`, which include the root, fold one piece each.
+    /// Reduces `input` over `group` to `root`. The `reducers`, which include the root, fold one piece each.
     fn reduce_to_root(
         &self,
         builder: &mut Builder,
         group: &Group,
         input: Option<Value>,
         length: usize,
-        (root, helpers): (u32, &[u32]),
+        (root, reducers): (u32, &[u32]),
         reduction: &Reduction,
     ) -> Option<Value> {
         if reduction.is_deferred {
@@ -224,7 +224,7 @@ impl Participant {
         for (piece_index, range) in self.cut_pieces(length, reduction.element_size) {
             let (length, piece) = (range.len(), input.map(|input| input.get_slice(range)));
             let partials = reduce_segments(builder, group, piece, length, Some(root), piece_index, reduction);
-            let leader = select_leader(helpers, Some(root), piece_index);
+            let leader = select_leader(reducers, Some(root), piece_index);
             let result = fold_partials(builder, &partials, leader, length, reduction);
             pieces.extend(builder.transfer_value(leader, root, result, length));
         }

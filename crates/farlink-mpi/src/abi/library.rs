@@ -88,7 +88,7 @@ impl Symbol {
     ///
     /// `words` must be valid arguments of the function.
     #[inline(always)]
-    pub unsafe fn call(&self, words: &[usize]) -> Option<i32> {
+    pub unsafe fn call_function(&self, words: &[usize]) -> Option<i32> {
         // SAFETY: guaranteed by the caller.
         Some(unsafe { call_address(self.find_address()?, words) })
     }

@@ -23,7 +23,7 @@ pub struct SharedCall {
 
 impl SharedCall {
     /// Posts the first operations of `call`. The background thread advances it until it finishes or is dropped.
-    pub fn start(call: CollectiveCall, kernel: Option<Kernel>) -> Arc<Self> {
+    pub fn start_call(call: CollectiveCall, kernel: Option<Kernel>) -> Arc<Self> {
         static THREAD: Once = Once::new();
         let shared = Arc::new(Self { call: Mutex::new(call), kernel });
         if !shared.poll_completion() {

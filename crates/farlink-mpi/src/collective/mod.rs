@@ -138,7 +138,7 @@ impl Collective {
         // The background thread may call neither the native library nor the program.
         let kernel = self.operator.as_ref().and_then(Operator::get_kernel);
         let call = channel.start_call((self.plan)(&self.communicator.collectives.participant, kernel.is_none()));
-        Box::new(PendingCollective { collective: self.clone(), call: SharedCall::start(call, kernel) })
+        Box::new(PendingCollective { collective: self.clone(), call: SharedCall::start_call(call, kernel) })
     }
 
     /// Advances `call` on a thread of the program. Once it has finished, stores its outputs.
@@ -235,7 +235,7 @@ pub fn start_allgather_bytes(communicator: &Communicator, bytes: &[u8]) -> Pendi
     let state = &communicator.collectives;
     let blocks = vec![describe_bytes(bytes.len()); communicator.all_members.get_size()];
     let schedule = state.all_members.plan_all_gather(Payload::from_bytes(bytes.to_vec()), blocks);
-    PendingBytes(SharedCall::start(state.channel.start_call(schedule), None))
+    PendingBytes(SharedCall::start_call(state.channel.start_call(schedule), None))
 }
 
 /// Copies the `bytes` of the member at index `root` of `all_members` to every other member.
@@ -260,7 +260,7 @@ pub fn confirm_within_site<T>(communicator: &Communicator, result: Result<T>) ->
     let state = &communicator.collectives;
     let blocks = vec![describe_bytes(1); state.site_channel.get_members().count_ranks()];
     let schedule = state.site_members.plan_all_gather(Payload::from_bytes(vec![result.is_ok().into()]), blocks);
-    let votes = PendingBytes(SharedCall::start(state.site_channel.start_call(schedule), None));
+    let votes = PendingBytes(SharedCall::start_call(state.site_channel.start_call(schedule), None));
     if result.is_err() {
         // Other members may never vote, so the background thread continues the call.
         std::mem::forget(votes);

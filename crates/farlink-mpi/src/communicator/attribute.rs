@@ -32,7 +32,7 @@ fn find_override(key: i32, flag: Slot<i32>, is_world: bool) -> Result<Option<&'s
 }
 
 pub fn get_attribute(call: &Call, comm: Comm, key: i32, output: Slot<Address>, flag: Slot<i32>) -> Result<()> {
-    call.forward()?;
+    call.forward_natively()?;
     let value = find_override(key, flag, comm == get_abi().comm_world)?;
     value.map_or(Ok(()), |value| output.write(Address(std::ptr::from_ref(value) as usize)))
 }
@@ -46,7 +46,7 @@ pub fn get_mpich_attribute(
     flag: Slot<i32>,
     _kind: i32,
 ) -> Result<()> {
-    call.forward()?;
+    call.forward_natively()?;
     find_override(key.wrapping_sub(1), flag, comm == get_abi().comm_world)?
         .map_or(Ok(()), |value| output.write(*value as isize))
 }
@@ -59,6 +59,6 @@ pub fn get_open_mpi_attribute<T: Value + From<i32>>(
     output: Slot<T>,
     flag: Slot<i32>,
 ) -> Result<()> {
-    call.forward()?;
+    call.forward_natively()?;
     find_override(key, flag, false)?.map_or(Ok(()), |value| output.write((*value).into()))
 }

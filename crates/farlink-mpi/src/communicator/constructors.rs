@@ -58,7 +58,7 @@ fn adopt_handle(parent: Comm, communicator: Communicator) -> Result<Comm> {
     let handle = communicator.handle;
     error_handler::inherit_handler(parent, handle)?;
     if communicator.all_members.spans_sites() {
-        communicator.register();
+        communicator.register_communicator();
     }
     Ok(handle)
 }
@@ -75,22 +75,22 @@ pub(super) fn read_context(bytes: &[u8]) -> u64 {
 fn register_duplicate(parent: &Communicator, handle: Comm, context: u64) {
     let duplicate = Communicator::new(handle, context, parent.group.clone(), parent.remote_group.clone());
     duplicate.collectives.inherit_topology(&parent.collectives);
-    duplicate.register();
+    duplicate.register_communicator();
 }
 
 fn forward_creation(call: &Call, parent: &Communicator) -> Result<()> {
-    run_creation(parent.all_members.get_site_members(get_session().site), || call.forward())
+    run_creation(parent.all_members.get_site_members(get_session().site), || call.forward_natively())
 }
 
 /// The native call copies the attributes, the hints and the error handler.
-pub fn duplicate(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()> {
+pub fn duplicate_communicator(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()> {
     let context = read_context(&collective::confirm_within_site(&parent, propose_context(&parent).wait_for_bytes())?);
     forward_creation(call, &parent)?;
     output.read().map(|handle| register_duplicate(&parent, handle, context))
 }
 
 pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Info, output: Slot<Comm>) -> Result<()> {
-    duplicate(call, parent, output)
+    duplicate_communicator(call, parent, output)
 }
 
 struct Duplication {
@@ -124,7 +124,7 @@ impl Operation for Duplication {
 }
 
 pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, request: Slot<Request>) -> Result<()> {
-    call.forward()?;
+    call.forward_natively()?;
     let operation = Duplication {
         parent: parent.clone(),
         handle: output.read()?,
@@ -170,7 +170,7 @@ pub(super) fn gather_choices(parent: &Communicator, color: i32, key: i32) -> Res
 }
 
 /// Does the work of `MPI_Comm_split`. The result may be null, native or spanning.
-pub fn split(parent: &Communicator, color: i32, key: i32) -> Result<Comm> {
+pub fn create_split(parent: &Communicator, color: i32, key: i32) -> Result<Comm> {
     let mut choices = gather_choices(parent, color, key)?;
     choices.retain(|choice| choice.color == color && color != get_abi().undefined);
     choices.sort_by_key(|choice| choice.key);
@@ -189,7 +189,7 @@ pub fn split_by_color(_call: &Call, parent: Spanning, color: i32, key: i32, outp
     if color < 0 && color != get_abi().undefined {
         return Err(Error::new(ErrorClass::Argument, format!("color is negative: {color}")));
     }
-    output.write(split(&parent, color, key)?)
+    output.write(create_split(&parent, color, key)?)
 }
 
 /// A hardware resource lies within a site, so the native result is that of an intracommunicator.
@@ -218,7 +218,7 @@ pub fn split_by_type(
             .map_or(color, |(group, _)| group.get_members()[0] as i32);
         native::free_comm(&mut Variable::new(handle))?;
     }
-    output.write(split(&parent, color, key)?)
+    output.write(create_split(&parent, color, key)?)
 }
 
 /// Returns the members of `handle`, which must all be in the group of `parent`.
@@ -239,7 +239,7 @@ fn find_parent(comm: AnyCommunicator, group: GroupHandle) -> Result<Option<Spann
 }
 
 pub fn create_from_group(call: &Call, comm: AnyCommunicator, group: GroupHandle, output: Slot<Comm>) -> Result<()> {
-    let Some(parent) = find_parent(comm, group)? else { return call.forward() };
+    let Some(parent) = find_parent(comm, group)? else { return call.forward_natively() };
     let group = get_subgroup(&parent, group)?;
     let (color, key) = match group.find_index(get_session().rank) {
         None => (get_abi().undefined, 0),
@@ -247,7 +247,7 @@ pub fn create_from_group(call: &Call, comm: AnyCommunicator, group: GroupHandle,
         // The members of an intracommunicator may pass different, disjoint groups.
         Some(index) => (group.get_members()[0] as i32, index as i32),
     };
-    output.write(split(&parent, color, key)?)
+    output.write(create_split(&parent, color, key)?)
 }
 
 pub fn create_among_group(
@@ -257,7 +257,7 @@ pub fn create_among_group(
     tag: i32,
     output: Slot<Comm>,
 ) -> Result<()> {
-    let Some(parent) = find_parent(comm, group)? else { return call.forward() };
+    let Some(parent) = find_parent(comm, group)? else { return call.forward_natively() };
     check_tag(tag)?;
     let (session, group) = (get_session(), get_subgroup(&parent, group)?);
     if group.find_index(session.rank).is_none() {

@@ -82,9 +82,9 @@ pub fn create_intercommunicator(
     tag: i32,
     output: Slot<Comm>,
 ) -> Result<()> {
-    let Some(session) = find_session() else { return call.forward() };
+    let Some(session) = find_session() else { return call.forward_natively() };
     let group = match find_groups(&local)? {
-        None => return call.forward(),
+        None => return call.forward_natively(),
         Some((_, Some(_))) => return Err(Error::new(ErrorClass::Comm, "local_comm is an intercommunicator")),
         Some((group, None)) => group,
     };
@@ -93,7 +93,7 @@ pub fn create_intercommunicator(
     let mut description = outcome.clone().unwrap_or_else(|_| vec![LEADER_FAILED, 0]);
     broadcast_words(&local, &group, leader, &mut description[..2])?;
     match description[0] {
-        FORWARD_NATIVELY if local.spanning.is_none() => return call.forward(),
+        FORWARD_NATIVELY if local.spanning.is_none() => return call.forward_natively(),
         FORWARD_NATIVELY => {
             return Err(Error::new(ErrorClass::Comm, "peer_comm has a member outside the job's MPI_COMM_WORLD"));
         }

@@ -97,7 +97,7 @@ impl Communicator {
     }
 
     /// Makes the program's calls with the handle reach this communicator.
-    pub fn register(self) -> Spanning {
+    pub fn register_communicator(self) -> Spanning {
         let communicator = Arc::new(self);
         registry::insert_communicator(communicator.clone());
         communicator
@@ -193,7 +193,7 @@ pub fn compare_communicators(
     result: Slot<i32>,
 ) -> Result<()> {
     // The native call checks the handles.
-    call.forward()?;
+    call.forward_natively()?;
     let similarity = match (&first.spanning, &second.spanning) {
         (None, None) => return Ok(()),
         _ if first.handle == second.handle => Similarity::Identical,
@@ -207,6 +207,6 @@ pub fn compare_communicators(
 }
 
 pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
-    let Some(communicator) = find_communicator(handle.read()?) else { return call.forward() };
-    registry::remove_communicator(&communicator, || call.forward())
+    let Some(communicator) = find_communicator(handle.read()?) else { return call.forward_natively() };
+    registry::remove_communicator(&communicator, || call.forward_natively())
 }

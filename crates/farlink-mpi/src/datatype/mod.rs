@@ -48,7 +48,7 @@ pub fn get_type_map(datatype: Datatype) -> Result<Arc<TypeMap>> {
 pub struct PackedType(pub Datatype);
 
 impl PackedType {
-    pub fn create(length: usize) -> Result<Self> {
+    pub fn create_type(length: usize) -> Result<Self> {
         const BLOCK_LENGTH: usize = 1 << 30;
         let starts = (0..length).step_by(BLOCK_LENGTH);
         let mut lengths = Array::from_values(starts.clone().map(|start| (length - start).min(BLOCK_LENGTH) as i32));
@@ -68,17 +68,17 @@ impl Drop for PackedType {
 
 pub fn free_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
     TYPE_MAPS.remove(datatype.read()?);
-    call.forward()
+    call.forward_natively()
 }
 
 /// Returns the packed bytes that a native `MPI_Pack` or `MPI_Unpack` passes over in `call`.
 fn forward_and_locate(call: &Call, packed: Address, position: Counts) -> Result<Buffer> {
     let start = check_count("position", position.read_at(0)?)?;
-    call.forward()?;
+    call.forward_natively()?;
     Buffer::new(Address(packed.0 + start), position.read_at(0)? - start as i64, get_abi().byte)
 }
 
-pub fn pack(
+pub fn pack_values(
     call: &Call,
     input: Address,
     count: Count,
@@ -90,14 +90,14 @@ pub fn pack(
 ) -> Result<()> {
     // Natively, packed data is the concatenation of the values, in both implementations.
     if !get_session().get_agreement().byte_orders_differ {
-        return call.forward();
+        return call.forward_natively();
     }
     let input = Buffer::new(input, count.0, datatype)?;
     forward_and_locate(call, output, position)?.unpack_bytes(&input.pack_portable());
     Ok(())
 }
 
-pub fn unpack(
+pub fn unpack_values(
     call: &Call,
     input: Address,
     _size: Count,
@@ -108,7 +108,7 @@ pub fn unpack(
     _communicator: Spanning,
 ) -> Result<()> {
     if !get_session().get_agreement().byte_orders_differ {
-        return call.forward();
+        return call.forward_natively();
     }
     let output = Buffer::new(output, count.0, datatype)?;
     output.unpack_portable(forward_and_locate(call, input, position)?.pack_bytes());

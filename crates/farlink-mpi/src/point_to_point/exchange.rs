@@ -24,7 +24,7 @@ struct Exchange {
 }
 
 impl Exchange {
-    fn post(mut outgoing: Side, incoming: Side, comm: &AnyCommunicator, is_in_place: bool) -> Result<Self> {
+    fn post_exchange(mut outgoing: Side, incoming: Side, comm: &AnyCommunicator, is_in_place: bool) -> Result<Self> {
         route_send(comm, outgoing.rank, outgoing.tag)?;
         let (mut packed, mut _packed_type) = (Vec::new(), None);
         if is_in_place {
@@ -34,13 +34,13 @@ impl Exchange {
             let address = Address(packed.as_ptr() as usize);
             outgoing.data = Data { address, count: packed.len() as i64, datatype: get_abi().packed };
             if packed.len() > i32::MAX as usize {
-                let datatype = _packed_type.insert(PackedType::create(packed.len())?).0;
+                let datatype = _packed_type.insert(PackedType::create_type(packed.len())?).0;
                 outgoing.data = Data { address, count: 1, datatype };
             }
         }
         let mut receive = post_receive(incoming.data, incoming.rank, incoming.tag, comm)?;
         let send = post_send(STANDARD, outgoing.data, outgoing.rank, outgoing.tag, comm, false).inspect_err(|_| {
-            receive.cancel();
+            receive.request_cancellation();
             wait_operation(&mut *receive);
         })?;
         Ok(Self { operations: [(receive, None), (send, None)], _packed: packed })
@@ -53,7 +53,7 @@ impl Operation for Exchange {
         if sent.is_none() {
             *sent = send.poll_completion();
             if received.is_none() && sent.as_ref().is_some_and(|sent| sent.result.is_err()) {
-                receive.cancel();
+                receive.request_cancellation();
             }
         }
         if received.is_none() {
@@ -94,7 +94,7 @@ fn run_exchange(
             if source == incoming.rank { result } else { status.replace_source(incoming.rank).and(result) }
         }
         _ => {
-            let completion = wait_operation(&mut Exchange::post(outgoing, incoming, comm, is_in_place)?);
+            let completion = wait_operation(&mut Exchange::post_exchange(outgoing, incoming, comm, is_in_place)?);
             status.write(completion.status).and(completion.result)
         }
     }
@@ -106,7 +106,7 @@ fn create_request(
     output: Slot<Request>,
     is_in_place: bool,
 ) -> Result<()> {
-    let operation = Exchange::post(outgoing, incoming, &communicator.clone().into(), is_in_place)?;
+    let operation = Exchange::post_exchange(outgoing, incoming, &communicator.clone().into(), is_in_place)?;
     request::create_request(communicator, Box::new(operation), output)
 }
 
@@ -114,7 +114,7 @@ fn describe_side(address: Address, count: Count, datatype: Datatype, rank: i32, 
     Side { data: Data::new(address, count, datatype), rank, tag }
 }
 
-pub fn exchange(
+pub fn exchange_messages(
     call: &Call,
     input: Address,
     input_count: Count,

@@ -9,7 +9,7 @@ mod wildcard;
 
 use std::sync::Arc;
 
-pub use exchange::{exchange, exchange_in_place, start_exchange, start_exchange_in_place};
+pub use exchange::{exchange_in_place, exchange_messages, start_exchange, start_exchange_in_place};
 use farlink_proto::Pattern;
 pub use transfer::{receive_bytes, send_bytes};
 
@@ -116,7 +116,7 @@ pub fn post_send(
 ) -> Result<Box<dyn Operation>> {
     match route_send(comm, destination, tag)? {
         Route::Endpoint(communicator, Some(rank)) => {
-            Send::post(mode, data.to_buffer()?, rank, tag, communicator, is_blocking)
+            Send::post_send(mode, data.to_buffer()?, rank, tag, communicator, is_blocking)
         }
         Route::Native(rank) => {
             Ok(Box::new(NativeOperation::new(native_calls::start_send(mode, data, rank, tag, comm.handle)?, None)))
@@ -133,15 +133,15 @@ pub fn post_receive(data: Data, source: i32, tag: i32, comm: &AnyCommunicator) -
             Ok(Box::new(NativeOperation::new(start_native(rank)?, (rank != source).then_some(source))))
         }
         Route::Endpoint(communicator, rank) => {
-            Ok(Box::new(Receive::post(data.to_buffer()?, rank, tag, communicator, None)))
+            Ok(Box::new(Receive::post_receive(data.to_buffer()?, rank, tag, communicator, None)))
         }
         Route::Both(communicator) => {
-            Wildcard::post(data.to_buffer()?, tag, communicator, None, || start_native(source))
+            Wildcard::post_receive(data.to_buffer()?, tag, communicator, None, || start_native(source))
         }
     }
 }
 
-pub fn send<const MODE: usize>(
+pub fn send_message<const MODE: usize>(
     call: &Call,
     address: Address,
     count: Count,
@@ -159,7 +159,7 @@ pub fn send<const MODE: usize>(
     }
 }
 
-pub fn receive(
+pub fn receive_message(
     call: &Call,
     address: Address,
     count: Count,
@@ -243,7 +243,7 @@ pub fn create_persistent_send<const MODE: usize>(
         Route::Native(rank) => call.forward_with_ranks([PEER_INDEX], [rank]),
         Route::Endpoint(communicator, Some(rank)) => {
             let (buffer, retained) = (Buffer::new(address, count.0, datatype)?, communicator.clone());
-            let start = move || Send::post(MODE, buffer.clone(), rank, tag, &retained, false);
+            let start = move || Send::post_send(MODE, buffer.clone(), rank, tag, &retained, false);
             request::create_persistent_request(communicator.clone(), Box::new(start), output)
         }
         Route::Endpoint(_, None) | Route::Both(_) => unreachable!("a destination is never a wildcard"),
@@ -267,11 +267,13 @@ pub fn create_persistent_receive(
     };
     let (buffer, retained) = (Buffer::new(address, count.0, datatype)?, communicator.clone());
     // The native request retains the datatype and the communicator, which the program may free.
-    let native = has_native_part.then(|| call.forward().and_then(|()| output.read())).transpose()?;
+    let native = has_native_part.then(|| call.forward_natively().and_then(|()| output.read())).transpose()?;
     let native = native.map(|request| Arc::new(PersistentReceive(request)));
     let start = move || match &native {
-        Some(native) => Wildcard::post(buffer.clone(), tag, &retained, Some(native.clone()), || native.start()),
-        None => Ok(Box::new(Receive::post(buffer.clone(), rank, tag, &retained, None)) as Box<dyn Operation>),
+        Some(native) => {
+            Wildcard::post_receive(buffer.clone(), tag, &retained, Some(native.clone()), || native.start_request())
+        }
+        None => Ok(Box::new(Receive::post_receive(buffer.clone(), rank, tag, &retained, None)) as Box<dyn Operation>),
     };
     request::create_persistent_request(communicator.clone(), Box::new(start), output)
 }

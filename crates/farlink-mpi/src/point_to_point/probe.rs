@@ -129,7 +129,7 @@ fn run_probe(
 ) -> Result<()> {
     let route = route_receive(&comm, source, tag)?;
     if matches!(route, Route::Native(rank) if rank == source) {
-        return call.forward();
+        return call.forward_natively();
     }
     let poll = || find_message(route, source, tag, &comm, output, flag.is_none()).transpose();
     let found = match flag {
@@ -208,9 +208,9 @@ pub fn receive_claimed(
     status: Statuses,
 ) -> Result<()> {
     match MESSAGES.remove(handle.read()?) {
-        None => call.forward(),
+        None => call.forward_natively(),
         Some(Entry::Source(source)) => {
-            let result = call.forward();
+            let result = call.forward_natively();
             status.replace_source(source).and(result)
         }
         Some(Entry::Claimed(communicator, message)) => {
@@ -235,9 +235,9 @@ pub fn start_claimed_receive(
     output: Slot<Request>,
 ) -> Result<()> {
     match MESSAGES.remove(handle.read()?) {
-        None => call.forward(),
+        None => call.forward_natively(),
         Some(Entry::Source(source)) => {
-            call.forward().and_then(|()| output.read()).map(|request| request::set_source(request, source))
+            call.forward_natively().and_then(|()| output.read()).map(|request| request::set_source(request, source))
         }
         Some(Entry::Claimed(communicator, message)) => {
             let receive = post_claimed(call, Data::new(address, count, datatype), handle, &communicator, message)?;

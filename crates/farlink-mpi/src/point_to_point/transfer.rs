@@ -24,7 +24,7 @@ pub struct Send {
 
 impl Send {
     /// Sends to the world rank `destination`.
-    pub fn post(
+    pub fn post_send(
         mode: usize,
         buffer: Buffer,
         destination: u32,
@@ -80,7 +80,7 @@ pub struct Receive {
 
 impl Receive {
     /// Receives from the world rank `source`, or from any member.
-    pub fn post(
+    pub fn post_receive(
         buffer: Buffer,
         source: Option<u32>,
         tag: i32,
@@ -89,16 +89,20 @@ impl Receive {
     ) -> Self {
         let (pattern, group) =
             (create_pattern(communicator, source, tag), source.is_none().then(|| communicator.member_set.clone()));
-        Self::start(buffer, communicator, |buffer| {
+        Self::start_request(buffer, communicator, |buffer| {
             get_session().endpoint.post_receive(ReceiveRequest { pattern, group, gate, buffer })
         })
     }
 
     pub fn post_claimed(buffer: Buffer, message: &ClaimedMessage, communicator: &Spanning) -> Self {
-        Self::start(buffer, communicator, |buffer| get_session().endpoint.post_claimed_receive(message, buffer))
+        Self::start_request(buffer, communicator, |buffer| get_session().endpoint.post_claimed_receive(message, buffer))
     }
 
-    fn start(buffer: Buffer, communicator: &Spanning, post: impl FnOnce(Box<dyn ReceiveBuffer>) -> Request) -> Self {
+    fn start_request(
+        buffer: Buffer,
+        communicator: &Spanning,
+        post: impl FnOnce(Box<dyn ReceiveBuffer>) -> Request,
+    ) -> Self {
         // The sender's chunks may end inside a value of the receiver's type, so conversion needs the whole message.
         let request =
             post(if get_session().converts_messages() { Box::new(Vec::new()) } else { Box::new(buffer.clone()) });
@@ -135,7 +139,7 @@ impl Operation for Receive {
         Some(Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result })
     }
 
-    fn cancel(&mut self) {
+    fn request_cancellation(&mut self) {
         self.is_cancelled = true;
         get_session().endpoint.cancel_receive(&self.request);
     }

@@ -22,7 +22,7 @@ use crate::session::get_session;
 pub struct PersistentReceive(pub Request);
 
 impl PersistentReceive {
-    pub fn start(&self) -> Result<Request> {
+    pub fn start_request(&self) -> Result<Request> {
         native::start_request(&mut Variable::new(self.0)).map(|()| self.0)
     }
 }
@@ -56,7 +56,7 @@ impl Gate {
             NativeState::Finished(completion) => return Some(completion.clone()),
             NativeState::Posted { operation, is_withdrawn } => {
                 if withdraw && !std::mem::replace(is_withdrawn, true) {
-                    operation.cancel();
+                    operation.request_cancellation();
                 }
                 operation.poll_completion()?
             }
@@ -91,7 +91,7 @@ pub struct Wildcard {
 }
 
 impl Wildcard {
-    pub fn post(
+    pub fn post_receive(
         buffer: Buffer,
         tag: i32,
         communicator: &Spanning,
@@ -113,7 +113,7 @@ impl Wildcard {
             native: Mutex::new(NativeState::Posted { operation, is_withdrawn: false }),
             decision: Mutex::new((Claim::Pending, false)),
         });
-        let wide_area = Receive::post(buffer, None, tag, communicator, Some(gate.clone()));
+        let wide_area = Receive::post_receive(buffer, None, tag, communicator, Some(gate.clone()));
         Ok(Box::new(Self {
             gate,
             wide_area,
@@ -133,12 +133,12 @@ impl Operation for Wildcard {
         if status.is_cancelled() {
             return self.wide_area_completion.take();
         }
-        self.wide_area.cancel();
+        self.wide_area.request_cancellation();
         Some(Completion { status: status.map_source(|rank| self.communicator.translate_native_rank(rank)), result })
     }
 
-    fn cancel(&mut self) {
-        self.wide_area.cancel();
+    fn request_cancellation(&mut self) {
+        self.wide_area.request_cancellation();
         self.gate.poll_native(true);
     }
 

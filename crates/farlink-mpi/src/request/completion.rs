@@ -47,7 +47,7 @@ struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    fn collect(call: &'a Call, selection: Selection, count: i32, handles: Slot<'a, Request>) -> Result<Self> {
+    fn collect_requests(call: &'a Call, selection: Selection, count: i32, handles: Slot<'a, Request>) -> Result<Self> {
         let values = handles.read_all(check_count("count", count)?)?;
         let (mut own, mut native_entries) = (Vec::new(), Vec::new());
         REQUESTS.update(|entries| {
@@ -78,7 +78,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Completes the selected requests. Returns `None` if they are pending, unless `is_blocking`.
-    fn complete(mut self, is_blocking: bool) -> Result<Option<Completions>> {
+    fn complete_requests(mut self, is_blocking: bool) -> Result<Option<Completions>> {
         if self.selection != Selection::All {
             self.own.retain(|(_, request)| !request.is_inactive());
         }
@@ -145,7 +145,7 @@ impl<'a> Batch<'a> {
     }
 
     fn retire_own(&self, index: usize, request: &OwnRequest) -> Result<(usize, Completion)> {
-        let (completion, handle) = request.retire(self.handles.read_at(index)?)?;
+        let (completion, handle) = request.retire_request(self.handles.read_at(index)?)?;
         if completion.result.is_err() {
             self.call.set_error_target(request.communicator.get_error_target());
         }
@@ -222,13 +222,14 @@ fn complete_any(
     flag: Option<Slot<i32>>,
     status: Statuses,
 ) -> Result<()> {
-    if let Some(sources) = NativeSources::take(count, handles) {
+    if let Some(sources) = NativeSources::take_sources(count, handles) {
         return sources.forward_call(call, |request_index, source| {
             let is_complete = index.map_or_else(|| is_set(flag), |index| Ok(index.read()? == request_index as i32))?;
             if is_complete { status.replace_source(source) } else { Ok(()) }
         });
     }
-    let completions = Batch::collect(call, Selection::Any, count, handles)?.complete(flag.is_none())?;
+    let completions =
+        Batch::collect_requests(call, Selection::Any, count, handles)?.complete_requests(flag.is_none())?;
     flag.map_or(Ok(()), |flag| flag.write(completions.is_some().into()))?;
     let completion = completions.map(|mut completions| completions.pop());
     let completed_index =
@@ -267,12 +268,14 @@ fn complete_all(
     flag: Option<Slot<i32>>,
     statuses: Statuses,
 ) -> Result<()> {
-    if let Some(sources) = NativeSources::take(count, handles) {
+    if let Some(sources) = NativeSources::take_sources(count, handles) {
         // A Test that fails may complete some requests without setting the flag.
         return sources.forward_call(call, |request_index, source| statuses.replace_source_at(request_index, source));
     }
-    let batch = Batch::collect(call, Selection::All, count, handles)?;
-    let Some(completions) = batch.complete(flag.is_none())? else { return flag.map_or(Ok(()), |flag| flag.write(0)) };
+    let batch = Batch::collect_requests(call, Selection::All, count, handles)?;
+    let Some(completions) = batch.complete_requests(flag.is_none())? else {
+        return flag.map_or(Ok(()), |flag| flag.write(0));
+    };
     let pending = ErrorClass::Pending.get_code();
     let is_complete = !completions
         .iter()
@@ -290,11 +293,11 @@ pub fn complete_some<const IS_BLOCKING: bool>(
     indexes: Slot<i32>,
     statuses: Statuses,
 ) -> Result<()> {
-    if let Some(sources) = NativeSources::take(count, handles) {
+    if let Some(sources) = NativeSources::take_sources(count, handles) {
         return sources.forward_some(call, completed_count, indexes, statuses);
     }
-    let batch = Batch::collect(call, Selection::Some, count, handles)?;
-    let Some(mut completions) = batch.complete(IS_BLOCKING)? else { return completed_count.write(0) };
+    let batch = Batch::collect_requests(call, Selection::Some, count, handles)?;
+    let Some(mut completions) = batch.complete_requests(IS_BLOCKING)? else { return completed_count.write(0) };
     completions.sort_by_key(|(index, _)| *index);
     completed_count.write(if completions.is_empty() { get_abi().undefined } else { completions.len() as i32 })?;
     completions.iter().enumerate().try_for_each(|(position, (index, _))| indexes.write_at(position, *index as i32))?;

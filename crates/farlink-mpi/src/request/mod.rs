@@ -36,7 +36,7 @@ pub trait Operation: Send {
     fn poll_completion(&mut self) -> Option<Completion>;
 
     /// Asks the operation to complete early, as cancelled. Only receives can.
-    fn cancel(&mut self) {}
+    fn request_cancellation(&mut self) {}
 
     /// Returns the error for a wait that only this operation could end, if its peer has finalized. The operation is
     /// still pending otherwise, because the program may cancel it.
@@ -88,7 +88,7 @@ enum Entry {
 static REQUESTS: HandleTable<Request, Entry> = HandleTable::new();
 
 impl OwnRequest {
-    fn activate(self: &Arc<Self>, operation: Box<dyn Operation>) {
+    fn activate_request(self: &Arc<Self>, operation: Box<dyn Operation>) {
         let needs_polling = operation.needs_polling();
         *self.state.lock() = State::Active(operation);
         if needs_polling {
@@ -130,7 +130,7 @@ impl OwnRequest {
     }
 
     /// Deactivates or frees a request that is not pending. Returns its outcome and the new value of its handle.
-    fn retire(&self, handle: Request) -> Result<(Completion, Request)> {
+    fn retire_request(&self, handle: Request) -> Result<(Completion, Request)> {
         let completion = self.get_completion();
         *self.state.lock() = State::Inactive;
         if self.starter.is_some() {
@@ -140,7 +140,7 @@ impl OwnRequest {
         Ok((completion, get_abi().request_null))
     }
 
-    fn register(communicator: Spanning, starter: Option<Starter>, output: Slot<Request>) -> Result<Arc<Self>> {
+    fn register_request(communicator: Spanning, starter: Option<Starter>, output: Slot<Request>) -> Result<Arc<Self>> {
         let request = Arc::new(Self { communicator, starter, state: Mutex::new(State::Inactive) });
         let handle = allocate_handle()?;
         REQUESTS.insert(handle, Entry::Own(request.clone()));
@@ -170,12 +170,12 @@ fn find_own_request(handle: Request) -> Option<Arc<OwnRequest>> {
 
 /// Gives the program a request for `operation`.
 pub fn create_request(communicator: Spanning, operation: Box<dyn Operation>, output: Slot<Request>) -> Result<()> {
-    OwnRequest::register(communicator, None, output).map(|request| request.activate(operation))
+    OwnRequest::register_request(communicator, None, output).map(|request| request.activate_request(operation))
 }
 
 /// Gives the program an inactive persistent request.
 pub fn create_persistent_request(communicator: Spanning, starter: Starter, output: Slot<Request>) -> Result<()> {
-    OwnRequest::register(communicator, Some(starter), output).map(drop)
+    OwnRequest::register_request(communicator, Some(starter), output).map(drop)
 }
 
 /// Makes the status of a native receive report `source`, in place of the rank in the native communicator.
@@ -194,9 +194,9 @@ pub fn is_registered(handle: Request) -> bool {
 
 pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuses) -> Result<()> {
     match REQUESTS.find(handle) {
-        None => call.forward(),
+        None => call.forward_natively(),
         Some(Entry::Source(source)) => {
-            call.forward()?;
+            call.forward_natively()?;
             if flag.read()? == 0 { Ok(()) } else { status.replace_source(source) }
         }
         Some(Entry::Own(request)) => {
@@ -212,7 +212,7 @@ pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuse
 }
 
 pub fn free_request(call: &Call, handle: Slot<Request>) -> Result<()> {
-    let Some(Entry::Own(request)) = REQUESTS.remove(handle.read()?) else { return call.forward() };
+    let Some(Entry::Own(request)) = REQUESTS.remove(handle.read()?) else { return call.forward_natively() };
     free_handle(handle.read()?)?;
     // A wide-area transfer continues without an owner.
     if request.has_native_part() {
@@ -222,9 +222,9 @@ pub fn free_request(call: &Call, handle: Slot<Request>) -> Result<()> {
 }
 
 pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
-    let Some(request) = find_own_request(handle.read()?) else { return call.forward() };
+    let Some(request) = find_own_request(handle.read()?) else { return call.forward_natively() };
     if let State::Active(operation) = &mut *request.state.lock() {
-        operation.cancel();
+        operation.request_cancellation();
     }
     Ok(())
 }
@@ -236,7 +236,7 @@ pub fn start_one(call: &Call, handle: Slot<Request>) -> Result<()> {
 pub fn start_all(call: &Call, count: i32, handles: Slot<Request>) -> Result<()> {
     let indexes = 0..check_count("count", count)?;
     if !indexes.clone().any(|index| handles.read_at(index).is_ok_and(|handle| find_own_request(handle).is_some())) {
-        return call.forward();
+        return call.forward_natively();
     }
     for index in indexes {
         let handle = handles.read_at(index)?;
@@ -249,7 +249,7 @@ pub fn start_all(call: &Call, count: i32, handles: Slot<Request>) -> Result<()> 
         };
         call.set_error_target(request.communicator.get_error_target());
         match &request.starter {
-            Some(starter) if request.is_inactive() => request.activate(starter()?),
+            Some(starter) if request.is_inactive() => request.activate_request(starter()?),
             _ => return Err(Error::new(ErrorClass::Request, format!("request {index} is active or not persistent"))),
         }
     }

@@ -25,7 +25,7 @@ impl Operation for NativeOperation {
             .then(|| Completion { status: status.get().map_source(|source| self.source.unwrap_or(source)), result })
     }
 
-    fn cancel(&mut self) {
+    fn request_cancellation(&mut self) {
         // The native library has reported a failure to the error handler, and the operation continues.
         let _ = native::cancel_request(&mut self.request);
     }

@@ -18,7 +18,7 @@ impl<'a> NativeSources<'a> {
     /// Removes the requests from the table, because the native call may free them and another thread reuse their
     /// handles. Returns `None`, and removes nothing, if a request is Farlink's own or the array is invalid.
     #[inline]
-    pub fn take(count: i32, handles: Slot<'a, Request>) -> Option<Self> {
+    pub fn take_sources(count: i32, handles: Slot<'a, Request>) -> Option<Self> {
         let mut entries = SmallVec::new();
         if !REQUESTS.is_empty() {
             REQUESTS.update(|table| {
@@ -41,7 +41,7 @@ impl<'a> NativeSources<'a> {
     /// Forwards `call`, and then passes each request's index and source to `correct_status`.
     #[inline]
     pub fn forward_call(&self, call: &Call, mut correct_status: impl FnMut(usize, i32) -> Result<()>) -> Result<()> {
-        let mut result = call.forward();
+        let mut result = call.forward_natively();
         for &(index, source) in &self.entries {
             let handle = self.handles.read_at(index)?;
             if handle != get_abi().request_null {
@@ -55,7 +55,7 @@ impl<'a> NativeSources<'a> {
     /// Forwards `MPI_Waitsome` or `MPI_Testsome`, whose statuses are in the order of `indexes`.
     pub fn forward_some(&self, call: &Call, count: Slot<i32>, indexes: Slot<i32>, statuses: Statuses) -> Result<()> {
         if self.entries.is_empty() {
-            return call.forward();
+            return call.forward_natively();
         }
         // A call that fails early leaves the count unchanged.
         count.write(0)?;

@@ -23,19 +23,19 @@ int main(int argument_count, char **arguments) {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site);
     MPI_Barrier(MPI_COMM_WORLD);
-    int is_victim = rank == size - 1, is_first_site = rank < size / 2;
-    if (strcmp(time, "before") == 0 && is_victim) usleep(300000), raise(SIGKILL);
-    dies_in_native_call = strcmp(time, "native") == 0 && is_victim;
+    int is_killed = rank == size - 1, is_first_site = rank < size / 2;
+    if (strcmp(time, "before") == 0 && is_killed) usleep(300000), raise(SIGKILL);
+    dies_in_native_call = strcmp(time, "native") == 0 && is_killed;
     /* Rank 1 contributes and pauses. It then knows of the death, but rank 0 has already completed the agreement. */
     if (strcmp(time, "after") == 0 && rank == 1) signal(SIGALRM, pause_rank), ualarm(200000, 0);
     if (strcmp(time, "after") == 0 && rank != 1) usleep(500000);
-    /* The victim leads its site's group in the variant "leader". */
-    int is_victim_leader = strcmp(constructor, "leader") == 0;
-    int local_leader = is_first_site ? 0 : is_victim_leader, remote_leader = is_first_site ? size / 2 + is_victim_leader : 0;
+    /* The rank that is killed leads its site's group in the variant "leader". */
+    int kills_leader = strcmp(constructor, "leader") == 0;
+    int local_leader = is_first_site ? 0 : kills_leader, remote_leader = is_first_site ? size / 2 + kills_leader : 0;
     int code = strcmp(constructor, "dup") == 0     ? MPI_Comm_dup(MPI_COMM_WORLD, &created)
                : strcmp(constructor, "split") == 0 ? MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &created)
                                                    : MPI_Intercomm_create(site, local_leader, MPI_COMM_WORLD, remote_leader, 0, &created);
-    if (is_victim) raise(SIGKILL);
+    if (is_killed) raise(SIGKILL);
     CHECK(code != MPI_SUCCESS || (strcmp(time, "before") != 0 && MPI_Barrier(created) != MPI_SUCCESS));
     write_checkpoint();
     sleep(1);

@@ -85,7 +85,7 @@ fn create_on_first_ranks(parent: &Communicator, node_count: usize, topology: Top
 
 /// Creates the communicator of the ranks of `parent` that have the same `color`, with `topology`.
 fn create_by_color(parent: &Communicator, color: i32, topology: Topology) -> Result<Comm> {
-    let handle = constructors::split(parent, color, 0)?;
+    let handle = constructors::create_split(parent, color, 0)?;
     if let Some(communicator) = find_communicator(handle) {
         communicator.collectives.topology.get_or_init(|| Arc::new(topology));
         return Ok(handle);
