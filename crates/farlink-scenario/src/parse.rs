@@ -185,6 +185,7 @@ fn validate_link(link: &Link) -> Result<(), KeyError> {
 
 fn validate_operations(mix: &OperationMix) -> Result<(), KeyError> {
     check_range("messages", mix.messages, 0, MAX_MESSAGE_COUNT)?;
+    check_range("collectives", mix.collectives, 0, 10_000)?;
     check_range("max_length", mix.max_length, 0, 1 << 30)?;
     check_time("duration", mix.duration)?;
     check_time("revoke_at", mix.revoke_at.unwrap_or_default())?;

@@ -173,6 +173,8 @@ pub struct OperationMix {
     pub late_receive: f64,
     /// Whether every message is a compressible field, mostly with the length of the previous one on its tag.
     pub fields: bool,
+    /// The number of collective calls on all ranks, spread over `duration`.
+    pub collectives: u32,
     /// A random rank calls `revoke` at this time.
     #[serde(with = "humantime_serde")]
     pub revoke_at: Option<Duration>,
@@ -374,6 +376,7 @@ impl Default for OperationMix {
             unbuffered: 0.0,
             late_receive: 0.0,
             fields: false,
+collectives: 0,
             revoke_at: None,
         }
     }

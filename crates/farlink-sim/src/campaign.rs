@@ -65,6 +65,12 @@ pub fn run_campaign(
 impl Campaign {
     fn summarize_report(seed: u64, report: Report) -> Self {
         let violation = report.check.find_first_violation();
+        let features = [
+            ("scenario.at_least_1_gbps", report.scenario.link.rate.get_bits_per_second() >= 1_000_000_000),
+            ("scenario.three_or_more_sites", report.scenario.sites.len() >= 3),
+        ];
+        let counters = report.measurements.counters.iter().map(|(name, count)| (name.as_str(), *count > 0));
+        let coverage = counters.chain(features).map(|(name, has_run)| (name.to_owned(), has_run.into())).collect();
         Self {
             seed_count: 1,
             failure_count: violation.is_some().into(),
@@ -78,7 +84,7 @@ impl Campaign {
             fault_count: report.faults.len() as u64,
             hit_count: report.faults.iter().filter(|fault| fault.hit_traffic == Some(true)).count() as u64,
             simulated_milliseconds: report.duration.as_millis() as u64,
-            coverage: report.measurements.counters.into_iter().map(|(name, count)| (name, count.min(1))).collect(),
+            coverage,
         }
     }
 

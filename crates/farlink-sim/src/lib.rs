@@ -10,6 +10,7 @@
 mod application;
 mod campaign;
 mod cause;
+mod collective;
 mod encoder;
 mod event_queue;
 mod generate;

@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 use rustc_hash::{FxHashMap, FxHasher};
 use tracing::{debug, trace};
 
+use crate::collective::LocalMessages;
 use crate::event_queue::EventQueue;
 use crate::link::Host;
 use crate::socket::SocketId;
@@ -37,6 +38,7 @@ pub struct Environment {
     /// Covers the time and length of every read, and the metadata of every frame, which has the payload's CRCs.
     pub trace: FxHasher,
     pub corrupted_frame_count: u64,
+    pub local_messages: LocalMessages,
     frame_count: u64,
     pub traffic: Traffic,
     /// The ranks that have just dialed their node's forwarder, and so start it unless it exists.
@@ -52,6 +54,7 @@ impl Environment {
             random: create_random(scenario.seed, RandomStream::Processes),
             trace: FxHasher::default(),
             corrupted_frame_count: 0,
+local_messages: LocalMessages::default(),
             frame_count: 0,
             traffic: Traffic::default(),
             forwarder_requests: Vec::new(),

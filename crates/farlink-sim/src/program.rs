@@ -10,8 +10,12 @@ use farlink_scenario::{OperationMix, Scenario};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::collective::CollectiveCall;
 use crate::payload::Typing;
 use crate::{Random, RandomStream, create_random};
+
+/// The most bytes that a rank contributes to a collective call.
+const MAX_COLLECTIVE_LENGTH: u64 = 32 << 10;
 
 /// What every rank does between its join and its finalize. Without faults it has no deadlock and no unmatched message.
 pub struct Program {
@@ -24,6 +28,8 @@ pub struct Program {
     pub typing: Typing,
     /// The contexts are numbered from 0.
     pub context_count: u64,
+    /// Every rank makes these calls in order, beside its threads.
+    pub collectives: Vec<CollectiveCall>,
 }
 
 /// A call, with its earliest time from the start of the round.
@@ -87,6 +93,7 @@ fn convert_exchange(scenario: &Scenario) -> Result<Program, ConfigError> {
         bulk_bytes,
         typing: Typing::Float64,
         context_count: 1,
+collectives: Vec::new(),
     })
 }
 
@@ -139,7 +146,14 @@ fn generate_program(scenario: &Scenario, mix: &OperationMix) -> Program {
         let rank = random.random_range(0..ranks.len());
         ranks[rank].push(vec![Step { offset, call: Call::Revoke }]);
     }
-    Program { ranks, round_count: 1, bulk_bytes: 0, typing, context_count: mix.communicators.into() }
+    let first_index = random.random_range(0..1000);
+    let create_call = |count| CollectiveCall {
+        index: first_index + count,
+        value_count: 1 + (random.random_range(0..=mix.max_length.min(MAX_COLLECTIVE_LENGTH) / 8) >> random.random_range(0..8)),
+        offset: mix.duration * count / mix.collectives,
+    };
+    let collectives = (0..mix.collectives).map(create_call).collect();
+    Program { ranks, collectives, round_count: 1, bulk_bytes: 0, typing, context_count: mix.communicators.into() }
 }
 
 fn generate_send(mix: &OperationMix, typing: Typing, destination: u32, random: &mut Random) -> Call {

@@ -64,7 +64,7 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
         add_reduction(&|candidate| candidate.workload.pairs -= candidate.workload.pairs / 2);
         add_reduction(&|candidate| candidate.workload.control_messages /= 2);
     }
-    let operation_reductions: [fn(&mut OperationMix); 13] = [
+    let operation_reductions: [fn(&mut OperationMix); 14] = [
         |mix| mix.messages /= 8,
         |mix| mix.messages /= 2,
         |mix| mix.max_length /= 16,
@@ -77,6 +77,7 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
         |mix| mix.synchronous = 0.0,
         |mix| mix.unbuffered = 0.0,
         |mix| mix.late_receive = 0.0,
+        |mix| mix.collectives /= 2,
         |mix| mix.revoke_at = None,
     ];
     for change in operation_reductions {

@@ -8,7 +8,10 @@ use farlink_sim::{generate_scenario, run_campaign, shrink_scenario, simulate_sce
 const SEED_COUNT: u64 = 2000;
 const REGRESSION_SEED_COUNT: u64 = 60;
 /// Counters of recovery paths. Each must be nonzero in some seed.
-const RECOVERY_COUNTERS: [&str; 19] = [
+const RECOVERY_COUNTERS: [&str; 26] = [
+    "collective.failed_calls",
+    "collective.failure_notices",
+    "collective.verified_calls",
     "network.half_open_segments",
     "network.retransmission_timeouts",
     "rank.corrupt_frames",
@@ -18,16 +21,20 @@ const RECOVERY_COUNTERS: [&str; 19] = [
     "rank.duplicate_bytes",
     "rank.lost_connections",
     "rank.resent_bytes",
+    "rank.saved_bytes",
     "relay.completed_drains",
     "relay.converted_bytes",
     "relay.corrupt_frames",
     "relay.expired_grants",
     "relay.replaced_connections",
+    "scenario.at_least_1_gbps",
+    "scenario.three_or_more_sites",
     "verdict.exited",
     "verdict.isolated",
     "verdict.link_down",
     "verdict.revoked",
     "verdict.silent",
+    "verdict.unreachable",
 ];
 
 fn load_scenarios(directory: &str) -> Vec<Scenario> {

@@ -94,12 +94,20 @@ impl RelayEngine {
         self.links[peer.site].bytes_since_probe += length;
     }
 
+    /// Returns whether the link to a site other than `site` has stopped making progress. The links share this gateway's
+    /// interface, so padding could keep that one from recovering.
+    fn has_stalled_link(&self, now: Time, site: usize) -> bool {
+        self.links.iter().enumerate().any(|(other, link)| {
+            other != site && link.progress_time.is_some_and(|time| now - time > 4 * link.get_probe_interval())
+        })
+    }
+
     /// Moves queued frames to streams as the pacer permits, and then grants what that has freed.
     pub(in crate::relay) fn dispatch_frames(&mut self, now: Time, site: usize) {
         loop {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
-            if route.is_none() && !link.is_warming_up() && now >= link.padding_end {
+            if route.is_none() && now >= link.padding_end && (!link.is_warming_up() || self.has_stalled_link(now, site)) {
                 break;
             }
             if link.send_time > now {

@@ -1,5 +1,7 @@
 //! One rank's process: runs its part of the program on a rank engine and records what it sees.
 
+mod collectives;
+
 use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -7,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
+use farlink_collective::StepId;
 use farlink_config::Job;
 use farlink_proto::{
     Claim, Envelope, Error, JoinError, MatchGate, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet,
@@ -16,6 +19,7 @@ use farlink_scenario::{Endianness, FailureCause, Operation, Outcome};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
+use crate::collective::Collective;
 use crate::encoder::EncoderThread;
 use crate::link::Host;
 use crate::payload::{DigestBuffer, Payload, scramble_bits};
@@ -86,6 +90,16 @@ pub struct Application {
     /// When the current round started, once that is known.
     round_start: Option<Duration>,
     wake_time: Option<Duration>,
+    run_id: u64,
+    /// The call in progress, and the number of finished calls.
+    collective: Option<Collective>,
+    collective_count: usize,
+    /// The step, the history's id and the peer of each of its messages between sites.
+    collective_steps: FxHashMap<OperationId, (StepId, u64, u32)>,
+}
+
+fn convert_byte_order(byte_order: Endianness) -> ByteOrder {
+    if byte_order == Endianness::Big { ByteOrder::Big } else { ByteOrder::Little }
 }
 
 impl Application {
@@ -99,7 +113,7 @@ impl Application {
     ) -> Self {
         let supervisor = environment.random.random::<bool>().then(|| environment.random.random());
         let create_engine = |now, incarnation| {
-            let byte_order = if byte_order == Endianness::Big { ByteOrder::Big } else { ByteOrder::Little };
+            let byte_order = convert_byte_order(byte_order);
             let options = RankOptions { rank, incarnation, supervisor, byte_order, contact: rank.to_le_bytes().into() };
             RankEngine::new(now, job.clone(), options)
         };
@@ -122,6 +136,7 @@ impl Application {
             has_lost_wildcard: false,
             round_start: None,
             wake_time: None,
+run_id: 0, collective: None, collective_count: 0, collective_steps: FxHashMap::default(),
         }
     }
 
@@ -167,8 +182,10 @@ impl Application {
     }
 
     fn handle_event(&mut self, now: Duration, event: RankEvent, recorder: &mut Recorder) {
+        let Some(event) = self.filter_collective_event(now, event, recorder) else { return };
         let (operation, outcome) = match (event, self.stage) {
-            (RankEvent::Joined { .. }, Stage::Joining { operation }) => {
+            (RankEvent::Joined { run_id, .. }, Stage::Joining { operation }) => {
+ self.run_id = run_id;
                 self.stage = Stage::Running { round: 0 };
                 recorder.discard_earlier_incarnations(self.rank, operation);
                 (operation, Outcome::Done)
@@ -220,16 +237,12 @@ impl Application {
         self.round_start = self.round_start.or_else(|| recorder.find_round_start(now, round));
         let Some(round_start) = self.round_start else { return false };
 
-        let (mut has_progressed, mut is_finished) = (false, true);
+        let mut has_progressed = self.advance_collectives(environment, recorder, round_start);
+        let mut is_finished = self.collective_count == self.program.collectives.len();
         let program = self.program.clone();
         for (thread_index, steps) in program.ranks[self.rank as usize].iter().enumerate() {
             while let Some(step) = steps.get(self.threads[thread_index].step_index) {
-                let time = round_start + step.offset;
-                if time > now && self.wake_time.is_none_or(|wake_time| wake_time <= now || time < wake_time) {
-                    self.wake_time = Some(time);
-                    environment.timers.push_event(time, Host::Rank(self.rank));
-                }
-                if time > now || !self.run_step(now, clock, thread_index, step.call, recorder) {
+                if !self.poll_deadline(environment, round_start + step.offset) || !self.run_step(now, clock, thread_index, step.call, recorder) {
                     is_finished = false;
                     break;
                 }
@@ -249,6 +262,16 @@ impl Application {
             environment.timers.push_event(round_start, Host::Rank(self.rank));
         }
         has_progressed
+    }
+
+    /// Returns whether `time` has come. If not, the rank runs again then.
+    fn poll_deadline(&mut self, environment: &mut Environment, time: Duration) -> bool {
+        let now = environment.now;
+        if time > now && self.wake_time.is_none_or(|wake_time| wake_time <= now || time < wake_time) {
+            self.wake_time = Some(time);
+            environment.timers.push_event(time, Host::Rank(self.rank));
+        }
+        time <= now
     }
 
     /// Returns whether the thread may continue.
