@@ -14,6 +14,9 @@ were compared by calculation; the simulator then checked the chosen one on both 
 The lower bound needs no synchronized clocks: each side keeps the least delayed timestamp of the other, and allows
 0.1% of drift.
 
+**The slack of a link** is 2.6 s, and a resumed rank waits 2.5 s. Neither kind of evidence can follow the failure, so only
+the 0.2 s in which a finalizing rank publishes its ledger limit them. See [simulator-findings.md](simulator-findings.md).
+
 **Finalize** announces no sequence numbers. A rank enters the ledger as closed only when all its envelopes are
 acknowledged, so a receiver that sees it there already has every envelope. That needs no state for each pair.
 

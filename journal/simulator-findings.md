@@ -61,8 +61,7 @@ Each of these steps is within the noise. The wrong guess was that one more would
 links as slow as 200 kbps, which heartbeats and probes alone fill, or a queue shorter than one jumbo packet and a
 timeout of a few seconds. With `failure_timeout` raised to 20 s, 1 of 3,000 such seeds failed instead of 20. So the
 guarantee now states a least rate, 0.5 Mbps for each pair of relays or 2.5 Mbps with a timeout under 20 s, and the
-checker permits errors below it. **This loosened the checker.** The generator still produces such links, and every other
-promise is checked on them.
+checker permits errors below it. **This loosened the checker**, until [slow-link.md](slow-link.md) fixed the system.
 
 ## Mistakes in the checker and the simulator
 
@@ -74,10 +73,10 @@ promise is checked on them.
 | 15253 | A slow transfer that only resent was cut off as a hang |
 | 48576 | A rank that was restarted twice counted as dead from the first kill |
 | 28706 | Alternating pauses of two relays counted as one certain cut, but the kernel of a paused process accepts bytes, so they did cross |
-| 72375, 81399 | A restart during the join can leave the sites in different runs; the ranks that never join are then unreachable |
-| 9658 | Outages 0.8 s apart counted as separate, although restarted relays need longer to carry data. The gap went from 0.5 s to 1 s plus six round trips, which also loosened the checker |
+| 72375, 81399 | A restart during the join can leave the sites in different runs; the ranks that never join are then unreachable. This hid a protocol bug; see below |
+| 9658 | Outages 0.8 s apart counted as separate, although restarted relays need longer to carry data. The gap went from 0.5 s to 1 s plus six round trips, which also loosened the checker, and was later undone |
 
-## Campaigns, and what is still open
+## The first campaigns
 
 | Commit | Seeds | Violations |
 | --- | --- | --- |
@@ -89,12 +88,48 @@ The last one verified 85.5 million messages under 715,468 faults, of which 541,9
 32 coverage counters, the rarest in 1,239 seeds. It ran at about 460 seeds a second on 24 threads of a busy 32-core
 machine. One million seeds have not been run.
 
-Every violation in these campaigns was a spurious verdict. Those that were shrunk and are not fixed have one of two
-forms: a relay that corrupts every frame while the others corrupt a tenth, or a node pause that ends milliseconds before
-the timeout together with a second fault (seed 48235 at d211ab6; 3 to 8 of 100 seeds of its shrunk scenario). Timeouts
-are 1 to 4 s in these seeds. The last four seeds in the table have not been analyzed.
+## Restoring the checker
+
+The gap went back to 0.5 s plus six round trips, and the exemption for a broken join to the death of the site's own first
+rank. The generator gained gaps just above that limit, timeouts up to 12 s, and links up to 10 Gbps.
+
+**Method.** A failure in 36,000 seeds is too rare to work on. Two temporary generators raised the rate: chains of outages
+just under the timeout, and restarts around the commit of the join. The engines also ran with a timeout 0.3 to 0.7 s
+shorter than the checker's, which shows the recoveries that only just succeed. Their seeds are marked *chain* and *join*.
+Files are in `crates/farlink-sim/tests/regressions`.
+
+| Seeds | Cause | Fix | Failures of the shrunk scenario |
+| --- | --- | --- | --- |
+| 107718 | After a pause the control connections were in TCP's backoff, and arriving probes and handshakes passed for congestion, which added 1 s | Dial beside a silent connection, and replace it when the new one authenticates | 137/1000 to 0/2000 |
+| 131897, 170803 | Backoff left three attempts before the verdict, two corrupting relays could alternate, and receipts never changed path | A fixed retry interval, every path in turn, and copies of control frames and their receipts through every relay | 23/1000 and 43/1000 to 0 |
+| 123776 | Corrupt headers closed a rank's connection, which came back after 250 ms. Its first frame then overtook the report of its route, so the receipt was discarded each time | Keep receipts until a route exists (42/1000 to 11/2000). Redial after 40 ms, and let a bulk receipt count for the control lane | 32/1000 to 0/2000 |
+| chain 2185, 7028 | A pair's timeout ran on through a later outage, which has a timeout of its own | Exclude the longest such outage | |
+| chain 9915 | After a black hole every stream was in backoff, and the stall timeout had doubled three times | Free one stream at a time for probes | |
+| chain 2809, 3530 | A rank blamed itself for a short loss of its relays, or its neighbors for a long one | Isolation needs the whole timeout, and a contact counts after 0.4 s | |
+| chain 1949, 8201, 11886, 7940; 10561 | Dead connections were noticed too late for the gap: between relays, from a rank, and on a node's trunk | Dial beside them in all three, and dial a stream together with the control connection | |
+| 20454; 30 of 3,000 *join* | A restart after the echo made a leader forget the run that another site had committed to | Remember eight echoes, and learn the commit from the relays | 0 of 12,000 *join* |
+| 4559, 8243, 16894 and five more | Hang: connections that corruption closed counted as an overloaded link, which excused the failure for good | Only timeouts count | 21/100 to 0 |
+| chain 9915 | Hang: a grant said to expect 25 s, from a collapsed estimate | At most a quarter of the timeout | 22/100 to 0 |
+| chain 7888 | An outage within 3 s of connecting passed for a collapse, and probes then came every 2.8 s | A link that had confirmed bytes for 0.3 s has had an outage | 58/100 to 0 |
+| 64 kbps test | A stale delivery rate kept 125 connection attempts a second | Reset it in a collapse | 5/60 to 0/100 |
+| 7 relays on 2 Mbps | Their probes took 60% of the link | Share the probe rate, and count a timeout as at least 4 s | 11/100 to 0 |
+| 20156 | Receipts waited behind 14 KB frames, and were dropped with them | Receipts pass them | 8/200 to 0/300 |
+| 2088 and eight more | Errors up to 0.1 s late, after the link's slack grew by 0.2 s: its first evidence was dated 0.5 s after the commit | Date it at the commit | |
+| 170803, later | After lost receipts a sender resent megabytes of a complete message, and finalize waited | A receipt for a resend says that the message is complete | 3/3000 to 0/1500 |
+| 23207, join 11457 | A rank with summarized statuses lingered for a settled rank that had died | A neighbor enters it as confirmed | |
+| 742 | A summary listed a dead rank as heard, and the auditor's verdict could not arrive | Summaries exclude ranks that no relay hears | |
+| 27228 | Padding on other links overloaded a slowed gateway during a reconnection | Pause it while a link is stalled. **Not enough** | 9/200 to 5/300 |
+
+Seed 6576 (14/100) was the simulator's mistake: traffic that competed on one link slowed a gateway's queue for all of its
+links. A slowed gateway is now a queue in series, as in the emulator.
+
+**Rejected.** A least number of attempts before a verdict would separate total corruption from 20% more reliably, but
+breaks the deadline for short timeouts. Restarting a pair's timeout at each outage would let one stall in ten minutes
+hide a failure for good.
 
 ## The cost of a seed
 
-A seed cost 74 ms of processor time on a loaded machine: 33 ms at 10 Mbps and 132 ms at 1 Gbps, mostly for the padding with
-which relays measure a new link. Nine seeds in ten now have at most 50 Mbps.
+A seed cost 85 ms of processor time on a loaded machine, 28% of it in copies and allocation. Three changes, measured
+together, brought it to 38 ms: frames travel by reference, an acknowledgment is an event only while a window is full, and
+the event heap holds one integer for each event. The profile is now flat: no function has more than 4%. A seed at 1 Gbps
+costs 1.6 times one at 10 Mbps instead of 4 times, so three seeds in ten now have 100 Mbps or more instead of one.

@@ -376,7 +376,7 @@ impl Default for OperationMix {
             unbuffered: 0.0,
             late_receive: 0.0,
             fields: false,
-collectives: 0,
+            collectives: 0,
             revoke_at: None,
         }
     }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
-use farlink_collective::{Action, Block, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, StepId};
+use farlink_collective::{
+    Action, Block, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, StepId,
+};
 use farlink_config::Job;
 use rustc_hash::FxHashMap;
 
@@ -66,7 +68,12 @@ impl Collective {
                 Vec::from_iter((rank != root).then(|| create_data(root))),
             ),
         };
-        Self { executor: Executor::new(schedule, call.index, byte_order), local_receives: Vec::new(), byte_order, expected }
+        Self {
+            executor: Executor::new(schedule, call.index, byte_order),
+            local_receives: Vec::new(),
+            byte_order,
+            expected,
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {

@@ -54,7 +54,7 @@ impl Environment {
             random: create_random(scenario.seed, RandomStream::Processes),
             trace: FxHasher::default(),
             corrupted_frame_count: 0,
-local_messages: LocalMessages::default(),
+            local_messages: LocalMessages::default(),
             frame_count: 0,
             traffic: Traffic::default(),
             forwarder_requests: Vec::new(),

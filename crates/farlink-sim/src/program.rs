@@ -93,7 +93,7 @@ fn convert_exchange(scenario: &Scenario) -> Result<Program, ConfigError> {
         bulk_bytes,
         typing: Typing::Float64,
         context_count: 1,
-collectives: Vec::new(),
+        collectives: Vec::new(),
     })
 }
 
@@ -149,7 +149,8 @@ fn generate_program(scenario: &Scenario, mix: &OperationMix) -> Program {
     let first_index = random.random_range(0..1000);
     let create_call = |count| CollectiveCall {
         index: first_index + count,
-        value_count: 1 + (random.random_range(0..=mix.max_length.min(MAX_COLLECTIVE_LENGTH) / 8) >> random.random_range(0..8)),
+        value_count: 1
+            + (random.random_range(0..=mix.max_length.min(MAX_COLLECTIVE_LENGTH) / 8) >> random.random_range(0..8)),
         offset: mix.duration * count / mix.collectives,
     };
     let collectives = (0..mix.collectives).map(create_call).collect();

@@ -103,6 +103,28 @@ fn scenario_files_pass_in_virtual_time() {
     }
 }
 
+/// A busy machine adds pauses of its own to a real run, so only virtual time can require these counts exactly.
+#[test]
+fn drains_and_slow_transfers_resend_nothing() {
+    let names = [
+        "sensor-power-loss",
+        "sensor-false-alarm",
+        "terminate-under-load",
+        "operator-drain",
+        "long-transfer",
+        "slow-receiver",
+    ];
+    let scenarios: Vec<_> =
+        load_scenarios("../../scenarios").into_iter().filter(|scenario| names.contains(&&*scenario.name)).collect();
+    assert_eq!(scenarios.len(), names.len());
+    for (scenario, seed) in scenarios.iter().flat_map(|scenario| (1..=6).map(move |seed| (scenario, seed))) {
+        let counters = assert_passes(&Scenario { seed, ..scenario.clone() }).measurements.counters;
+        assert_eq!(counters["rank.resent_bytes"], 0, "{} with seed {seed}", scenario.name);
+        // Under other seeds, the late receives may be those of the shortest messages.
+        assert!(counters["rank.deferred_messages"] > 0 || (&*scenario.name, seed) != ("slow-receiver", scenario.seed));
+    }
+}
+
 #[test]
 fn saved_scenario_replays_the_same_trace_and_other_seeds_do_not() {
     let mut hashes = std::collections::BTreeSet::new();

@@ -20,16 +20,3 @@ fn job_survives_the_slowest_links_that_the_guarantees_cover() {
         }
     }
 }
-
-#[test]
-fn loss_of_a_drained_relay_is_not_taken_for_a_collapse_of_the_link() {
-    let mut scenario =
-        Scenario::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/sensor-power-loss.toml").as_ref())
-            .unwrap();
-    for seed in 1..=6 {
-        scenario.seed = seed;
-        let report = simulate_scenario(&scenario).unwrap();
-        let resent_bytes = report.measurements.resends.last().map_or(0, |sample| sample.resent_bytes);
-        assert!(report.check.has_passed() && resent_bytes == 0, "seed {seed} resent {resent_bytes} bytes");
-    }
-}

@@ -25,6 +25,10 @@ const MIN_CONTROL_FRAME_LIMIT: u32 = 2;
 const MAX_EXPIRED_COUNT: usize = 1024;
 /// A lane is failing after this many consecutive timeouts. One or two can be a slow link or a relay's failure.
 const FAILING_TIMEOUT_COUNT: u32 = 3;
+/// After this many, a restored route no longer opens the window: each burst would overload the link.
+const FLAPPING_FAILURE_COUNT: u32 = 6;
+/// After this many, an overloaded link excuses no further failure, so that it cannot hide one for good.
+const MAX_EXCUSED_FAILURE_COUNT: u32 = 64;
 /// A resend that waits longer than this for its grant shows a slow link, and that time does not count as a failure.
 const MAX_RESEND_WAIT: Duration = Duration::from_secs(1);
 
@@ -103,10 +107,11 @@ impl Flight {
     /// Returns the bytes that may be transmitted on `lane` now. A silent receiver gets one frame at a time.
     pub fn get_allowance(&self, lane: Lane) -> u64 {
         let state = &self.lanes[lane as usize];
+        let is_probing = state.timeout_count >= PROBING_FAILURE_COUNT || state.failure_count >= FLAPPING_FAILURE_COUNT;
         match lane {
-            _ if state.timeout_count >= PROBING_FAILURE_COUNT && state.bytes > 0 => 0,
-            Lane::Control if state.timeout_count >= PROBING_FAILURE_COUNT => PROBING_CONTROL_LENGTH,
-            Lane::Bulk if state.timeout_count >= PROBING_FAILURE_COUNT => MIN_WINDOW,
+            _ if is_probing && state.bytes > 0 => 0,
+            Lane::Control if is_probing => PROBING_CONTROL_LENGTH,
+            Lane::Bulk if is_probing => MIN_WINDOW,
             Lane::Control if state.frame_count >= self.control_frame_limit => 0,
             Lane::Control => CONTROL_WINDOW.saturating_sub(state.bytes),
             Lane::Bulk => self.window.saturating_sub(state.bytes),
@@ -135,6 +140,7 @@ impl Flight {
     pub fn excuse_failures(&mut self, time: Time) {
         self.lanes
             .iter_mut()
+            .filter(|state| state.failure_count < MAX_EXCUSED_FAILURE_COUNT)
             .flat_map(|state| &mut state.unacknowledged_since)
             .for_each(|since| *since = time.max(*since));
     }

@@ -15,7 +15,7 @@ const MAX_BACKLOG: Duration = Duration::from_millis(500);
 /// A connection that has lasted this long, and this many heartbeat periods, shows that the link carries its load.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 const STABLE_PERIOD_COUNT: u32 = 8;
-/// So does a peer that was heard without a silence for this long, and that confirmed full-size packets meanwhile. In a
+/// So does a peer that was heard without a silence for this long, while full-size packets were confirmed. In a
 /// collapse the heartbeats stop as soon as the streams start.
 const CONFIRMED_DURATION: Duration = Duration::from_millis(300);
 
@@ -66,10 +66,12 @@ impl RelayEngine {
     /// Handles the silence of a peer that had been heard since `live_since`.
     pub(super) fn detect_outage(&mut self, now: Time, relay: usize, live_since: Time) {
         let peer = &self.peers[relay];
-        // A draining peer gets no load that it could confirm, and is expected to stop.
+        // Any peer's confirmation counts: a draining one, or one of many, gets little that it could confirm.
+        let confirmations = self.get_site_peers(peer.site).iter().map(|peer| peer.confirmation_time);
+        let confirmation_time = confirmations.max().unwrap_or_default();
         if peer.session.heartbeat_time - live_since > CONFIRMED_DURATION
-            && peer.confirmation_time > live_since
-            && (peer.is_draining() || peer.session.heartbeat_time - peer.confirmation_time < 2 * CONFIRMED_DURATION)
+            && confirmation_time > live_since
+            && peer.session.heartbeat_time - confirmation_time < 2 * CONFIRMED_DURATION
         {
             self.links[peer.site].overload.outage_time = now;
         }

@@ -16,7 +16,12 @@ use crate::recorder::Recorder;
 
 impl Application {
     /// Starts the next call if it is due, and posts what it can. Returns whether anything changed.
-    pub(super) fn advance_collectives(&mut self, environment: &mut Environment, recorder: &mut Recorder, round_start: Duration) -> bool {
+    pub(super) fn advance_collectives(
+        &mut self,
+        environment: &mut Environment,
+        recorder: &mut Recorder,
+        round_start: Duration,
+    ) -> bool {
         let mut has_progressed = false;
         if self.collective.is_none() {
             let Some(&call) = self.program.collectives.get(self.collective_count) else { return false };
@@ -35,7 +40,9 @@ impl Application {
         let failure = self.process.engine.check_group(&self.world).err();
         collective.local_receives.retain(|&(id, source, tag)| {
             let message = environment.local_messages.remove(&(self.run_id, source, self.rank, tag));
-            let Some(result) = message.map(Ok).or(failure.as_ref().map(|error| Err(error.to_string()))) else { return true };
+            let Some(result) = message.map(Ok).or(failure.as_ref().map(|error| Err(error.to_string()))) else {
+                return true;
+            };
             collective.executor.handle_received(id, result);
             has_progressed = true;
             false
@@ -49,7 +56,13 @@ impl Application {
         has_progressed
     }
 
-    fn post_action(&mut self, environment: &mut Environment, recorder: &mut Recorder, collective: &mut Collective, action: Action) {
+    fn post_action(
+        &mut self,
+        environment: &mut Environment,
+        recorder: &mut Recorder,
+        collective: &mut Collective,
+        action: Action,
+    ) {
         let (now, clock, context) = (environment.now, self.process.read_clock(environment), COLLECTIVE_CONTEXT);
         let is_local = |peer| self.job.find_site_of_rank(peer) == self.job.find_site_of_rank(self.rank);
         match action {
@@ -58,14 +71,17 @@ impl Application {
                 environment.timers.push_event(now, Host::Rank(destination));
                 collective.executor.handle_sent(id, Ok(()));
             }
-            Action::Receive { id, source, tag, .. } if is_local(source) => collective.local_receives.push((id, source, tag)),
+            Action::Receive { id, source, tag, .. } if is_local(source) => {
+                collective.local_receives.push((id, source, tag))
+            }
             Action::Send { id, destination, tag, data } => {
                 let (length, digest) = (data.len() as u64, compute_digest(&data));
                 let send = Operation::Send { destination, context, tag, length, digest, is_synchronous: false };
                 let operation = recorder.record_post(now, self.rank, send);
                 let (layout, mode, buffer) = (Layout::BYTES, SendMode::Blocking, Box::new(data.to_vec()));
                 let request = SendRequest { destination, context, tag, layout, mode, buffer };
-                self.collective_steps.insert(self.process.engine.post_send(clock, request), (id, operation, destination));
+                self.collective_steps
+                    .insert(self.process.engine.post_send(clock, request), (id, operation, destination));
             }
             Action::Receive { id, source, tag, .. } => {
                 let receive = Operation::Receive { source: Some(source), context, tag: Some(tag) };
@@ -78,17 +94,26 @@ impl Application {
     }
 
     /// Handles the completion of a collective call's message, and returns any other event.
-    pub(super) fn filter_collective_event(&mut self, now: Duration, event: RankEvent, recorder: &mut Recorder) -> Option<RankEvent> {
-        let (RankEvent::SendCompleted { operation, .. } | RankEvent::ReceiveCompleted { operation, .. }) = &event else {
+    pub(super) fn filter_collective_event(
+        &mut self,
+        now: Duration,
+        event: RankEvent,
+        recorder: &mut Recorder,
+    ) -> Option<RankEvent> {
+        let (RankEvent::SendCompleted { operation, .. } | RankEvent::ReceiveCompleted { operation, .. }) = &event
+        else {
             return Some(event);
         };
         let Some((id, operation, peer)) = self.collective_steps.remove(operation) else { return Some(event) };
         let mut collective = self.collective.take().expect("a call ends after its messages");
         let outcome = match event {
             RankEvent::ReceiveCompleted { result, buffer, .. } => {
-                let data = (buffer as Box<dyn Any>).downcast::<Vec<u8>>().expect("the engine returns the posted buffer");
+                let data =
+                    (buffer as Box<dyn Any>).downcast::<Vec<u8>>().expect("the engine returns the posted buffer");
                 let digest = compute_digest(&data);
-                collective.executor.handle_received(id, result.as_ref().map(|_| (*data).into()).map_err(ToString::to_string));
+                collective
+                    .executor
+                    .handle_received(id, result.as_ref().map(|_| (*data).into()).map_err(ToString::to_string));
                 self.convert_match(result, Some(peer), digest)
             }
             RankEvent::SendCompleted { result, .. } => {

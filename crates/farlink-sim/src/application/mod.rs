@@ -136,7 +136,10 @@ impl Application {
             has_lost_wildcard: false,
             round_start: None,
             wake_time: None,
-run_id: 0, collective: None, collective_count: 0, collective_steps: FxHashMap::default(),
+            run_id: 0,
+            collective: None,
+            collective_count: 0,
+            collective_steps: FxHashMap::default(),
         }
     }
 
@@ -185,7 +188,7 @@ run_id: 0, collective: None, collective_count: 0, collective_steps: FxHashMap::d
         let Some(event) = self.filter_collective_event(now, event, recorder) else { return };
         let (operation, outcome) = match (event, self.stage) {
             (RankEvent::Joined { run_id, .. }, Stage::Joining { operation }) => {
- self.run_id = run_id;
+                self.run_id = run_id;
                 self.stage = Stage::Running { round: 0 };
                 recorder.discard_earlier_incarnations(self.rank, operation);
                 (operation, Outcome::Done)
@@ -242,7 +245,9 @@ run_id: 0, collective: None, collective_count: 0, collective_steps: FxHashMap::d
         let program = self.program.clone();
         for (thread_index, steps) in program.ranks[self.rank as usize].iter().enumerate() {
             while let Some(step) = steps.get(self.threads[thread_index].step_index) {
-                if !self.poll_deadline(environment, round_start + step.offset) || !self.run_step(now, clock, thread_index, step.call, recorder) {
+                if !self.poll_deadline(environment, round_start + step.offset)
+                    || !self.run_step(now, clock, thread_index, step.call, recorder)
+                {
                     is_finished = false;
                     break;
                 }
