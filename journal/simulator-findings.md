@@ -118,6 +118,7 @@ Files are in `crates/farlink-sim/tests/regressions`.
 | 170803, later | After lost receipts a sender resent megabytes of a complete message, and finalize waited | A receipt for a resend says that the message is complete | 3/3000 to 0/1500 |
 | 23207, join 11457 | A rank with summarized statuses lingered for a settled rank that had died | A neighbor enters it as confirmed | |
 | 742 | A summary listed a dead rank as heard, and the auditor's verdict could not arrive | Summaries exclude ranks that no relay hears | |
+| 15184 | Hang: each restored route opened the window, the burst overloaded the link, and that excused the failure | One frame in flight after six timeouts, and no excuse after 20 | |
 | 27228 | Padding on other links overloaded a slowed gateway during a reconnection | Pause it while a link is stalled. **Not enough** | 9/200 to 5/300 |
 
 Seed 6576 (14/100) was the simulator's mistake: traffic that competed on one link slowed a gateway's queue for all of its
@@ -126,6 +127,15 @@ links. A slowed gateway is now a queue in series, as in the emulator.
 **Rejected.** A least number of attempts before a verdict would separate total corruption from 20% more reliably, but
 breaks the deadline for short timeouts. Restarting a pair's timeout at each outage would let one stall in ten minutes
 hide a failure for good.
+
+## Tests that count resent bytes
+
+They failed now and then on a busy machine. With a load of 250, one of three runs of `slow-receiver`, which has no fault,
+resent 6.4 MB, all of it duplicates: a process that stalls for a second is a pause, and a resend is the right answer. The
+real-process tests now count only resent bytes that had not arrived. The exact counts are required in virtual time, and of
+real processes on an idle machine.
+
+`long-transfer` also resends 0 to 0.8 MB in virtual time. Its queue holds six packets, and a probe of the rate overflows it.
 
 ## The cost of a seed
 

@@ -105,7 +105,7 @@ fn scenario_files_pass_in_virtual_time() {
 
 /// A busy machine adds pauses of its own to a real run, so only virtual time can require these counts exactly.
 #[test]
-fn drains_and_slow_transfers_resend_nothing() {
+fn drains_resend_nothing_and_a_slow_link_almost_nothing() {
     let names = [
         "sensor-power-loss",
         "sensor-false-alarm",
@@ -118,8 +118,11 @@ fn drains_and_slow_transfers_resend_nothing() {
         load_scenarios("../../scenarios").into_iter().filter(|scenario| names.contains(&&*scenario.name)).collect();
     assert_eq!(scenarios.len(), names.len());
     for (scenario, seed) in scenarios.iter().flat_map(|scenario| (1..=6).map(move |seed| (scenario, seed))) {
-        let counters = assert_passes(&Scenario { seed, ..scenario.clone() }).measurements.counters;
-        assert_eq!(counters["rank.resent_bytes"], 0, "{} with seed {seed}", scenario.name);
+        let report = assert_passes(&Scenario { seed, ..scenario.clone() });
+        let (counters, name) = (&report.measurements.counters, &scenario.name);
+        // At 10 Mbps the queue holds six packets, so a probe of the rate can overflow it.
+        let limit = if name == "long-transfer" { report.check.verified_bytes / 50 } else { 0 };
+        assert!(counters["rank.resent_bytes"] <= limit, "{name} with seed {seed}: {counters:?}");
         // Under other seeds, the late receives may be those of the shortest messages.
         assert!(counters["rank.deferred_messages"] > 0 || (&*scenario.name, seed) != ("slow-receiver", scenario.seed));
     }

@@ -28,7 +28,7 @@ const FAILING_TIMEOUT_COUNT: u32 = 3;
 /// After this many, a restored route no longer opens the window: each burst would overload the link.
 const FLAPPING_FAILURE_COUNT: u32 = 6;
 /// After this many, an overloaded link excuses no further failure, so that it cannot hide one for good.
-const MAX_EXCUSED_FAILURE_COUNT: u32 = 64;
+const MAX_EXCUSED_FAILURE_COUNT: u32 = 20;
 /// A resend that waits longer than this for its grant shows a slow link, and that time does not count as a failure.
 const MAX_RESEND_WAIT: Duration = Duration::from_secs(1);
 
