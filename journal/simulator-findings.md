@@ -117,9 +117,13 @@ Files are in `crates/farlink-sim/tests/regressions`.
 | 2088 and eight more | Errors up to 0.1 s late, after the link's slack grew by 0.2 s: its first evidence was dated 0.5 s after the commit | Date it at the commit | |
 | 170803, later | After lost receipts a sender resent megabytes of a complete message, and finalize waited | A receipt for a resend says that the message is complete | 3/3000 to 0/1500 |
 | 23207, join 11457 | A rank with summarized statuses lingered for a settled rank that had died | A neighbor enters it as confirmed | |
-| 742 | A summary listed a dead rank as heard, and the auditor's verdict could not arrive | Summaries exclude ranks that no relay hears | |
+| 742 | A summary listed a dead rank as heard, and the auditor's verdict could not arrive | Evidence is exact up to 16 ranges | |
 | 15184 | Hang: each restored route opened the window, the burst overloaded the link, and that excused the failure | One frame in flight after six timeouts, and no excuse after 20 | |
 | 27228 | Padding on other links overloaded a slowed gateway during a reconnection | Pause it while a link is stalled. **Not enough** | 9/200 to 5/300 |
+
+**Still open**, with the generator of this commit: 27228; 302579 and 303900 (forgotten connections every second or two, with
+a timeout near 1 s); and 300763, an error 1.3 s late after a pause of every gateway and a one-way cut. Ignoring late
+confirmations of bytes that had waited in a paused relay's socket did not change 300763.
 
 Seed 6576 (14/100) was the simulator's mistake: traffic that competed on one link slowed a gateway's queue for all of its
 links. A slowed gateway is now a queue in series, as in the emulator.
@@ -135,7 +139,7 @@ resent 6.4 MB, all of it duplicates: a process that stalls for a second is a pau
 real-process tests now count only resent bytes that had not arrived. The exact counts are required in virtual time, and of
 real processes on an idle machine.
 
-`long-transfer` also resends 0 to 0.8 MB in virtual time. Its queue holds six packets, and a probe of the rate overflows it.
+`long-transfer` also resends 0.7 to 2.7 MB in virtual time. Its queue holds six packets, and a probe of the rate overflows it.
 
 ## The cost of a seed
 
