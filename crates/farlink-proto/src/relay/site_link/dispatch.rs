@@ -107,7 +107,8 @@ impl RelayEngine {
         loop {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
-            if route.is_none() && now >= link.padding_end && (!link.is_warming_up() || self.has_stalled_link(now, site)) {
+            if route.is_none() && now >= link.padding_end && (!link.is_warming_up() || self.has_stalled_link(now, site))
+            {
                 break;
             }
             if link.send_time > now {
