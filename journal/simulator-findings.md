@@ -125,6 +125,9 @@ Files are in `crates/farlink-sim/tests/regressions`.
 a timeout near 1 s); and 300763, an error 1.3 s late after a pause of every gateway and a one-way cut. Ignoring late
 confirmations of bytes that had waited in a paused relay's socket did not change 300763.
 
+Seeds 0..40000 at fa758f9 took 99 s on 16 threads, and one failed: in 22556 two ranks behind a corrupting relay get no
+welcome within `failure_timeout` plus 2 s, and their join fails. Its cause has not been found.
+
 Seed 6576 (14/100) was the simulator's mistake: traffic that competed on one link slowed a gateway's queue for all of its
 links. A slowed gateway is now a queue in series, as in the emulator.
 
