@@ -24,6 +24,18 @@ wall clock only at its launch, so a clock step cannot distort the history.
 | 1.28–1.57 × the floor at 3 Gbps, where bare TCP carried 2.95 Gbps; 1.03–1.14 × at 1.5 Gbps | Scheduling jitter of 5 to 15 ms counted as a queue, and relays settled at unequal rates (220 and 1,000 Mbps). Small grants then cost up to 130 control frames a message | [Rate control](rate-control.md) that tolerates jitter, and single receipts: 1.01 × at 2 Gbps | `jitter_does_not_lower_the_rate` |
 | The testbed reported a crashed relay | A gateway loses its interfaces just before its relay dies, and a relay that was starting could not listen | An exit on a dead machine is no crash | None: the window is a few milliseconds |
 
+On 328 machines, before that change of the rate control, exchanges took 1.5 × the floor, and 2.2–2.9 × after the loss of
+a gateway, with the gateways at 80% of their processors. That run was not repeated.
+
+### Keepalive
+
+A node that was paused for 2.9 s, with a timeout of 3 s, still failed the job in 11 of 24 runs. An idle connection was
+aborted 2 s after the timeout, counted from its last answer, so its last probe could leave before ARP had recovered.
+With 3 s, none of 24 failed. Keepalive ticks are a second apart, so this delays the report of a cut between just two
+hosts to as late as 4 s after the timeout; a late error costs less than a lost run. The probes of the ring still report
+a lost host within 3 s. `scenarios/node-pause-while-idle.toml` depends on the ticks' phase, and failed one of four runs
+before the change.
+
 ### Wrong guesses
 
 - The MPI hang looked like a lost message: MPICH's source ignores whether the network half of a cancelled wildcard

@@ -96,6 +96,7 @@ define_scenario_tests! {
     no_faults: assert_local_traffic_continued;
     node_pause;
     node_pause_near_timeout;
+    node_pause_while_idle;
     node_power_loss;
     operator_drain: |report| assert_relay_returned(report, 2);
     random_faults;

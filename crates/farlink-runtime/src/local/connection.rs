@@ -53,7 +53,9 @@ impl Connection {
         } else {
             // Probes cover only the connections between successive ranks; the kernel detects a cut of any other.
             let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
-            let timeout = (failure_timeout + 2 * KEEPALIVE_INTERVAL).min(Duration::from_millis(i32::MAX as u64));
+            // The last answer precedes a cut by up to one interval, the last probe precedes the abort by one, and
+            // after the cut ARP takes up to one more.
+            let timeout = (failure_timeout + 3 * KEEPALIVE_INTERVAL).min(Duration::from_millis(i32::MAX as u64));
             socket.set_tcp_keepalive(&keepalive)?;
             socket.set_tcp_user_timeout(Some(timeout))?;
             socket.set_tcp_nodelay(true)?;
