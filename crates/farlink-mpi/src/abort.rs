@@ -22,6 +22,8 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 const OUTPUT_DELAY: Duration = Duration::from_millis(200);
 /// When many ranks make the same mistake, each doubling of the site rank waits this much longer to report it.
 const STAGGER_DELAY: Duration = Duration::from_millis(50);
+/// After a verdict, the time between two checks for an unreachable rank of this site.
+const SITE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The thread that called `MPI_Init`, which gets `abort_signal`.
 static MAIN_THREAD: OnceLock<libc::pthread_t> = OnceLock::new();
@@ -102,6 +104,7 @@ pub fn start_watching() {
                     sleep_until(exit_time);
                     exit_process(convert_code(code));
                 }
+                thread::spawn(move || exit_after_unreachable_site_rank(exit_time));
                 let failure = wait_for_stranded_creation();
                 sleep_until(exit_time);
                 print_line(&format!(
@@ -112,6 +115,22 @@ pub fn start_watching() {
             });
         }
     });
+}
+
+/// A launcher ends a site when one of its ranks exits, but not when one is paused or its host is lost. The native library
+/// would wait for that rank for ever, in calls that nothing can interrupt, so this ends the site instead.
+fn exit_after_unreachable_site_rank(exit_time: Instant) {
+    let session = get_session();
+    sleep_until(exit_time);
+    while IS_WATCHING.load(Ordering::Relaxed) {
+        if let Err(farlink_proto::Error::Failed(cause)) =
+            session.endpoint.check_group(&session.site_ranks.clone().into())
+            && matches!(*cause, Cause::Unreachable { .. })
+        {
+            exit_process(1);
+        }
+        thread::sleep(SITE_CHECK_INTERVAL);
+    }
 }
 
 pub fn stop_watching() {

@@ -86,6 +86,12 @@ fn finalize_reports_a_rank_that_dies_meanwhile() {
 }
 
 #[test]
+fn paused_rank_ends_a_site_that_waits_for_it_in_the_native_library() {
+    let outcome = create_fixture().run_program("expect = 'fails'\nfailure_timeout = '3s'", &["pause"]);
+    expect_failure(&outcome, ["rank 2"; 2]);
+}
+
+#[test]
 fn cut_ends_both_sites_with_one_line_each() {
     expect_failure(&create_fixture().run_program(CUT, &["exchange"]), ["failure_timeout"; 2]);
 }

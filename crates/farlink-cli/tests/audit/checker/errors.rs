@@ -12,6 +12,7 @@ const ERROR_DELAY: f64 = 3.0;
 const RECORDING_DELAY: f64 = 0.25;
 
 pub(super) fn check_errors(run: &Run, violations: &mut Violations) {
+    check_site_exit(run, violations);
     let mut first_error_times = BTreeMap::new();
     for operation in run.list_operations().filter(|operation| operation.has_failed()) {
         let time = first_error_times.entry((operation.rank, operation.peer)).or_insert(f64::INFINITY);
@@ -43,6 +44,18 @@ pub(super) fn check_errors(run: &Run, violations: &mut Violations) {
     }
 }
 
+/// The native library cannot fail its calls, so the site of an excluded rank must begin to exit when the errors are due.
+fn check_site_exit(run: &Run, violations: &mut Violations) {
+    let (Expectation::RankExcluded(excluded), Client::Mpi) = (&run.case.expectation, run.case.client) else { return };
+    let expiry = run.get_failure_time() + run.case.timeout;
+    let mut others = (0..).zip(&run.ranks).filter(|(rank, _)| rank != excluded && run.is_killed(*rank));
+    let is_timely = others.any(|(_, record)| {
+        let exit_time = record.ticks.last().unwrap().time;
+        (expiry..=expiry + ERROR_DELAY + RECORDING_DELAY + record.measure_stall(expiry, exit_time)).contains(&exit_time)
+    });
+    violations.require(Rule::ErrorInTime, is_timely, || format!("the site of rank {excluded} did not exit in time"));
+}
+
 fn may_fail(run: &Run, operation: &Operation) -> bool {
     let members = run.get_members(operation);
     let is_affected = match operation.peer {
@@ -63,7 +76,7 @@ fn names_cause(run: &Run, text: &str) -> bool {
     let ranks = list_named_ranks(text);
     let names_subject = match run.case.expectation {
         Expectation::RanksKilled(_) => ranks.iter().any(|rank| run.is_killed(*rank)),
-        Expectation::RankExcluded(rank) => ranks.contains(&rank),
+        Expectation::RankExcluded(rank) => ranks.iter().any(|named| *named == rank || run.is_killed(*named)),
         _ => {
             SITE_NAMES[..2].iter().any(|name| text.contains(name))
                 || matches!(ranks[..], [first, second] if run.is_separated(first, second))
@@ -89,9 +102,10 @@ fn find_failure_time(run: &Run, operation: &Operation) -> Option<f64> {
     let peers = operation.peer.map_or(run.get_members(operation), |peer| peer..peer + 1);
     let peers = find_wildcard_source(run, operation).map_or(peers, |source| source..source + 1);
     let lost_peers = peers.filter(|peer| *peer != operation.rank && run.is_separated(operation.rank, *peer));
-    // A rank that its launcher ended died after the fault.
+    // A rank that ended with its MPI site died after the fault.
+    let has_died_later = |peer: u32| run.is_killed(peer) && run.case.expectation != Expectation::RankExcluded(peer);
     let get_death_time =
-        |peer: u32| run.ranks[peer as usize].ticks.last().map(|tick| tick.time).filter(|_| run.is_killed(peer));
+        |peer: u32| run.ranks[peer as usize].ticks.last().map(|tick| tick.time).filter(|_| has_died_later(peer));
     lost_peers.map(|peer| get_death_time(peer).unwrap_or(0.0).max(run.get_failure_time())).reduce(f64::min)
 }
 

@@ -63,7 +63,10 @@ fn has_had_effect(run: &Run, transfers: &[Transfer<'_>], fault: &FaultRecord) ->
             .get_ranks()
             .all(|rank| run.ranks[rank as usize].operations.iter().all(|operation| operation.kind != Kind::Finalize)),
         Fault::Pause(target @ (Target::Rank(_) | Target::Node(_))) => {
-            target.get_ranks().all(|rank| run.ranks[rank as usize].measure_stall(begin, end) > (end - begin) / 2.0)
+            let paused = settled..end.min(begin + run.case.timeout);
+            target
+                .get_ranks()
+                .all(|rank| run.ranks[rank as usize].ticks.iter().all(|tick| !paused.contains(&tick.time)))
         }
         Fault::Kill(target) | Fault::Pause(target) => {
             end <= settled || count_forwarded_bytes(run, target.get_relay().unwrap(), settled, end) == 0

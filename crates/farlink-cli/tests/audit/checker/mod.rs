@@ -81,10 +81,15 @@ impl Run {
         self.report.faults.iter().map(|fault| fault.begin.as_secs_f64()).fold(0.0, f64::max)
     }
 
-    /// An MPI launcher ends its whole site when one rank dies.
+    /// A whole MPI site ends when one of its ranks dies or is excluded.
     fn is_killed(&self, rank: u32) -> bool {
-        let Expectation::RanksKilled(ranks) = &self.case.expectation else { return false };
-        ranks.contains(&rank) || (self.case.client == Client::Mpi && self.get_site(rank) == self.get_site(ranks.start))
+        let is_in_mpi_site_of =
+            |lost_rank| self.case.client == Client::Mpi && self.get_site(rank) == self.get_site(lost_rank);
+        match &self.case.expectation {
+            Expectation::RanksKilled(ranks) => ranks.contains(&rank) || is_in_mpi_site_of(ranks.start),
+            Expectation::RankExcluded(lost_rank) => is_in_mpi_site_of(*lost_rank),
+            _ => false,
+        }
     }
 
     /// Returns whether the failure of the case ends the communication between two ranks.
@@ -93,7 +98,9 @@ impl Run {
         match self.case.expectation {
             Expectation::Survival => false,
             Expectation::RanksKilled(_) => self.is_killed(first) || self.is_killed(second),
-            Expectation::RankExcluded(rank) => first == rank || second == rank,
+            Expectation::RankExcluded(rank) => {
+                [first, second].iter().any(|other| *other == rank || self.is_killed(*other))
+            }
             Expectation::SitesSeparated | Expectation::SurvivalOrSitesSeparated => sites == [0, 1] || sites == [1, 0],
         }
     }

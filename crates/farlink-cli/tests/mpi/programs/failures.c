@@ -54,6 +54,8 @@ int main(int argument_count, char **arguments) {
         MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
         MPI_Comm_connect("port", MPI_INFO_NULL, 0, MPI_COMM_WORLD, &(MPI_Comm){0});
     }
+    if (strcmp(mode, "pause") == 0 && rank == 2) raise(SIGSTOP);
+    if (strcmp(mode, "pause") == 0) MPI_Recv(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (strcmp(mode, "survive") == 0) survive_cut();
     if (strcmp(mode, "finalize") == 0 && rank == size - 1) sleep(1), raise(SIGKILL);
     if (strcmp(mode, "finalize") == 0) return MPI_Finalize(), 0;
