@@ -65,4 +65,10 @@ With the second, every test crosses 2³² within four messages of a pair and 64 
 A relay's resident memory rises in steps over the first minutes. To tell a leak from a high-water mark, `mallinfo2` was
 sampled in two relays under three times the endurance scenario's fault rate. The bytes in use rose from 9.6 to 10.2 MB
 and from 12.6 to 13.8 MB in two minutes, and by less than 0.15 MB in the next four, with about 500 faults. The buffer
-pool keeps up to 16 MiB a process, and an outage fills it.
+pool keeps up to 16 MiB a process, which is the likely cause of the steps.
+
+The first MPI endurance run had ranks of 50 to 88 MiB, five of them beyond the growth limit of `resources.py`. On a later
+build the same run stayed at 29 MiB. Compression changed in between; the cause was not isolated.
+
+In the hour at full size, the 90th percentile of the control latency rose from 44 to 83 ms while the median fell. That
+was the drift of unsynchronized clocks: half the sum of both directions stayed at 29 ms for the pairs of machines.
