@@ -14,7 +14,7 @@ pub fn create_fixture() -> Fixture {
 fn expect_failure(outcome: &Outcome, reasons: [&str; 2]) {
     for (site, reason) in SITES.iter().zip(reasons) {
         let lines: Vec<_> =
-            outcome.output.lines().filter(|line| line.contains(&format!("farlink: site {site:?}"))).collect();
+            outcome.output.lines().filter(|line| line.contains(&format!("farlink: site {site:?}: "))).collect();
         assert!(lines.len() == 1 && lines[0].contains(reason), "{}", outcome.output);
         assert_ne!(outcome.get_exit_status(site), 0, "{}", outcome.output);
     }
