@@ -23,3 +23,8 @@ machine, two earlier commits were timed alternately, three times each:
 | 505f039 | 3.22, 3.43, 3.52 | 1.18–1.24 | 65–70 |
 
 Both started their ranks during the relays' warm-up. The baseline was not measured on that machine.
+
+## Against commit 1b0c211
+
+`bench` ran alternately, three times each, on a slower 32-core machine whose processors limited both commits. Mean ÷ floor:
+baseline 1.376, 1.254, 1.289; 1b0c211 1.183, 1.132, 1.160. Control p99: 39–43 ms and 43–44 ms.

@@ -34,5 +34,8 @@ Steps 1 to 4 remove separate causes of one collapse, and were not run separately
 **Rejected without being built.** A window that collapses after every timeout, as TCP's does, needs no second
 attempt. But it would add six round trips to every healed cut, which is the common case.
 
+**Real sockets do worse.** The simulator's handshake messages are one byte. Real TLS handshakes of overlapping attempts can
+fill a link of 1 Mbps or less, so that none completes.
+
 **The remaining limit.** A link must carry 500 kB in `failure_timeout` + 3 s, and 64 kbps. Below that, the two
 reconnections and a jumbo-size probe do not fit. With the default timeout only the 64 kbps matter.
