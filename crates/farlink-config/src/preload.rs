@@ -2,10 +2,10 @@
 
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-/// Names a file that `farlink exec` creates for a rank, and that the rank removes when it starts to join.
+/// Names a file that `farlink exec` creates for a rank, and through which the rank shows its [`JoinStage`].
 pub const JOIN_MARKER_VARIABLE: &str = "FARLINK_JOIN_MARKER";
 
 /// An Open MPI and an MPICH setting. With `GUARD_PREFIX`, each is invalid and makes the native `MPI_Init` fail.
@@ -24,6 +24,32 @@ pub fn list_unguarded_variables() -> [(&'static str, OsString); 2] {
 /// Returns the variables with which only a program that calls the preloaded library can initialize its MPI.
 pub fn list_guarded_variables() -> [(&'static str, OsString); 2] {
     list_unguarded_variables().map(|(name, value)| (name, [GUARD_PREFIX.into(), value].into_iter().collect()))
+}
+
+/// How far a rank has come, according to its join marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinStage {
+    /// The marker is empty: the program has not called Farlink.
+    Started,
+    /// The marker is not empty: the rank has entered the native `MPI_Init`, which waits for the site's other ranks.
+    Initializing,
+    /// The marker is removed: the rank connects to the relays itself.
+    Joining,
+}
+
+/// Returns the stage of the rank whose join marker is `path`.
+pub fn read_join_marker(path: &Path) -> JoinStage {
+    match fs::metadata(path).map(|metadata| metadata.len()) {
+        Ok(0) => JoinStage::Started,
+        Ok(_) => JoinStage::Initializing,
+        Err(_) => JoinStage::Joining,
+    }
+}
+
+/// Tells the `farlink exec` of this process, if it has one, that the rank enters the native `MPI_Init`.
+pub fn mark_initialization() {
+    // An earlier program of the same script may have removed the marker. `remove_join_marker` reports other errors.
+    let _ = env::var_os(JOIN_MARKER_VARIABLE).map(|path| fs::File::options().write(true).open(path)?.set_len(1));
 }
 
 /// Tells the `farlink exec` of this process, if it has one, that the program uses Farlink.

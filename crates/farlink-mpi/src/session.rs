@@ -192,6 +192,7 @@ extern "C-unwind" fn leave_job() -> i32 {
 fn initialize_job(call: &Call, argument_count: Address, arguments: Address, required: i32) -> Result<()> {
     hide_missing_functions();
     native::remove_initialization_guard();
+    farlink_config::preload::mark_initialization();
     if is_launched() && arbiter::needs_thread() {
         let provided = native::initialize_library(argument_count, arguments, THREAD_MULTIPLE)?;
         if provided < THREAD_MULTIPLE {

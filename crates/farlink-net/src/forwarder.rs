@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use farlink_config::Job;
 use farlink_proto::{ForwarderEngine, Network};
 use mio::net::{UnixListener, UnixStream};
-use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
+use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::socket::ListenSocket;
@@ -64,10 +64,7 @@ fn start_forwarder(
 ) -> io::Result<Driver<ForwarderEngine>> {
     socket.listen(i32::MAX)?;
     // Each rank of the node has two connections for each relay. Those that cannot be accepted bypass the forwarder.
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let count = 2 * (job.sites[site].relays.len() * job.sites[site].ranks.len()) as u64;
-    let current = current.map(|current| current.saturating_add(count).min(maximum.unwrap_or(u64::MAX)));
-    setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+    crate::raise_descriptor_limit(2 * (job.sites[site].relays.len() * job.sites[site].ranks.len()) as u64);
     let listener =
         Listener { socket: ListenSocket::Unix(UnixListener::from_std(socket.into())), network: Network::Lan };
     let (job, credentials) = (job.clone(), credentials.clone());

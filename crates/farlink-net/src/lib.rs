@@ -16,6 +16,7 @@ mod acceptor;
 mod assignment;
 mod connection;
 mod credentials;
+mod descriptors;
 mod driver;
 mod forwarder;
 mod operator;
@@ -32,6 +33,7 @@ mod worker;
 
 pub use acceptor::{AcceptStatistics, MAX_HANDSHAKE_COUNT};
 pub use credentials::Credentials;
+pub use descriptors::raise_descriptor_limit;
 pub use driver::{Driver, DriverOptions, spawn_thread};
 pub use operator::OperatorClient;
 pub use shared::read_clock;

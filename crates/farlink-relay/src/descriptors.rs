@@ -1,7 +1,6 @@
 //! The limit on open files.
 
 use farlink_config::{Attachment, BulkTransport, Job};
-use rustix::process::{Resource, Rlimit};
 
 /// A control and a bulk connection.
 const DESCRIPTORS_PER_RANK: u64 = 2;
@@ -46,9 +45,7 @@ pub struct DescriptorLimit {
 impl DescriptorLimit {
     /// Raises this process's soft limit to its hard limit, and returns that limit if it suffices for the relay.
     pub fn raise_limit(job: &Job, relay: usize) -> Result<u64, Self> {
-        let Rlimit { current, maximum } = rustix::process::getrlimit(Resource::Nofile);
-        let result = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        let limit = if result.is_ok() { maximum } else { current }.unwrap_or(u64::MAX);
+        let limit = farlink_net::raise_descriptor_limit(u64::MAX);
         let required = count_required_descriptors(job, relay);
         if limit >= required { Ok(limit) } else { Err(Self { relay: job.relays[relay].name.clone(), limit, required }) }
     }

@@ -1,10 +1,11 @@
 //! Prometheus metrics, in the OpenMetrics text format.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
-use std::sync::Arc;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use farlink_config::{AlarmLevel, Job};
@@ -23,6 +24,7 @@ use crate::memory;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_SIZE: u64 = 8 << 10;
+const MAX_CLIENT_COUNT: usize = 16;
 
 /// Everything that one scrape reports.
 #[derive(Debug)]
@@ -34,14 +36,45 @@ pub(crate) struct Snapshot {
     pub sensors: Vec<(String, AlarmLevel, Option<f64>)>,
 }
 
+/// Serves each client on a thread of its own, so that a slow one delays no other.
+pub(crate) struct Server {
+    listener: TcpListener,
+    /// The oldest first. It is disconnected if a further client exceeds `MAX_CLIENT_COUNT`.
+    clients: VecDeque<Weak<TcpStream>>,
+}
+
+impl Server {
+    pub fn new(listener: TcpListener) -> Self {
+        Self { listener, clients: VecDeque::new() }
+    }
+
+    /// Waits for a client, and starts to serve it.
+    pub fn accept_client(&mut self, take_snapshot: impl FnOnce() -> Option<Snapshot> + Send + 'static) {
+        let log_error = |error: io::Error| tracing::debug!(%error, "a metrics request failed");
+        let result = self.listener.accept().and_then(|(stream, _)| {
+            self.clients.retain(|client| client.strong_count() > 0);
+            if self.clients.len() == MAX_CLIENT_COUNT
+                && let Some(oldest) = self.clients.pop_front().and_then(|client| client.upgrade())
+            {
+                let _ = oldest.shutdown(Shutdown::Both);
+            }
+            let stream = Arc::new(stream);
+            self.clients.push_back(Arc::downgrade(&stream));
+            let serve_client = move || serve_request(&stream, take_snapshot).unwrap_or_else(log_error);
+            std::thread::Builder::new().name("farlink-metrics".into()).spawn(serve_client)
+        });
+        result.map_or_else(log_error, drop);
+    }
+}
+
 /// Answers one HTTP request, whatever its path.
-pub(crate) fn serve_request(mut stream: TcpStream, take_snapshot: impl FnOnce() -> Snapshot) -> io::Result<()> {
+fn serve_request(mut stream: &TcpStream, take_snapshot: impl FnOnce() -> Option<Snapshot>) -> io::Result<()> {
     stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     stream.set_write_timeout(Some(REQUEST_TIMEOUT))?;
-    let mut lines = BufReader::new((&stream).take(MAX_REQUEST_SIZE)).lines();
+    let mut lines = BufReader::new(stream.take(MAX_REQUEST_SIZE)).lines();
     while !lines.next().ok_or(io::ErrorKind::InvalidData)??.is_empty() {}
     let mut registry = Registry::with_prefix("farlink");
-    registry.register_collector(Box::new(take_snapshot()));
+    registry.register_collector(Box::new(take_snapshot().ok_or(io::ErrorKind::NotConnected)?));
     let mut body = String::new();
     text::encode(&mut body, &registry).map_err(io::Error::other)?;
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -120,8 +153,11 @@ impl Snapshot {
 
         let links: Vec<_> = status.links.iter().map(|link| (&*job.sites[link.site].name, link)).collect();
         let mut family = Family { encoder, label: "site", members: &links };
-        family
-            .encode_gauge("link_backlog_bytes", "Bytes that wait in ranks.", |link| Some(link.backlog_bytes as f64))?;
+        family.encode_gauge(
+            "link_backlog_bytes",
+            "Bytes that ranks offer to this relay, and also to others.",
+            |link| Some(link.backlog_bytes as f64),
+        )?;
         family
             .encode_gauge("link_queue_delay_seconds", "Queueing delay.", |link| Some(link.queue_delay.as_secs_f64()))?;
         family.encode_gauge("link_stall_seconds", "Time without two-way progress.", |link| {

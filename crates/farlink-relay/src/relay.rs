@@ -219,8 +219,7 @@ impl Relay {
                 accept.last_refused_address.filter(|_| accept.authentication_failures > authentication_failures)
             {
                 authentication_failures = accept.authentication_failures;
-                let description =
-                    format!("from {address}, which has another secret (copy one secret file to every site)");
+                let description = format!("from {address}, which has another secret");
                 relay.driver.with_engine(|inner, now| inner.engine.record_refusal(now, description));
             }
             let status = relay.driver.with_engine(|inner, now| inner.engine.get_status(now));
@@ -229,17 +228,14 @@ impl Relay {
         })
     }
 
-    /// Serves one request at a time, with a pause that bounds the load that scrapes put on the engine's lock.
+    /// The pause between two connections bounds the load that scrapes put on the engine's lock.
     fn spawn_metrics_task(self: &Arc<Self>, listener: TcpListener) -> io::Result<()> {
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
+        let mut server = metrics::Server::new(listener);
         self.spawn_periodic_task("farlink-metrics", Duration::from_millis(20), move |relay| {
-            let (connection, relay) = (listener.accept(), relay.upgrade()?);
-            if let Err(error) =
-                connection.and_then(|(stream, _)| metrics::serve_request(stream, || relay.take_snapshot()))
-            {
-                tracing::debug!(%error, "a metrics request failed");
-            }
-            Some(())
+            let weak_relay = relay.clone();
+            server.accept_client(move || weak_relay.upgrade().map(|relay| relay.take_snapshot()));
+            (relay.strong_count() > 0).then_some(())
         })
     }
 

@@ -17,7 +17,6 @@ use std::{fs, io, process};
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::prctl;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::statvfs::{FsFlags, statvfs};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
@@ -48,8 +47,7 @@ pub fn isolate() -> io::Result<Sandbox> {
     if thread_count != 1 {
         return Err(io::Error::other(format!("isolate requires a single thread, but the process has {thread_count}")));
     }
-    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
+    farlink_net::raise_descriptor_limit(u64::MAX);
 
     let has_namespaces = run_in_child(|| enter_namespaces().is_ok() && run_in_child(|| mount_private_files().is_ok()));
     if has_namespaces {

@@ -142,8 +142,13 @@ test_wrong_secret() {
   wait_for_output 'cannot reach relay atmosphere-1: .*authentication failed.*copy one secret file' \
     run_farlink ocean-node1 check --site ocean
   # This site cannot dial, so only its listeners see the cause.
-  wait_for_output 'relay atmosphere-1 refuses connections from .*10\.1\.0\.[12].* another secret' \
-    run_farlink atmosphere-node1 check --site atmosphere
+  wait_for_output '^STALLED: .* refuses connections from 10\.1\.0\.[12], which has another secret' \
+    run_farlink atmosphere-node1 status
+  expect_status 1 run_farlink atmosphere-node1 check --site atmosphere
+  expect_output 'atmosphere-2 cannot reach relay ocean-1: .*10\.1\.0\.[12], which has another secret'
+  reject_output 'no answer|firewall'
+  start_site atmosphere
+  wait_for_output 'waiting to join: .*which has another secret' cat atmosphere.log
   touch stop
   start_site ocean
   wait_for_output 'authentication failed' cat ocean.log
@@ -212,6 +217,28 @@ test_dead_relay_and_missing_ranks() {
   ip -netns atmosphere-node2 link set eth0 up
   ip -netns atmosphere-node2 route add default via 10.2.0.254
   finish_job
+}
+
+# The first rank of the atmosphere waits in the native MPI_Init for the second, which has not called it.
+test_rank_missing_from_native_initialization() {
+  block_dialing atmosphere
+  create_ipv4_job
+  start_relays
+  mv model real-model
+  printf '%s\n' '#!/bin/sh' 'while [ "$FARLINK_SITE$FARLINK_RANK" = atmosphere1 ] && [ ! -e go ]; do sleep 0.1; done' \
+    'exec ./real-model "$@"' > model
+  chmod +x model
+  start_site ocean
+  start_site atmosphere
+  local site
+  for site in ocean atmosphere; do
+    wait_for_output '^HEALTHY: joining, waiting for rank 3 of site atmosphere$' run_farlink $site-node1 status --site $site
+    wait_for_output "own MPI_Init: rank 2 of site atmosphere$" run_farlink $site-node1 status --site $site
+  done
+  touch go
+  finish_job
+  expect_status 0 run_farlink atmosphere-node1 status --site atmosphere
+  expect_output '^HEALTHY: finished'
 }
 
 test_half_open_restart_within_two_seconds() {

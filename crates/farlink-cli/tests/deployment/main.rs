@@ -34,7 +34,8 @@ test_cases!(
     blocked_port,
     blocked_udp_port,
     throughput_measurement,
-    dead_relay_and_missing_ranks
+    dead_relay_and_missing_ranks,
+    rank_missing_from_native_initialization
 );
 
 mod full_strength {

@@ -17,6 +17,10 @@ expect_output() {
   grep -Eq -- "$1" output || report_mismatch "$1"
 }
 
+reject_output() {
+  ! grep -Eq -- "$1" output || report_mismatch "no match of $1"
+}
+
 expect_status() {
   local status=0
   "${@:2}" > output 2>&1 || status=$?

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use farlink_config::{Address, Secret};
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 
 use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
@@ -93,8 +93,7 @@ fn restarts_on_the_same_ports_leak_no_descriptors() {
 /// Replaces one of the two relays of `rank_count` ranks while `run_replacement` runs, and then restores it. Returns the
 /// time that the ranks take to reconnect.
 fn replace_relay(rank_count: u32, run_replacement: impl FnOnce(&Deployment)) -> Duration {
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    farlink_net::raise_descriptor_limit(u64::MAX);
     let deployment = Deployment::new([rank_count, 1], [2, 1]);
     let mut relays = deployment.start_relays();
     let ranks = join_ranks(&deployment);

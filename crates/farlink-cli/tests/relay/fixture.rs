@@ -157,13 +157,17 @@ impl RelayProcess {
         self.child.wait().unwrap()
     }
 
-    /// Scrapes a relay that was started with `--metrics 0`.
-    pub fn fetch_metrics(&self) -> String {
-        use std::io::{Read, Write};
+    /// Returns the address of a relay that was started with `--metrics 0`.
+    pub fn find_metrics_address(&self) -> SocketAddr {
         let log = self.read_log();
         let address = log.split_once("serving metrics address=").unwrap().1.lines().next().unwrap();
         assert!(address.starts_with("127.0.0.1:"), "{address}");
-        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        address.parse().unwrap()
+    }
+
+    pub fn fetch_metrics(&self) -> String {
+        use std::io::{Read, Write};
+        let mut stream = std::net::TcpStream::connect(self.find_metrics_address()).unwrap();
         stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).unwrap();

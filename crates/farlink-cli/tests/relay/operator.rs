@@ -1,7 +1,8 @@
 //! `farlink status`, `farlink check` and the metrics.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
 use std::process::Stdio;
 
 use farlink_config::{Job, Secret};
@@ -91,6 +92,19 @@ fn metrics_count_traffic_and_cover_the_example_alerts() {
     for name in names {
         assert!([' ', '{'].iter().any(|end| metrics.contains(&format!("\n{name}{end}"))), "{name} is not exported");
     }
+}
+
+#[test]
+fn slow_clients_neither_block_a_scrape_nor_accumulate() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let relay = deployment.start_relay_with(&deployment.job, 0, &["--metrics", "0"]);
+    let clients: Vec<_> = (0..40).map(|_| TcpStream::connect(relay.find_metrics_address()).unwrap()).collect();
+    std::thread::scope(|scope| {
+        let scrape = scope.spawn(|| relay.fetch_metric("farlink_uptime_seconds"));
+        // Each client prolongs its request, which stays far below the size limit, until the scrape has its answer.
+        let count_open_clients = || clients.iter().filter(|client| (&mut &**client).write(b"x").is_ok()).count();
+        wait_until(|| count_open_clients() <= 16 && scrape.is_finished());
+    });
 }
 
 #[test]

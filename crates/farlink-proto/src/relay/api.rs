@@ -48,6 +48,10 @@ pub enum ConnectError {
     /// The relay did not answer.
     #[error("no answer")]
     Timeout,
+    /// This relay cannot dial its peer, and has just refused a client that may be that peer. A relay behind a one-way
+    /// firewall has no other sign that its peers have another secret, job file or version.
+    #[error("this site refuses connections {0}")]
+    InboundRefused(String),
 }
 
 impl From<WireError> for ConnectError {
@@ -57,7 +61,8 @@ impl From<WireError> for ConnectError {
 }
 
 impl ConnectError {
-    /// Returns whether only a change of the job file, the secret or the software can remove the error.
+    /// Returns whether only a change of the job file, the secret or the software can remove the error. Any client can
+    /// provoke `InboundRefused`, so that is no proof.
     pub fn is_misconfiguration(&self) -> bool {
         matches!(
             self,
@@ -85,6 +90,11 @@ pub enum OperatorRequest {
     },
     /// Fills every link with padding for this long, at most 10 s, or until the relay forwards a rank's payload.
     SendPadding(Duration),
+    /// Reports that a supervised process waits in its site's own `MPI_Init`. The report expires unless it is repeated.
+    ReportInitialization {
+        /// World rank.
+        rank: u32,
+    },
 }
 
 /// A change that is worth a log line.
@@ -171,7 +181,7 @@ pub struct LinkStatus {
     pub delivery_rate: u64,
     /// The measured queueing delay toward that site.
     pub queue_delay: Duration,
-    /// Bytes that wait in this site's ranks.
+    /// Bytes that wait in ranks for this relay. A rank offers the same bytes to each relay that it uses.
     pub backlog_bytes: u64,
     /// The time since the last two-way progress, if there was any.
     pub progress_age: Option<Duration>,
@@ -203,6 +213,8 @@ pub struct RelayStatus {
     pub drain_reasons: Vec<String>,
     /// The ranks of all sites that this relay can reach, whether they have joined or not.
     pub reachable: RankSet,
+    /// The ranks of all sites that have started and not yet joined a run: connected, or in their site's own `MPI_Init`.
+    pub joining: RankSet,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,
     /// The relays of the other sites.
@@ -211,9 +223,6 @@ pub struct RelayStatus {
     pub links: Vec<LinkStatus>,
     /// Counters and gauges.
     pub statistics: RelayStatistics,
-    /// The description of a client that was refused in the last seconds. A relay that cannot dial has no other sign
-    /// that its peers have another secret, job file or version.
-    pub recent_refusal: Option<String>,
     /// Sensor readings and similar lines, as set by the relay process.
     pub annotations: Vec<String>,
 }

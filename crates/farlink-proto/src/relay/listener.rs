@@ -7,7 +7,7 @@ use super::membership::RunState;
 use super::peer::Peer;
 use super::{RelayEngine, Role};
 use crate::wire::handshake::{Client, Hello, PROTOCOL_VERSION, encode_answer};
-use crate::{Action, ConnectionId, Frame, Network, RankSet, RunTotals, Time, WireError};
+use crate::{Action, ConnectError, ConnectionId, Frame, Network, RankSet, RunTotals, Time, WireError};
 
 /// An operator sees the ranks of reports up to this age as heard.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ impl RelayEngine {
         let (role, answer) = result.unwrap_or_else(|refusal| {
             let answer = encode_answer::<()>(Err(&refusal));
             if network == Network::Wan {
-                self.record_refusal(now, format!("on its wan_address: {refusal}"));
+                self.record_refusal(now, format!("from another site, because {refusal}"));
             }
             self.push_event(RelayEvent::Refused(refusal));
             (Role::Answered, answer)
@@ -89,7 +89,12 @@ impl RelayEngine {
                     OperatorRequest::GetStatus => {}
                     OperatorRequest::SetDrain(is_requested) => self.set_operator_drain(now, is_requested),
                     OperatorRequest::SendPadding(duration) => self.start_padding(now, duration),
+                    OperatorRequest::ReportInitialization { rank } => {
+                        self.report_initialization(now, rank);
+                        return Ok((Role::Answered, encode_answer(Ok(self.describe_relay(now)))));
+                    }
                     OperatorRequest::ReportExit { rank, supervisor, status } => {
+                        self.membership.initialization_reports.remove(&rank);
                         self.report_exit(now, rank, supervisor, status);
                         // Every rank ends with this request, so its answer must not take a pass over all ranks.
                         return Ok((Role::Answered, encode_answer(Ok(self.describe_relay(now)))));
@@ -103,17 +108,29 @@ impl RelayEngine {
 
     /// Returns everything that an operator sees.
     pub fn get_status(&self, now: Time) -> RelayStatus {
-        let describe_run = |(run_id, run): (&u64, &RunState)| {
+        let collect_heard_ranks = |run_id| {
             let mut heard = RankSet::default();
-            let reports = self.list_heard_ranks(Some(*run_id)).filter(|(time, _)| now - *time < REPORT_LIFETIME);
+            let reports = self.list_heard_ranks(run_id).filter(|(time, _)| now - *time < REPORT_LIFETIME);
             reports.for_each(|(_, ranks)| heard.insert_all(ranks));
+            heard
+        };
+        let describe_run = |(run_id, run): (&u64, &RunState)| {
+            let heard = collect_heard_ranks(Some(*run_id));
             let totals = RunTotals::combine_ranks(run.totals.values());
             RunStatus { run_id: *run_id, heard, ledger: run.ledger.clone(), totals }
         };
         let mut runs: Vec<_> = self.membership.runs.iter().collect();
         runs.sort_by_key(|(_, run)| std::cmp::Reverse(run.active_time));
         let runs = runs.into_iter().map(describe_run).collect();
-        RelayStatus { reachable: self.compute_routes(None).reachable, runs, ..self.describe_relay(now) }
+        let (reachable, joining) = (self.compute_routes(None).reachable, collect_heard_ranks(None));
+        RelayStatus { reachable, joining, runs, ..self.describe_relay(now) }
+    }
+
+    /// Returns the last failure to dial `peer`, or the recent refusal of a client if that says more about its silence.
+    pub(super) fn explain_peer_error(&self, now: Time, peer: &Peer) -> Option<ConnectError> {
+        let is_unexplained = !peer.is_live() && !peer.get_error().is_some_and(ConnectError::is_misconfiguration);
+        let refusal = self.last_refusal.as_ref().filter(|(time, _)| is_unexplained && now - *time < REFUSAL_LIFETIME);
+        refusal.map(|(_, text)| ConnectError::InboundRefused(text.clone())).or_else(|| peer.get_error().cloned())
     }
 
     /// Returns the status without its ranks and runs.
@@ -136,7 +153,7 @@ impl RelayEngine {
                 inbound_connections: directions().filter(|is_inbound| *is_inbound).count(),
                 stream_count: peer.streams.len(),
                 delivered_bytes: own_report.map_or(0, |report| report.read_bytes),
-                error: peer.get_error().cloned(),
+                error: self.explain_peer_error(now, peer),
             }
         };
         let describe_link = |site: usize| {
@@ -158,15 +175,11 @@ impl RelayEngine {
             drain_state: self.drain.state,
             drain_reasons: self.drain.list_reasons(),
             reachable: RankSet::default(),
+            joining: RankSet::default(),
             runs: Vec::new(),
             peers: self.peers.iter().filter(|peer| peer.site != self.site).map(describe_peer).collect(),
             links: self.list_remote_sites().map(describe_link).collect(),
             statistics: self.get_statistics(),
-            recent_refusal: self
-                .last_refusal
-                .clone()
-                .filter(|(time, _)| now - *time < REFUSAL_LIFETIME)
-                .map(|(_, text)| text),
             annotations: self.annotations.clone(),
         }
     }

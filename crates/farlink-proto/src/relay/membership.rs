@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::RelayEngine;
 use super::api::RelayEvent;
+use super::initializing::InitializationReports;
 use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
@@ -37,6 +38,7 @@ pub(super) struct RunState {
 #[derive(Default)]
 pub(super) struct Membership {
     pub runs: BTreeMap<u64, RunState>,
+    pub initialization_reports: InitializationReports,
     /// This relay's own ranks at `refresh_time`.
     pub reports: Vec<RunReport>,
     refresh_time: Time,
@@ -167,10 +169,11 @@ impl RelayEngine {
         }
     }
 
-    fn collect_reports(&self, now: Time) -> Vec<RunReport> {
+    fn collect_reports(&mut self, now: Time) -> Vec<RunReport> {
         let runs = self.membership.runs.iter().map(|(run_id, run)| (Some(*run_id), run.ledger.clone()));
         let create_report = |(run_id, ledger)| RunReport { run_id, ledger, ..RunReport::default() };
         let mut reports: Vec<_> = [(None, Ledger::default())].into_iter().chain(runs).map(create_report).collect();
+        reports[0].heard = self.collect_initializing_ranks(now);
         for (rank, attachment) in self.attachments.iter() {
             let Some(report) = reports.iter_mut().find(|report| report.run_id == attachment.run_id) else { continue };
             if attachment.control.is_some() && attachment.bulk.is_some() {

@@ -10,6 +10,7 @@ mod control_lane;
 mod drain;
 mod forward;
 mod grants;
+pub(crate) mod initializing;
 mod listener;
 mod measure;
 mod membership;

@@ -132,7 +132,8 @@ impl RelayEngine {
                 && !report.ledger.confirmed.contains_all(&report.heard.intersect_with(&report.attached))
         };
         let is_silent = |peer: &&Peer| peer.site != self.site && !peer.is_live();
-        let describe_error = |peer: &Peer| (peer.relay, peer.get_error().cloned().unwrap_or(ConnectError::Timeout));
+        let describe_error =
+            |peer: &Peer| (peer.relay, self.explain_peer_error(now, peer).unwrap_or(ConnectError::Timeout));
         let join_report = JoinReport {
             is_run_active: self.membership.reports.iter().any(is_active),
             run_ids: self.membership.runs.keys().copied().collect(),

@@ -6,6 +6,7 @@ mod compression;
 use std::any::Any;
 use std::ops::Range;
 use std::panic::catch_unwind;
+use std::time::Duration;
 
 use farlink_codec::{Layout, compute_crc};
 use farlink_config::Job;
@@ -194,5 +195,8 @@ fn hello_of_another_version_is_refused_by_name_whatever_follows() {
     relays[0].handle_input(now, connection, hello.get_length(), vec![hello]);
     let error = decode_operator_response(&relays[0].poll_frame(now, connection).unwrap()).unwrap_err();
     assert!(matches!(error, ConnectError::Refused(Refusal::VersionMismatch { client: 99, .. })), "{error}");
-    assert!(relays[0].get_status(now).recent_refusal.unwrap().contains("its client has version 99"));
+    let later = now + Duration::from_secs(5);
+    relays[0].handle_timeout(later);
+    let error = relays[0].get_status(later).peers[0].error.clone().unwrap();
+    assert!(error.to_string().contains("its client has version 99"), "{error}");
 }

@@ -7,7 +7,9 @@ mod tests;
 use std::time::Duration;
 
 use farlink_config::{BitRate, BulkTransport, Job, format_duration};
-use farlink_proto::{DrainState, Network, PeerStatus, RankSet, RelayStatus, RunStatus, RunTotals};
+use farlink_proto::{
+    ConnectError, DrainState, LinkStatus, Network, PeerStatus, RankSet, RelayStatus, RunStatus, RunTotals,
+};
 use serde::Serialize;
 
 use survey::describe_dial_error;
@@ -93,6 +95,8 @@ pub struct RankHealth {
     pub phase: &'static str,
     /// Ranks that are connected to a relay.
     pub connected: RankSet,
+    /// Ranks that wait in their site's own `MPI_Init`, which returns once every rank of the site has called it.
+    pub initializing: RankSet,
     /// Ranks for which the others wait to join.
     pub missing: RankSet,
     /// Ranks that joined and have not finished, and that no relay hears.
@@ -147,7 +151,7 @@ impl JobHealth {
         let relays =
             answers.iter().enumerate().map(|(relay, answer)| evaluator.evaluate_relay(relay, answer)).collect();
         let ranks = evaluator.evaluate_ranks();
-        let sites = (0..job.sites.len()).filter(|_| ranks.missing.is_empty());
+        let sites = (0..job.sites.len()).filter(|_| ranks.phase != "joining");
         let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
         let mut findings = evaluator.findings;
@@ -175,6 +179,21 @@ pub(crate) fn find_silent_ranks(job: &Job, run: &RunStatus) -> RankSet {
 /// Heartbeats use TCP, so a peer that is heard and has no QUIC stream is unreachable by UDP.
 fn is_udp_blocked(job: &Job, peer: &PeerStatus) -> bool {
     job.bulk_transport == BulkTransport::Udp && peer.is_live && peer.stream_count == 0
+}
+
+/// Describes why a peer is silent, if that is another secret, job file or version.
+fn describe_mismatch(job: &Job, peer: &PeerStatus) -> Option<String> {
+    let is_mismatch =
+        |error: &&ConnectError| error.is_misconfiguration() || matches!(error, ConnectError::InboundRefused(_));
+    peer.error.as_ref().filter(is_mismatch).map(|error| describe_dial_error(job, peer.relay, Network::Wan, error))
+}
+
+/// Returns the bytes that wait in the ranks of `site`, from those that they offer to each of its relays.
+fn combine_backlogs(job: &Job, site: usize, links: &[&LinkStatus]) -> u64 {
+    let backlogs = || links.iter().map(|link| link.backlog_bytes);
+    let relays_per_rank = if job.has_relay_subsets(site) { 2 } else { links.len() as u64 };
+    // Ranks offer nothing to a relay that is drained.
+    backlogs().fold(backlogs().sum::<u64>() / relays_per_rank, u64::max)
 }
 
 /// Formats world ranks site by site, as in `ranks 0-3 of site ocean`.
@@ -243,11 +262,14 @@ impl<'a> Evaluator<'a> {
                     seconds_left.map(|seconds| format!(", {} before failure_timeout", format_seconds(seconds))),
                 );
             }
+            let all_peers = statuses.iter().flat_map(|status| &status.peers).filter(is_at_destination);
             if peers().any(|peer| !is_udp_blocked(job, peer)) {
                 message += "; small packets pass but large packets are lost (lower the MTU of both sites' gateways to \
                             that of the path, or set net.ipv4.tcp_mtu_probing = 1 on them)";
             } else if peers().next().is_some() {
                 message += "; TCP passes but UDP does not";
+            } else if let Some(cause) = all_peers.filter_map(|peer| describe_mismatch(job, peer)).next() {
+                message += &format!(": {cause}");
             }
             self.add_finding(Condition::Stalled, Subject::Link, message);
             if self.list_site_statuses(destination).is_empty() {
@@ -259,7 +281,7 @@ impl<'a> Evaluator<'a> {
             round_trip_seconds: peers().filter_map(|peer| peer.round_trip_time).min().map(|time| time.as_secs_f64()),
             bits_per_second: links.iter().map(|link| link.delivery_rate).max()?.saturating_mul(8),
             capacity_bits_per_second: capacity.saturating_mul(8).min(max_rate),
-            backlog_bytes: links.iter().map(|link| link.backlog_bytes).sum(),
+            backlog_bytes: combine_backlogs(job, source, &links),
             progress_age_seconds: progress_age.map(|age| age.as_secs_f64()),
             is_stalled,
             seconds_left,
@@ -280,21 +302,12 @@ impl<'a> Evaluator<'a> {
             (None, None) if views.is_empty() => "unknown",
             (None, None) => "silent",
         };
-        // Anyone can provoke a refusal, so it matters only as the possible cause of a silent peer.
-        let has_silent_peer = status.iter().flat_map(|status| &status.peers).any(|peer| !peer.is_live);
-        if let Some(refusal) =
-            status.as_ref().and_then(|status| status.recent_refusal.as_ref()).filter(|_| has_silent_peer)
-        {
-            self.add_finding(
-                Condition::Degraded,
-                Subject::Relay,
-                format!("relay {name} refuses connections {refusal}"),
-            );
-        }
         if let Some(Err(error)) = answer {
             // An operator's machine often reaches no address of another site's relay, which is no fault.
             let has_reachable_sibling = !self.list_site_statuses(job.relays[relay].site).is_empty();
-            if live_view.is_none() || has_reachable_sibling {
+            let is_explained =
+                live_view.is_some() || views.iter().any(|(_, view)| describe_mismatch(job, view).is_some());
+            if !is_explained || has_reachable_sibling {
                 self.add_finding(Condition::Degraded, Subject::Relay, format!("relay {name} gives no status: {error}"));
             }
         }
@@ -324,21 +337,30 @@ impl<'a> Evaluator<'a> {
 
     fn evaluate_ranks(&mut self) -> RankHealth {
         let mut ranks = RankHealth { phase: "idle", ..RankHealth::default() };
-        self.statuses.iter().for_each(|status| ranks.connected.insert_all(&status.reachable));
+        let mut joining = RankSet::default();
+        for status in &self.statuses {
+            ranks.connected.insert_all(&status.reachable);
+            joining.insert_all(&status.joining);
+        }
         let world = RankSet::from(0..self.job.get_world_size());
-        let Some(run) = self.find_run().filter(|run| !run.heard.is_empty() || ranks.connected.is_empty()) else {
-            if !ranks.connected.is_empty() {
+        let Some(run) = self.find_run().filter(|run| !run.heard.is_empty() || joining.is_empty()) else {
+            if !joining.is_empty() {
                 (ranks.phase, ranks.missing) = ("joining", world);
+                joining.remove_all(&ranks.connected);
                 ranks.missing.remove_all(&ranks.connected);
+                ranks.missing.remove_all(&joining);
+                ranks.initializing = joining;
             }
             return ranks;
         };
+        let mut settled = RankSet::default();
         ranks.silent = world.clone();
         let views: Vec<_> =
             self.statuses.iter().flat_map(|status| &status.runs).filter(|view| view.run_id == run.run_id).collect();
         for view in views {
             ranks.silent = ranks.silent.intersect_with(&find_silent_ranks(self.job, view));
             ranks.finalizing.insert_all(&view.ledger.closed);
+            settled.insert_all(&view.ledger.settled);
             for verdict in &view.ledger.verdicts {
                 self.add_finding(Condition::Failed, Subject::Run, verdict.cause.to_string());
             }
@@ -346,6 +368,8 @@ impl<'a> Evaluator<'a> {
         ranks.silent.remove_all(&self.unobserved);
         ranks.phase = match (run.heard.is_empty(), ranks.finalizing.contains_all(&world)) {
             (true, true) => "finished",
+            // Finalize returns once all ranks are settled, but they count as heard for some time after their exit.
+            (false, true) if settled.contains_all(&world) => "finished",
             (true, false) => "ended",
             (false, true) => "finalizing",
             (false, false) => "running",

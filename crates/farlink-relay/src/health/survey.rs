@@ -114,6 +114,10 @@ pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, err
         ConnectError::Closed(CloseReason::Transport(cause)) if cause.contains("refused") => {
             "is the relay running? Start `farlink relay` on its gateway, or correct this address in the job file"
         }
+        // The address that this relay cannot dial is not the cause.
+        ConnectError::InboundRefused(_) => {
+            return format!("{error} (give every site the same secret file, job file and release)");
+        }
         ConnectError::Timeout => "does a firewall drop this port, or is the relay or its gateway down?",
         ConnectError::Refused(Refusal::VersionMismatch { .. }) => "install the same release at every site",
         ConnectError::Refused(Refusal::JobMismatch) => {

@@ -42,11 +42,11 @@ fn create_status(relay: usize) -> RelayStatus {
         drain_state: DrainState::Serving,
         drain_reasons: Vec::new(),
         reachable: (0..8).into(),
+        joining: RankSet::default(),
         runs: vec![RunStatus { run_id: 1, heard: (0..8).into(), ledger: Ledger::default(), totals: None }],
         peers: vec![create_peer(2), create_peer(3)],
         links: vec![link],
         statistics: Default::default(),
-        recent_refusal: None,
         annotations: Vec::new(),
     }
 }
@@ -68,7 +68,7 @@ fn assert_verdict(health: &JobHealth, condition: Condition, summary: &str) {
 fn remote_relays_behind_a_firewall_are_judged_by_their_peers() {
     let health = evaluate_view(|_| ());
     assert_verdict(&health, Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
-    assert_eq!((health.links.len(), health.links[0].bits_per_second, health.links[0].backlog_bytes), (1, 80, 14));
+    assert_eq!((health.links.len(), health.links[0].bits_per_second, health.links[0].backlog_bytes), (1, 80, 7));
 }
 
 #[test]
@@ -85,14 +85,41 @@ fn outage_shows_the_time_left_and_does_not_blame_remote_ranks() {
 }
 
 #[test]
-fn refused_client_is_a_finding_only_while_a_peer_is_silent() {
-    let refuse_client = |status: &mut RelayStatus| status.recent_refusal = Some("from 192.0.2.9".to_owned());
-    assert_eq!(evaluate_view(refuse_client).condition, Condition::Healthy);
+fn site_that_cannot_dial_names_another_secret_in_the_verdict_and_blames_no_firewall() {
     let health = evaluate_view(|status| {
-        refuse_client(status);
-        status.peers[1].is_live = false;
+        status.links[0].progress_age = None;
+        let error = ConnectError::InboundRefused("from 192.0.2.9, which has another secret".to_owned());
+        status.peers.iter_mut().for_each(|peer| (peer.is_live, peer.error) = (false, Some(error.clone())));
     });
-    assert_verdict(&health, Condition::Degraded, "relay ocean-1 refuses connections from 192.0.2.9");
+    assert_eq!((health.condition, health.findings.len()), (Condition::Stalled, 5));
+    for Finding { message, .. } in &health.findings {
+        assert!(message.contains("192.0.2.9, which has another secret") && !message.contains("no answer"), "{message}");
+    }
+}
+
+#[test]
+fn backlog_is_counted_once_whichever_relays_it_is_offered_to() {
+    let mut job = create_job();
+    let combine = |job: &Job, backlogs: &[u64]| {
+        let create_link = |&backlog_bytes| LinkStatus { backlog_bytes, ..create_status(0).links.remove(0) };
+        combine_backlogs(job, 1, &backlogs.iter().map(create_link).collect::<Vec<_>>().iter().collect::<Vec<_>>())
+    };
+    assert_eq!([&[8, 8][..], &[8, 0], &[8]].map(|backlogs| combine(&job, backlogs)), [8; 3]);
+    for name in ["atmosphere-3", "atmosphere-4"] {
+        job.add_relay(name, "192.0.2.1:1".parse().unwrap(), "192.0.2.2:2".parse().unwrap());
+    }
+    assert_eq!(combine(&job, &[8; 4]), 8);
+    job.attachment = Some(farlink_config::Attachment::Subset);
+    assert_eq!(combine(&job, &[4; 4]), 8);
+}
+
+#[test]
+fn ranks_in_the_native_initialization_are_not_missing() {
+    let health = evaluate_view(|status| {
+        (status.runs, status.reachable, status.joining) = (Vec::new(), (0..4).into(), (0..7).into());
+    });
+    assert_verdict(&health, Condition::Healthy, "joining, waiting for rank 7 of site atmosphere");
+    assert_eq!(health.ranks.initializing, (4..7).into());
 }
 
 #[test]
@@ -112,7 +139,7 @@ fn verdict_outranks_other_findings_until_a_new_run_joins() {
     assert_verdict(&evaluate_view(fail_run), Condition::Failed, "rank 1 aborted the job with code 7");
     let health = evaluate_view(|status| {
         fail_run(status);
-        status.reachable = (0..5).into();
+        (status.reachable, status.joining) = ((0..5).into(), (0..5).into());
     });
     assert_verdict(&health, Condition::Healthy, "joining, waiting for ranks 5-7 of site atmosphere");
 }
@@ -125,4 +152,16 @@ fn finished_run_is_healthy() {
         (status.runs[0].heard, status.reachable) = Default::default();
     });
     assert_verdict(&health, Condition::Healthy, "finished, 0 of 8 ranks connected, all 4 relays up");
+}
+
+#[test]
+fn run_is_finished_once_its_ranks_are_settled_although_they_are_still_heard_or_connected() {
+    let get_phase = |settled_count, heard_count| {
+        let health = evaluate_view(|RelayStatus { runs, .. }| {
+            (runs[0].ledger.closed, runs[0].ledger.settled) = ((0..8).into(), (0..settled_count).into());
+            runs[0].heard = (0..heard_count).into();
+        });
+        health.ranks.phase
+    };
+    assert_eq!([get_phase(7, 8), get_phase(8, 8), get_phase(8, 0)], ["finalizing", "finished", "finished"]);
 }

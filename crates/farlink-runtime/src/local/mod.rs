@@ -37,7 +37,6 @@ use farlink_proto::{
 };
 use mio::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::connector::{Connector, SPARE_HANDSHAKE_COUNT};
 pub(crate) use self::contact::Listeners;
@@ -117,7 +116,7 @@ impl LocalEndpoint {
     ) -> io::Result<Self> {
         let (job, rank) = (&options.job, options.rank);
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
-        raise_descriptor_limit(2 * site_ranks.len() + SPARE_HANDSHAKE_COUNT)?;
+        farlink_net::raise_descriptor_limit((2 * site_ranks.len() + SPARE_HANDSHAKE_COUNT) as u64);
         let directory = Directory::new(options.secret.clone(), rank, site_ranks, contacts)?;
         let (host_rank_count, ring_capacity) = (directory.host_rank_count, directory.get_ring_capacity());
 
@@ -281,16 +280,6 @@ impl Drop for SleeperGuard<'_> {
     fn drop(&mut self) {
         self.0.lock_state().sleeper_count -= 1;
     }
-}
-
-/// Raises the soft limit, within the hard one, until the application keeps the usual 1024 descriptors for itself.
-fn raise_descriptor_limit(socket_count: usize) -> io::Result<()> {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let required = (1024 + socket_count as u64).min(maximum.unwrap_or(u64::MAX));
-    if current.is_some_and(|current| current < required) {
-        setrlimit(Resource::Nofile, Rlimit { current: Some(required), maximum })?;
-    }
-    Ok(())
 }
 
 /// Returns the number of online processors. A launcher binds each rank to a few, so the affinity mask says nothing.

@@ -1,5 +1,6 @@
 //! `farlink exec`: starts ranks with the MPI library preloaded, and reports their exits to the relays.
 
+mod initialization;
 mod launcher;
 pub mod library;
 #[allow(unsafe_code)]
@@ -94,6 +95,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::from(if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }));
         }
     }
+
+    let markers = join_markers.iter().map(|(rank, marker)| (*rank, marker.to_path_buf())).collect();
+    initialization::start_reporting(job.clone(), secret.clone(), site, markers)?;
 
     let client = &OperatorClient::new(&job, &secret, REPORT_TIMEOUT);
     thread::scope(|scope| {

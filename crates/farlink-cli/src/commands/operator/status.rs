@@ -61,7 +61,12 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
         let counts = format!("{} of {} connected", ranks.connected.count_ranks(), job.get_world_size());
         lines.extend([String::new(), format!("Ranks: {}, {counts}", ranks.phase)]);
     }
-    for (label, set) in [("missing", &ranks.missing), ("silent", &ranks.silent), ("in finalize", &ranks.finalizing)] {
+    for (label, set) in [
+        ("missing", &ranks.missing),
+        ("in the site's own MPI_Init", &ranks.initializing),
+        ("silent", &ranks.silent),
+        ("in finalize", &ranks.finalizing),
+    ] {
         if !set.is_empty() && ranks.phase != "finished" {
             lines.push(format!("  {label}: {}", describe_ranks(job, set)));
         }
