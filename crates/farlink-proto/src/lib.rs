@@ -13,6 +13,7 @@ mod ledger;
 mod matcher;
 mod rank;
 mod rank_set;
+mod rank_times;
 mod relay;
 mod summary;
 mod time;

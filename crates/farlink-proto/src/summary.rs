@@ -4,7 +4,8 @@
 //! rank would cost the square of the rank count. A summary replaces such a site by all of its ranks or by none,
 //! whichever can only delay a decision: too many ranks are reachable and heard, and too few have finalized. It stays
 //! exact about the ranks that the receiver deals with. A few ranks of each site, the auditors, get exact sets, and their
-//! verdicts reach all others.
+//! verdicts reach all others. While evidence is summarized, each relay also appoints deputies among the ranks that it
+//! hears. A deputy replaces what summaries have told it by the times at which its relays last heard of each rank.
 
 use std::ops::Range;
 
@@ -14,9 +15,8 @@ use crate::RankSet;
 use crate::wire::hop::Subscription;
 
 const AUDITOR_COUNT: u32 = 32;
-/// Evidence is exact up to this many ranges, whatever `max_status_range_count` is. A site with more has at least as many
-/// auditors, and timely verdicts then need only one of them.
-const EXACT_EVIDENCE_RANGE_COUNT: usize = AUDITOR_COUNT as usize / 2;
+/// Evidence is exact up to this many ranges, whatever `max_status_range_count` is.
+const EXACT_EVIDENCE_RANGE_COUNT: usize = 16;
 
 /// Iterates over the auditors of a site. The leader, which join keeps busy, is none. Their distances vary, so that
 /// they are on different nodes under a cyclic placement too.
@@ -24,6 +24,11 @@ pub(crate) fn iter_auditors(site_ranks: Range<u32>) -> impl Iterator<Item = u32>
     let stride = (site_ranks.len() as u32).div_ceil(AUDITOR_COUNT).max(2);
     let ranks = (0..).map(move |index| site_ranks.start + index * stride + (index + 1) % stride);
     ranks.take_while(move |rank| *rank < site_ranks.end)
+}
+
+/// Returns whether a summary may call ranks heard that are not in `heard`.
+pub(crate) fn is_evidence_summarized(heard: &RankSet) -> bool {
+    heard.iter_ranges().len() > EXACT_EVIDENCE_RANGE_COUNT
 }
 
 pub(crate) struct Summarizer<'a> {

@@ -18,9 +18,8 @@ fn simulate_sites(rank_count: u32, settings: &str) -> Report {
             {{ name = "atmosphere", ranks = {rank_count}, ranks_per_node = 64 }},
         ]
         link = {{ rate = "100 Mbps" }}
-        workload = {{ exchanges = 1, bytes = "2 MB", pairs = {}, control_messages = 20 }}
-        {settings}"#,
-        rank_count.max(16)
+        workload = {{ exchanges = 1, bytes = "2 MB", pairs = {rank_count}, control_messages = 20 }}
+        {settings}"#
     ))
 }
 
@@ -31,7 +30,7 @@ fn get_counter(report: &Report, name: &str) -> u64 {
 #[test]
 fn join_and_heartbeat_bytes_of_a_rank_do_not_grow_with_the_site() {
     for attachment in ["direct", "shared"] {
-        let reports = [160, 800].map(|count| simulate_sites(count, &format!("attachment = {attachment:?}")));
+        let reports = [256, 2048].map(|count| simulate_sites(count, &format!("attachment = {attachment:?}")));
         for name in ["traffic.lan_control_bytes", "traffic.lan_heartbeat_bytes"] {
             let [small, large] = reports
                 .each_ref()
@@ -43,19 +42,19 @@ fn join_and_heartbeat_bytes_of_a_rank_do_not_grow_with_the_site() {
 
 #[test]
 fn exits_of_many_ranks_share_verdicts() {
-    let faults = (1..256).map(|rank| format!(r#"{{ action = "kill", rank = {rank}, at = "10ms" }}"#));
+    let faults = (1..1024).step_by(2).map(|rank| format!(r#"{{ action = "kill", rank = {rank}, at = "10ms" }}"#));
     let report =
-        simulate_sites(256, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
-    let surviving_count = 257;
+        simulate_sites(1024, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
+    let surviving_count = 2048 - 512;
     assert!(get_counter(&report, "verdict.many_failed") >= surviving_count);
-    assert!(get_counter(&report, "verdict.exited") < 100 * surviving_count);
+    assert!(get_counter(&report, "verdict.exited") < 130 * surviving_count);
 }
 
 #[test]
 fn scattered_silent_ranks_fail_in_time_although_statuses_are_summaries() {
-    let faults = (3..128).step_by(5).map(|rank| format!(r#"{{ action = "pause", rank = {rank}, at = "10ms" }}"#));
+    let faults = (3..256).step_by(5).map(|rank| format!(r#"{{ action = "pause", rank = {rank}, at = "10ms" }}"#));
     let report =
-        simulate_sites(128, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
+        simulate_sites(256, &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")));
     assert!(get_counter(&report, "verdict.silent") > 0);
 }
 
@@ -69,19 +68,58 @@ fn scattered_silent_ranks_fail_although_every_auditor_was_paused() {
     assert!(get_counter(&report, "verdict.silent") > 0);
 }
 
+/// Stops 32 scattered ranks of a site, and 3 s later the auditors of both sites and the ranks of `stops_later`.
+/// Most pairs first communicate after that, so no subscription has timed their peers.
+fn simulate_two_failures(attachment: &str, stops_later: fn(u32) -> bool, further_fault: &str) {
+    let is_auditor = |rank: u32| rank % 8 == (rank / 8 + 1) % 8;
+    let stop_rank = |rank: u32| {
+        let time = (rank % 8 == 7 && rank < 256)
+            .then_some("100ms")
+            .or((is_auditor(rank) || stops_later(rank)).then_some("3s"))?;
+        Some(format!(r#"{{ action = "pause", rank = {rank}, at = "{time}" }},"#))
+    };
+    let faults: String = (0..512).filter_map(stop_rank).collect();
+    let report = simulate_text(&format!(
+        r#"failure_timeout = "4s"
+        expect = "fails"
+        attachment = {attachment:?}
+        site = [{{ name = "ocean", ranks = 256, relays = 3 }}, {{ name = "atmosphere", ranks = 256 }}]
+        link = {{ rate = "100 Mbps" }}
+        operations = {{ messages = 600, pairs = 2000, duration = "7s", max_length = "100 B", synchronous = 1.0 }}
+        fault = [{faults}{further_fault}]"#
+    ));
+    assert!(get_counter(&report, "verdict.silent") > 0);
+}
+
+#[test]
+fn scattered_silent_ranks_fail_in_time_although_auditors_and_deputies_stop_later() {
+    for attachment in ["direct", "subset"] {
+        simulate_two_failures(attachment, |rank| rank % 8 != 0, "");
+    }
+}
+
+#[test]
+fn scattered_silent_ranks_fail_in_time_although_relays_restart_and_auditors_stop() {
+    for attachment in ["direct", "subset"] {
+        simulate_two_failures(attachment, |_| false, r#"{ action = "restart", relay = "all", at = "2500ms" }"#);
+    }
+}
+
 #[test]
 fn failure_of_the_rank_that_runs_the_forwarder_fails_no_other_pair() {
-    // Rank 0 is the leader, which needs no forwarder. Any of the others may be the first to dial it.
-    let find_maximum = |action: &str, counter: &str| {
-        let simulate_fault = |rank| {
-            let fault = format!(r#"fault = [{{ action = {action:?}, rank = {rank}, exchange = 1, progress = 0.3 }}]"#);
-            get_counter(&simulate_sites(4, &format!("attachment = \"shared\"\nexpect = \"fails\"\n{fault}")), counter)
-        };
-        (1..4).map(simulate_fault).max()
+    // Rank 0 is the leader, which needs no forwarder, and ranks 2 to 63 start late, so rank 1 runs it.
+    let delay_rank =
+        |rank| format!(r#"{{ action = "pause", rank = {rank}, from_launch = true, duration = "100ms" }},"#);
+    let delays: String = (2..64).map(delay_rank).collect();
+    let simulate_fault = |action: &str| {
+        let fault = format!(r#"fault = [{delays}{{ action = {action:?}, rank = 1, exchange = 1, progress = 0.3 }}]"#);
+        simulate_sites(64, &format!("attachment = \"shared\"\nexpect = \"fails\"\n{fault}"))
     };
-    // Two other ranks, with two relays each.
-    assert!(find_maximum("kill", "rank.lost_connections") >= Some(4));
-    assert!(find_maximum("pause", "rank.bypassed_forwarders") >= Some(4));
+    let after_kill = simulate_fault("kill");
+    assert!(get_counter(&after_kill, "forwarder.starts") > 2);
+    // Each of 62 other ranks has two relays.
+    assert!(get_counter(&after_kill, "rank.lost_connections") >= 124);
+    assert!(get_counter(&simulate_fault("pause"), "rank.bypassed_forwarders") >= 124);
 }
 
 #[test]

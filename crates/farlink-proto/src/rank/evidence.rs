@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use farlink_config::Job;
 
-use super::rank_times::RankTimes;
 use crate::defect::Defect;
+use crate::rank_times::RankTimes;
 use crate::wire::hop::Status;
 use crate::{Cause, Ledger, RankSet, Time, Verdict};
 
@@ -33,6 +33,8 @@ const COMMIT_ALLOWANCE: Duration = Duration::from_millis(500);
 /// Only positive reports advance these times, so a relay's restart changes nothing.
 pub(super) struct Evidence {
     rank_times: RankTimes,
+    /// The first evidence of every rank.
+    pub start_time: Time,
     /// Indexed by site.
     link_times: Vec<Time>,
     relay_time: Time,
@@ -50,6 +52,7 @@ impl Evidence {
         let rank_times = RankTimes::new(job.get_world_size(), start);
         Self {
             rank_times,
+            start_time: start,
             link_times: vec![now; job.sites.len()],
             relay_time: start,
             contact_start: Time(0),
@@ -72,6 +75,11 @@ impl Evidence {
         for (age, ranks) in &status.heard {
             self.rank_times.advance_times(ranks, send_time - *age);
         }
+    }
+
+    /// Withdraws evidence that only a summary gave.
+    pub fn limit_rank_times(&mut self, bounds: &RankTimes) {
+        self.rank_times.combine_times(bounds.iter_entries(), Time::min);
     }
 
     /// Returns the last time at which any of `ranks` was heard.

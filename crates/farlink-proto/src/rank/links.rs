@@ -106,6 +106,7 @@ impl RankEngine {
         if let Some(run) = self.run.as_mut().filter(|_| status.run_id == run_id) {
             if let Some(send_time) = status.timestamp.get_send_time(now) {
                 run.evidence.record_status(send_time, status);
+                self.correct_evidence(now, index, send_time);
             }
             // A relay that has restarted gets the ledger back at once.
             needs_heartbeat |= has_route_change && !is_ledger_known;

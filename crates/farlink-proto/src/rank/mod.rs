@@ -1,11 +1,12 @@
 //! The engine of a rank.
 //!
-//! The submodules `operations`, `transmit`, `receive`, `links`, `attachment`, `subscription` and `lifecycle` each
+//! The submodules `operations`, `transmit`, `receive`, `links`, `attachment`, `subscription`, `deputy` and `lifecycle` each
 //! implement one part of [`RankEngine`]. The others are data structures that do not know the engine.
 
 pub(crate) mod api;
 mod attachment;
 mod compression;
+mod deputy;
 mod evidence;
 mod flight;
 mod inbound;
@@ -17,7 +18,6 @@ mod matching;
 mod operations;
 mod outbound;
 mod pair;
-mod rank_times;
 mod receive;
 mod relay_link;
 mod shared;

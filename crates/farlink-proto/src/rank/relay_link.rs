@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::attachment::{Forwarding, Selection};
+use super::deputy::Reporter;
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
 use crate::wire::hop::{ByteCounts, Grant, RANK_HEARTBEAT_INTERVAL, Status};
@@ -65,6 +66,7 @@ pub(super) struct RelayLink {
     pub selection: Option<Selection>,
     /// Present if the ranks of a node share their connections.
     pub forwarding: Option<Forwarding>,
+    pub reporter: Reporter,
 }
 
 impl RelayLink {
@@ -85,6 +87,7 @@ impl RelayLink {
             join_answers: VecDeque::new(),
             selection: Some(Selection::default()),
             forwarding: None,
+            reporter: Reporter::default(),
         }
     }
 

@@ -1,10 +1,12 @@
 //! A relay's conversation with the ranks of its site: connections, heartbeats and grants.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RelayEngine;
 use super::grants::Demand;
+use super::site_link::SiteLink;
 use super::unconfirmed::Unconfirmed;
 use crate::time::PeerClock;
 use crate::wire::handshake::RankIdentity;
@@ -20,10 +22,35 @@ const GRANT_LIFETIME: Duration = Duration::from_millis(100);
 /// It counts against the memory budget for this much longer. A busy rank's frame comes in that time, a paused one's not.
 const EXPIRED_GRANT_LIFETIME: Duration = Duration::from_millis(400);
 
+#[derive(Clone, Copy, PartialEq)]
+enum GrantState {
+    Active,
+    Expired,
+    /// It counts for nothing, and waits for the rank to finish it.
+    Released,
+}
+
 struct OpenGrant {
     site: usize,
     length: u64,
+    state: GrantState,
+    /// When `state` ends.
     deadline: Time,
+}
+
+impl OpenGrant {
+    /// Moves the grant's length from the counter of its state to that of `state`.
+    fn set_state(&mut self, links: &mut [SiteLink], state: GrantState) {
+        let scheduler = &mut links[self.site].scheduler;
+        match std::mem::replace(&mut self.state, state) {
+            GrantState::Active => scheduler.granted_bytes -= self.length,
+            GrantState::Expired => scheduler.expired_bytes -= self.length,
+            GrantState::Released => {}
+        }
+        if state == GrantState::Expired {
+            scheduler.expired_bytes += self.length;
+        }
+    }
 }
 
 /// The state of a rank's bulk connection.
@@ -32,9 +59,8 @@ pub(super) struct BulkAttachment {
     pub unconfirmed: Unconfirmed,
     /// Indexed by site.
     backlogs: Vec<u64>,
+    /// The grants that the rank has not finished, oldest first.
     grants: VecDeque<OpenGrant>,
-    /// These precede `grants`. The length of each becomes zero at its second deadline.
-    expired_grants: VecDeque<OpenGrant>,
     finished_grant_count: u64,
 }
 
@@ -51,6 +77,8 @@ pub(super) struct Attachment {
     pub subscription: Subscription,
     /// Whether its view has changed since its last status.
     pub needs_status: bool,
+    /// Absent before its first heartbeat, which restores the deputies of a restarted relay.
+    pub is_deputy: Option<bool>,
 }
 
 impl Attachment {
@@ -91,6 +119,7 @@ impl RelayEngine {
                     input_time: now,
                     subscription: Subscription::default(),
                     needs_status: false,
+                    is_deputy: None,
                 };
                 self.attachments.insert(rank, attachment);
             }
@@ -105,7 +134,6 @@ impl RelayEngine {
                     unconfirmed: Unconfirmed::default(),
                     backlogs: vec![0; self.job.sites.len()],
                     grants: VecDeque::new(),
-                    expired_grants: VecDeque::new(),
                     finished_grant_count: 0,
                 });
             }
@@ -124,8 +152,7 @@ impl RelayEngine {
         } else if let Some(bulk) = attachment.bulk.take() {
             self.delivery_bytes -= bulk.unconfirmed.get_bytes();
             self.links.iter_mut().for_each(|link| link.scheduler.set_demand(rank, Demand::default()));
-            bulk.grants.iter().for_each(|grant| self.links[grant.site].scheduler.granted_bytes -= grant.length);
-            bulk.expired_grants.iter().for_each(|grant| self.links[grant.site].scheduler.expired_bytes -= grant.length);
+            bulk.grants.into_iter().for_each(|mut grant| grant.set_state(&mut self.links, GrantState::Released));
             bulk.unconfirmed.iter_routes().for_each(|route| self.report_drop(now, route, false));
         }
         self.invalidate_routes(now);
@@ -138,6 +165,7 @@ impl RelayEngine {
         let attachment = self.attachments.get_mut(&rank).expect("a rank's connection has an attachment");
         match frame.decode_message()? {
             RankMessage::Heartbeat { timestamp, run_id, ledger, totals, subscription } => {
+                attachment.is_deputy.get_or_insert(subscription.is_deputy);
                 attachment.subscription = *subscription;
                 attachment.subscription.ranks.insert(rank);
                 let previous = (attachment.run_id, attachment.is_heard(now));
@@ -156,17 +184,13 @@ impl RelayEngine {
             RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
                 let bulk = attachment.bulk.as_mut().ok_or(WireError("a bulk report has no bulk connection"))?;
                 let finished = finished_grant_count.saturating_sub(bulk.finished_grant_count);
-                let expired = finished.min(bulk.expired_grants.len() as u64);
-                if finished - expired > bulk.grants.len() as u64 {
+                if finished > bulk.grants.len() as u64 {
                     return Err(WireError("a bulk report finishes a grant that was not issued"));
                 }
                 self.delivery_bytes -= bulk.unconfirmed.confirm_frames(read_bytes);
                 bulk.finished_grant_count += finished;
-                for grant in bulk.expired_grants.drain(..expired as usize) {
-                    self.links[grant.site].scheduler.expired_bytes -= grant.length;
-                }
-                for grant in bulk.grants.drain(..(finished - expired) as usize) {
-                    self.links[grant.site].scheduler.granted_bytes -= grant.length;
+                for mut grant in bulk.grants.drain(..finished as usize) {
+                    grant.set_state(&mut self.links, GrantState::Released);
                 }
                 for (site, backlog) in backlogs.into_iter().filter(|(site, _)| *site != self.site) {
                     *bulk.backlogs.get_mut(site).ok_or(WireError("a bulk report names an unknown site"))? = backlog;
@@ -182,8 +206,10 @@ impl RelayEngine {
             let Some(bulk) = self.attachments.get(&rank).and_then(|attachment| attachment.bulk.as_ref()) else {
                 return;
             };
-            let granted: u64 = bulk.grants.iter().filter(|grant| grant.site == site).map(|grant| grant.length).sum();
-            let backlog = if bulk.expired_grants.is_empty() { bulk.backlogs[site] } else { 0 };
+            let grants = bulk.grants.iter().filter(|grant| grant.site == site);
+            let granted: u64 = grants.map(|grant| grant.length).sum();
+            let is_late = bulk.grants.front().is_some_and(|grant| grant.state != GrantState::Active);
+            let backlog = if is_late { 0 } else { bulk.backlogs[site] };
             self.links[site].scheduler.set_demand(rank, Demand { backlog, granted });
             self.issue_grants(now, site);
         }
@@ -209,8 +235,9 @@ impl RelayEngine {
         {
             let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
             let bulk = bulk.expect("a rank with demand has a bulk connection");
-            bulk.grants.push_back(OpenGrant { site, length, deadline: now + GRANT_LIFETIME });
-            self.grant_deadlines.push_back((now + GRANT_LIFETIME, rank));
+            let deadline = now + GRANT_LIFETIME;
+            bulk.grants.push_back(OpenGrant { site, length, state: GrantState::Active, deadline });
+            self.grant_deadlines.push(Reverse((deadline, rank)));
             let grant = Grant {
                 site,
                 length: length as u32,
@@ -224,28 +251,20 @@ impl RelayEngine {
     }
 
     pub(super) fn expire_grants(&mut self, now: Time) {
-        while let Some((_, rank)) = self.grant_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+        while let Some(&Reverse((_, rank))) = self.grant_deadlines.peek().filter(|entry| entry.0.0 <= now) {
+            self.grant_deadlines.pop();
             let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
-            if let Some(bulk) = bulk
-                && let Some(grant) = bulk.grants.pop_front_if(|grant| grant.deadline <= now)
-            {
-                let scheduler = &mut self.links[grant.site].scheduler;
-                scheduler.granted_bytes -= grant.length;
-                scheduler.expired_bytes += grant.length;
-                let deadline = now + EXPIRED_GRANT_LIFETIME;
-                bulk.expired_grants.push_back(OpenGrant { deadline, ..grant });
-                self.expired_grant_deadlines.push_back((deadline, rank));
-                self.statistics.expired_grants += 1;
-                self.update_demands(now, rank);
+            let is_due = |grant: &&mut OpenGrant| grant.state != GrantState::Released && grant.deadline <= now;
+            let Some(grant) = bulk.and_then(|bulk| bulk.grants.iter_mut().find(is_due)) else { continue };
+            if grant.state == GrantState::Expired {
+                grant.set_state(&mut self.links, GrantState::Released);
+                continue;
             }
-        }
-        while let Some((_, rank)) = self.expired_grant_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
-            let bulk = self.attachments.get_mut(&rank).and_then(|attachment| attachment.bulk.as_mut());
-            for grant in
-                bulk.into_iter().flat_map(|bulk| &mut bulk.expired_grants).filter(|grant| grant.deadline <= now)
-            {
-                self.links[grant.site].scheduler.expired_bytes -= std::mem::take(&mut grant.length);
-            }
+            grant.set_state(&mut self.links, GrantState::Expired);
+            grant.deadline = now + EXPIRED_GRANT_LIFETIME;
+            self.grant_deadlines.push(Reverse((grant.deadline, rank)));
+            self.statistics.expired_grants += 1;
+            self.update_demands(now, rank);
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::RelayEngine;
 use super::api::RelayEvent;
 use super::initializing::InitializationReports;
+use crate::rank_times::RankTimes;
 use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
@@ -26,11 +27,8 @@ pub(super) struct RunState {
     /// Failed ranks that wait for a common verdict, and the cause for the first.
     failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
-    /// Whether any auditor of this site is heard.
-    pub has_auditor: bool,
-    /// The ranks below this one get exact sets instead of the auditors, until the deadline or while none is heard.
-    pub deputy_end: u32,
-    pub deputy_deadline: Time,
+    /// When this relay last heard of each rank.
+    pub heard_times: Option<RankTimes>,
     /// The last totals of each rank of this site.
     pub totals: rustc_hash::FxHashMap<u32, RunTotals>,
 }
@@ -119,6 +117,7 @@ impl RelayEngine {
         let mut attached = RankSet::default();
         reports.iter().for_each(|report| attached.insert_all(&report.attached));
         self.merge_reports(now, &reports);
+        self.record_heard_ranks(now, send_time, &reports);
         let recovery_gap = 5 * REPORT_INTERVAL + 2 * self.links[self.peers[relay].site].get_heartbeat_period();
         let session = &mut self.peers[relay].session;
         let list_attached = |reports: &[RunReport]| {
@@ -142,6 +141,7 @@ impl RelayEngine {
         self.detach_silent_ranks(now);
         self.publish_failed_batches(now);
         let reports = self.collect_reports(now);
+        self.record_heard_ranks(now, Some(now), &reports);
         let membership = &mut self.membership;
         let is_report_due = std::mem::take(&mut self.needs_report)
             || now >= membership.next_report_time

@@ -1,12 +1,13 @@
 //! The engine of a relay.
 //!
 //! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `control_lane`, `overload`, `membership`,
-//! `status`, `siblings` and `drain` each implement one part of [`RelayEngine`]. The others are data structures that
+//! `status`, `deputies`, `siblings` and `drain` each implement one part of [`RelayEngine`]. The others are data structures that
 //! do not know the engine.
 
 pub(crate) mod api;
 mod attachment;
 mod control_lane;
+mod deputies;
 mod drain;
 mod forward;
 mod grants;
@@ -25,7 +26,8 @@ mod slack;
 mod status;
 mod unconfirmed;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,8 +103,8 @@ pub struct RelayEngine {
     pacer_time: Option<Time>,
 
     attachments: rank_table::RankTable<Attachment>,
-    grant_deadlines: VecDeque<(Time, u32)>,
-    expired_grant_deadlines: VecDeque<(Time, u32)>,
+    /// One entry, with its rank, for each deadline of a grant.
+    grant_deadlines: BinaryHeap<Reverse<(Time, u32)>>,
     /// The unconfirmed bytes of all ranks' bulk connections.
     delivery_bytes: u64,
     /// Indexed like `Job::relays`. The entries of this site are unused.
@@ -157,8 +159,7 @@ impl RelayEngine {
             scheduling_delay: Duration::ZERO,
             pacer_time: None,
             attachments: rank_table::RankTable::new(job.sites[site].ranks.clone()),
-            grant_deadlines: VecDeque::new(),
-            expired_grant_deadlines: VecDeque::new(),
+            grant_deadlines: BinaryHeap::new(),
             delivery_bytes: 0,
             peers: job.relays.iter().enumerate().map(|(index, relay)| Peer::new(index, relay.site)).collect(),
             links: (0..job.sites.len()).map(create_link).collect(),

@@ -102,6 +102,7 @@ impl RelayEngine {
             (sibling.report_time, sibling.input_time) = (timestamp.get_send_time(now), now);
             sibling.reports.clone_from(&runs);
             self.merge_reports(now, &runs);
+            self.record_heard_ranks(now, timestamp.get_send_time(now), &runs);
             // The first report has no date, and the sibling can date its next one only after one of this relay.
             if timestamp.receiver_time.is_none() {
                 self.needs_report = true;

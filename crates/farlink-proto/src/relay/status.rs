@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::RelayEngine;
 use super::peer::Peer;
-use crate::summary::{Summarizer, iter_auditors};
+use crate::summary::Summarizer;
 use crate::wire::hop::{
     JoinReport, LinkReport, RelayMessage, Routes, RunReport, Status, Subscription, encode_hop_message,
 };
@@ -14,11 +14,6 @@ use crate::{Cause, ConnectError, Lane, Ledger, RankSet, Time, Verdict};
 /// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
 const PUSH_BATCH_LENGTH: usize = 512;
 const PUSH_INTERVAL: Duration = Duration::from_millis(1);
-/// Every verdict is made within this time after `failure_timeout`.
-const VERDICT_MARGIN: Duration = Duration::from_secs(3);
-/// The ranges that one status for each deputy may have in total.
-const DEPUTY_RANGE_BUDGET: usize = 100_000;
-const MIN_DEPUTY_COUNT: usize = 4;
 
 /// What the ranks of one run, or those that have not joined, were last told.
 #[derive(Default, PartialEq)]
@@ -27,7 +22,7 @@ struct View {
     disruption_count: u64,
     ledger: Ledger,
     is_impaired: bool,
-    /// Whether every rank must get exact sets, because the auditors have judged only for themselves.
+    /// Whether every rank must get exact sets, because the auditors and deputies have judged only for themselves.
     is_exact: bool,
     join_report: Option<JoinReport>,
 }
@@ -55,7 +50,7 @@ pub(super) struct Views {
 impl RelayEngine {
     /// Recomputes the views, and queues a status for each rank whose view has another summary than before.
     pub(super) fn update_views(&mut self, now: Time) {
-        self.track_auditors(now);
+        self.appoint_deputies(now);
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
         let views = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
         let previous = std::mem::replace(&mut self.views.by_run, views);
@@ -76,30 +71,6 @@ impl RelayEngine {
             }
         }
         self.push_statuses(now);
-    }
-
-    /// Appoints deputies while all auditors are silent, and for a timeout after that, since they may have been paused.
-    ///
-    /// Auditors also fall silent when the relay is overloaded, so the deputies' statuses have a budget.
-    fn track_auditors(&mut self, now: Time) {
-        for run_id in self.membership.runs.keys().copied().collect::<Vec<_>>() {
-            let is_heard = |rank| self.list_heard_ranks(Some(run_id)).any(|(_, heard)| heard.contains(rank));
-            let has_auditor = iter_auditors(self.job.sites[self.site].ranks.clone()).any(is_heard);
-            let range_count: usize =
-                self.list_heard_ranks(Some(run_id)).map(|(_, heard)| heard.iter_ranges().len()).sum();
-            let deputy_count = (DEPUTY_RANGE_BUDGET / range_count.max(1)).max(MIN_DEPUTY_COUNT);
-            let reports = self.membership.reports.iter().filter(|report| report.run_id == Some(run_id));
-            let candidates = reports.flat_map(|report| report.heard.iter_ranks()).take(deputy_count);
-            let run = self.membership.runs.get_mut(&run_id).expect("the run was just listed");
-            if std::mem::replace(&mut run.has_auditor, has_auditor) && !has_auditor {
-                run.deputy_deadline = now + self.job.failure_timeout + VERDICT_MARGIN;
-            }
-            run.deputy_end = match !has_auditor || now < run.deputy_deadline {
-                false => 0,
-                true if deputy_count >= self.attachments.len() => u32::MAX,
-                true => candidates.last().map_or(0, |rank| rank + 1),
-            };
-        }
     }
 
     pub(super) fn push_statuses(&mut self, now: Time) {
@@ -150,8 +121,11 @@ impl RelayEngine {
         // The view of a new run follows with the next refresh, which also sends the status.
         let Some(exact) = self.views.by_run.get(&run_id) else { return };
         let first_verdict_index = subscription.known_verdict_count.min(exact.ledger.verdicts.len());
-        let is_deputy = run_id.and_then(|id| self.membership.runs.get(&id)).is_some_and(|run| rank < run.deputy_end);
-        let is_exact = subscription.is_exact || is_deputy;
+        let is_deputy = attachment.is_deputy == Some(true);
+        let needs_ages = is_deputy || subscription.is_deputy || exact.is_exact;
+        let run = run_id.and_then(|run_id| self.membership.runs.get(&run_id)).filter(|_| needs_ages);
+        let heard_ages = run.and_then(|run| Some(run.heard_times.as_ref()?.encode_ages(now)));
+        let is_exact = subscription.is_exact || needs_ages;
         let mut summarizer = Summarizer { job: &self.job, subscription, is_exact, is_summary: false };
         let view = exact.summarize_view(&mut summarizer, first_verdict_index);
         let heard = self.list_heard_ranks(run_id).filter(|_| run_id.is_some());
@@ -172,6 +146,8 @@ impl RelayEngine {
             routes: view.routes,
             disruption_count: view.disruption_count,
             heard,
+            heard_ages,
+            is_deputy,
             ledger: view.ledger,
             first_verdict_index,
             is_summary: summarizer.is_summary,

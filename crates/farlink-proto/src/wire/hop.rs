@@ -56,6 +56,8 @@ pub(crate) struct Subscription {
     pub known_verdict_count: usize,
     /// Whether the rank needs exact sets.
     pub is_exact: bool,
+    /// Whether any relay has made the rank its deputy, so that it needs exact sets and `Status::heard_ages` from each.
+    pub is_deputy: bool,
     /// The ranks about which a summary is exact.
     pub ranks: RankSet,
     /// A summary of a set includes each of these that the set includes entirely.
@@ -103,6 +105,11 @@ pub(crate) struct Status {
     pub disruption_count: u64,
     /// Sets of ranks, each with the age of the report that heard them.
     pub heard: Vec<(Duration, RankSet)>,
+    /// For a deputy: runs of consecutive ranks, each with its length and the time since the relay last heard of them.
+    /// That is at most the time since the relay learned of the run.
+    pub heard_ages: Option<Vec<(u32, Duration)>>,
+    /// Whether this relay makes the rank its deputy.
+    pub is_deputy: bool,
     pub ledger: Ledger,
     /// The index in the relay's ledger of the first verdict of `ledger`.
     pub first_verdict_index: usize,

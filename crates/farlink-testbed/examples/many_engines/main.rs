@@ -1,14 +1,17 @@
-//! Runs all rank engines of one site in one process, against real relays. See docs/scale.md.
+//! Runs many rank engines of one site in one process, against real relays. See docs/scale.md.
 //!
-//! `farlink run SCENARIO --launcher many_engines -- SCENARIO` starts it once for each site. Each node is one thread with
-//! real sockets and TLS toward the relays. It sends the scenario's bulk messages, verifies every byte, and prints times.
+//! Each node is one thread with real sockets and TLS toward the relays. It sends the scenario's bulk messages, verifies
+//! every byte, and prints its times. All processes follow one wall-clock schedule, so they can be on any machines, and
+//! the job's times are the maxima of theirs.
 
 mod node;
 
 use std::any::Any;
+use std::ops::Range;
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{env, fs, thread};
 
 use anyhow::{Context, bail, ensure};
@@ -28,43 +31,67 @@ use zerocopy::IntoBytes;
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The time from a barrier to the start of an exchange, in which each node gets its sends.
-const START_DELAY: Duration = Duration::from_secs(1);
+const VERIFICATION_DELAY: Duration = Duration::from_millis(500);
 /// About the length of a contact with one IPv4 address.
 const CONTACT_LENGTH: usize = 26;
 
+/// `farlink run --launcher` appends a command line, so the options are found among any other arguments.
+const USAGE: &str = "usage: many_engines --config JOB --site SITE --scenario FILE --start-time UNIX_SECONDS \
+                     --period SECONDS --process-index INDEX --process-count COUNT";
+
+/// This process's part of a site.
 struct Site {
-    index: usize,
-    job: Arc<Job>,
+    ranks: Range<u32>,
     ranks_per_node: u32,
     nodes: Vec<Driver<Node>>,
 }
 
+fn parse_option<T: FromStr>(name: &str) -> anyhow::Result<T> {
+    let value = env::args().skip_while(|argument| argument != name).nth(1);
+    value.and_then(|value| value.parse().ok()).with_context(|| format!("{name} has no valid value; {USAGE}"))
+}
+
+fn sleep_until(time: Time) {
+    thread::sleep(time - read_clock());
+}
+
 fn main() -> anyhow::Result<()> {
-    let arguments: Vec<_> = env::args().collect();
-    let find_value = |option: &str| {
-        let index = arguments.iter().position(|argument| argument == option);
-        index.and_then(|index| arguments.get(index + 1)).with_context(|| format!("{option} has no value"))
-    };
-    let scenario = Scenario::load(&PathBuf::from(find_value("--")?))?;
+    let scenario = Scenario::load(&parse_option::<PathBuf>("--scenario")?)?;
     // Without a send budget no send is copied. The page faults of all nodes would wait for one address space.
-    let job = Arc::new(Job { send_buffer: 0, ..Job::load(find_value("--config")?)? });
+    let job = Arc::new(Job { send_buffer: 0, ..Job::load(parse_option::<PathBuf>("--config")?)? });
     let plan = scenario.create_plan()?;
-    let index = job.require_site(find_value("--site")?)?;
+    let site_name: String = parse_option("--site")?;
+    let site_index = job.require_site(&site_name)?;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
 
-    let site = Site::start_nodes(job, index, scenario.sites[index].ranks_per_node)?;
-    let rank_count = site.job.sites[index].ranks.len();
-    let start_time = site.wait_for_sites("start", read_clock())?;
+    let (site_ranks, ranks_per_node) = (&job.sites[site_index].ranks, scenario.sites[site_index].ranks_per_node);
+    let (process_index, process_count): (u32, u32) =
+        (parse_option("--process-index")?, parse_option("--process-count")?);
+    ensure!(process_index < process_count, "--process-index {process_index} is not below {process_count}");
+    let node_count = (site_ranks.len() as u32).div_ceil(ranks_per_node);
+    let find_first_rank =
+        |index| site_ranks.end.min(site_ranks.start + index * node_count / process_count * ranks_per_node);
+    let ranks = find_first_rank(process_index)..find_first_rank(process_index + 1);
+    let rank_count = ranks.len();
+
+    let period = Duration::from_secs(parse_option("--period")?);
+    let unix_start = SystemTime::UNIX_EPOCH + Duration::from_secs(parse_option("--start-time")?);
+    let start_time = read_clock() + unix_start.duration_since(SystemTime::now()).context("--start-time has passed")?;
+    sleep_until(start_time);
+    let initial_kibibytes = read_resident_kibibytes()?;
+    let site = Site::start_nodes(&job, ranks, ranks_per_node)?;
     let join_time = site.collect_events(rank_count, |_, event| matches!(event, RankEvent::Joined { .. }))?;
-    let join_seconds = (site.wait_for_sites("join", join_time)? - start_time).as_secs_f64();
+    let join_seconds = (join_time - start_time).as_secs_f64();
     eprintln!("joined after {join_seconds:.3} s");
-    let joined_kibibytes = read_resident_kibibytes()?;
+    let joined_kibibytes = read_resident_kibibytes()? - initial_kibibytes;
     let mut floor_ratios = Vec::new();
     for exchange in 0..scenario.workload.exchanges {
-        floor_ratios.push(site.run_exchange(&plan, exchange)?.div_duration_f64(scenario.get_link_floor()));
+        let duration = site.run_exchange(&plan, exchange, start_time + period * (exchange + 1))?;
+        eprintln!("exchange {exchange} took {:.3} s", duration.as_secs_f64());
+        floor_ratios.push(duration.div_duration_f64(scenario.get_link_floor()));
     }
+    sleep_until(start_time + period * (scenario.workload.exchanges + 1));
     let finalize_start = read_clock();
     for node in &site.nodes {
         node.with_engine(|node, now| {
@@ -76,8 +103,8 @@ fn main() -> anyhow::Result<()> {
         |node: &mut Node, _| node.get_ranks().iter().map(RankEngine::get_statistics).collect::<Vec<_>>();
     let statistics: Vec<_> = site.nodes.iter().flat_map(|node| node.with_engine(list_statistics)).collect();
     let figures = serde_json::json!({
-        "site": site.job.sites[index].name,
-        "ranks": site.job.get_world_size(),
+        "site": site_name,
+        "ranks": rank_count,
         "join_seconds": join_seconds,
         "floor_ratios": floor_ratios,
         "finalize_seconds": (finalize_end - finalize_start).as_secs_f64(),
@@ -96,8 +123,8 @@ fn read_resident_kibibytes() -> anyhow::Result<u64> {
 }
 
 impl Site {
-    fn start_nodes(job: Arc<Job>, index: usize, ranks_per_node: u32) -> anyhow::Result<Self> {
-        let (secret, ranks) = (Secret::load(&job.secret_file)?, job.sites[index].ranks.clone());
+    fn start_nodes(job: &Arc<Job>, ranks: Range<u32>, ranks_per_node: u32) -> anyhow::Result<Self> {
+        let secret = Secret::load(&job.secret_file)?;
         let DriverOptions { credentials, .. } = DriverOptions::new(job.clone(), &secret);
         let start_node = |first_rank: u32| {
             let create_rank = |rank| {
@@ -108,36 +135,20 @@ impl Site {
                 RankEngine::new(read_clock(), job.clone(), options)
             };
             let engines = (first_rank..ranks.end.min(first_rank + ranks_per_node)).map(create_rank).collect();
-            let node = Node::new(engines, ForwarderEngine::new(&job, index));
+            let node = Node::new(engines, ForwarderEngine::new(job, job.find_site_of_rank(first_rank)));
             let (job, credentials) = (job.clone(), credentials.clone());
             let options =
                 DriverOptions { job, credentials, bulk_worker_count: 0, bulk_start_rate: 0, listeners: Vec::new() };
             Driver::start(node, options, |_, _| ())
         };
         let nodes = ranks.clone().step_by(ranks_per_node as usize).map(start_node).collect::<Result<_, _>>()?;
-        Ok(Self { index, job, ranks_per_node, nodes })
+        Ok(Self { ranks, ranks_per_node, nodes })
     }
 
-    /// Returns the index of the node of `rank` and its index there, if it belongs to this site.
+    /// Returns the index of the node of `rank` and its index there, if it belongs to this process.
     fn locate_rank(&self, rank: u32) -> Option<(usize, usize)> {
-        let ranks = &self.job.sites[self.index].ranks;
-        let offset = ranks.contains(&rank).then(|| rank - ranks.start)?;
+        let offset = self.ranks.contains(&rank).then(|| rank - self.ranks.start)?;
         Some(((offset / self.ranks_per_node) as usize, (offset % self.ranks_per_node) as usize))
-    }
-
-    /// Returns the latest `time` of all sites, which share this machine's clock and temporary directory.
-    fn wait_for_sites(&self, name: &str, time: Time) -> anyhow::Result<Time> {
-        let get_path = |site: usize| env::temp_dir().join(format!("barrier-{name}-{site}"));
-        std::os::unix::fs::symlink(time.0.to_string(), get_path(self.index))?;
-        let wait_for_site = |site| loop {
-            match fs::read_link(get_path(site)) {
-                Ok(text) => return Ok(Time(text.to_string_lossy().parse()?)),
-                Err(_) => thread::sleep(POLL_INTERVAL),
-            }
-        };
-        (0..self.job.sites.len())
-            .map(wait_for_site)
-            .try_fold(time, |latest, time: anyhow::Result<_>| Ok(latest.max(time?)))
     }
 
     /// Waits for `count` events for which `accept_event` holds, and returns the time of the last. Any error ends it.
@@ -168,7 +179,7 @@ impl Site {
         Ok(last_time)
     }
 
-    fn run_exchange(&self, plan: &Plan, exchange: u32) -> anyhow::Result<Duration> {
+    fn run_exchange(&self, plan: &Plan, exchange: u32, start_time: Time) -> anyhow::Result<Duration> {
         let mut sends: Vec<Vec<_>> = self.nodes.iter().map(|_| Vec::new()).collect();
         let mut receives = FxHashMap::<((usize, usize), OperationId), &Message>::default();
         for message in plan.get_messages().iter().filter(|message| message.kind == MessageKind::Bulk) {
@@ -190,7 +201,7 @@ impl Site {
                 receives.insert(((node, index), self.nodes[node].with_engine(post_receive)), message);
             }
         }
-        let start_time = self.wait_for_sites(&format!("ready-{exchange}"), read_clock() + START_DELAY)?;
+        ensure!(read_clock() < start_time, "--period is too short to prepare exchange {exchange}");
         for (node, sends) in self.nodes.iter().zip(sends) {
             node.with_engine(|node, _| node.scheduled_sends = Some((start_time, sends)));
         }
@@ -200,7 +211,8 @@ impl Site {
             received.push((receives[&(rank, operation)], buffer as Box<dyn Any>));
             true
         })?;
-        let end_time = self.wait_for_sites(&format!("end-{exchange}"), end_time)?;
+        // Verification must not take processors from the other processes' transfers.
+        sleep_until(end_time + VERIFICATION_DELAY);
         for (message, buffer) in received {
             let bytes = buffer.downcast_ref::<Vec<u8>>().context("the engine returned another buffer")?;
             let values: Vec<_> = bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect();

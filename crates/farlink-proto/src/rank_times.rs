@@ -1,11 +1,12 @@
 //! A time for each rank of the job, stored by ranges. An update takes linear time in the number of ranges.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::{RankSet, Time};
 
 /// Each entry has the end of a range, which starts at the end of the previous one.
-pub(super) struct RankTimes(Vec<(u32, Time)>);
+pub(crate) struct RankTimes(Vec<(u32, Time)>);
 
 impl RankTimes {
     pub fn new(world_size: u32, time: Time) -> Self {
@@ -14,14 +15,23 @@ impl RankTimes {
 
     /// Raises the time of each of `ranks` to at least `time`.
     pub fn advance_times(&mut self, ranks: &RankSet, time: Time) {
+        self.combine_times(ranks.iter_ranges().map(|range| (range, time)), Time::max);
+    }
+
+    /// Combines the time of each rank with its time in `entries`, whose ranges are ascending and not empty.
+    pub fn combine_times(
+        &mut self,
+        entries: impl Iterator<Item = (Range<u32>, Time)>,
+        combine: fn(Time, Time) -> Time,
+    ) {
         let mut merged: Vec<(u32, Time)> = Vec::with_capacity(self.0.len() + 2);
-        let (mut ranges, mut start) = (ranks.iter_ranges().peekable(), 0);
+        let (mut ranges, mut start) = (entries.peekable(), 0);
         for &(entry_end, old_time) in &self.0 {
             while start < entry_end {
-                ranges.next_if(|range| range.end <= start);
+                ranges.next_if(|(range, _)| range.end <= start);
                 let (end, new_time) = match ranges.peek() {
-                    Some(range) if range.start <= start => (range.end.min(entry_end), old_time.max(time)),
-                    next => (next.map_or(entry_end, |range| range.start.min(entry_end)), old_time),
+                    Some((range, time)) if range.start <= start => (range.end.min(entry_end), combine(old_time, *time)),
+                    next => (next.map_or(entry_end, |(range, _)| range.start.min(entry_end)), old_time),
                 };
                 merged.pop_if(|(_, previous_time)| *previous_time == new_time);
                 merged.push((end, new_time));
@@ -29,6 +39,27 @@ impl RankTimes {
             }
         }
         self.0 = merged;
+    }
+
+    /// Returns the rank count and the age of each entry.
+    pub fn encode_ages(&self, now: Time) -> Vec<(u32, Duration)> {
+        self.iter_entries().map(|(range, time)| (range.len() as u32, now - time)).collect()
+    }
+
+    /// The inverse of `encode_ages`. Ranks that `ages` lacks get `now`.
+    pub fn decode_ages(world_size: u32, now: Time, ages: &[(u32, Duration)]) -> Self {
+        let (mut times, mut end) = (Self::new(world_size, now), 0u32);
+        let entries = ages.iter().map(|(count, age)| {
+            let start = end;
+            end = start.saturating_add(*count);
+            (start..end, now - *age)
+        });
+        times.combine_times(entries.filter(|(range, _)| !range.is_empty()), Time::min);
+        times
+    }
+
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Range<u32>, Time)> + '_ {
+        self.iter_overlapping(0..u32::MAX)
     }
 
     /// Iterates over the entries that have a rank in common with `ranks`, which is not empty.
@@ -57,6 +88,7 @@ mod tests {
                 times.advance_times(&ranks.iter().copied().collect(), Time(time));
                 ranks.range(..12).for_each(|rank| expected[*rank as usize] = expected[*rank as usize].max(Time(time)));
             }
+            let times = RankTimes::decode_ages(12, Time(9), &times.encode_ages(Time(9)));
             let entries = (0..12).flat_map(|rank| times.iter_overlapping(rank..rank + 1));
             prop_assert!(entries.map(|(_, time)| time).eq(expected));
         }

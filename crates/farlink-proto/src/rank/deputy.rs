@@ -1,0 +1,46 @@
+//! Withdraws the evidence of summaries, which call silent ranks heard, once a relay has made this rank its deputy.
+//! See [`crate::summary`].
+
+use super::RankEngine;
+use crate::Time;
+use crate::rank_times::RankTimes;
+
+/// What one relay has reported in this run. It outlives the connections, and therefore the relay.
+#[derive(Default)]
+pub(super) struct Reporter {
+    /// Whether the relay's last status made this rank its deputy.
+    is_deputy: bool,
+    /// No status of the relay has dated any rank later than this.
+    status_time: Time,
+    /// A tighter bound for each rank, if the last status had one.
+    heard_times: Option<RankTimes>,
+}
+
+impl RankEngine {
+    pub(super) fn is_deputy(&self) -> bool {
+        self.links.iter().any(|link| link.reporter.is_deputy)
+    }
+
+    /// Follows `Evidence::record_status` for the status that the link has stored.
+    pub(super) fn correct_evidence(&mut self, now: Time, index: usize, send_time: Time) {
+        let (link, world_size) = (&mut self.links[index], self.job.get_world_size());
+        let (Some(status), Some(run)) = (&mut link.status, &mut self.run) else { return };
+        // These are upper bounds, so they are dated by the arrival.
+        let heard_times = status.heard_ages.take().map(|ages| RankTimes::decode_ages(world_size, now, &ages));
+        let status_time = link.reporter.status_time.max(send_time);
+        link.reporter = Reporter { is_deputy: status.is_deputy, status_time, heard_times };
+        if link.reporter.heard_times.is_none() {
+            return;
+        }
+        // One relay may have heard a rank that the others have not, so the latest bound counts.
+        let reporters = || self.links.iter().map(|link| &link.reporter);
+        let status_times = reporters().filter(|reporter| reporter.heard_times.is_none());
+        let floor = status_times.map(|reporter| reporter.status_time).max().unwrap_or_default();
+        let mut bounds = RankTimes::new(world_size, floor.max(run.evidence.start_time));
+        for times in reporters().filter_map(|reporter| reporter.heard_times.as_ref()) {
+            bounds.combine_times(times.iter_entries(), Time::max);
+        }
+        run.evidence.limit_rank_times(&bounds);
+        self.schedule_timeout(now);
+    }
+}

@@ -1,0 +1,48 @@
+//! Ranks that a relay appoints to time silent ranks beside the auditors. See [`crate::summary`].
+//!
+//! A deputy that falls silent is replaced. Its successor gets the time at which this relay last heard of each rank, so
+//! it makes the verdict when its predecessor would have.
+
+use super::RelayEngine;
+use super::attachment::Attachment;
+use crate::Time;
+use crate::rank_times::RankTimes;
+use crate::summary::is_evidence_summarized;
+use crate::wire::hop::RunReport;
+
+const MIN_DEPUTY_COUNT: usize = 16;
+/// Deputies that were replaced can return. Their number is bounded, because an overloaded relay would otherwise appoint
+/// more and more of them.
+const MAX_DEPUTY_COUNT: usize = 64;
+
+impl RelayEngine {
+    /// Records the ranks that a relay heard at `time`. Every report that a status may pass on comes here.
+    pub(super) fn record_heard_ranks(&mut self, now: Time, time: Option<Time>, reports: &[RunReport]) {
+        for report in reports {
+            let Some(run) = report.run_id.and_then(|run_id| self.membership.runs.get_mut(&run_id)) else { continue };
+            let times = run.heard_times.get_or_insert_with(|| RankTimes::new(self.job.get_world_size(), now));
+            time.into_iter().for_each(|time| times.advance_times(&report.heard, time));
+        }
+    }
+
+    pub(super) fn appoint_deputies(&mut self, now: Time) {
+        for (run_id, run) in &self.membership.runs {
+            let heard = self.list_heard_ranks(Some(*run_id)).map(|(_, ranks)| ranks);
+            if !heard.chain([&run.ledger.confirmed]).any(is_evidence_summarized) {
+                continue;
+            }
+            let is_heard =
+                |attachment: &&mut Attachment| attachment.run_id == Some(*run_id) && attachment.is_heard(now);
+            let (deputies, mut others): (Vec<_>, Vec<_>) = self
+                .attachments
+                .values_mut()
+                .filter(is_heard)
+                .partition(|attachment| attachment.is_deputy == Some(true));
+            // Evenly spaced ranks are on different nodes.
+            let missing_count = MIN_DEPUTY_COUNT.saturating_sub(deputies.len());
+            let stride = (others.len() / missing_count.max(1)).max(1);
+            others.iter_mut().rev().step_by(stride).take(missing_count).for_each(|other| other.is_deputy = Some(true));
+            deputies.into_iter().skip(MAX_DEPUTY_COUNT).for_each(|deputy| deputy.is_deputy = Some(false));
+        }
+    }
+}
