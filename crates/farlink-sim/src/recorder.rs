@@ -27,6 +27,8 @@ pub struct Recorder {
     has_exchanges: bool,
     bulk_bytes: u64,
     operation_count: u64,
+    /// The run that a rank has last joined.
+    run_id: Option<u64>,
     /// The bytes that each rank's process has sent and resent.
     rank_bytes: Vec<(u64, u64)>,
     /// The bytes that earlier processes of each relay forwarded.
@@ -58,6 +60,7 @@ impl Recorder {
             has_exchanges: scenario.operations.is_none(),
             bulk_bytes,
             operation_count: 0,
+            run_id: None,
             rank_bytes: vec![(0, 0); rank_count],
         }
     }
@@ -79,10 +82,15 @@ impl Recorder {
         self.history.ranks[rank as usize].push(Event { time, operation_id, kind });
     }
 
-    /// Forgets what killed processes of `rank` did before the join with this id. They belong to a run that never
-    /// committed at the other ranks; if it did, the checker finds receives that no send explains.
-    pub fn discard_earlier_incarnations(&mut self, rank: u32, join_id: u64) {
-        self.history.ranks[rank as usize].retain(|event| event.operation_id >= join_id);
+    /// Records that `rank` has joined a run, and forgets what its killed processes did. A history describes one run, so
+    /// a second run does the same for every rank, including those that die before they learn of it.
+    pub fn record_join(&mut self, rank: u32, run_id: u64) {
+        let is_new_run = self.run_id.replace(run_id).is_some_and(|previous| previous != run_id);
+        let indexes = if is_new_run { 0..self.history.ranks.len() } else { rank as usize..rank as usize + 1 };
+        for events in &mut self.history.ranks[indexes] {
+            let join_index = events.iter().rposition(|event| event.kind == EventKind::Post(Operation::Join));
+            events.drain(..join_index.unwrap_or(0));
+        }
     }
 
     pub fn start_exchange(&mut self, start: Duration, floor: Duration) {

@@ -13,6 +13,7 @@ use crate::wire::routed::JoinMessage;
 use crate::{ContactTable, Contacts, RankOptions, RankSet, Time};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_OVERDUE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The ranks of a large site repeat their requests less often, so that the leader has this much time for each.
 const TIME_PER_REQUEST: Duration = Duration::from_micros(30);
 /// A request or a proposal that has not been repeated in this many intervals is void.
@@ -64,7 +65,9 @@ pub(super) struct Join {
     rank: u32,
     leader: u32,
     own: Member,
-    request_interval: Duration,
+    /// The time in which the leader handles one request of each rank.
+    site_request_duration: Duration,
+    pub request_count: usize,
     /// The following fields are used only by a leader.
     members: BTreeMap<u32, Member>,
     proposals: BTreeMap<usize, Proposal>,
@@ -73,6 +76,8 @@ pub(super) struct Join {
     /// even if a rank has restarted since. After the commit, only that run remains.
     echoes: VecDeque<(u64, BTreeMap<u32, Member>)>,
     contact_table: Option<ContactTable>,
+    /// The members that no relay has yet reported in the committed run. Their welcome may have been lost.
+    pub unadmitted: RankSet,
     is_committed: bool,
 }
 
@@ -89,22 +94,29 @@ impl Join {
                 request_time: Time(0),
                 link: 0,
             },
-            request_interval: MIN_RETRY_INTERVAL.max(TIME_PER_REQUEST * job.sites[site].ranks.len() as u32),
+            site_request_duration: TIME_PER_REQUEST * job.sites[site].ranks.len() as u32,
+            request_count: 0,
             members: BTreeMap::new(),
             proposals: BTreeMap::new(),
             last_proposal: None,
             echoes: VecDeque::new(),
             contact_table: None,
+            unadmitted: RankSet::default(),
             is_committed: false,
         }
     }
 
-    pub fn get_retry_interval(&self) -> Duration {
-        if self.is_leader() { MIN_RETRY_INTERVAL } else { self.request_interval }
+    /// If `is_run_active` at this site, the welcome is overdue, and few attempts remain before the rank counts as dead.
+    pub fn get_retry_interval(&self, is_run_active: bool) -> Duration {
+        match () {
+            () if self.is_leader() => MIN_RETRY_INTERVAL,
+            () if is_run_active => MIN_OVERDUE_RETRY_INTERVAL.max(self.site_request_duration),
+            () => MIN_RETRY_INTERVAL.max(self.site_request_duration),
+        }
     }
 
     pub fn get_request_lifetime(&self) -> Duration {
-        LIFETIME_INTERVAL_COUNT * self.request_interval
+        LIFETIME_INTERVAL_COUNT * MIN_RETRY_INTERVAL.max(self.site_request_duration)
     }
 
     pub fn is_leader(&self) -> bool {
@@ -127,6 +139,7 @@ impl Join {
     ) -> Option<JoinOutcome> {
         if !self.is_leader() {
             let request = JoinMessage::Request { incarnation: self.own.incarnation, contact: self.own.contact.clone() };
+            self.request_count += 1;
             output.push((self.leader, JoinPath::Rotating, request));
             return None;
         }
@@ -241,6 +254,7 @@ impl Join {
         let contacts = contact_table.select_contacts(self.rank, ContactTable::MAX_COMPLETE_LENGTH);
         self.contact_table = Some(contact_table);
         let followers = table.iter().filter(|(rank, _)| **rank != self.rank);
+        self.unadmitted = followers.clone().map(|(rank, _)| *rank).collect();
         output.extend(
             followers
                 .filter_map(|(rank, member)| self.answer_request(*rank, members.get(rank)?.link, member.incarnation)),

@@ -56,6 +56,7 @@ pub(super) enum Phase {
 
 pub(super) struct Run {
     pub id: u64,
+    commit_time: Time,
     pub evidence: Evidence,
     /// No verdict is made before this time.
     recovery_end: Time,
@@ -122,8 +123,7 @@ impl RankEngine {
                 let best_rating = indexes.clone().filter_map(rate_link).min();
                 let best: Vec<_> =
                     indexes.filter(|index| best_rating.is_some() && rate_link(*index) == best_rating).collect();
-                let turn = (now - Time(0)).div_duration_f64(self.join.get_retry_interval()) as usize
-                    + self.options.rank as usize;
+                let turn = self.join.request_count + self.options.rank as usize;
                 Vec::from_iter(turn.checked_rem(best.len()).map(|index| best[index]))
             }
         }
@@ -158,7 +158,12 @@ impl RankEngine {
         match outcome.filter(|_| matches!(self.phase, Phase::Joining(_))) {
             Some(JoinOutcome::Committed { run_id, contacts }) => {
                 self.meter.record_join(now);
-                self.run = Some(Run { id: run_id, evidence: Evidence::new(now, &self.job), recovery_end: now });
+                self.run = Some(Run {
+                    id: run_id,
+                    commit_time: now,
+                    evidence: Evidence::new(now, &self.job),
+                    recovery_end: now,
+                });
                 self.phase = Phase::Joined { contacts };
                 self.send_heartbeats(now);
                 self.update_routes(now);
@@ -298,7 +303,7 @@ impl RankEngine {
         }
         let is_retry_due = joining.next_retry_time <= now;
         if is_retry_due {
-            joining.next_retry_time = now + self.join.get_retry_interval();
+            joining.next_retry_time = now + self.join.get_retry_interval(is_run_active);
         }
         let next_time = joining.next_retry_time.min(start_time + self.job.join_timeout);
         self.schedule_timeout(next_time);
@@ -434,7 +439,11 @@ impl RankEngine {
             linger_end.map(|end| if has_job_failed { end.min(linger_start + FAILED_LINGER_TIMEOUT) } else { end });
         // Without the confirmation, a relay would take the exit of this process for a failure.
         let publication_end = (!self.is_ledger_published()).then_some(linger_start + PUBLICATION_TIMEOUT);
-        if let Some(end) = linger_end.max(publication_end).filter(|end| now < *end) {
+        // Only the leader can admit the ranks of its site, which must then learn the verdicts too.
+        self.join.unadmitted.remove_all(&self.ledger.confirmed);
+        let commit_time = self.run.as_ref().map(|run| run.commit_time).filter(|_| !self.join.unadmitted.is_empty());
+        let admission_end = commit_time.map(|time| time + self.job.failure_timeout + VERDICT_SLACK);
+        if let Some(end) = linger_end.max(publication_end).max(admission_end).filter(|end| now < *end) {
             return self.schedule_timeout(end);
         }
         // Ranks that get summaries cannot see that a settled rank has died, and no verdict follows any more.

@@ -108,8 +108,15 @@ impl RankEngine {
                 run.evidence.record_status(send_time, status);
                 self.correct_evidence(now, index, send_time);
             }
+            status.heard.iter().for_each(|(_, ranks)| self.join.unadmitted.remove_all(ranks));
             // A relay that has restarted gets the ledger back at once.
             needs_heartbeat |= has_route_change && !is_ledger_known;
+            // A summary shows that a finalize may proceed only if the relay knows the ranks that it waits for.
+            needs_heartbeat |= status.is_summary
+                && matches!(self.phase, Phase::Finalizing { .. })
+                && previous
+                    .as_ref()
+                    .is_some_and(|old| !old.is_summary || status.first_verdict_index < status.ledger.verdicts.len());
             if has_new_facts {
                 self.apply_ledger(now, verdict_count);
             }

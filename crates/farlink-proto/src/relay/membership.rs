@@ -12,6 +12,8 @@ use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
 /// The longest interval between two reports to the peers.
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// An older report shows an outage.
+const MAX_REPORT_AGE: Duration = Duration::from_millis(600);
 /// The shortest interval between two refreshes, and its increase for each rank that a change is pushed to.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(5);
 const REFRESH_COST_PER_RANK: Duration = Duration::from_micros(100);
@@ -42,6 +44,11 @@ pub(super) struct Membership {
     refresh_time: Time,
     next_refresh_time: Time,
     next_report_time: Time,
+    /// The ranks of any site in the recent reports.
+    heard: RankSet,
+    /// Whether that set has grown since the last announcement, or the ledger of a run with a verdict has.
+    has_news: bool,
+    next_announcement_time: Time,
 }
 
 impl RelayEngine {
@@ -71,6 +78,7 @@ impl RelayEngine {
             }
         }
         if has_news {
+            self.membership.has_news |= !run.ledger.verdicts.is_empty();
             let verdicts = run.ledger.verdicts[verdict_count..].to_vec();
             verdicts.into_iter().for_each(|verdict| self.push_event(RelayEvent::Verdict(verdict)));
             self.invalidate_routes(now);
@@ -104,6 +112,9 @@ impl RelayEngine {
             {
                 self.merge_ledger(now, run_id, &report.ledger);
             }
+            if report.run_id.is_some() && !self.membership.heard.contains_all(&report.heard) {
+                self.invalidate_routes(now);
+            }
         }
     }
 
@@ -118,15 +129,11 @@ impl RelayEngine {
         reports.iter().for_each(|report| attached.insert_all(&report.attached));
         self.merge_reports(now, &reports);
         self.record_heard_ranks(now, send_time, &reports);
-        let recovery_gap = 5 * REPORT_INTERVAL + 2 * self.links[self.peers[relay].site].get_heartbeat_period();
         let session = &mut self.peers[relay].session;
         let list_attached = |reports: &[RunReport]| {
             reports.iter().map(|report| (report.run_id, report.attached.clone())).collect::<Vec<_>>()
         };
-        // After an outage the ranks get the new evidence at once, in case another outage follows.
-        let is_recovery = send_time.zip(session.report_time).is_some_and(|(new, old)| new - old > recovery_gap);
-        self.needs_status_push |= is_recovery;
-        let has_changed = is_recovery || list_attached(&session.reports) != list_attached(&reports);
+        let has_changed = list_attached(&session.reports) != list_attached(&reports);
         (session.reports, session.report_time, session.attached) = (reports, send_time, attached);
         if has_changed {
             self.invalidate_routes(now);
@@ -156,7 +163,23 @@ impl RelayEngine {
             self.send_peer_reports(now);
             self.send_sibling_reports(now);
         }
+        self.announce_news(now);
         self.update_views(now);
+    }
+
+    /// Pushes, at a bounded rate, news that a summary may hide. A rank's next heartbeat can be too late for them: another
+    /// outage may follow the recovery of a rank, and the steps of a finalize may follow a verdict that is nearly overdue.
+    fn announce_news(&mut self, now: Time) {
+        let mut heard = RankSet::default();
+        let reports = self.membership.runs.keys().flat_map(|run_id| self.list_heard_ranks(Some(*run_id)));
+        reports.filter(|(time, _)| now - *time < MAX_REPORT_AGE).for_each(|(_, ranks)| heard.insert_all(ranks));
+        let membership = &mut self.membership;
+        membership.has_news |= !membership.heard.contains_all(&heard);
+        membership.heard = heard;
+        if membership.has_news && now >= membership.next_announcement_time {
+            membership.next_announcement_time = now + REFRESH_COST_PER_RANK * self.attachments.len() as u32;
+            (membership.has_news, self.needs_status_push) = (false, true);
+        }
     }
 
     fn publish_failed_batches(&mut self, now: Time) {

@@ -63,6 +63,8 @@ pub(super) struct Session {
     pub heartbeat: Option<PeerHeartbeat>,
     /// When it arrived.
     pub heartbeat_time: Time,
+    /// A lower bound of the time at which the peer sent the last heartbeat before its last silence.
+    pub silence_time: Option<Time>,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.
     pub report_time: Option<Time>,
@@ -136,6 +138,15 @@ impl Peer {
 
     pub fn is_draining(&self) -> bool {
         self.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_draining)
+    }
+
+    /// Returns the last time at which both directions are known to have worked together.
+    ///
+    /// Bytes can wait in a socket while the peer is paused or its answers are cut, and be confirmed after their own
+    /// direction has failed. An echo from before the end of a silence therefore counts only up to its beginning.
+    pub fn find_two_way_time(&self) -> Option<Time> {
+        let echo_time = self.session.heartbeat.as_ref()?.echo_time;
+        if echo_time >= self.live_since { echo_time } else { echo_time.min(self.session.silence_time) }
     }
 
     /// Returns whether the peer seems to have failed. A draining relay holds little or nothing, and one whose bulk bytes

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::time::Timestamp;
 use crate::wire::INITIAL_BYTE_COUNT;
-use crate::{ConnectError, Frame, Ledger, RankSet, RunTotals};
+use crate::{ConnectError, Frame, Ledger, RankSet, RunTotals, Time};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
 pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -178,6 +178,8 @@ pub(crate) struct SiblingReport {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PeerHeartbeat {
     pub timestamp: Timestamp,
+    /// The `sender_time` of the receiver's last heartbeat that the sender has read.
+    pub echo_time: Option<Time>,
     pub is_draining: bool,
     /// Whether the sender knows that the receiver drains, and has no unconfirmed payload for it.
     pub has_acknowledged_drain: bool,

@@ -190,7 +190,7 @@ impl Application {
             (RankEvent::Joined { run_id, .. }, Stage::Joining { operation }) => {
                 self.run_id = run_id;
                 self.stage = Stage::Running { round: 0 };
-                recorder.discard_earlier_incarnations(self.rank, operation);
+                recorder.record_join(self.rank, run_id);
                 (operation, Outcome::Done)
             }
             (RankEvent::JoinFailed(error), Stage::Joining { operation }) => {

@@ -40,8 +40,11 @@ impl RelayEngine {
         }
         if peer.live_since.is_none() {
             peer.live_since = Some(now);
+            peer.session.silence_time = peer.session.heartbeat.as_ref().and_then(|old| old.timestamp.receiver_time);
+            self.links[site].next_heartbeat_time = now;
             peer.streams.values_mut().for_each(|stream| stream.progress_time = now);
             self.needs_report = true;
+            self.schedule_tick(now);
             self.push_event(RelayEvent::PeerUp { relay });
         }
 
@@ -81,8 +84,8 @@ impl RelayEngine {
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
         if let Some(send_time) = send_time {
-            if has_progress {
-                self.record_progress(now, site, send_time);
+            if let Some(time) = self.peers[relay].find_two_way_time().filter(|_| has_progress) {
+                self.record_progress(now, site, send_time.min(time));
             }
             self.replace_stalled_streams(now, relay, send_time);
             self.free_stream_for_probe(now, relay, send_time);
@@ -123,6 +126,7 @@ impl RelayEngine {
             let has_payload = || peer.streams.values().any(|stream| stream.unconfirmed.iter_routes().next().is_some());
             let heartbeat = PeerHeartbeat {
                 timestamp: peer.session.clock.create_timestamp(now),
+                echo_time: peer.session.heartbeat.as_ref().map(|heartbeat| heartbeat.timestamp.sender_time),
                 is_draining: self.drain.is_requested(),
                 has_acknowledged_drain: peer.is_draining() && !has_payload(),
                 queue_delay: peer.session.delay.get_queue_delay().saturating_sub(self.scheduling_delay),
