@@ -104,10 +104,6 @@ impl RankEngine {
         }
         let mut needs_heartbeat = previous.is_none();
         if let Some(run) = self.run.as_mut().filter(|_| status.run_id == run_id) {
-            if let Some(send_time) = status.timestamp.get_send_time(now) {
-                run.evidence.record_status(send_time, status);
-                self.correct_evidence(now, index, send_time);
-            }
             status.heard.iter().for_each(|(_, ranks)| self.join.unadmitted.remove_all(ranks));
             // A relay that has restarted gets the ledger back at once.
             needs_heartbeat |= has_route_change && !is_ledger_known;
@@ -117,6 +113,10 @@ impl RankEngine {
                 && previous
                     .as_ref()
                     .is_some_and(|old| !old.is_summary || status.first_verdict_index < status.ledger.verdicts.len());
+            if let Some(send_time) = status.timestamp.get_send_time(now) {
+                run.evidence.record_status(send_time, status);
+                self.correct_evidence(now, index, send_time);
+            }
             if has_new_facts {
                 self.apply_ledger(now, verdict_count);
             }
