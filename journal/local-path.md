@@ -60,11 +60,30 @@ time out together. At first every failure notice also started a round at once, a
 ranks in one process finalized and exited, they exhausted 20,000 descriptors. Now a failure starts a round only if no
 probe is outstanding, and probing ends when the site has finished. The same finalize then took 0.9 s on 8 busy cores.
 
+## Cuts: resumable streams
+
+A TCP connection used to be the pair's only copy of the bytes in flight, so its end was a verdict. That gave three faults:
+before Linux 6.15 (no `TCP_RTO_MAX_MS`) the backoff of up to 120 s outlasted a healed cut; with the option, a
+retransmission interval of 1 s after ARP's 1 s exceeded the slack of 1.15 s (audit seed 198); and keepalive's ticks of a
+second put the verdict on a cut between two hosts as late as 4 s after the timeout.
+
+Now the stream outlives its sockets (`stream.rs`), and the kernel's abort after about 2 s only starts a redial.
+
+| Choice | Rejected without building | Reason |
+| --- | --- | --- |
+| Each socket starts with an offset, and the reader skips duplicates | Offsets in the handshake, and one socket at a time | Both sides redial at once, which would need a tie-break. Now any socket may be added or closed |
+| Kernel keepalive finds the silence, and `TCP_INFO` dates it | Heartbeats in the stream | They wake the process for each of up to 480 connections, and a starved peer would cause redials |
+| An outage ends with the answer to a probe | It ends with a new socket | A network that drops only full-size packets would be redialed for ever |
+| Two attempts for each address: the oldest, and one that is replaced every 100 ms | Every attempt runs until the kernel aborts it | 15 descriptors for each peer |
+
+The verdict falls 1.5 s after the timeout, counted from the first missing answer. That is up to 1 s after the cut, so the
+verdict is 1.5 to 2.5 s late, and the recovery needs at most 1.1 s. To make room for that slack, the number of probed
+successors grows fourfold every 100 ms instead of twofold every 120 ms.
+
 ## Checks of the wake-up protocol
 
 The 750 ms probe timer would hide a lost wake-up from ordinary tests, so the ring and the notifier run under loom. Each
 of four mutations fails that test: removing the fence before the wake-up check, relaxing either release store, and not
 clearing a stale header. For the hand-over between application and progress thread, which loom does not cover, four
-ranks exchanged 120,000 messages with random pauses, polls and sleeps; the slowest round took 38 ms. Dropping the
-packets of one connection between non-adjacent ranks failed both sides 2.5 s after `failure_timeout`. These last two
-programs are not in the repository.
+ranks exchanged 120,000 messages with random pauses, polls and sleeps; the slowest round took 38 ms. That
+program is not in the repository.

@@ -49,7 +49,8 @@ before the change.
 
 `TCP_RTO_MAX_MS` exists since Linux 6.15. The wide area avoids the backoff by replacing connections, but the local path
 has no resend layer, so it cannot. Raising `TCP_USER_TIMEOUT` step by step would cap the timer on any kernel, but a
-pause of the process would then end the connection. Neither was built; the limit is in the guarantees.
+pause of the process would then end the connection. Neither was built. The local path has since
+gained [resumable streams](local-path.md#cuts-resumable-streams), which replace the option and the keepalive timeout above.
 
 ## Counters near 2³²
 

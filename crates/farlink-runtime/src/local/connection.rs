@@ -2,11 +2,11 @@
 
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsRawFd;
-use std::time::Duration;
+use std::time::Instant;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use socket2::{Socket, TcpKeepalive};
+use socket2::Socket;
 
 use super::handshake::Handshake;
 use super::record::{HEADER_LENGTH, RecordWriter};
@@ -16,11 +16,11 @@ use super::stream::{MAX_RECORD_LENGTH, RecordStream};
 
 /// The payload of one shared-memory record. The receiver copies one out while the sender copies the next one in.
 const SHARED_FRAGMENT_LENGTH: usize = 16 * 1024;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Transport {
     /// The Unix socket carries only wake-ups, and closes when the peer exits.
     Shared {
+        socket: Socket,
         producer: Producer<SharedMemory>,
         consumer: Consumer<SharedMemory>,
         fragment_length: usize,
@@ -30,7 +30,6 @@ enum Transport {
 
 pub(super) struct Connection {
     pub peer: u32,
-    socket: Socket,
     transport: Transport,
     /// The first error. The owner then reads the remaining records and removes the connection.
     pub error: Option<io::Error>,
@@ -41,28 +40,51 @@ impl Connection {
     pub(super) fn new(
         handshake: Handshake,
         ring_capacity: usize,
-        failure_timeout: Duration,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
         let Handshake { socket, peer, segment, is_dialer, .. } = handshake;
-        let (transport, interest) = if let Some(segment) = segment {
-            let (producer, consumer) = map_segment(&segment, ring_capacity, is_dialer)?;
-            let fragment_length = SHARED_FRAGMENT_LENGTH.min(get_max_record_length(ring_capacity) - HEADER_LENGTH);
-            (Transport::Shared { producer, consumer, fragment_length }, Interest::READABLE)
-        } else {
-            // Probes cover only the connections between successive ranks; the kernel detects a cut of any other.
-            let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
-            // The last answer precedes a cut by up to one interval, the last probe precedes the abort by one, and
-            // after the cut ARP takes up to one more.
-            let timeout = (failure_timeout + 3 * KEEPALIVE_INTERVAL).min(Duration::from_millis(i32::MAX as u64));
-            socket.set_tcp_keepalive(&keepalive)?;
-            socket.set_tcp_user_timeout(Some(timeout))?;
-            socket.set_tcp_nodelay(true)?;
-            (Transport::Tcp(RecordStream::new()), Interest::READABLE | Interest::WRITABLE)
+        let Some(segment) = segment else {
+            let mut connection = Self { peer, transport: Transport::Tcp(RecordStream::default()), error: None };
+            connection.add_tcp_socket(socket, registry, token)?;
+            return Ok(connection);
         };
-        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
-        Ok(Self { peer, socket, transport, error: None })
+        let (producer, consumer) = map_segment(&segment, ring_capacity, is_dialer)?;
+        let fragment_length = SHARED_FRAGMENT_LENGTH.min(get_max_record_length(ring_capacity) - HEADER_LENGTH);
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self { peer, transport: Transport::Shared { socket, producer, consumer, fragment_length }, error: None })
+    }
+
+    /// Continues a TCP connection on another socket.
+    pub(super) fn add_tcp_socket(&mut self, socket: Socket, registry: &Registry, token: Token) -> io::Result<()> {
+        let Transport::Tcp(stream) = &mut self.transport else { return Err(ErrorKind::InvalidInput.into()) };
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE | Interest::WRITABLE)?;
+        stream.add_socket(socket);
+        Ok(())
+    }
+
+    /// Returns false while a TCP connection waits for a new socket.
+    #[inline]
+    pub(super) fn has_socket(&self) -> bool {
+        !matches!(&self.transport, Transport::Tcp(stream) if !stream.has_socket())
+    }
+
+    /// Returns whether the progress thread must handle an error or an outage.
+    #[inline]
+    pub(super) fn has_fault(&self) -> bool {
+        self.error.is_some() || matches!(&self.transport, Transport::Tcp(stream) if stream.outage_start.is_some())
+    }
+
+    /// Returns the start of an outage that has closed the sockets since the last call.
+    pub(super) fn take_outage_start(&mut self) -> Option<Instant> {
+        let Transport::Tcp(stream) = &mut self.transport else { return None };
+        stream.outage_start.take()
+    }
+
+    #[cfg(test)]
+    pub(super) fn list_tcp_sockets(&self) -> Vec<&Socket> {
+        let Transport::Tcp(stream) = &self.transport else { return Vec::new() };
+        stream.iter_sockets().collect()
     }
 
     pub(super) fn is_tcp(&self) -> bool {
@@ -76,8 +98,8 @@ impl Connection {
                 stream.set_ready();
                 self.flush_output();
             }
-            Transport::Shared { .. } => loop {
-                match (&self.socket).read(&mut [0; 64]) {
+            Transport::Shared { socket, .. } => loop {
+                match socket.read(&mut [0; 64]) {
                     Ok(0) => return self.set_error(ErrorKind::UnexpectedEof.into()),
                     Ok(_) => {}
                     Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -105,14 +127,14 @@ impl Connection {
     #[inline]
     pub(super) fn read_record(&mut self, handle: impl FnOnce(&[u8]) -> io::Result<()>) -> bool {
         let result = match &mut self.transport {
-            Transport::Shared { consumer, .. } => {
+            Transport::Shared { socket, consumer, .. } => {
                 let result = consumer.read_record(handle);
                 if consumer.take_producer_wakeup() {
-                    wake_peer(&self.socket);
+                    wake_peer(socket);
                 }
                 result
             }
-            Transport::Tcp(stream) => stream.read_record(&self.socket, handle),
+            Transport::Tcp(stream) => stream.read_record(handle),
         };
         match result.and_then(Option::transpose) {
             Ok(record) => record.is_some(),
@@ -127,16 +149,12 @@ impl Connection {
     #[inline]
     pub(super) fn flush_output(&mut self) {
         match &mut self.transport {
-            Transport::Shared { producer, .. } => {
+            Transport::Shared { socket, producer, .. } => {
                 if producer.take_consumer_wakeup() {
-                    wake_peer(&self.socket);
+                    wake_peer(socket);
                 }
             }
-            Transport::Tcp(stream) => {
-                if let Err(error) = stream.flush_output(&self.socket) {
-                    self.set_error(error);
-                }
-            }
+            Transport::Tcp(stream) => stream.flush_output(),
         }
     }
 

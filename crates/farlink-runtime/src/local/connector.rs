@@ -9,15 +9,15 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::{SockAddr, Socket, Type};
 
-use super::backoff::limit_backoff;
 use super::contact::Listeners;
 use super::directory::Directory;
 use super::handshake::{Handshake, Progress};
+use super::keepalive::configure_socket;
 use crate::print_diagnostic;
 
 /// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
 pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
-/// The delay before a failed `accept` or connection attempt is repeated.
+/// The delay before a failed `accept` or connection attempt is repeated, and between overlapping attempts.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of handshakes, beyond one for each rank of the site, above which the oldest accepted one is closed.
 pub(super) const SPARE_HANDSHAKE_COUNT: usize = 64;
@@ -31,13 +31,12 @@ pub(super) enum Outcome {
     Refused(u32),
 }
 
-/// The state of one address of a rank that is being dialed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Attempt {
-    /// To be started at the next retry.
-    Idle,
-    Active(Token),
-    Refused,
+/// An address of a rank that is being dialed, and that has not refused.
+struct Target {
+    address: SockAddr,
+    /// The attempts in progress, oldest first. While TCP does not connect, a second one is replaced at each retry,
+    /// because the kernel repeats a SYN only after a second or more. The first is for a slow network.
+    attempts: Vec<Token>,
 }
 
 /// Tries all addresses of a rank at once, and keeps the first at which the expected process answers.
@@ -49,7 +48,7 @@ pub(super) struct Connector {
     /// Tokens ascend, so the first entry is the oldest.
     handshakes: BTreeMap<Token, Handshake>,
     last_token: Token,
-    dials: BTreeMap<u32, Vec<(SockAddr, Attempt)>>,
+    dials: BTreeMap<u32, Vec<Target>>,
     retry_time: Option<Instant>,
     /// Whether the exhaustion of descriptors has been printed.
     has_reported_limit: bool,
@@ -85,8 +84,8 @@ impl Connector {
         }
         self.directory.end_search(peer);
         if !self.dials.contains_key(&peer) {
-            let addresses = self.directory.list_addresses(peer);
-            self.dials.insert(peer, addresses.into_iter().map(|address| (address, Attempt::Idle)).collect());
+            let addresses = self.directory.list_addresses(peer).into_iter();
+            self.dials.insert(peer, addresses.map(|address| Target { address, attempts: Vec::new() }).collect());
             self.start_attempts(peer);
         }
     }
@@ -106,7 +105,7 @@ impl Connector {
         }
     }
 
-    /// Starts no further attempt. Those in progress continue, because the peer may already regard one as established.
+    /// Starts no further attempt. A committed one continues, because the peer may already regard it as established.
     pub(super) fn stop_dial(&mut self, peer: u32) {
         self.dials.remove(&peer);
         self.directory.end_search(peer);
@@ -126,8 +125,11 @@ impl Connector {
             }
             self.directory.retain_searches(is_needed).into_iter().for_each(|target| self.dial_rank(target));
             let is_obsolete = |target| !self.directory.is_searching(target);
-            self.handshakes
-                .retain(|_, handshake| !(handshake.is_dialer && handshake.get_query().is_some_and(is_obsolete)));
+            self.handshakes.retain(|_, handshake| match handshake.get_query() {
+                _ if !handshake.is_dialer => true,
+                Some(target) => !is_obsolete(target),
+                None => handshake.is_committed() || self.dials.contains_key(&handshake.peer),
+            });
         }
         self.retry_time
     }
@@ -141,14 +143,23 @@ impl Connector {
     }
 
     fn start_attempts(&mut self, peer: u32) {
-        let mut attempts = self.dials.remove(&peer).expect("the rank is being dialed");
-        for (address, attempt) in attempts.iter_mut().filter(|entry| entry.1 == Attempt::Idle) {
-            *attempt = match self.connect_socket(address, peer, None) {
-                Ok(token) => Attempt::Active(token),
-                Err(error) => self.classify_error(&error),
-            };
-        }
-        self.update_dial(peer, attempts);
+        let mut targets = self.dials.remove(&peer).expect("the rank is being dialed");
+        targets.retain_mut(|target| {
+            target.attempts.retain(|token| self.handshakes.contains_key(token));
+            if !target.attempts.iter().all(|token| self.handshakes[token].is_connecting()) {
+                return true;
+            }
+            if target.attempts.len() > 1 {
+                target.attempts.pop().and_then(|token| self.handshakes.remove(&token));
+            }
+            match self.connect_socket(&target.address, peer, None) {
+                Ok(token) => target.attempts.push(token),
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => return false,
+                Err(error) => self.schedule_retry(&error),
+            }
+            true
+        });
+        self.update_dial(peer, targets);
     }
 
     fn connect_socket(&mut self, address: &SockAddr, peer: u32, query: Option<u32>) -> io::Result<Token> {
@@ -159,19 +170,12 @@ impl Connector {
         }
     }
 
-    fn classify_error(&mut self, error: &io::Error) -> Attempt {
-        if error.kind() == ErrorKind::ConnectionRefused {
-            return Attempt::Refused;
-        }
-        self.schedule_retry(error);
-        Attempt::Idle
-    }
-
-    fn update_dial(&mut self, peer: u32, attempts: Vec<(SockAddr, Attempt)>) {
-        if attempts.iter().all(|entry| entry.1 == Attempt::Refused) {
+    fn update_dial(&mut self, peer: u32, targets: Vec<Target>) {
+        if targets.is_empty() {
             self.outcomes.push(Outcome::Refused(peer));
         } else {
-            self.dials.insert(peer, attempts);
+            self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
+            self.dials.insert(peer, targets);
         }
     }
 
@@ -196,7 +200,9 @@ impl Connector {
 
     /// Registers the socket. Its first readiness event starts the handshake.
     fn add_handshake(&mut self, handshake: Handshake) -> io::Result<Token> {
-        limit_backoff(&handshake.socket);
+        if !handshake.is_unix {
+            configure_socket(&handshake.socket)?;
+        }
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut SourceFd(&handshake.socket.as_raw_fd()), self.last_token, interest)?;
@@ -206,21 +212,26 @@ impl Connector {
 
     fn advance_handshake(&mut self, token: Token) {
         let Some(mut handshake) = self.handshakes.remove(&token) else { return };
-        let next_state = loop {
+        loop {
             match handshake.advance_handshake(&self.directory) {
                 Ok(Progress::Pending) => return drop(self.handshakes.insert(token, handshake)),
                 Ok(Progress::Established) => {
                     let result = self.registry.deregister(&mut SourceFd(&handshake.socket.as_raw_fd()));
                     result.expect("the socket is registered");
+                    let contact = handshake.decode_dialer_contact().filter(|_| !handshake.is_dialer);
+                    let address = handshake.socket.peer_addr().ok().and_then(|address| address.as_socket());
+                    let address = address.map(|address| address.ip().to_canonical());
+                    self.directory.record_connection(handshake.peer, contact, address);
                     return self.outcomes.push(Outcome::Established(handshake));
                 }
                 Ok(Progress::Verified) => {
                     // Without a dial, another connection to the rank was established meanwhile.
-                    let Some(attempts) = self.dials.get_mut(&handshake.peer) else { return };
-                    for (_, attempt) in attempts.iter_mut().filter(|entry| entry.1 != Attempt::Active(token)) {
-                        if let Attempt::Active(other) = std::mem::replace(attempt, Attempt::Refused) {
-                            self.handshakes.remove(&other);
-                        }
+                    let Some(targets) = self.dials.get_mut(&handshake.peer) else { return };
+                    for other in targets.iter().flat_map(|target| &target.attempts) {
+                        self.handshakes.remove(other);
+                    }
+                    if targets.iter().any(|target| target.attempts.contains(&token)) {
+                        targets.retain(|target| target.attempts.contains(&token));
                     }
                 }
                 Ok(Progress::Answered(answer)) => {
@@ -230,17 +241,14 @@ impl Connector {
                         .filter(|target| handshake.is_dialer && self.directory.is_searching(*target));
                     return target.into_iter().for_each(|target| self.dial_rank(target));
                 }
-                _ if handshake.get_query().is_some() => return,
-                Ok(Progress::WrongIdentity) => break Attempt::Refused,
-                Err(_) if !handshake.is_dialer => return,
-                Err(error) => break self.classify_error(&error),
+                _ if handshake.get_query().is_some() || !handshake.is_dialer => return,
+                Err(error) if error.kind() != ErrorKind::ConnectionRefused => return self.schedule_retry(&error),
+                Ok(Progress::WrongIdentity) | Err(_) => break,
             }
-        };
-        if let Some(mut attempts) = self.dials.remove(&handshake.peer) {
-            if let Some(entry) = attempts.iter_mut().find(|entry| entry.1 == Attempt::Active(token)) {
-                entry.1 = next_state;
-            }
-            self.update_dial(handshake.peer, attempts);
+        }
+        if let Some(mut targets) = self.dials.remove(&handshake.peer) {
+            targets.retain(|target| !target.attempts.contains(&token));
+            self.update_dial(handshake.peer, targets);
         }
     }
 }

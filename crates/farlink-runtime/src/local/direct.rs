@@ -22,9 +22,8 @@ impl LocalEndpoint {
         let state = &mut *guard;
         let Some(key) = state.routes.get(&destination) else { return false };
         let connection = &mut state.connections[*key];
-        let is_sent = state.protocol.send_directly(destination, envelope, connection, fill);
+        let is_sent = connection.has_socket() && state.protocol.send_directly(destination, envelope, connection, fill);
         connection.flush_output();
-        state.has_connection_work |= connection.error.is_some();
         self.shared.release_state(guard, false);
         is_sent
     }
@@ -64,7 +63,7 @@ impl LocalEndpoint {
                 if envelope.is_some() { Ok(()) } else { state.protocol.handle_record(source, bytes) }
             });
         }
-        state.has_connection_work |= connection.error.is_some();
+        state.has_connection_work |= connection.has_fault();
         state.protocol.update_operations();
         state.write_output();
         self.shared.release_state(guard, envelope.is_none());

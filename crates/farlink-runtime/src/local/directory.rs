@@ -5,11 +5,13 @@
 //! search needs no relay, and a rank that does not answer only makes it ask the next nearest.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 use farlink_config::Secret;
 use farlink_proto::Contacts;
 use rustc_hash::{FxHashMap, FxHashSet};
+use socket2::SockAddr;
 
 use super::contact::Contact;
 
@@ -23,6 +25,8 @@ pub(super) struct Directory {
     pub site_ranks: Range<u32>,
     pub host_rank_count: usize,
     contacts: FxHashMap<u32, Contact>,
+    /// The address at which each rank on another host has authenticated itself.
+    confirmed_addresses: FxHashMap<u32, IpAddr>,
     /// For each rank whose contact is being searched, the ranks that were asked.
     searches: FxHashMap<u32, FxHashSet<u32>>,
 }
@@ -32,7 +36,8 @@ impl Directory {
         let decode_entry = |(rank, bytes): &(u32, Vec<u8>)| Ok((*rank, postcard::from_bytes(bytes)?));
         let entries = contacts.entries.iter().map(decode_entry).collect::<postcard::Result<_>>();
         let (host_rank_count, contacts) = (contacts.host_rank_count, entries.map_err(io::Error::other)?);
-        Ok(Self { secret, rank, site_ranks, host_rank_count, contacts, searches: FxHashMap::default() })
+        let (confirmed_addresses, searches) = Default::default();
+        Ok(Self { secret, rank, site_ranks, host_rank_count, contacts, confirmed_addresses, searches })
     }
 
     /// Returns the capacity of each shared-memory ring on this host. Those that one rank can read take about 16 MiB.
@@ -48,8 +53,23 @@ impl Directory {
         &self.contacts[&self.rank]
     }
 
-    pub(super) fn list_addresses(&self, rank: u32) -> Vec<socket2::SockAddr> {
-        self.contacts[&rank].list_addresses(self.get_own_contact())
+    /// Returns only the confirmed address if there is one, so that a refusal there proves the exit of `rank` at once.
+    pub(super) fn list_addresses(&self, rank: u32) -> Vec<SockAddr> {
+        let contact = &self.contacts[&rank];
+        match self.confirmed_addresses.get(&rank) {
+            Some(address) => vec![SocketAddr::new(*address, contact.port).into()],
+            None => contact.list_addresses(self.get_own_contact()),
+        }
+    }
+
+    /// Records a completed handshake with `rank` at `address`. A dialer has sent its `contact`.
+    pub(super) fn record_connection(&mut self, rank: u32, contact: Option<Contact>, address: Option<IpAddr>) {
+        if let Some(contact) = contact {
+            self.contacts.entry(rank).or_insert(contact);
+        }
+        if let Some(address) = address.filter(|address| self.contacts[&rank].addresses.contains(address)) {
+            self.confirmed_addresses.insert(rank, address);
+        }
     }
 
     fn measure_distance(&self, rank: u32, target: u32) -> u32 {

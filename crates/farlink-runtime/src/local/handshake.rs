@@ -2,15 +2,15 @@
 //!
 //! | From | Message |
 //! | --- | --- |
-//! | dialer | Its rank, its byte order, a query or none, and a nonce |
+//! | dialer | Its rank, its contact, a query or none, and a nonce |
 //! | acceptor | A nonce and its proof |
 //! | dialer | Its proof; on a Unix socket and without a query, also the shared memory |
 //! | acceptor | One byte of confirmation, or the answer to the query, which ends the connection |
 //!
 //! A proof is an HMAC, keyed with the job's secret, of the role, the dialer's message, and the acceptor's process id and
 //! nonce. Process ids are random and come from the join, so a proof identifies one process of one run. Until the
-//! confirmation, either side may close the socket without consequence; after it, a closed socket means that the process
-//! has exited.
+//! confirmation, either side may close the socket without consequence; after it, a closed Unix socket means that the
+//! process has exited.
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -24,8 +24,9 @@ use rustix::net::{
 use sha2::Sha256;
 use socket2::Socket;
 use zerocopy::little_endian::U32;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use super::contact::Contact;
 use super::directory::Directory;
 use super::segment::create_segment;
 
@@ -33,12 +34,14 @@ const NONCE_LENGTH: usize = 16;
 const PROOF_LENGTH: usize = 32;
 /// Fits the contacts of an answer, each with the most addresses.
 const ANSWER_LENGTH: usize = 1024;
+/// Fits a contact with the most addresses.
+const CONTACT_LENGTH: usize = 160;
 
-#[derive(Default, FromBytes, IntoBytes, Immutable)]
+#[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Hello {
     rank: U32,
-    is_big_endian: u8,
+    contact: [u8; CONTACT_LENGTH],
     has_query: u8,
     /// The rank whose contact the dialer searches.
     query: U32,
@@ -81,15 +84,15 @@ pub(super) struct Handshake {
     /// Whether the other rank has another byte order.
     pub is_swapped: bool,
     step: Step,
-    hello: Hello,
+    hello: Box<Hello>,
     acceptor_nonce: [u8; NONCE_LENGTH],
     input: Vec<u8>,
 }
 
 impl Handshake {
     pub(super) fn start_acceptor(socket: Socket, is_unix: bool) -> Self {
-        let (is_dialer, peer, segment, is_swapped, hello, input) = Default::default();
-        let (step, acceptor_nonce) = (Step::ReceiveHello, rand::random());
+        let (is_dialer, peer, segment, is_swapped, input) = Default::default();
+        let (step, hello, acceptor_nonce) = (Step::ReceiveHello, Box::new(Hello::new_zeroed()), rand::random());
         Self { socket, is_dialer, is_unix, peer, segment, is_swapped, step, hello, acceptor_nonce, input }
     }
 
@@ -102,9 +105,11 @@ impl Handshake {
         directory: &Directory,
     ) -> Self {
         let is_big_endian = directory.get_own_contact().is_big_endian;
+        let mut contact = [0; CONTACT_LENGTH];
+        postcard::to_slice(directory.get_own_contact(), &mut contact).expect("a contact fits CONTACT_LENGTH");
         let hello = Hello {
             rank: directory.rank.into(),
-            is_big_endian: is_big_endian.into(),
+            contact,
             has_query: query.is_some().into(),
             query: query.unwrap_or(0).into(),
             nonce: rand::random(),
@@ -115,13 +120,27 @@ impl Handshake {
             peer,
             is_swapped,
             step: Step::SendHello,
-            hello,
+            hello: Box::new(hello),
             ..Self::start_acceptor(socket, is_unix)
         }
     }
 
     pub(super) fn get_query(&self) -> Option<u32> {
         (self.hello.has_query != 0).then(|| self.hello.query.get())
+    }
+
+    pub(super) fn decode_dialer_contact(&self) -> Option<Contact> {
+        postcard::from_bytes(&self.hello.contact).ok()
+    }
+
+    /// Returns whether TCP has yet to connect.
+    pub(super) fn is_connecting(&self) -> bool {
+        self.step == Step::SendHello
+    }
+
+    /// Returns whether the dialer has sent its proof, so that the acceptor may regard the socket as established.
+    pub(super) fn is_committed(&self) -> bool {
+        self.step == Step::ReceiveConfirmation
     }
 
     /// Continues until the socket would block.
@@ -147,7 +166,8 @@ impl Handshake {
                 let message = self.receive_message(size_of::<Hello>())?;
                 self.hello.as_mut_bytes().copy_from_slice(&message);
                 self.peer = self.hello.rank.get();
-                self.is_swapped = (self.hello.is_big_endian != 0) != directory.get_own_contact().is_big_endian;
+                let contact = self.decode_dialer_contact().ok_or(ErrorKind::InvalidData)?;
+                self.is_swapped = contact.is_big_endian != directory.get_own_contact().is_big_endian;
                 let proof = self.compute_proof(directory, false).finalize().into_bytes();
                 self.send_message(&[&self.acceptor_nonce[..], &proof].concat(), None)?;
                 self.step = Step::ReceiveProof;
@@ -199,7 +219,7 @@ impl Handshake {
 
     fn compute_proof(&self, directory: &Directory, is_dialer_proof: bool) -> Hmac<Sha256> {
         let mut proof = Hmac::new_from_slice(directory.secret.as_bytes()).expect("HMAC accepts any key length");
-        proof.update(b"farlink local path 1");
+        proof.update(b"farlink local path 2");
         proof.update(&[u8::from(is_dialer_proof)]);
         proof.update(self.hello.as_bytes());
         let acceptor = directory.find_contact(if self.is_dialer { self.peer } else { directory.rank });

@@ -3,7 +3,6 @@
 //! A thread that posts or waits moves data itself, and a progress thread takes over when none does. The path shares no
 //! lock, pool or queue with the wide area, and detects failures by itself.
 
-mod backoff;
 mod connection;
 mod connector;
 mod contact;
@@ -11,6 +10,7 @@ mod direct;
 mod directory;
 mod handshake;
 mod inbox;
+mod keepalive;
 mod membership;
 mod monitor;
 mod outbox;
@@ -128,15 +128,7 @@ impl LocalEndpoint {
             notifier,
         });
         let connector = Connector::new(directory, listeners, poll.registry().try_clone()?)?;
-        let failure_timeout = job.failure_timeout;
-        let progress = ProgressThread {
-            shared: shared.clone(),
-            poll,
-            connector,
-            ring_capacity,
-            failure_timeout,
-            watches_tcp: false,
-        };
+        let progress = ProgressThread { shared: shared.clone(), poll, connector, ring_capacity, watches_tcp: false };
         // Without the thread, the other ranks would wait for `failure_timeout`, and this one forever.
         let run = || catch_unwind(AssertUnwindSafe(|| progress.run_event_loop())).unwrap_or_else(|_| process::abort());
         let thread = spawn_with_blocked_signals(|| thread::Builder::new().name("farlink-local".into()).spawn(run))?;

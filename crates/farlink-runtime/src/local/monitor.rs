@@ -1,43 +1,47 @@
 //! Decides which ranks of the site to probe, and when a silent one has failed. It performs no I/O.
 //!
 //! Each rank probes its successor in rank order, so a site of any size needs one connection for each rank. While no
-//! probe is answered, the number of probed successors doubles, so the ranks of a lost host time out together.
+//! probe is answered, the number of probed successors quadruples, so the ranks of a lost host time out together.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use super::backoff::MAX_RETRANSMISSION_TIMEOUT;
-
 /// The time between an answered probe and the next one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The time without an answer after which further successors are probed.
-const EXPANSION_INTERVAL: Duration = Duration::from_millis(120);
-/// Added to `failure_timeout` for the retransmission of a probe after a cut, and for the answer.
-const VERDICT_SLACK: Duration = MAX_RETRANSMISSION_TIMEOUT.saturating_add(Duration::from_millis(150));
+const EXPANSION_INTERVAL: Duration = Duration::from_millis(100);
+/// Lets eight expansions cover 87,381 ranks.
+const EXPANSION_FACTOR: usize = 4;
+/// Added to `failure_timeout` for the recovery from a cut: up to 1 s until ARP repeats its request, up to 0.1 s until
+/// the next connection attempt, and the handshake and answer.
+const VERDICT_SLACK: Duration = Duration::from_millis(1500);
 
 /// The failure detector of one rank.
 pub(super) struct Monitor {
     rank: u32,
     site_ranks: Range<u32>,
-    failure_timeout: Duration,
+    verdict_timeout: Duration,
     /// The time of each unanswered probe.
     probe_times: BTreeMap<u32, Instant>,
-    /// The start of each incomplete connection attempt.
-    attempt_times: BTreeMap<u32, Instant>,
+    /// For each rank that was dialed or whose sockets failed, the time of that, until it answers a probe.
+    outage_times: BTreeMap<u32, Instant>,
+    /// The end of this rank's last pause.
+    resume_time: Instant,
     next_probe_time: Instant,
     next_probe_count: usize,
 }
 
 impl Monitor {
     pub(super) fn new(rank: u32, site_ranks: Range<u32>, failure_timeout: Duration, now: Instant) -> Self {
-        let (probe_times, attempt_times) = Default::default();
+        let (probe_times, outage_times) = Default::default();
         Self {
             rank,
             site_ranks,
-            failure_timeout,
+            verdict_timeout: failure_timeout + VERDICT_SLACK,
             probe_times,
-            attempt_times,
+            outage_times,
+            resume_time: now,
             next_probe_time: now,
             next_probe_count: 1,
         }
@@ -45,32 +49,28 @@ impl Monitor {
 
     /// Returns the time at which `poll_probes` and `take_expired_ranks` are due.
     pub(super) fn get_deadline(&self) -> Instant {
-        self.next_probe_time
+        let oldest_time = self.probe_times.values().chain(self.outage_times.values()).min();
+        oldest_time.map_or(self.next_probe_time, |time| self.next_probe_time.min(*time + self.verdict_timeout))
     }
 
-    pub(super) fn record_connection_attempt(&mut self, rank: u32, now: Instant) {
-        self.attempt_times.entry(rank).or_insert(now);
-    }
-
-    pub(super) fn is_connecting(&self, rank: u32) -> bool {
-        self.attempt_times.contains_key(&rank)
-    }
-
-    pub(super) fn record_connection(&mut self, rank: u32) {
-        self.attempt_times.remove(&rank);
+    /// Starts the timeout of `rank` at `start`, unless it is running.
+    pub(super) fn record_outage(&mut self, rank: u32, start: Instant) {
+        self.outage_times.entry(rank).or_insert(start.max(self.resume_time));
     }
 
     pub(super) fn record_answer(&mut self, rank: u32, now: Instant) {
-        self.probe_times.remove(&rank);
-        self.next_probe_count = 1;
-        self.schedule_probes(now);
+        self.outage_times.remove(&rank);
+        if self.probe_times.remove(&rank).is_some() {
+            self.next_probe_count = 1;
+            self.schedule_probes(now);
+        }
     }
 
     /// Forgets a failed rank. It may have been the successor, so the next one is probed at once, unless a probe is
-    /// outstanding: otherwise a burst of failures would double the number of probes with each one.
+    /// outstanding: otherwise a burst of failures would multiply the number of probes with each one.
     pub(super) fn record_failure(&mut self, rank: u32, now: Instant) {
         self.probe_times.remove(&rank);
-        self.attempt_times.remove(&rank);
+        self.outage_times.remove(&rank);
         if self.probe_times.is_empty() {
             (self.next_probe_time, self.next_probe_count) = (self.next_probe_time.min(now), 1);
         }
@@ -81,10 +81,10 @@ impl Monitor {
         let Some(lateness) = now.checked_duration_since(self.next_probe_time) else { return Vec::new() };
         if lateness > PROBE_INTERVAL {
             // This rank was paused, so that interval is no evidence against the others.
-            for time in self.probe_times.values_mut().chain(self.attempt_times.values_mut()) {
+            for time in self.probe_times.values_mut().chain(self.outage_times.values_mut()) {
                 *time = (*time + lateness).min(now);
             }
-            self.next_probe_count = 1;
+            (self.resume_time, self.next_probe_count) = (now, 1);
         }
         let ranks: Vec<u32> = (self.rank + 1..self.site_ranks.end)
             .chain(self.site_ranks.start..self.rank)
@@ -92,16 +92,15 @@ impl Monitor {
             .take(self.next_probe_count)
             .collect();
         self.probe_times.extend(ranks.iter().map(|rank| (*rank, now)));
-        self.next_probe_count = self.next_probe_count.saturating_mul(2);
+        self.next_probe_count = self.next_probe_count.saturating_mul(EXPANSION_FACTOR);
         self.schedule_probes(now);
         ranks
     }
 
     /// Returns the ranks whose timeout has expired. Call it after `poll_probes`, with the same `now`.
     pub(super) fn take_expired_ranks(&mut self, now: Instant) -> Vec<u32> {
-        let has_expired = |_: &u32, time: &mut Instant| now - *time > self.failure_timeout + VERDICT_SLACK;
-        let expired =
-            self.probe_times.extract_if(.., has_expired).chain(self.attempt_times.extract_if(.., has_expired));
+        let has_expired = |_: &u32, time: &mut Instant| now - *time >= self.verdict_timeout;
+        let expired = self.probe_times.extract_if(.., has_expired).chain(self.outage_times.extract_if(.., has_expired));
         expired.map(|(rank, _)| rank).collect()
     }
 

@@ -27,7 +27,6 @@ pub(super) struct ProgressThread {
     pub poll: Poll,
     pub connector: Connector,
     pub ring_capacity: usize,
-    pub failure_timeout: Duration,
     /// Whether TCP events wake this thread. They do not while the application polls.
     pub watches_tcp: bool,
 }
@@ -67,24 +66,23 @@ impl ProgressThread {
     /// Updates the connections, runs the timers that are due, and returns the time at which the next one is.
     fn run_timers(&mut self, state: &mut State, now: Instant) -> Instant {
         if std::mem::take(&mut state.has_connection_work) {
-            state.remove_failed_connections();
+            state.handle_faults();
             for peer in state.list_ranks_to_dial() {
                 state.protocol.handle_connecting(peer, now);
                 self.connector.dial_rank(peer);
             }
         }
-        let retry_time = self.connector.handle_timeout(now, |peer| state.protocol.get_monitor().is_connecting(peer));
+        let retry_time = self.connector.handle_timeout(now, |peer| state.protocol.is_connecting(peer));
         while let Some(outcome) = self.connector.outcomes.pop() {
             let (peer, result) = match outcome {
-                Outcome::Established(handshake) => (
-                    handshake.peer,
-                    state.add_connection(handshake, self.ring_capacity, self.failure_timeout, self.poll.registry()),
-                ),
+                Outcome::Established(handshake) => {
+                    (handshake.peer, state.add_connection(handshake, self.ring_capacity, self.poll.registry()))
+                }
                 Outcome::Refused(peer) => (peer, Err(io::Error::from(ErrorKind::ConnectionRefused))),
             };
             self.connector.stop_dial(peer);
-            if let Err(error) = result {
-                state.disconnect_peer(peer, &error);
+            if result.is_err() {
+                state.disconnect_peer(peer);
             }
         }
         let deadline = state.protocol.handle_timeout(now);

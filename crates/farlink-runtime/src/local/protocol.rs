@@ -29,6 +29,7 @@ struct Peer {
     /// The next notice to send, if the peer is subscribed.
     notice_index: Option<usize>,
     is_in_backlog: bool,
+    is_connecting: bool,
 }
 
 enum Phase {
@@ -188,8 +189,14 @@ impl Protocol {
         &self.membership
     }
 
-    pub(super) fn get_monitor(&self) -> &Monitor {
-        &self.monitor
+    /// Returns whether a connection attempt to `rank` is in progress and still of use.
+    pub(super) fn is_connecting(&self, rank: u32) -> bool {
+        self.find_peer(rank).is_some_and(|peer| peer.is_connecting) && self.membership.find_failure(rank).is_none()
+    }
+
+    /// Returns whether `rank`, which has output but no socket, must be dialed.
+    pub(super) fn needs_dial(&self, rank: u32) -> bool {
+        self.find_peer(rank).is_some_and(|peer| !peer.is_connecting) && self.membership.find_failure(rank).is_none()
     }
 
     pub(super) fn begin_finalize(&mut self) {
@@ -239,29 +246,34 @@ impl Protocol {
         Ok(())
     }
 
-    /// Reports a new connection to `peer`.
-    pub(super) fn handle_connected(&mut self, peer: u32, is_swapped: bool) {
-        self.get_peer(peer).outbox.swaps_bytes = is_swapped;
-        self.monitor.record_connection(peer);
-        if self.membership.find_failure(peer).is_some() {
+    /// Reports a new socket to `rank`.
+    pub(super) fn handle_connected(&mut self, rank: u32, is_swapped: bool) {
+        let peer = self.get_peer(rank);
+        (peer.outbox.swaps_bytes, peer.is_connecting) = (is_swapped, false);
+        if self.membership.find_failure(rank).is_some() {
             // The peer learns from the notices that it has been excluded.
-            self.subscribe_peer(peer);
+            self.subscribe_peer(rank);
         }
     }
 
-    /// Starts the timeout of a connection attempt.
-    pub(super) fn handle_connecting(&mut self, peer: u32, now: Instant) {
-        self.monitor.record_connection_attempt(peer, now);
+    /// Reports the start of a connection attempt.
+    pub(super) fn handle_connecting(&mut self, rank: u32, now: Instant) {
+        self.get_peer(rank).is_connecting = true;
+        self.handle_outage(rank, now);
     }
 
-    /// Reports that a connection to `peer` closed or timed out, or that nothing listens at its addresses.
-    pub(super) fn handle_disconnected(&mut self, peer: u32, error: &io::Error) {
-        self.add_notice(match error.kind() {
-            io::ErrorKind::TimedOut | io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
-                Notice::Unreachable { rank: peer, observer: self.rank }
-            }
-            _ => Notice::Exited { rank: peer },
-        });
+    /// Reports that nothing has passed to or from `rank` since `start`. Only the answer to a probe ends the outage: a
+    /// new socket does not, because a network may pass a handshake and drop full-size packets.
+    pub(super) fn handle_outage(&mut self, rank: u32, start: Instant) {
+        if self.membership.find_failure(rank).is_none() {
+            self.monitor.record_outage(rank, start);
+            self.schedule_peer(rank).outbox.push_control(Control::Probe);
+        }
+    }
+
+    /// Reports that the Unix socket of `rank` has closed, or that nothing listens at its addresses.
+    pub(super) fn handle_exit(&mut self, rank: u32) {
+        self.add_notice(Notice::Exited { rank });
     }
 
     /// Runs the timers that are due, and returns the time at which the next one is.
@@ -272,7 +284,8 @@ impl Protocol {
             for peer in
                 self.monitor.poll_probes(now, |peer| !is_finished && self.membership.find_failure(peer).is_none())
             {
-                self.subscribe_peer(peer).outbox.push_control(Control::Probe);
+                let outbox = &mut self.subscribe_peer(peer).outbox;
+                [Control::Subscribe, Control::Probe].into_iter().for_each(|control| outbox.push_control(control));
             }
             for rank in self.monitor.take_expired_ranks(now) {
                 self.add_notice(Notice::Unreachable { rank, observer: self.rank });
@@ -352,7 +365,8 @@ impl Protocol {
             Control::FlushAcknowledgment { record_count } => {
                 self.get_peer(source).outbox.handle_flush_acknowledgment(record_count);
             }
-            Control::Probe => self.subscribe_peer(source).outbox.push_control(Control::ProbeAnswer),
+            Control::Subscribe => _ = self.subscribe_peer(source),
+            Control::Probe => self.schedule_peer(source).outbox.push_control(Control::ProbeAnswer),
             Control::ProbeAnswer => self.monitor.record_answer(source, Instant::now()),
             Control::Notice(notice) => {
                 // The sender has this notice, so it needs no copy.
@@ -454,6 +468,10 @@ impl Protocol {
         (!matches!(self.phase, Phase::Running)).then_some(Error::NotRunning)
     }
 
+    fn find_peer(&self, rank: u32) -> Option<&Peer> {
+        self.peers[(rank - self.site_ranks.start) as usize].as_deref()
+    }
+
     #[inline]
     fn get_peer(&mut self, rank: u32) -> &mut Peer {
         let index = (rank - self.site_ranks.start) as usize;
@@ -464,6 +482,7 @@ impl Protocol {
                 released_credit: 0,
                 notice_index: None,
                 is_in_backlog: false,
+                is_connecting: false,
             })
         })
     }

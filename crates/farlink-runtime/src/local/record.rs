@@ -75,7 +75,9 @@ pub(super) enum Control {
     FlushAcknowledgment {
         record_count: u64,
     },
-    /// Asks for a `ProbeAnswer`, and subscribes both ranks to each other's notices.
+    /// Subscribes both ranks to each other's notices.
+    Subscribe,
+    /// Asks for a `ProbeAnswer`.
     Probe,
     ProbeAnswer,
     Notice(Notice),

@@ -18,7 +18,7 @@ const PASSES_PER_TCP_POLL: u8 = 8;
 /// Everything behind the local path's lock.
 pub(super) struct State {
     pub protocol: Protocol,
-    /// The keys are the sockets' tokens. Two ranks that dial each other at the same time have two connections.
+    /// The keys are the sockets' tokens. Two ranks of a host that dial each other at the same time have two connections.
     pub connections: Slab<Connection>,
     /// The key of each peer's first connection, which carries all output to it and so keeps its order.
     pub routes: FxHashMap<u32, usize>,
@@ -80,7 +80,7 @@ impl State {
         for event in &self.tcp_events {
             if let Some(connection) = self.connections.get_mut(event.token().0) {
                 connection.handle_event();
-                self.has_connection_work |= connection.error.is_some();
+                self.has_connection_work |= connection.has_fault();
             }
         }
         !self.tcp_events.is_empty()
@@ -96,7 +96,7 @@ impl State {
             let peer = connection.peer;
             has_progress |=
                 connection.error.is_none() && connection.read_record(|bytes| self.protocol.handle_record(peer, bytes));
-            self.has_connection_work |= connection.error.is_some();
+            self.has_connection_work |= connection.has_fault();
         }
         has_progress |= self.protocol.update_operations();
         has_progress | self.write_output()
@@ -108,14 +108,13 @@ impl State {
         let (mut index, mut has_progress) = (0, false);
         while let Some(&peer) = self.protocol.backlog.get(index) {
             let connection = self.routes.get(&peer).map(|key| &mut self.connections[*key]);
+            let connection = connection.filter(|connection| connection.has_socket());
             let is_connected = connection.is_some();
             if let Some(connection) = connection {
                 has_progress |= self.protocol.write_output(peer, connection);
                 connection.flush_output();
-                self.has_connection_work |= connection.error.is_some();
-            } else {
-                self.has_connection_work |= !self.protocol.get_monitor().is_connecting(peer);
             }
+            self.has_connection_work |= !is_connected && self.protocol.needs_dial(peer);
             index += usize::from(!self.protocol.retire_backlog_entry(index, is_connected));
         }
         has_progress
@@ -140,52 +139,62 @@ impl State {
     /// Returns whether output would be lost if the process exited now, other than toward failed or unconnected ranks.
     fn has_unwritten_output(&self) -> bool {
         let is_live = |peer: &u32| self.protocol.get_membership().find_failure(*peer).is_none();
-        self.protocol.backlog.iter().any(|peer| self.routes.contains_key(peer) && is_live(peer))
+        self.protocol.backlog.iter().any(|peer| self.is_connected(*peer) && is_live(peer))
             || self.connections.iter().any(|entry| entry.1.has_buffered_output() && is_live(&entry.1.peer))
     }
 
     pub(super) fn handle_event(&mut self, token: Token) {
         if let Some(connection) = self.connections.get_mut(token.0) {
             connection.handle_event();
-            self.has_connection_work |= connection.error.is_some();
+            self.has_connection_work |= connection.has_fault();
         }
     }
 
+    /// Takes over the socket of a completed handshake. Only a Unix socket is registered in `registry`.
     pub(super) fn add_connection(
         &mut self,
         handshake: Handshake,
         ring_capacity: usize,
-        failure_timeout: Duration,
         registry: &Registry,
     ) -> io::Result<()> {
-        let (peer, is_swapped, token) = (handshake.peer, handshake.is_swapped, Token(self.connections.vacant_key()));
-        self.has_tcp_connections |= !handshake.is_unix;
-        let registry = if handshake.is_unix { registry } else { self.tcp_poll.registry() };
-        self.connections.insert(Connection::new(handshake, ring_capacity, failure_timeout, registry, token)?);
-        self.routes.entry(peer).or_insert(token.0);
+        let (peer, is_swapped, is_tcp) = (handshake.peer, handshake.is_swapped, !handshake.is_unix);
+        self.has_tcp_connections |= is_tcp;
+        let registry = if is_tcp { self.tcp_poll.registry() } else { registry };
+        if let Some(&key) = self.routes.get(&peer).filter(|_| is_tcp) {
+            self.connections[key].add_tcp_socket(handshake.socket, registry, Token(key))?;
+        } else {
+            let token = Token(self.connections.vacant_key());
+            self.connections.insert(Connection::new(handshake, ring_capacity, registry, token)?);
+            self.routes.entry(peer).or_insert(token.0);
+        }
         self.protocol.handle_connected(peer, is_swapped);
         Ok(())
     }
 
-    /// Returns the ranks that have output, but neither a connection nor a connection attempt.
+    fn is_connected(&self, peer: u32) -> bool {
+        self.routes.get(&peer).is_some_and(|key| self.connections[*key].has_socket())
+    }
+
+    /// Returns the ranks that have output, but neither a socket nor a connection attempt.
     pub(super) fn list_ranks_to_dial(&self) -> Vec<u32> {
-        let is_unconnected = |peer: &u32| {
-            !self.routes.contains_key(peer)
-                && !self.protocol.get_monitor().is_connecting(*peer)
-                && self.protocol.get_membership().find_failure(*peer).is_none()
-        };
+        let is_unconnected = |peer: &u32| !self.is_connected(*peer) && self.protocol.needs_dial(*peer);
         self.protocol.backlog.iter().copied().filter(is_unconnected).collect()
     }
 
-    pub(super) fn remove_failed_connections(&mut self) {
-        let failures = self.connections.iter_mut().filter_map(|(_, entry)| Some((entry.peer, entry.error.take()?)));
-        for (peer, error) in failures.collect::<Vec<_>>() {
-            self.disconnect_peer(peer, &error);
+    /// Reports each outage to the protocol, and removes the connections that have an error.
+    pub(super) fn handle_faults(&mut self) {
+        let mut failed_ranks = Vec::new();
+        for (_, connection) in &mut self.connections {
+            failed_ranks.extend(connection.error.take().map(|_| connection.peer));
+            if let Some(start) = connection.take_outage_start() {
+                self.protocol.handle_outage(connection.peer, start);
+            }
         }
+        failed_ranks.into_iter().for_each(|peer| self.disconnect_peer(peer));
     }
 
     /// Closes the connections to `peer`, after reading the records that it wrote before it failed or exited.
-    pub(super) fn disconnect_peer(&mut self, peer: u32, error: &io::Error) {
+    pub(super) fn disconnect_peer(&mut self, peer: u32) {
         self.connections.retain(|_, connection| {
             if connection.peer == peer {
                 connection.handle_event();
@@ -194,7 +203,7 @@ impl State {
             connection.peer != peer
         });
         self.routes.remove(&peer);
-        self.protocol.handle_disconnected(peer, error);
+        self.protocol.handle_exit(peer);
     }
 
     pub(super) fn close_connections(&mut self) {

@@ -1,117 +1,287 @@
-//! Length-prefixed records over a non-blocking TCP socket, with one fixed buffer for each direction.
+//! Length-prefixed records in a byte stream that outlives its TCP sockets.
+//!
+//! Each side keeps its output until the peer acknowledges it, and writes to its newest socket. On a new socket it sends
+//! the offset of its oldest retained byte, and then everything from there. It reads from all sockets, and skips the
+//! bytes that it already has. So either side may dial or close a socket at any time, without agreement.
 
-use std::io::{self, ErrorKind, Read};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, Read};
+use std::time::Instant;
 
 use socket2::Socket;
 
+use super::keepalive::estimate_outage_start;
+
 /// The largest record length on a TCP connection.
 pub(super) const MAX_RECORD_LENGTH: usize = 64 * 1024 + 64;
-const PREFIX_SIZE: usize = 4;
-const BUFFER_SIZE: usize = 4 * (PREFIX_SIZE + MAX_RECORD_LENGTH);
+const PREFIX_SIZE: usize = size_of::<u32>();
+const OFFSET_SIZE: usize = size_of::<u64>();
+/// The prefix of an acknowledgment, which the received offset follows. It is part of the stream, like a record.
+const ACKNOWLEDGMENT_PREFIX: u32 = u32::MAX;
+const MAX_RECORD_SIZE: usize = PREFIX_SIZE + MAX_RECORD_LENGTH;
+const INPUT_SIZE: usize = 4 * MAX_RECORD_SIZE;
+/// The size from which a block of output takes no further record. Output is released in whole blocks.
+const BLOCK_SIZE: usize = 4096;
+const MAX_SPARE_BLOCK_COUNT: usize = 8;
+/// The retained bytes above which no record is accepted. Acknowledgments are exempt, or two full sides would deadlock.
+const WINDOW_SIZE: u64 = 1 << 20;
+/// The number of received bytes that are acknowledged at once. Fewer wait for a record in the other direction.
+const ACKNOWLEDGMENT_INTERVAL: u64 = WINDOW_SIZE / 4;
+/// The most blocks in one system call.
+const BLOCKS_PER_WRITE: usize = 16;
 
-/// A byte queue that restarts at offset 0 whenever it is empty, so small messages touch only its first pages.
-struct Buffer {
-    bytes: Box<[u8]>,
-    start: usize,
-    end: usize,
+/// The output that the peer has not acknowledged.
+#[derive(Default)]
+struct Output {
+    blocks: VecDeque<Vec<u8>>,
+    spare_blocks: Vec<Vec<u8>>,
+    /// The stream offsets of the first block's start and the last block's end.
+    start_offset: u64,
+    end_offset: u64,
 }
 
-impl Buffer {
-    fn new() -> Self {
-        Self { bytes: vec![0; BUFFER_SIZE].into(), start: 0, end: 0 }
+impl Output {
+    /// Appends `prefix`, and returns the `length` bytes after it.
+    fn append_record(&mut self, prefix: u32, length: usize) -> &mut [u8] {
+        if self.blocks.back().is_none_or(|block| block.len() >= BLOCK_SIZE) {
+            self.blocks.push_back(self.spare_blocks.pop().unwrap_or_default());
+        }
+        self.end_offset += (PREFIX_SIZE + length) as u64;
+        let block = self.blocks.back_mut().expect("a block has room");
+        block.extend_from_slice(&prefix.to_le_bytes());
+        let start = block.len();
+        block.resize(start + length, 0);
+        &mut block[start..]
     }
 
+    /// Releases the blocks that end at or before `offset`.
+    fn release_blocks(&mut self, offset: u64) {
+        while let Some(mut block) = self.blocks.pop_front_if(|block| self.start_offset + block.len() as u64 <= offset) {
+            self.start_offset += block.len() as u64;
+            if self.spare_blocks.len() < MAX_SPARE_BLOCK_COUNT {
+                block.clear();
+                self.spare_blocks.push(block);
+            }
+        }
+    }
+
+    /// Writes bytes from `offset` to `socket`, and returns their number.
+    fn send_bytes(&self, offset: u64, socket: &Socket) -> io::Result<usize> {
+        let mut skip_length = (offset - self.start_offset) as usize;
+        let mut parts = self.blocks.iter().filter_map(|block| {
+            let part = block.get(skip_length..).filter(|part| !part.is_empty());
+            skip_length = skip_length.saturating_sub(block.len());
+            part
+        });
+        let slices: [_; BLOCKS_PER_WRITE] = std::array::from_fn(|_| IoSlice::new(parts.next().unwrap_or_default()));
+        let count = slices.partition_point(|slice| !slice.is_empty());
+        socket.send_vectored_with_flags(&slices[..count], libc::MSG_NOSIGNAL)
+    }
+}
+
+/// The bytes that have arrived but are not processed. They restart at index 0 whenever there are none, so small
+/// messages touch only the first pages.
+#[derive(Default)]
+struct Input {
+    bytes: Vec<u8>,
+    start: usize,
+    end: usize,
+    /// The stream offset of `end`.
+    end_offset: u64,
+}
+
+impl Input {
     fn get_content(&self) -> &[u8] {
         &self.bytes[self.start..self.end]
     }
 
-    fn consume_bytes(&mut self, length: usize) {
-        self.start += length;
-        if self.start == self.end {
-            (self.start, self.end) = (0, 0);
+    /// Returns the free part, which completes any record. The buffer grows only after a read has filled it.
+    fn get_free_space(&mut self) -> &mut [u8] {
+        if self.end == self.bytes.len() {
+            self.bytes.resize((4 * self.bytes.len()).clamp(INPUT_SIZE / 256, INPUT_SIZE), 0);
         }
+        if self.start > 0 && (self.start == self.end || self.start + MAX_RECORD_SIZE > self.bytes.len()) {
+            self.bytes.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+        }
+        &mut self.bytes[self.end..]
     }
 }
 
-/// The buffers of one TCP connection.
-pub(super) struct RecordStream {
-    input: Buffer,
-    output: Buffer,
+/// One socket of a stream.
+struct StreamSocket {
+    socket: Socket,
+    /// The first bytes from the peer, which are the stream offset of those that follow.
+    header: Vec<u8>,
+    read_offset: u64,
     is_readable: bool,
+}
+
+impl StreamSocket {
+    /// Reads once, and appends the bytes that `input` lacks. The end of the socket's data is an error.
+    fn read_bytes(&mut self, input: &mut Input) -> io::Result<()> {
+        let read = |buffer: &mut [u8]| match (&self.socket).read(buffer)? {
+            0 => Err(io::Error::from(ErrorKind::UnexpectedEof)),
+            length => Ok(length),
+        };
+        if self.header.len() < OFFSET_SIZE {
+            let mut bytes = [0; OFFSET_SIZE];
+            let length = read(&mut bytes[self.header.len()..])?;
+            self.header.extend_from_slice(&bytes[self.header.len()..][..length]);
+            self.read_offset = self.header.first_chunk().copied().map_or(0, u64::from_le_bytes);
+            return Ok(());
+        }
+        let duplicate_length = input.end_offset.checked_sub(self.read_offset).ok_or(ErrorKind::InvalidData)? as usize;
+        let space = input.get_free_space();
+        let length = read(space)?;
+        let new_length = length.saturating_sub(duplicate_length);
+        if new_length < length {
+            space.copy_within(length - new_length..length, 0);
+        }
+        self.read_offset += length as u64;
+        input.end += new_length;
+        input.end_offset += new_length as u64;
+        Ok(())
+    }
+}
+
+/// Both directions of the stream to one rank.
+#[derive(Default)]
+pub(super) struct RecordStream {
+    /// Oldest first. The last one carries the output.
+    sockets: Vec<StreamSocket>,
+    input: Input,
+    /// The input offset in the last acknowledgment.
+    acknowledged_offset: u64,
+    has_input: bool,
+    output: Output,
+    /// The output offset in the peer's last acknowledgment.
+    delivered_offset: u64,
+    write_offset: u64,
     is_writable: bool,
+    /// The start of an outage that has closed all sockets, until the owner takes it.
+    pub outage_start: Option<Instant>,
 }
 
 impl RecordStream {
-    pub(super) fn new() -> Self {
-        Self { input: Buffer::new(), output: Buffer::new(), is_readable: true, is_writable: true }
+    /// Continues the output on `socket`, which has completed its handshake.
+    pub(super) fn add_socket(&mut self, socket: Socket) {
+        self.write_offset = self.output.start_offset;
+        // The socket's buffer has room, so only a failed socket refuses the header, and reading will report that.
+        socket.send_with_flags(&self.write_offset.to_le_bytes(), libc::MSG_NOSIGNAL).ok();
+        self.sockets.push(StreamSocket { socket, header: Vec::new(), read_offset: 0, is_readable: true });
+        self.set_ready();
+        self.flush_output();
     }
 
-    /// Records a readiness event. Each direction then uses the socket until it would block.
+    pub(super) fn has_socket(&self) -> bool {
+        !self.sockets.is_empty()
+    }
+
+    #[cfg(test)]
+    pub(super) fn iter_sockets(&self) -> impl Iterator<Item = &Socket> {
+        self.sockets.iter().map(|entry| &entry.socket)
+    }
+
+    /// Records a readiness event. Each direction then uses the sockets until they would block.
     pub(super) fn set_ready(&mut self) {
-        (self.is_readable, self.is_writable) = (true, true);
+        self.sockets.iter_mut().for_each(|entry| entry.is_readable = true);
+        (self.has_input, self.is_writable) = (true, true);
     }
 
     /// Returns false if `read_record` would find nothing.
     pub(super) fn has_input(&self) -> bool {
-        self.is_readable
+        self.has_input
     }
 
-    /// Returns whether written records have not reached the socket yet.
+    /// Returns whether written records have yet to reach an open socket.
     pub(super) fn has_output(&self) -> bool {
-        self.output.end > 0
+        self.write_offset < self.output.end_offset && self.has_socket()
     }
 
-    /// Appends a record that `fill` writes. Returns false, without calling `fill`, if the buffer is full.
+    /// Appends a record that `fill` writes. Returns false, without calling `fill`, if the window is full.
     pub(super) fn write_record(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> bool {
-        let Some(bytes) = self.output.bytes[self.output.end..].get_mut(..PREFIX_SIZE + length) else { return false };
-        bytes[..PREFIX_SIZE].copy_from_slice(&(length as u32).to_le_bytes());
-        fill(&mut bytes[PREFIX_SIZE..]);
-        self.output.end += PREFIX_SIZE + length;
-        true
+        let has_room = self.output.end_offset - self.output.start_offset < WINDOW_SIZE;
+        if has_room {
+            if self.input.end_offset - self.acknowledged_offset >= BLOCK_SIZE as u64 {
+                self.append_acknowledgment();
+            }
+            fill(self.output.append_record(length as u32, length));
+        }
+        has_room
     }
 
-    /// Writes buffered records until the socket would block.
-    pub(super) fn flush_output(&mut self, socket: &Socket) -> io::Result<()> {
-        while self.is_writable && self.has_output() {
-            match socket.send_with_flags(self.output.get_content(), libc::MSG_NOSIGNAL) {
-                Ok(length) => self.output.consume_bytes(length),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
-                Err(error) => return Err(error),
+    /// Writes buffered records until the socket would block. Reading reports a failed socket, after its last input.
+    pub(super) fn flush_output(&mut self) {
+        let Some(entry) = self.sockets.last() else { return };
+        while self.is_writable && self.write_offset < self.output.end_offset {
+            match self.output.send_bytes(self.write_offset, &entry.socket) {
+                Ok(length) => self.write_offset += length as u64,
+                Err(error) => {
+                    self.is_writable = false;
+                    if error.kind() != ErrorKind::WouldBlock {
+                        // This produces a readiness event and the end of the input, whatever the error was.
+                        entry.socket.shutdown(std::net::Shutdown::Both).ok();
+                    }
+                }
             }
         }
-        Ok(())
+        self.release_output();
     }
 
-    /// Passes the next record, if it has arrived, to `read`. The end of the stream is an error.
-    pub(super) fn read_record<R>(
-        &mut self,
-        mut socket: &Socket,
-        read: impl FnOnce(&[u8]) -> R,
-    ) -> io::Result<Option<R>> {
-        while self.is_readable {
-            if let Some((prefix, rest)) = self.input.get_content().split_first_chunk() {
-                let length = u32::from_le_bytes(*prefix) as usize;
-                if length > MAX_RECORD_LENGTH {
+    /// A new socket must get every byte after its header, also those that the peer turns out to have.
+    fn release_output(&mut self) {
+        self.output.release_blocks(self.delivered_offset.min(self.write_offset));
+    }
+
+    /// Passes the next record, if it has arrived, to `read`. Only an invalid record is an error.
+    pub(super) fn read_record<R>(&mut self, read: impl FnOnce(&[u8]) -> R) -> io::Result<Option<R>> {
+        while self.has_input {
+            match self.input.get_content().split_first_chunk().map(|(prefix, rest)| (u32::from_le_bytes(*prefix), rest))
+            {
+                Some((ACKNOWLEDGMENT_PREFIX, rest)) if rest.len() >= OFFSET_SIZE => {
+                    self.delivered_offset = u64::from_le_bytes(*rest.first_chunk().expect("the offset is complete"));
+                    self.release_output();
+                    self.input.start += PREFIX_SIZE + OFFSET_SIZE;
+                }
+                Some((length, _)) if length != ACKNOWLEDGMENT_PREFIX && length as usize > MAX_RECORD_LENGTH => {
                     return Err(io::Error::other(format!("record length {length} exceeds {MAX_RECORD_LENGTH}")));
                 }
-                if let Some(record) = rest.get(..length) {
-                    let result = read(record);
-                    self.input.consume_bytes(PREFIX_SIZE + length);
+                Some((length, rest)) if rest.len() >= length as usize => {
+                    let result = read(&rest[..length as usize]);
+                    self.input.start += PREFIX_SIZE + length as usize;
                     return Ok(Some(result));
                 }
-            }
-            let input = &mut self.input;
-            if input.start + PREFIX_SIZE + MAX_RECORD_LENGTH > BUFFER_SIZE {
-                input.bytes.copy_within(input.start..input.end, 0);
-                (input.start, input.end) = (0, input.end - input.start);
-            }
-            match socket.read(&mut input.bytes[input.end..]) {
-                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(length) => input.end += length,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
-                Err(error) => return Err(error),
+                _ => self.read_socket(),
             }
         }
         Ok(None)
+    }
+
+    fn append_acknowledgment(&mut self) {
+        self.acknowledged_offset = self.input.end_offset;
+        let record = self.output.append_record(ACKNOWLEDGMENT_PREFIX, OFFSET_SIZE);
+        record.copy_from_slice(&self.acknowledged_offset.to_le_bytes());
+    }
+
+    /// Reads from the oldest readable socket, so the failure of the newest is seen after all input.
+    fn read_socket(&mut self) {
+        let Some(index) = self.sockets.iter().position(|entry| entry.is_readable) else {
+            self.has_input = false;
+            return;
+        };
+        match self.sockets[index].read_bytes(&mut self.input) {
+            Ok(()) if self.input.end_offset - self.acknowledged_offset < ACKNOWLEDGMENT_INTERVAL => {}
+            Ok(()) => {
+                self.append_acknowledgment();
+                self.flush_output();
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.sockets[index].is_readable = false,
+            Err(_) if index + 1 < self.sockets.len() => drop(self.sockets.remove(index)),
+            Err(_) => {
+                self.outage_start.get_or_insert(estimate_outage_start(&self.sockets[index].socket));
+                self.sockets.clear();
+            }
+        }
     }
 }

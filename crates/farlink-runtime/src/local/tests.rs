@@ -1,14 +1,15 @@
-//! Tests that need altered contacts or a paused rank. `tests/endpoint.rs` covers the public interface.
+//! Tests that need altered contacts, a paused rank or a failing socket. `tests/endpoint.rs` covers the public interface.
 
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, TcpStream};
+use std::net::{Ipv4Addr, Shutdown, TcpStream};
 use std::sync::mpsc;
 
 use farlink_codec::Layout;
 use farlink_config::{Job, Secret};
 use farlink_proto::{Cause, ContactTable, SendMode};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, Socket, Type};
 
+use super::contact::Contact;
 use super::*;
 use crate::Completion;
 
@@ -41,9 +42,23 @@ impl Site {
     }
 
     fn start_with_contacts(self, max_complete_length: usize) -> Vec<LocalEndpoint> {
+        self.start_with_edited_contacts(max_complete_length, |_, _, _| {})
+    }
+
+    /// `edit` gets a rank, another rank, and the contact that the first has of the second.
+    fn start_with_edited_contacts(
+        self,
+        max_complete_length: usize,
+        edit: impl Fn(u32, u32, &mut Contact),
+    ) -> Vec<LocalEndpoint> {
         let table = ContactTable::new(0, self.listeners.iter().map(Listeners::encode_contact).collect());
         let start = |(options, listeners): (&JoinOptions, _)| {
-            let contacts = table.select_contacts(options.rank, max_complete_length);
+            let mut contacts = table.select_contacts(options.rank, max_complete_length);
+            for (rank, bytes) in &mut contacts.entries {
+                let mut contact = postcard::from_bytes(bytes).unwrap();
+                edit(options.rank, *rank, &mut contact);
+                *bytes = postcard::to_stdvec(&contact).unwrap();
+            }
             LocalEndpoint::start_endpoint(options, listeners, &contacts, Arc::default())
         };
         self.options.iter().zip(self.listeners).map(start).collect::<io::Result<_>>().unwrap()
@@ -155,7 +170,7 @@ fn acceptor_closes_connections_without_a_valid_proof() {
     };
     // Zeros are a hello from rank 0 and an invalid proof. The answer is the challenge, without a confirmation.
     let (mut stream, mut answer) = (connect(), Vec::new());
-    stream.write_all(&[0; 26 + 32]).unwrap();
+    stream.write_all(&[0; 185 + 32]).unwrap();
     assert_eq!(stream.read_to_end(&mut answer).unwrap(), 48);
     let idle_streams: Vec<_> = (0..2 * SPARE_HANDSHAKE_COUNT).map(|_| connect()).collect();
     assert_eq!((&idle_streams[0]).read(&mut [0]).unwrap(), 0);
@@ -209,6 +224,144 @@ fn long_pause_fails_both_sides_and_no_other_pair() {
     for (source, destination) in [(0, 3), (3, 4), (5, 0), (4, 0)] {
         assert_delivery(&endpoints, source, destination);
     }
+}
+
+/// Applies `action` to each TCP socket from `endpoint` to `peer`, and returns their number.
+fn visit_sockets(endpoint: &LocalEndpoint, peer: u32, action: impl Fn(&Socket)) -> usize {
+    let state = endpoint.shared.lock_state();
+    let sockets = state.routes.get(&peer).map_or(Vec::new(), |key| state.connections[*key].list_tcp_sockets());
+    sockets.iter().copied().for_each(action);
+    sockets.len()
+}
+
+/// Eight hosts of one rank, of which `CUT_PAIR` reach each other at an address of their own. No probe passes between those.
+struct CuttableSite {
+    endpoints: Vec<LocalEndpoint>,
+    pair_listeners: [Socket; 2],
+}
+
+const CUT_PAIR: [u32; 2] = [1, 5];
+const CUT_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 9);
+const BPF_RETURN: u16 = (libc::BPF_RET | libc::BPF_K) as u16;
+
+impl CuttableSite {
+    fn start_ranks(failure_timeout: Duration) -> Self {
+        let mut site = Site::bind_ranks(&[0, 1, 2, 3, 4, 5, 6, 7]);
+        let job = Arc::new(Job { failure_timeout, ..(*site.options[0].job).clone() });
+        site.options.iter_mut().for_each(|options| options.job = job.clone());
+        let pair_listeners = CUT_PAIR.map(|rank| site.listeners[rank as usize].tcp.try_clone().unwrap());
+        let endpoints = site.start_with_edited_contacts(usize::MAX, |rank, other, contact| {
+            if [rank.min(other), rank.max(other)] == CUT_PAIR {
+                contact.addresses = vec![CUT_ADDRESS.into()];
+            }
+        });
+        assert_delivery(&endpoints, CUT_PAIR[0], CUT_PAIR[1]);
+        Self { endpoints, pair_listeners }
+    }
+
+    /// Drops the pair's packets. Its present sockets never recover, as if TCP's backoff were endless.
+    fn cut_pair(&self) {
+        let drop_cut_address = [
+            // Offset 16 of an IPv4 header is the destination.
+            SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16, 0, 0, (libc::SKF_NET_OFF + 16) as u32),
+            SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K) as u16, 0, 1, CUT_ADDRESS.to_bits()),
+            SockFilter::new(BPF_RETURN, 0, 0, 0),
+            SockFilter::new(BPF_RETURN, 0, 0, u32::MAX),
+        ];
+        self.pair_listeners.iter().for_each(|listener| listener.attach_filter(&drop_cut_address).unwrap());
+        for (rank, peer) in [(CUT_PAIR[0], CUT_PAIR[1]), (CUT_PAIR[1], CUT_PAIR[0])] {
+            let drop_all = |socket: &Socket| socket.attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+            assert!(visit_sockets(&self.endpoints[rank as usize], peer, drop_all) > 0);
+        }
+    }
+
+    fn heal_pair(&self) {
+        self.pair_listeners.iter().for_each(|listener| listener.detach_filter().unwrap());
+    }
+
+    fn get_pair(&self) -> [(&LocalEndpoint, u32); 2] {
+        [0, 1].map(|index| (&self.endpoints[CUT_PAIR[index] as usize], CUT_PAIR[1 - index]))
+    }
+}
+
+fn create_payload(seed: usize, length: usize) -> Vec<u8> {
+    (0..length).map(|index| ((seed + index).wrapping_mul(0x9e37_79b9) >> 13) as u8).collect()
+}
+
+/// Runs `body` for an idle and for a busy connection, at once.
+fn run_idle_and_busy(body: impl Fn(usize) + Sync) {
+    thread::scope(|scope| {
+        scope.spawn(|| body(0));
+        body(40);
+    });
+}
+
+#[test]
+fn cut_between_two_hosts_for_the_whole_timeout_loses_nothing() {
+    // TCP's own backoff would retransmit a SYN after 7 s and then 15 s.
+    let failure_timeout = Duration::from_secs(8);
+    run_idle_and_busy(|message_count| {
+        let site = CuttableSite::start_ranks(failure_timeout);
+        site.cut_pair();
+        let heal_time = Instant::now() + failure_timeout;
+        for (endpoint, peer) in site.get_pair() {
+            (0..message_count)
+                .for_each(|index| _ = post_send(endpoint, peer, Layout::BYTES, create_payload(index, 50_000)));
+        }
+        thread::sleep(heal_time.saturating_duration_since(Instant::now()));
+        site.heal_pair();
+        thread::sleep(Duration::from_secs(3));
+        for (endpoint, peer) in site.get_pair() {
+            for index in 0..message_count {
+                assert!(wait_result(endpoint, &post_receive(endpoint, peer)).unwrap() == create_payload(index, 50_000));
+            }
+        }
+        assert_delivery(&site.endpoints, CUT_PAIR[0], CUT_PAIR[1]);
+    });
+}
+
+#[test]
+fn longer_cut_between_two_hosts_fails_both_within_three_seconds_of_the_timeout() {
+    run_idle_and_busy(|message_count| {
+        let site = CuttableSite::start_ranks(FAILURE_TIMEOUT);
+        let start = Instant::now();
+        site.cut_pair();
+        let receives = site.get_pair().map(|(endpoint, peer)| (endpoint, post_receive(endpoint, peer)));
+        // A late message restarts the kernel's timeout, but must not restart the rank's.
+        thread::sleep(Duration::from_millis(1800));
+        for (endpoint, peer) in site.get_pair() {
+            (0..message_count).for_each(|_| _ = post_send(endpoint, peer, Layout::BYTES, vec![1]));
+        }
+        for (endpoint, receive) in receives {
+            let error = wait_result(endpoint, &receive).unwrap_err();
+            assert!(matches!(&error, Error::Failed(cause) if matches!(**cause, Cause::Unreachable { .. })), "{error}");
+            let elapsed = start.elapsed();
+            assert!((FAILURE_TIMEOUT..FAILURE_TIMEOUT + Duration::from_secs(3)).contains(&elapsed), "{elapsed:?}");
+        }
+        assert_delivery(&site.endpoints, 0, 3);
+    });
+}
+
+#[test]
+fn socket_resets_during_transfers_in_both_directions_lose_nothing() {
+    let endpoints = Site::bind_ranks(&[0, 1]).start_ranks();
+    let get_length = |index: usize| [0, 9, 3_000, 70_000, 1_500_000][index % 5] + index;
+    let mut reset_count = 0;
+    for round in 0..60 {
+        let indexes = 10 * round..10 * (round + 1);
+        for (rank, index) in indexes.clone().flat_map(|index| [(0, index), (1, index)]) {
+            post_send(&endpoints[rank], 1 - rank as u32, Layout::BYTES, create_payload(index, get_length(index)));
+        }
+        for (rank, index) in indexes.flat_map(|index| [(0, index), (1, index)]) {
+            let (endpoint, peer) = (&endpoints[rank], 1 - rank as u32);
+            let receive = post_receive(endpoint, peer);
+            if (2 * index + rank) % 13 == 0 {
+                reset_count += visit_sockets(endpoint, peer, |socket| _ = socket.shutdown(Shutdown::Both));
+            }
+            assert!(wait_result(endpoint, &receive).unwrap() == create_payload(index, get_length(index)));
+        }
+    }
+    assert!(reset_count >= 30, "reset_count is {reset_count}");
 }
 
 #[test]
