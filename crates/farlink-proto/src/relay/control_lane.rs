@@ -11,6 +11,8 @@ use crate::{Frame, Time};
 const CONNECTION_QUEUE_LIMIT: u64 = 4 << 20;
 /// TCP counts its window in packets, so a packet for each small frame would exhaust it.
 const BATCH_INTERVAL: Duration = Duration::from_micros(750);
+/// A shorter link has as many batches in flight, so that batching adds the same share to its latency.
+const BATCHES_PER_ROUND_TRIP: u32 = 60;
 /// Routed frames may use as much of the link as this relay's bulk frames, in bursts of this duration.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
@@ -56,7 +58,7 @@ impl RelayEngine {
             return;
         }
         if now >= link.control.flush_time {
-            link.control.flush_time = now + BATCH_INTERVAL;
+            link.control.flush_time = now + BATCH_INTERVAL.min(link.round_trip_time / BATCHES_PER_ROUND_TRIP);
             self.send_control_batch(now, site);
         }
         let queue = &self.links[site].control;
