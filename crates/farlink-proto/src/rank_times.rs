@@ -3,9 +3,29 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{RankSet, Time};
 
+/// [`RankTimes`] on the wire: runs of consecutive ranks, each with its length and its age in milliseconds. A rank whose
+/// time is zero has no age.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RankAges(Vec<(u32, Option<u64>)>);
+
+impl RankAges {
+    /// Iterates over the ranges that have an age, each with its time.
+    pub fn iter_times(&self, now: Time) -> impl Iterator<Item = (Range<u32>, Time)> + '_ {
+        let mut end = 0u32;
+        self.0.iter().filter_map(move |(count, age)| {
+            let start = end;
+            end = start.saturating_add(*count);
+            Some((start..end, now - Duration::from_millis(age.filter(|_| start < end)?)))
+        })
+    }
+}
+
 /// Each entry has the end of a range, which starts at the end of the previous one.
+#[derive(Clone)]
 pub(crate) struct RankTimes(Vec<(u32, Time)>);
 
 impl RankTimes {
@@ -41,21 +61,9 @@ impl RankTimes {
         self.0 = merged;
     }
 
-    /// Returns the rank count and the age of each entry.
-    pub fn encode_ages(&self, now: Time) -> Vec<(u32, Duration)> {
-        self.iter_entries().map(|(range, time)| (range.len() as u32, now - time)).collect()
-    }
-
-    /// The inverse of `encode_ages`. Ranks that `ages` lacks get `now`.
-    pub fn decode_ages(world_size: u32, now: Time, ages: &[(u32, Duration)]) -> Self {
-        let (mut times, mut end) = (Self::new(world_size, now), 0u32);
-        let entries = ages.iter().map(|(count, age)| {
-            let start = end;
-            end = start.saturating_add(*count);
-            (start..end, now - *age)
-        });
-        times.combine_times(entries.filter(|(range, _)| !range.is_empty()), Time::min);
-        times
+    pub fn encode_ages(&self, now: Time) -> RankAges {
+        let convert_time = |time: Time| (time > Time(0)).then(|| (now - time).as_nanos().div_ceil(1_000_000) as u64);
+        RankAges(self.iter_entries().map(|(range, time)| (range.len() as u32, convert_time(time))).collect())
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = (Range<u32>, Time)> + '_ {
@@ -79,6 +87,13 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn ages_round_up_and_omit_ranks_without_a_time() {
+        let mut times = RankTimes::new(12, Time(0));
+        times.advance_times(&(3..5).into(), Time(1_500_000));
+        assert!(times.encode_ages(Time(3_000_000)).iter_times(Time(9_000_000)).eq([(3..5, Time(7_000_000))]));
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
         #[test]
@@ -88,7 +103,6 @@ mod tests {
                 times.advance_times(&ranks.iter().copied().collect(), Time(time));
                 ranks.range(..12).for_each(|rank| expected[*rank as usize] = expected[*rank as usize].max(Time(time)));
             }
-            let times = RankTimes::decode_ages(12, Time(9), &times.encode_ages(Time(9)));
             let entries = (0..12).flat_map(|rank| times.iter_overlapping(rank..rank + 1));
             prop_assert!(entries.map(|(_, time)| time).eq(expected));
         }

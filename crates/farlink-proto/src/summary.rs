@@ -7,12 +7,14 @@
 //! verdicts reach all others. While evidence is summarized, each relay also appoints deputies among the ranks that it
 //! hears. A deputy replaces what summaries have told it by the times at which its relays last heard of each rank.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use farlink_config::Job;
 
-use crate::RankSet;
+use crate::rank_times::{RankAges, RankTimes};
 use crate::wire::hop::Subscription;
+use crate::{RankSet, Time};
 
 const AUDITOR_COUNT: u32 = 32;
 /// Evidence is exact up to this many ranges, whatever `max_status_range_count` is.
@@ -31,6 +33,38 @@ pub(crate) fn is_evidence_summarized(heard: &RankSet) -> bool {
     heard.iter_ranges().len() > EXACT_EVIDENCE_RANGE_COUNT
 }
 
+/// When a relay last heard of each rank of a run.
+pub(crate) struct HeardTimes {
+    /// When the relay learned of the run.
+    pub start_time: Time,
+    exact: RankTimes,
+    /// Present if a site is fragmented. All ranks of such a site have the latest time of any.
+    summary: Option<RankTimes>,
+}
+
+impl HeardTimes {
+    pub fn new(now: Time, job: &Job) -> Self {
+        Self { start_time: now, exact: RankTimes::new(job.get_world_size(), Time(0)), summary: None }
+    }
+
+    pub fn has_summary(&self) -> bool {
+        self.summary.is_some()
+    }
+
+    pub fn record_ranks(&mut self, job: &Job, heard: &RankSet, time: Time) {
+        self.exact.advance_times(heard, time);
+        self.summary = None;
+        for site in &job.sites {
+            let times = || self.exact.iter_overlapping(site.ranks.clone()).map(|(_, time)| time);
+            // A silent range also divides a heard one, and each relay's subset of the ranks has a time of its own.
+            if times().count() > 2 * EXACT_EVIDENCE_RANGE_COUNT + site.relays.len() {
+                let summary = self.summary.get_or_insert_with(|| self.exact.clone());
+                summary.advance_times(&site.ranks.clone().into(), times().max().unwrap_or_default());
+            }
+        }
+    }
+}
+
 pub(crate) struct Summarizer<'a> {
     pub job: &'a Job,
     pub subscription: &'a Subscription,
@@ -45,9 +79,24 @@ impl Summarizer<'_> {
         self.summarize_set(set, true, self.job.max_status_range_count)
     }
 
-    /// Like `compute_superset`, for ranks that are heard.
-    pub fn summarize_evidence(&mut self, set: &RankSet) -> RankSet {
-        self.summarize_set(set, true, EXACT_EVIDENCE_RANGE_COUNT)
+    /// Returns short evidence that dates no rank earlier than `heard` does, and in which `also_heard` are heard `now`.
+    pub fn summarize_times(&mut self, now: Time, heard: &HeardTimes, also_heard: &RankSet) -> RankAges {
+        let mut times = Cow::Borrowed(&heard.exact);
+        if let Some(summary) = heard.summary.as_ref().filter(|_| !self.is_exact) {
+            self.is_summary = true;
+            let entries = self.subscription.ranks.iter_ranges().flat_map(|ranks| {
+                let Range { start, end } = ranks;
+                let clip_entry =
+                    move |(entry, time): (Range<u32>, _)| (entry.start.max(start)..entry.end.min(end), time);
+                heard.exact.iter_overlapping(ranks).map(clip_entry)
+            });
+            times = Cow::Borrowed(summary);
+            times.to_mut().combine_times(entries, Time::min);
+        }
+        if !also_heard.is_empty() {
+            times.to_mut().advance_times(&self.summarize_set(also_heard, true, EXACT_EVIDENCE_RANGE_COUNT), now);
+        }
+        times.encode_ages(now)
     }
 
     /// Returns a short set that `set` includes.
@@ -90,6 +139,22 @@ mod tests {
         let mut summarizer = Summarizer { job: &job, subscription: &subscription, is_exact: false, is_summary: false };
         assert_eq!(summarizer.compute_superset(&set).to_string(), "ranks 0-4, 6-1499");
         assert_eq!(summarizer.compute_subset(&set).to_string(), "ranks 4, 900-949, 1000-1499");
+        assert!(summarizer.is_summary);
+    }
+
+    #[test]
+    fn summarized_times_are_exact_about_subscribed_ranks() {
+        let mut job = Job::new("test", "unused");
+        ["ocean", "atmosphere"].into_iter().for_each(|name| job.add_site(name, 1000));
+        let [first, second] = [1, 2].map(|milliseconds| Time(milliseconds * 1_000_000));
+        let mut heard = HeardTimes::new(Time(0), &job);
+        heard.record_ranks(&job, &(0..1500).into(), first);
+        heard.record_ranks(&job, &(0..1000).step_by(2).collect(), second);
+        let subscription = Subscription { ranks: [4, 5].into_iter().collect(), ..Subscription::default() };
+        let mut summarizer = Summarizer { job: &job, subscription: &subscription, is_exact: false, is_summary: false };
+        let ages = summarizer.summarize_times(second, &heard, &1999.into());
+        let expected = [(0..5, second), (5..6, first), (6..1000, second), (1000..1500, first), (1999..2000, second)];
+        assert_eq!(ages.iter_times(second).collect::<Vec<_>>(), expected);
         assert!(summarizer.is_summary);
     }
 

@@ -6,18 +6,18 @@ use farlink_config::{Attachment, Job};
 
 use super::RankEngine;
 use super::relay_link::{LinkRole, RelayLink, SUSPICION_TIMEOUT};
-use crate::forwarder::{ChannelMessage, decode_channel_message};
+use crate::forwarder::{ChannelMessage, LONG_ANSWER_TIMEOUT, decode_channel_message, is_recovery_urgent};
 use crate::{ConnectError, ConnectionId, Frame, Lane, RankOptions, RankSet, Time};
 
 /// The number of working relays in a subset.
 const SUBSET_LENGTH: u32 = 2;
 /// The time that a relay has to answer before a further one is tried, and a forwarder before it is bypassed.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
-/// The same during join, when all ranks start at once and no verdict is near.
-const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(1400);
-/// From this `failure_timeout` on there is time to wait for a slow relay. If it is merely busy, ranks that add relays
-/// make all of them busier.
-const LONG_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A pair adds a relay after this many timeouts in a row. With a long `failure_timeout` it waits for one more for each
+/// of these periods, because timeouts are also the sign of busy relays.
+const URGENT_FAILURE_COUNT: u32 = 2;
+const FAILURE_COUNT_PERIOD: Duration = Duration::from_secs(8);
+const MAX_FAILURE_COUNT: u32 = 16;
 /// A further relay is released when it has not been needed for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
 /// New connections bypass a forwarder for this long after it did not answer.
@@ -60,8 +60,10 @@ impl RankEngine {
         !self.join.is_leader() && self.job.has_relay_subsets(self.site)
     }
 
-    fn get_answer_timeout(&self) -> Duration {
-        if self.run.is_some() { ANSWER_TIMEOUT } else { JOIN_ANSWER_TIMEOUT }
+    /// During join all ranks start at once, and no verdict is near. After a pause one may be.
+    fn get_answer_timeout(&self, now: Time) -> Duration {
+        let is_urgent = self.run.is_some() && (is_recovery_urgent(&self.job) || self.is_recovering(now));
+        if is_urgent { ANSWER_TIMEOUT } else { LONG_ANSWER_TIMEOUT }
     }
 
     pub(super) fn needs_other_relay(&self, link: usize) -> bool {
@@ -83,11 +85,13 @@ impl RankEngine {
         let stall_count = self
             .join_complete_time
             .map_or(0, |time| (now - time).div_duration_f64(self.join.get_request_lifetime()) as u32);
-        let is_urgent = self.job.failure_timeout < LONG_FAILURE_TIMEOUT;
-        let added_count = failure_counts.max().unwrap_or(0) / if is_urgent { 2 } else { 3 };
+        let is_urgent = is_recovery_urgent(&self.job);
+        let period_count = self.job.failure_timeout.div_duration_f64(FAILURE_COUNT_PERIOD) as u32;
+        let added_count =
+            failure_counts.max().unwrap_or(0) / (URGENT_FAILURE_COUNT + period_count).min(MAX_FAILURE_COUNT);
         let mut missing_count = SUBSET_LENGTH.saturating_add(stall_count).saturating_add(added_count);
 
-        let timeout = if is_urgent { self.get_answer_timeout() } else { JOIN_ANSWER_TIMEOUT };
+        let timeout = if is_urgent { self.get_answer_timeout(now) } else { LONG_ANSWER_TIMEOUT };
         let ranks = &self.job.sites[self.site].ranks;
         let first_index = (self.options.rank - ranks.start) as usize * self.links.len() / ranks.len();
         for index in (first_index..self.links.len()).chain(0..first_index) {
@@ -142,7 +146,7 @@ impl RankEngine {
 
     /// Bypasses a forwarder that neither delivers an answer nor says that it waits for one: its process is paused.
     pub(super) fn run_forwarder_timer(&mut self, now: Time, index: usize) {
-        let (timeout, link) = (self.get_answer_timeout(), &mut self.links[index]);
+        let (timeout, link) = (self.get_answer_timeout(now), &mut self.links[index]);
         let Some(mut forwarding) = link.forwarding.take_if(|_| link.selection.is_some()) else { return };
         let connection = link.get_connection(Lane::Control);
         let is_forwarded = link.get_dialer(Lane::Control).uses_forwarder;

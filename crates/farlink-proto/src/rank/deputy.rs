@@ -24,9 +24,13 @@ impl RankEngine {
     /// Follows `Evidence::record_status` for the status that the link has stored.
     pub(super) fn correct_evidence(&mut self, now: Time, index: usize, send_time: Time) {
         let (link, world_size) = (&mut self.links[index], self.job.get_world_size());
-        let (Some(status), Some(run)) = (&mut link.status, &mut self.run) else { return };
+        let (Some(status), Some(run)) = (&link.status, &mut self.run) else { return };
         // These are upper bounds, so they are dated by the arrival.
-        let heard_times = status.heard_ages.take().map(|ages| RankTimes::decode_ages(world_size, now, &ages));
+        let heard_times = status.run_age.map(|run_age| {
+            let mut times = RankTimes::new(world_size, now - run_age);
+            times.combine_times(status.heard.iter_times(now), Time::max);
+            times
+        });
         let status_time = link.reporter.status_time.max(send_time);
         link.reporter = Reporter { is_deputy: status.is_deputy, status_time, heard_times };
         if link.reporter.heard_times.is_none() {

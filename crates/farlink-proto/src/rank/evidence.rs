@@ -72,9 +72,7 @@ impl Evidence {
         for (time, link) in self.link_times.iter_mut().zip(&status.links) {
             *time = link.progress_age.map_or(*time, |age| (send_time - age).max(*time));
         }
-        for (age, ranks) in &status.heard {
-            self.rank_times.advance_times(ranks, send_time - *age);
-        }
+        self.rank_times.combine_times(status.heard.iter_times(send_time), Time::max);
     }
 
     /// Withdraws evidence that only a summary gave.

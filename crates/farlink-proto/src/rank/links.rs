@@ -95,16 +95,22 @@ impl RankEngine {
             previous.as_ref().is_none_or(|old| (old.run_id, &old.routes) != (status.run_id, &status.routes));
 
         let is_disrupted = previous.as_ref().is_some_and(|old| {
+            // At a large site some rank is always reconnecting, which must not make all others resend early.
+            let is_lost = |peer: &u32| old.routes.reachable.contains(*peer) && !status.routes.reachable.contains(*peer);
             old.run_id == status.run_id
                 && (old.disruption_count != status.disruption_count
-                    || !status.routes.reachable.contains_all(&old.routes.reachable))
+                    || (has_route_change && self.pairs.keys().any(is_lost)))
         });
         for (time, report) in self.overload_times.iter_mut().zip(&status.links) {
             *time = report.overload_age.map_or(*time, |age| (now - age).max(*time));
         }
         let mut needs_heartbeat = previous.is_none();
         if let Some(run) = self.run.as_mut().filter(|_| status.run_id == run_id) {
-            status.heard.iter().for_each(|(_, ranks)| self.join.unadmitted.remove_all(ranks));
+            if !self.join.unadmitted.is_empty() {
+                let mut heard = RankSet::default();
+                status.heard.iter_times(now).for_each(|(ranks, _)| heard.insert_range(ranks));
+                self.join.unadmitted.remove_all(&heard);
+            }
             // A relay that has restarted gets the ledger back at once.
             needs_heartbeat |= has_route_change && !is_ledger_known;
             // A summary shows that a finalize may proceed only if the relay knows the ranks that it waits for.

@@ -6,8 +6,7 @@
 use super::RelayEngine;
 use super::attachment::Attachment;
 use crate::Time;
-use crate::rank_times::RankTimes;
-use crate::summary::is_evidence_summarized;
+use crate::summary::{HeardTimes, is_evidence_summarized};
 use crate::wire::hop::RunReport;
 
 const MIN_DEPUTY_COUNT: usize = 16;
@@ -16,19 +15,20 @@ const MIN_DEPUTY_COUNT: usize = 16;
 const MAX_DEPUTY_COUNT: usize = 64;
 
 impl RelayEngine {
-    /// Records the ranks that a relay heard at `time`. Every report that a status may pass on comes here.
+    /// Records the ranks that a relay heard at `time`.
     pub(super) fn record_heard_ranks(&mut self, now: Time, time: Option<Time>, reports: &[RunReport]) {
         for report in reports {
             let Some(run) = report.run_id.and_then(|run_id| self.membership.runs.get_mut(&run_id)) else { continue };
-            let times = run.heard_times.get_or_insert_with(|| RankTimes::new(self.job.get_world_size(), now));
-            time.into_iter().for_each(|time| times.advance_times(&report.heard, time));
+            let times = run.heard_times.get_or_insert_with(|| HeardTimes::new(now, &self.job));
+            time.into_iter().for_each(|time| times.record_ranks(&self.job, &report.heard, time));
         }
     }
 
     pub(super) fn appoint_deputies(&mut self, now: Time) {
         for (run_id, run) in &self.membership.runs {
-            let heard = self.list_heard_ranks(Some(*run_id)).map(|(_, ranks)| ranks);
-            if !heard.chain([&run.ledger.confirmed]).any(is_evidence_summarized) {
+            if !run.heard_times.as_ref().is_some_and(HeardTimes::has_summary)
+                && !is_evidence_summarized(&run.ledger.confirmed)
+            {
                 continue;
             }
             let is_heard =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::RelayEngine;
 use super::api::RelayEvent;
 use super::initializing::InitializationReports;
-use crate::rank_times::RankTimes;
+use crate::summary::HeardTimes;
 use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
@@ -29,8 +29,7 @@ pub(super) struct RunState {
     /// Failed ranks that wait for a common verdict, and the cause for the first.
     failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
-    /// When this relay last heard of each rank.
-    pub heard_times: Option<RankTimes>,
+    pub heard_times: Option<HeardTimes>,
     /// The last totals of each rank of this site.
     pub totals: rustc_hash::FxHashMap<u32, RunTotals>,
 }

@@ -14,9 +14,12 @@ use crate::{Cause, ConnectError, Lane, Ledger, RankSet, Time, Verdict};
 /// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
 const PUSH_BATCH_LENGTH: usize = 512;
 const PUSH_INTERVAL: Duration = Duration::from_millis(1);
+/// Routes change whenever any rank reconnects. Their pushes are this far apart for each attached rank, so that a busy
+/// relay does not become busier. The answers to heartbeats have the current routes anyway.
+const ROUTE_PUSH_SPACING: Duration = Duration::from_micros(100);
 
 /// What the ranks of one run, or those that have not joined, were last told.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 struct View {
     routes: Routes,
     disruption_count: u64,
@@ -28,6 +31,12 @@ struct View {
 }
 
 impl View {
+    fn differs_only_in_routes(&self, other: &Self) -> bool {
+        let Self { routes: _, disruption_count, ledger, is_impaired, is_exact, join_report } = self;
+        (disruption_count, ledger, is_impaired, is_exact, join_report)
+            == (&other.disruption_count, &other.ledger, &other.is_impaired, &other.is_exact, &other.join_report)
+    }
+
     fn summarize_view(&self, summarizer: &mut Summarizer, first_verdict_index: usize) -> Self {
         summarizer.is_exact |= self.is_exact;
         let [reachable, preferred] =
@@ -45,6 +54,9 @@ pub(super) struct Views {
     /// Ranks whose `Attachment::needs_status` was set.
     push_queue: VecDeque<u32>,
     next_push_time: Time,
+    /// The summaries of the views that were last pushed, and when the next change of their routes may be.
+    pushed: BTreeMap<Option<u64>, View>,
+    next_route_push_time: Time,
 }
 
 impl RelayEngine {
@@ -52,23 +64,34 @@ impl RelayEngine {
     pub(super) fn update_views(&mut self, now: Time) {
         self.appoint_deputies(now);
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
-        let views = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
-        let previous = std::mem::replace(&mut self.views.by_run, views);
+        self.views.by_run = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
+        let Views { by_run, pushed, next_route_push_time, push_queue, .. } = &mut self.views;
+        pushed.retain(|run_id, _| by_run.contains_key(run_id));
         let is_forced = std::mem::take(&mut self.needs_status_push);
-        let subscription = &Subscription::default();
-        let summarize = |view: &View| {
-            view.summarize_view(&mut Summarizer { job: &self.job, subscription, is_exact: false, is_summary: false }, 0)
-        };
-        let has_changed = |(run_id, view): &(&Option<u64>, &View)| {
-            is_forced || previous.get(*run_id).map(summarize) != Some(summarize(view))
-        };
-        for (run_id, _) in self.views.by_run.iter().filter(has_changed) {
+        let (subscription, may_push_routes) = (&Subscription::default(), now >= *next_route_push_time);
+        let mut is_deferred = false;
+        for (run_id, view) in by_run {
+            let summarizer = &mut Summarizer { job: &self.job, subscription, is_exact: false, is_summary: false };
+            let summary = view.summarize_view(summarizer, 0);
+            if let Some(previous) =
+                pushed.get(run_id).filter(|previous| !is_forced && previous.differs_only_in_routes(&summary))
+            {
+                if previous.routes == summary.routes || !may_push_routes {
+                    is_deferred |= previous.routes != summary.routes;
+                    continue;
+                }
+                *next_route_push_time = now + ROUTE_PUSH_SPACING * self.attachments.len() as u32;
+            }
+            pushed.insert(*run_id, summary);
             for (rank, attachment) in self.attachments.iter_mut().filter(|(_, attachment)| attachment.run_id == *run_id)
             {
                 if !std::mem::replace(&mut attachment.needs_status, true) {
-                    self.views.push_queue.push_back(rank);
+                    push_queue.push_back(rank);
                 }
             }
+        }
+        if is_deferred {
+            self.invalidate_routes(now);
         }
         self.push_statuses(now);
     }
@@ -122,18 +145,15 @@ impl RelayEngine {
         let Some(exact) = self.views.by_run.get(&run_id) else { return };
         let first_verdict_index = subscription.known_verdict_count.min(exact.ledger.verdicts.len());
         let is_deputy = attachment.is_deputy == Some(true);
-        let needs_ages = is_deputy || subscription.is_deputy || exact.is_exact;
-        let run = run_id.and_then(|run_id| self.membership.runs.get(&run_id)).filter(|_| needs_ages);
-        let heard_ages = run.and_then(|run| Some(run.heard_times.as_ref()?.encode_ages(now)));
-        let is_exact = subscription.is_exact || needs_ages;
+        let needs_history = is_deputy || subscription.is_deputy || exact.is_exact;
+        let is_exact = subscription.is_exact || needs_history;
         let mut summarizer = Summarizer { job: &self.job, subscription, is_exact, is_summary: false };
         let view = exact.summarize_view(&mut summarizer, first_verdict_index);
-        let heard = self.list_heard_ranks(run_id).filter(|_| run_id.is_some());
-        let mut heard: Vec<_> = heard.map(|(time, ranks)| (now - time, summarizer.summarize_evidence(ranks))).collect();
         // A confirmed rank may exit, so a rank that is not told of it must not find it silent.
-        if view.ledger.confirmed != exact.ledger.confirmed {
-            heard.push((Duration::ZERO, summarizer.summarize_evidence(&exact.ledger.confirmed)));
-        }
+        let confirmed = &exact.ledger.confirmed;
+        let also_heard = if view.ledger.confirmed == *confirmed { &RankSet::default() } else { confirmed };
+        let heard_times = run_id.and_then(|run_id| self.membership.runs.get(&run_id)?.heard_times.as_ref());
+        let heard = heard_times.map(|times| summarizer.summarize_times(now, times, also_heard)).unwrap_or_default();
         let describe_link = |link: &super::SiteLink| LinkReport {
             round_trip_time: link.round_trip_time + link.queue_delay,
             capacity: link.controller.estimate_capacity() as u64,
@@ -146,7 +166,7 @@ impl RelayEngine {
             routes: view.routes,
             disruption_count: view.disruption_count,
             heard,
-            heard_ages,
+            run_age: heard_times.filter(|_| needs_history).map(|times| now - times.start_time),
             is_deputy,
             ledger: view.ledger,
             first_verdict_index,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::rank_times::RankAges;
 use crate::time::Timestamp;
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::{ConnectError, Frame, Ledger, RankSet, RunTotals, Time};
@@ -56,7 +57,7 @@ pub(crate) struct Subscription {
     pub known_verdict_count: usize,
     /// Whether the rank needs exact sets.
     pub is_exact: bool,
-    /// Whether any relay has made the rank its deputy, so that it needs exact sets and `Status::heard_ages` from each.
+    /// Whether any relay has made the rank its deputy, so that it needs exact sets and `Status::run_age` from each.
     pub is_deputy: bool,
     /// The ranks about which a summary is exact.
     pub ranks: RankSet,
@@ -103,11 +104,10 @@ pub(crate) struct Status {
     pub routes: Routes,
     /// Changes whenever the relay learns that another relay went silent, which may have lost frames.
     pub disruption_count: u64,
-    /// Sets of ranks, each with the age of the report that heard them.
-    pub heard: Vec<(Duration, RankSet)>,
-    /// For a deputy: runs of consecutive ranks, each with its length and the time since the relay last heard of them.
-    /// That is at most the time since the relay learned of the run.
-    pub heard_ages: Option<Vec<(u32, Duration)>>,
+    /// The age of the last report that heard each rank.
+    pub heard: RankAges,
+    /// For a deputy: the time since the relay learned of the run. `heard` has every report of that time.
+    pub run_age: Option<Duration>,
     /// Whether this relay makes the rank its deputy.
     pub is_deputy: bool,
     pub ledger: Ledger,

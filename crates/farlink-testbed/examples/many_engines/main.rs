@@ -19,8 +19,8 @@ use farlink_codec::{ByteOrder, Layout};
 use farlink_config::{Job, Secret};
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
-    ForwarderEngine, OperationId, Pattern, RankEngine, RankEvent, RankOptions, ReceiveRequest, SendMode, SendRequest,
-    Time,
+    ForwarderEngine, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankStatistics, ReceiveRequest,
+    SendMode, SendRequest, Time,
 };
 use farlink_scenario::Scenario;
 use farlink_scenario::workload::{Message, MessageKind, Plan};
@@ -31,6 +31,7 @@ use zerocopy::IntoBytes;
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const VERIFICATION_DELAY: Duration = Duration::from_millis(500);
 /// About the length of a contact with one IPv4 address.
 const CONTACT_LENGTH: usize = 26;
@@ -99,9 +100,6 @@ fn main() -> anyhow::Result<()> {
         });
     }
     let finalize_end = site.collect_events(rank_count, |_, event| matches!(event, RankEvent::Finalized(_)))?;
-    let list_statistics =
-        |node: &mut Node, _| node.get_ranks().iter().map(RankEngine::get_statistics).collect::<Vec<_>>();
-    let statistics: Vec<_> = site.nodes.iter().flat_map(|node| node.with_engine(list_statistics)).collect();
     let figures = serde_json::json!({
         "site": site_name,
         "ranks": rank_count,
@@ -109,8 +107,7 @@ fn main() -> anyhow::Result<()> {
         "floor_ratios": floor_ratios,
         "finalize_seconds": (finalize_end - finalize_start).as_secs_f64(),
         "joined_kibibytes": joined_kibibytes,
-        "resent_bytes": statistics.iter().map(|rank| rank.resent_bytes).sum::<u64>(),
-        "lost_connections": statistics.iter().map(|rank| rank.lost_connections).sum::<u64>(),
+        "counters": site.sum_counters(),
     });
     println!("{figures}");
     Ok(())
@@ -151,15 +148,32 @@ impl Site {
         Some(((offset / self.ranks_per_node) as usize, (offset % self.ranks_per_node) as usize))
     }
 
+    fn sum_counters(&self) -> serde_json::Value {
+        let list_statistics =
+            |node: &mut Node, _| node.get_ranks().iter().map(RankEngine::get_statistics).collect::<Vec<_>>();
+        let statistics: Vec<_> = self.nodes.iter().flat_map(|node| node.with_engine(list_statistics)).collect();
+        let sum_counter = |get_counter: fn(&RankStatistics) -> u64| statistics.iter().map(get_counter).sum::<u64>();
+        serde_json::json!({
+            "resent_bytes": sum_counter(|rank| rank.resent_bytes),
+            "timed_out_frames": sum_counter(|rank| rank.timed_out_frames),
+            "lost_connections": sum_counter(|rank| rank.lost_connections),
+            "bypassed_forwarders": sum_counter(|rank| rank.bypassed_forwarders),
+        })
+    }
+
     /// Waits for `count` events for which `accept_event` holds, and returns the time of the last. Any error ends it.
     fn collect_events(
         &self,
         mut count: usize,
         mut accept_event: impl FnMut((usize, usize), RankEvent) -> bool,
     ) -> anyhow::Result<Time> {
-        let mut last_time = Time(0);
+        let (mut last_time, mut progress_time) = (Time(0), read_clock() + PROGRESS_INTERVAL);
         while count > 0 {
             thread::sleep(POLL_INTERVAL);
+            if read_clock() > progress_time {
+                progress_time = progress_time + PROGRESS_INTERVAL;
+                eprintln!("waiting for {count} events; {}", self.sum_counters());
+            }
             for (node_index, node) in self.nodes.iter().enumerate() {
                 for (time, index, event) in node.with_engine(|node, _| std::mem::take(&mut node.events)) {
                     match &event {

@@ -16,6 +16,8 @@ pub struct Node {
     forwarder: ForwarderEngine,
     peers: FxHashMap<Endpoint, Endpoint>,
     actions: VecDeque<Action>,
+    /// By member, and their minimum.
+    timeouts: Vec<Time>,
     next_timeout: Time,
     /// The sends to post at the given time, each with the index of its rank.
     pub scheduled_sends: Option<(Time, Vec<(usize, SendRequest)>)>,
@@ -26,7 +28,16 @@ pub struct Node {
 impl Node {
     pub fn new(ranks: Vec<RankEngine>, forwarder: ForwarderEngine) -> Self {
         let (peers, actions, next_timeout, scheduled_sends, events) = Default::default();
-        Self { ranks, forwarder, peers, actions, next_timeout, scheduled_sends, events }
+        Self {
+            timeouts: vec![Time(0); ranks.len() + 1],
+            ranks,
+            forwarder,
+            peers,
+            actions,
+            next_timeout,
+            scheduled_sends,
+            events,
+        }
     }
 
     pub fn get_ranks(&self) -> &[RankEngine] {
@@ -69,7 +80,8 @@ impl Node {
             while let Some(event) = self.ranks.get_mut(member).and_then(RankEngine::poll_event) {
                 self.events.extend((!matches!(event, RankEvent::ProbeChanged)).then_some((now, member, event)));
             }
-            self.next_timeout = self.get_member(member).poll_timeout().unwrap_or(Time(u64::MAX)).min(self.next_timeout);
+            self.timeouts[member] = self.get_member(member).poll_timeout().unwrap_or(Time(u64::MAX));
+            self.next_timeout = self.next_timeout.min(self.timeouts[member]);
         }
     }
 
@@ -125,13 +137,15 @@ impl Engine for Node {
     fn handle_timeout(&mut self, now: Time) {
         for (index, send) in self.scheduled_sends.take_if(|(time, _)| *time <= now).into_iter().flat_map(|due| due.1) {
             self.ranks[index].post_send(now, send);
+            self.timeouts[index] = now;
         }
         self.next_timeout = Time(u64::MAX);
         for member in 0..=self.ranks.len() {
-            if self.get_member(member).poll_timeout().is_some_and(|time| time <= now) {
+            if self.timeouts[member] <= now {
                 self.get_member(member).handle_timeout(now);
+                self.run_until_idle(now, member);
             }
-            self.run_until_idle(now, member);
+            self.next_timeout = self.next_timeout.min(self.timeouts[member]);
         }
     }
 
