@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Instant;
 
 use farlink_config::Address;
 use farlink_proto::{Frame, Lane, Network};
@@ -56,7 +55,8 @@ pub(crate) struct Connection {
     pub lane: Option<Lane>,
     /// The name and the address being dialed, until the peer has authenticated.
     pub dial: Option<(Address, SocketAddr)>,
-    pub creation_time: Instant,
+    /// Whether the engine knows that the dial has sent its first TLS message.
+    pub has_started_handshake: bool,
     /// Whether `Engine::poll_frame` may return a frame.
     pub may_have_frame: bool,
     /// Whether the connection is in its worker's ready queue.
@@ -70,7 +70,7 @@ impl Connection {
             network,
             lane: None,
             dial: None,
-            creation_time: Instant::now(),
+            has_started_handshake: false,
             may_have_frame: true,
             is_queued: false,
         }

@@ -29,6 +29,7 @@ pub(crate) struct Target {
     pub name: Address,
     pub network: Network,
     pub lane: Lane,
+    pub uses_udp: bool,
 }
 
 /// A request to the worker that owns a connection.
@@ -88,9 +89,9 @@ impl<E: Engine> State<E> {
 
     fn dispatch_action(&mut self, job: &Job, action: Action) {
         match action {
-            Action::Connect { connection, relay, network, lane } => {
+            Action::Connect { connection, relay, network, lane, uses_udp } => {
                 self.assignment.assign_worker(connection, network, Some(lane));
-                let target = Target { name: get_relay_address(job, relay, network).clone(), network, lane };
+                let target = Target { name: get_relay_address(job, relay, network).clone(), network, lane, uses_udp };
                 self.send_command(connection, Command::Resolve(connection, target));
             }
             Action::ConnectForwarder { connection, relay, lane } => {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use farlink_config::BulkTransport;
 use farlink_proto::{CloseReason, ConnectionId, Engine, Frame, Lane, Network, Time};
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -22,9 +21,6 @@ use crate::{ConnectionError, quic, socket};
 
 /// Frames are collected into one write until they reach this size.
 const WRITE_BATCH_SIZE: usize = 64 << 10;
-
-/// After this time, an accepted attempt no longer suppresses others, in case its gateway has lost power since.
-const PENDING_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
 
@@ -169,8 +165,6 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     });
                 });
             }
-            // To the engine this attempt is a lost SYN: it times out, or is closed when the earlier one succeeds.
-            Command::Connect(_, target, address) if self.is_handshake_pending(&target, address) => {}
             Command::Connect(id, target, address) => match self.dial_address(&target, address) {
                 Ok(connection) => self.adopt_connection(id, connection),
                 Err(error) => {
@@ -204,23 +198,11 @@ impl<E: Engine + Send + 'static> Worker<E> {
         }
     }
 
-    /// Returns whether the relay's kernel has accepted a recent attempt. Another attempt would wait behind that one,
-    /// and those of all ranks together can keep a busy relay from ever finishing a handshake in time.
-    fn is_handshake_pending(&self, target: &Target, address: SocketAddr) -> bool {
-        let is_pending = |connection: &Connection| {
-            connection.dial.as_ref().is_some_and(|(_, dialed_address)| *dialed_address == address)
-                && connection.lane == Some(target.lane)
-                && !connection.transport.has_unsent_records()
-                && connection.creation_time.elapsed() < PENDING_HANDSHAKE_TIMEOUT
-        };
-        target.network == Network::Lan && self.connections.values().any(|connection| is_pending(connection))
-    }
-
     fn dial_address(&self, target: &Target, address: SocketAddr) -> Result<Box<Connection>, ConnectionError> {
         let credentials = &self.shared.credentials;
-        let transport: Box<dyn Transport> = match (target.network, target.lane, self.shared.job.bulk_transport) {
-            (Network::Wan, Lane::Bulk, BulkTransport::Udp) => Box::new(quic::dial_address(address, credentials)?),
-            _ => Box::new(TcpTransport::new(FrameStream::start_client(socket::start_connect(address)?, credentials)?)),
+        let transport: Box<dyn Transport> = match target.uses_udp {
+            true => Box::new(quic::dial_address(address, credentials)?),
+            false => Box::new(TcpTransport::new(FrameStream::start_client(socket::start_connect(address)?, credentials)?)),
         };
         let mut connection = Box::new(Connection::new(transport, target.network));
         connection.set_lane(target.lane);
@@ -278,11 +260,17 @@ impl<E: Engine + Send + 'static> Worker<E> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         let mut input = Input::default();
         let result = connection.transport.transfer_records(&mut self.scratch, &mut input);
+        let has_started = connection.dial.is_some()
+            && !connection.transport.has_unsent_records()
+            && !std::mem::replace(&mut connection.has_started_handshake, true);
         let is_new = connection.transport.is_authenticated() && connection.dial.take().is_some();
         let segment_size = is_new.then(|| connection.transport.get_segment_size());
         let can_send = result.is_ok() && connection.can_send_frame();
-        if is_new || input.byte_count > 0 || can_send {
+        if has_started || is_new || input.byte_count > 0 || can_send {
             self.shared.access_state(Some(self.index), |state, now| {
+                if has_started {
+                    state.engine.handle_handshake_started(now, id);
+                }
                 if let Some(segment_size) = segment_size {
                     state.engine.handle_connected(now, id, segment_size);
                 }

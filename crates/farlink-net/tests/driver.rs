@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use farlink_config::{Address, BulkTransport, Job, Secret};
+use farlink_config::{Address, Job, Secret};
 use farlink_net::{Driver, DriverOptions, Listener, MAX_HANDSHAKE_COUNT};
 use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Frame, Lane, Network, OperatorRequest, Time};
 
@@ -20,16 +20,18 @@ struct ScriptedEngine {
     outgoing: BTreeMap<ConnectionId, VecDeque<Frame>>,
     received: BTreeMap<ConnectionId, Vec<Frame>>,
     received_byte_count: usize,
+    started_handshakes: Vec<ConnectionId>,
     established: Vec<ConnectionId>,
     closed: Vec<(ConnectionId, CloseReason)>,
     deadline: Option<Time>,
     expiry_time: Option<Time>,
     is_echoing: bool,
+    uses_udp: bool,
 }
 
 impl ScriptedEngine {
     fn dial_relay(&mut self, connection: ConnectionId, lane: Lane) {
-        self.actions.push_back(Action::Connect { connection, relay: 0, network: Network::Wan, lane });
+        self.actions.push_back(Action::Connect { connection, relay: 0, network: Network::Wan, lane, uses_udp: self.uses_udp });
     }
 
     fn send_frames(&mut self, connection: ConnectionId, frames: impl IntoIterator<Item = Frame>) {
@@ -43,6 +45,8 @@ impl ScriptedEngine {
 }
 
 impl Engine for ScriptedEngine {
+    fn handle_handshake_started(&mut self, _: Time, connection: ConnectionId) {self.started_handshakes.push(connection);}
+
     fn handle_connected(&mut self, _: Time, connection: ConnectionId, _: Option<u32>) {
         self.established.push(connection);
     }
@@ -312,29 +316,12 @@ fn silent_and_non_tls_peers_neither_reach_the_engine_nor_lock_out_members() {
 }
 
 #[test]
-fn rank_adds_no_attempt_while_a_recent_one_waits_for_the_relay() {
+fn handshake_start_is_reported_while_the_relay_has_not_answered() {
     let busy_relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let options = create_options(busy_relay.local_addr().unwrap().into(), 1);
-    let client = Driver::start(ScriptedEngine::default(), options, |_, _| ()).unwrap();
-    let dial_relay = |id| {
-        let action =
-            Action::Connect { connection: ConnectionId(id), relay: 0, network: Network::Lan, lane: Lane::Control };
-        client.with_engine(|engine, _| engine.actions.push_back(action));
-    };
-    let start_time = std::time::Instant::now();
-    dial_relay(0);
-    let (mut first, _) = busy_relay.accept().unwrap();
-    first.read_exact(&mut [0]).unwrap();
-    busy_relay.set_nonblocking(true).unwrap();
-    for id in 1.. {
-        dial_relay(id);
-        std::thread::sleep(Duration::from_millis(50));
-        if busy_relay.accept().is_ok() {
-            break;
-        }
-        assert!(id < 1000, "the first attempt suppresses others forever");
-    }
-    assert!(start_time.elapsed() >= Duration::from_secs(1));
+    let client = start_client(busy_relay.local_addr().unwrap(), 1, Lane::Control);
+    wait_for_engine(&client, |engine| engine.started_handshakes.len() == 1);
+    busy_relay.accept().unwrap().0.read_exact(&mut [0]).unwrap();
+    client.with_engine(|engine, _| assert!(engine.established.is_empty()));
 }
 
 #[test]
@@ -363,9 +350,8 @@ mod quic {
     }
 
     fn start_udp_client(address: SocketAddr, secret: u8) -> Driver<ScriptedEngine> {
-        let mut options = create_options(address.into(), secret);
-        Arc::make_mut(&mut options.job).bulk_transport = BulkTransport::Udp;
-        let mut engine = ScriptedEngine::default();
+        let options = create_options(address.into(), secret);
+        let mut engine = ScriptedEngine { uses_udp: true, ..Default::default() };
         engine.dial_relay(ConnectionId(0), Lane::Bulk);
         Driver::start(engine, options, |_, _| ()).unwrap()
     }

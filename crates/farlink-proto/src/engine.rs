@@ -50,6 +50,8 @@ pub enum Action {
         network: Network,
         /// The traffic class.
         lane: Lane,
+        /// Whether to dial with QUIC instead of TCP.
+        uses_udp: bool,
     },
     /// Like `Connect`, to the [`ForwarderEngine`](crate::ForwarderEngine) of this node. If none runs, start one.
     ConnectForwarder {
@@ -84,6 +86,9 @@ pub enum Action {
 /// drains [`poll_action`](Self::poll_action) and reads [`poll_timeout`](Self::poll_timeout) again. Calls that name a
 /// closed connection are ignored, so a multi-threaded driver need not order them with [`Action::Close`].
 pub trait Engine {
+    /// Reports that an attempt has sent the first message of its TLS handshake: after TCP's handshake, or with QUIC at once.
+    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId);
+
     /// Reports that a dialed connection is authenticated. `segment_size` is the TCP maximum segment size, if known.
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>);
 

@@ -167,6 +167,7 @@ impl<E: Engine> Process<E> {
                     debug!("{:.4?} {:?} {socket:?} is established with {peer:?}", environment.now, self.host);
                     self.add_connection(id, socket, Some(peer));
                 }
+                (Input::HandshakeStarted, Some(id)) => self.engine.handle_handshake_started(now, id),
                 (Input::Data(length), Some(id)) => {
                     (environment.now, socket, length).hash(&mut environment.trace);
                     let mut frames = Vec::new();
@@ -197,7 +198,7 @@ impl<E: Engine> Process<E> {
                     self.close_connection(environment, id);
                     self.engine.handle_closed(now, id, CloseReason::Transport("connection reset".to_owned()));
                 }
-                (Input::Data(_) | Input::Reset, None) => {}
+                (Input::HandshakeStarted | Input::Data(_) | Input::Reset, None) => {}
             }
         }
         if let Some(id) = self.connection_ids.get(&socket) {

@@ -36,8 +36,8 @@ pub struct Socket {
     pub host: Host,
     pub peer_host: Host,
     pub lane: Lane,
-    /// The handshake messages that remain to be read. Each is one byte, and is answered unless it is the last of all.
-    pub handshake_count: u8,
+    /// The index of the next handshake message to read. The two ends send them in turn.
+    pub handshake_index: usize,
     pub is_forgotten: bool,
     pub is_reset: bool,
 
@@ -70,7 +70,7 @@ impl Socket {
             host,
             peer_host,
             lane,
-            handshake_count: if id.is_accepted() { 3 } else { 2 },
+            handshake_index: usize::from(!id.is_accepted()),
             is_forgotten: false,
             is_reset: false,
             written_offset: 0,

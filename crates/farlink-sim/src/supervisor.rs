@@ -19,6 +19,7 @@ impl ExitReporter {
             let request = OperatorRequest::ReportExit { rank, supervisor, status: "simulated exit".to_owned() };
             reporter.requests.push(Some(encode_operator_request(job, relay, request)));
             reporter.actions.push(Action::Connect {
+ uses_udp: false,
                 connection: ConnectionId(id),
                 relay,
                 network: Network::Lan,
@@ -30,6 +31,8 @@ impl ExitReporter {
 }
 
 impl Engine for ExitReporter {
+    fn handle_handshake_started(&mut self, _: Time, _: ConnectionId) {}
+
     fn handle_connected(&mut self, _: Time, _: ConnectionId, _: Option<u32>) {}
 
     fn handle_accepted(&mut self, _: Time, _: Network, _: Option<u32>) -> ConnectionId {

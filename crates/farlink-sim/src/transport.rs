@@ -25,9 +25,13 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 /// With `TCP_THIN_LINEAR_TIMEOUTS`, which control connections set, this many timeouts precede the backoff.
 const LINEAR_TIMEOUT_COUNT: u32 = 6;
+/// SYN, SYN-ACK, and the three flights of TLS.
+const HANDSHAKE_LENGTHS: [u64; 5] = [1, 1, 200, 420, 250];
 
 /// What a process gets from a socket.
 pub enum Input {
+    /// The TCP handshake of a dialed connection is complete, and that of TLS has begun.
+    HandshakeStarted,
     /// The TCP and TLS handshakes with this host are complete.
     Established(Host),
     /// This many bytes. [`Transport::take_frame`] returns the frames that they complete.
@@ -91,12 +95,13 @@ impl Transport {
         self.sockets.resize_with(id.0 + 2, || None);
         self.frames.resize_with(id.0 + 2, VecDeque::new);
         self.add_socket(id, host, peer_host, lane);
-        self.send_handshake(now, id);
+        self.send_handshake(now, id, 0);
         id
     }
 
-    fn send_handshake(&mut self, now: Duration, id: SocketId) {
-        self.sockets[id.0].iter_mut().for_each(|socket| socket.written_offset += 1);
+    fn send_handshake(&mut self, now: Duration, id: SocketId, index: usize) {
+        let Some(length) = HANDSHAKE_LENGTHS.get(index) else { return };
+        self.sockets[id.0].iter_mut().for_each(|socket| socket.written_offset += length);
         self.flush_socket(now, id);
     }
 
@@ -224,18 +229,27 @@ impl Transport {
             }
             return None;
         }
-        if socket.handshake_count == 0 {
+        let index = socket.handshake_index;
+        if index >= HANDSHAKE_LENGTHS.len() {
             let length = (socket.received_offset - socket.read_offset).min(MAX_READ_LENGTH);
             socket.read_offset += length;
             return Some(Input::Data(length as usize));
         }
-        socket.read_offset += 1;
-        socket.handshake_count -= 1;
-        let established = (socket.handshake_count == 0).then_some(Input::Established(socket.peer_host));
-        if established.is_none() || !id.is_accepted() {
-            self.send_handshake(now, id);
+        let end_offset = HANDSHAKE_LENGTHS[..=index].iter().rev().step_by(2).sum();
+        socket.read_offset = socket.received_offset.min(end_offset);
+        if socket.read_offset < end_offset {
+            return self.read_input(now, id);
         }
-        established.or_else(|| self.read_input(now, id))
+        socket.handshake_index += 2;
+        let input = match socket.handshake_index >= HANDSHAKE_LENGTHS.len() {
+            true => Some(Input::Established(socket.peer_host)),
+            false => (!id.is_accepted()).then_some(Input::HandshakeStarted),
+        };
+        // The kernel has answered the SYN.
+        if index > 0 {
+            self.send_handshake(now, id, index + 1);
+        }
+        input.or_else(|| self.read_input(now, id))
     }
 
     pub fn get_next_time(&self) -> Option<Duration> {
@@ -268,6 +282,7 @@ impl Transport {
             if offset == 0 && id.is_accepted() && self.listeners.contains(&host) {
                 let lane = self.sockets[id.get_peer().0].as_ref().map_or(Lane::Control, |dialer| dialer.lane);
                 self.add_socket(id, host, source, lane);
+                self.send_handshake(now, id, 1);
             } else {
                 self.half_open_count += u64::from(offset > 0);
                 if !self.send_packet(now, host, source, id.get_peer(), Packet::Reset) {

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use farlink_config::BulkTransport;
+
 use super::Role;
 use super::measure::{DelayFilter, DeliveryFilter, Weight};
-use super::site_link::SiteLink;
+use super::site_link::{MAX_HEARTBEAT_INTERVAL, SiteLink};
 use super::unconfirmed::Unconfirmed;
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
@@ -223,12 +225,17 @@ impl Peer {
         let period = link.get_heartbeat_period();
         let control_interval =
             if is_urgent { period.clamp(CONTROL_DIAL_INTERVAL, SLOW_DIAL_INTERVAL) } else { SLOW_DIAL_INTERVAL };
+        // QUIC has no congestion window here, and on a slow link its retransmissions would displace the heartbeats.
+        let peer_period = self.session.heartbeat.as_ref().map_or(period, |heartbeat| heartbeat.heartbeat_period);
+        let uses_udp = link.bulk_transport == BulkTransport::Udp && period.max(peer_period) <= MAX_HEARTBEAT_INTERVAL;
         // Only a stream can show progress. After an outage one is dialed together with the control connection, which
-        // saves two round trips.
+        // saves two round trips. QUIC starts with full-size packets, so it waits until the peer is reached.
+        let can_reach = !uses_udp
+            || self.dialers[Lane::Control as usize].iter().any(|dialer| dialer.is_reached(table));
         let is_stream_urgent = (is_silent[Lane::Control as usize] || self.needs_probe || self.streams.is_empty())
             && period <= CONTROL_DIAL_INTERVAL * 2
             && (can_dial
-                || (self.controls.is_empty() && !self.get_error().is_some_and(ConnectError::is_misconfiguration)));
+                || (can_reach && self.controls.is_empty() && !self.get_error().is_some_and(ConnectError::is_misconfiguration)));
 
         let mut next_time = None;
         for (lane, count, interval) in [
@@ -239,6 +246,7 @@ impl Peer {
             dialers.resize_with(count.max(dialers.len()), || Dialer::new(self.relay, Network::Wan, lane));
             for (slot, dialer) in dialers.iter_mut().enumerate() {
                 let is_first = slot == 0 && is_stream_urgent;
+                dialer.uses_udp = uses_udp && lane == Lane::Bulk;
                 dialer.set_suspected(table, is_first && is_silent[lane as usize]);
                 if slot < count {
                     let role = Role::Peer { relay: self.relay, lane, slot: Some(slot) };

@@ -6,7 +6,7 @@ mod feedback;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use farlink_config::Job;
+use farlink_config::{BulkTransport, Job};
 
 use super::control_lane::ControlQueue;
 use super::grants::GrantScheduler;
@@ -34,7 +34,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_SPACING: f64 = 4e4;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
-const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// On a slow link, the heartbeats of one pair of relays are this far apart in bytes of the capacity, and probes that far.
 /// Each then takes about a tenth of it.
 const PAIR_HEARTBEAT_SPACING: f64 = 6e3;
@@ -64,6 +64,7 @@ pub(super) struct SiteLink {
     /// The number of relays of this site, each of which sends probes.
     source_count: usize,
     failure_timeout: Duration,
+    pub bulk_transport: BulkTransport,
     /// The configured cap in bytes per second, packet headers included.
     max_rate: Option<f64>,
     pub segment_size: Option<u32>,
@@ -95,6 +96,7 @@ impl SiteLink {
             source_count: job.sites[own_site].relays.len(),
             pair_count: job.sites[own_site].relays.len() * job.sites[site].relays.len(),
             failure_timeout: job.failure_timeout,
+            bulk_transport: job.bulk_transport,
             ..Self::default()
         }
     }

@@ -1,138 +1,25 @@
-//! What both engines do with connections: id assignment, output queues, wake-ups and dialing.
+//! The attempts of one outbound connection.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
-use crate::wire::hop::ByteCounts;
+use super::{ConnectionTable, HANDSHAKE_TIMEOUT};
 use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, Time};
 
-/// The longest time from the start of a connection attempt to the relay's answer.
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
-/// Traffic avoids a relay for this long for each corrupt frame that came from it, if there is another route.
-const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
-const MAX_QUARANTINE_DURATION: Duration = Duration::from_secs(8);
 /// The longest delay of the first attempt after the loss of an established connection.
 const REDIAL_DELAY: Duration = Duration::from_millis(40);
 /// The interval between attempts after a refusal or a failed authentication.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Returns the end of a relay's quarantine after one more corrupt frame.
-pub(crate) fn extend_quarantine(now: Time, end: Time) -> Time {
-    (end.max(now) + QUARANTINE_DURATION).min(now + MAX_QUARANTINE_DURATION)
-}
-
-pub(crate) struct Connection<R> {
-    pub role: R,
-    pub counts: ByteCounts,
-    /// Whether the driver found nothing to write at its last poll, so that the connection can send now.
-    pub is_idle: bool,
-    queue: VecDeque<Frame>,
-    queued_bytes: u64,
-}
-
-/// An engine's connections, each with a role of type `R`.
-pub(crate) struct ConnectionTable<R> {
-    connections: FxHashMap<ConnectionId, Connection<R>>,
-    next_id: u64,
-    total_queued_bytes: u64,
-    actions: VecDeque<Action>,
-}
-
-impl<R> Default for ConnectionTable<R> {
-    fn default() -> Self {
-        Self { connections: FxHashMap::default(), next_id: 0, total_queued_bytes: 0, actions: VecDeque::new() }
-    }
-}
-
-impl<R> ConnectionTable<R> {
-    pub fn add_connection(&mut self, role: R) -> ConnectionId {
-        self.next_id += 1;
-        let id = ConnectionId(self.next_id);
-        let counts = ByteCounts::default();
-        self.connections
-            .insert(id, Connection { role, counts, is_idle: false, queue: VecDeque::new(), queued_bytes: 0 });
-        id
-    }
-
-    pub fn get_connection(&self, id: ConnectionId) -> Option<&Connection<R>> {
-        self.connections.get(&id)
-    }
-
-    pub fn get_connection_mut(&mut self, id: ConnectionId) -> Option<&mut Connection<R>> {
-        self.connections.get_mut(&id)
-    }
-
-    pub fn get_counts(&self, id: Option<ConnectionId>) -> ByteCounts {
-        id.and_then(|id| self.get_connection(id)).map_or_else(ByteCounts::default, |connection| connection.counts)
-    }
-
-    pub fn get_queued_bytes(&self, id: ConnectionId) -> u64 {
-        self.get_connection(id).map_or(0, |connection| connection.queued_bytes)
-    }
-
-    pub fn get_total_queued_bytes(&self) -> u64 {
-        self.total_queued_bytes
-    }
-
-    /// Forgets the connection and tells the driver, which ignores a connection that has already ended.
-    pub fn close_connection(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.remove(&id) {
-            self.total_queued_bytes -= connection.queued_bytes;
-            self.actions.push_back(Action::Close(id));
-        }
-    }
-
-    pub fn wake_connection(&mut self, id: ConnectionId) {
-        if self.connections.get_mut(&id).is_some_and(|connection| std::mem::take(&mut connection.is_idle)) {
-            self.actions.push_back(Action::Wake(id));
-        }
-    }
-
-    /// Queues a frame, and returns the byte count that the other end will have read after it.
-    pub fn send_frame(&mut self, id: ConnectionId, frame: Frame) -> u64 {
-        self.wake_connection(id);
-        let Some(connection) = self.connections.get_mut(&id) else { return 0 };
-        connection.queued_bytes += frame.get_length() as u64;
-        self.total_queued_bytes += frame.get_length() as u64;
-        connection.queue.push_back(frame);
-        connection.counts.written + connection.queued_bytes
-    }
-
-    /// Queues a frame unless `limit` bytes are already waiting, and returns whether it did.
-    pub fn try_send_frame(&mut self, id: ConnectionId, frame: Frame, limit: u64) -> bool {
-        let has_room = self.get_queued_bytes(id) < limit;
-        if has_room {
-            self.send_frame(id, frame);
-        }
-        has_room
-    }
-
-    pub fn poll_frame(&mut self, id: ConnectionId) -> Option<Frame> {
-        let connection = self.connections.get_mut(&id)?;
-        let frame = connection.queue.pop_front();
-        connection.is_idle = frame.is_none();
-        let length = frame.as_ref().map_or(0, Frame::get_length) as u64;
-        connection.queued_bytes -= length;
-        self.total_queued_bytes -= length;
-        connection.counts.written += length;
-        frame
-    }
-
-    pub fn push_action(&mut self, action: Action) {
-        self.actions.push_back(action);
-    }
-
-    pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front()
-    }
-}
+/// A handshake on the wide area delays further attempts for this long, and each further one for as long again.
+const HANDSHAKE_DELAY: Duration = Duration::from_millis(400);
+/// The limit of that delay, unless the interval is long: the relay's gateway may have lost power since.
+const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
 
 /// Maintains one outbound connection.
 ///
-/// Attempts overlap, so that recovery from a cut never waits for TCP's backoff. Only the first attempt that
-/// authenticates sends a hello, so both ends adopt the same connection.
+/// Attempts overlap, so that recovery from a cut never waits for TCP's backoff. None starts while a recent one is in
+/// its TLS handshake: those of all dialers together can fill a slow link or a busy relay, so that none finishes. Only the
+/// first attempt that authenticates sends a hello, so both ends adopt the same connection.
 pub(crate) struct Dialer {
     relay: usize,
     network: Network,
@@ -145,6 +32,7 @@ pub(crate) struct Dialer {
     pub next_attempt_time: Time,
     /// Whether new attempts go to the node's forwarder.
     pub uses_forwarder: bool,
+    pub uses_udp: bool,
     pub established: Option<ConnectionId>,
     pub last_error: Option<ConnectError>,
     /// The newest connection that has failed.
@@ -162,6 +50,7 @@ impl Dialer {
             is_suspected: false,
             next_attempt_time: Time(0),
             uses_forwarder: false,
+            uses_udp: false,
             established: None,
             last_error: None,
             failed_connection: None,
@@ -197,17 +86,40 @@ impl Dialer {
         if self.is_awaiting_answer || (self.established.is_some() && !self.is_suspected) {
             return self.attempts.front().map(|(_, deadline)| *deadline);
         }
+        if let Some(end) = self.find_handshake_delay_end(table, interval).filter(|end| *end > now) {
+            // The kernel would go on repeating their SYNs.
+            let is_unanswered = |id| table.get_connection(id).is_some_and(|attempt| attempt.handshake_time.is_none());
+            let unanswered: Vec<_> = self.attempts.iter().map(|(id, _)| *id).filter(|id| is_unanswered(*id)).collect();
+            self.attempts.retain(|(id, _)| !unanswered.contains(id));
+            unanswered.into_iter().for_each(|id| table.close_connection(id));
+            return Some(end.min(now + interval));
+        }
         if self.next_attempt_time <= now {
             let connection = table.add_connection(role);
-            let Self { relay, network, lane, .. } = *self;
+            let Self { relay, network, lane, uses_udp, .. } = *self;
             table.push_action(match self.uses_forwarder {
                 true => Action::ConnectForwarder { connection, relay, lane },
-                false => Action::Connect { connection, relay, network, lane },
+                false => Action::Connect { connection, relay, network, lane, uses_udp },
             });
             self.attempts.push_back((connection, now + HANDSHAKE_TIMEOUT));
             self.next_attempt_time = now + interval;
         }
         Some(self.next_attempt_time)
+    }
+
+    /// Returns the time until which the attempts that are in their TLS handshake delay others.
+    fn find_handshake_delay_end<R>(&self, table: &ConnectionTable<R>, interval: Duration) -> Option<Time> {
+        let times = || self.attempts.iter().filter_map(|(id, _)| table.get_connection(*id)?.handshake_time);
+        let delay = match self.network {
+            Network::Lan => MAX_HANDSHAKE_DELAY,
+            Network::Wan => (HANDSHAKE_DELAY * times().count() as u32).min(MAX_HANDSHAKE_DELAY).max(4 * interval),
+        };
+        Some(times().max()? + delay)
+    }
+
+    /// Returns whether an attempt has reached the relay's machine.
+    pub fn is_reached<R>(&self, table: &ConnectionTable<R>) -> bool {
+        self.is_authenticated() || self.find_handshake_delay_end(table, Duration::ZERO).is_some()
     }
 
     /// Adopts an attempt that has authenticated. Its answer is due within `answer_timeout`.
@@ -273,6 +185,25 @@ impl Dialer {
 mod tests {
     use super::*;
     use crate::CloseReason;
+
+    #[test]
+    fn no_attempt_starts_while_a_recent_one_is_in_its_handshake() {
+        for (network, expected_delay) in [(Network::Lan, MAX_HANDSHAKE_DELAY), (Network::Wan, HANDSHAKE_DELAY)] {
+            let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, network, Lane::Control));
+            let interval = Duration::from_millis(100);
+            dialer.run_timers(Time(0), &mut table, (), interval);
+            let start_time = Time(0) + interval;
+            let mut now = dialer.run_timers(start_time, &mut table, (), interval).unwrap();
+            let first = dialer.attempts[0].0;
+            table.record_handshake_start(start_time, first);
+            while let Some(next_time) = dialer.run_timers(now, &mut table, (), interval)
+                && dialer.attempts.len() == 1
+            {
+                now = next_time;
+            }
+            assert_eq!((now - start_time, dialer.attempts[0].0), (expected_delay, first));
+        }
+    }
 
     #[test]
     fn timeout_of_an_older_attempt_keeps_the_newer_error() {

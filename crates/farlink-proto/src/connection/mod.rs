@@ -1,0 +1,136 @@
+//! What both engines do with connections: id assignment, output queues and wake-ups.
+
+mod dialer;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::dialer::Dialer;
+use crate::wire::hop::ByteCounts;
+use crate::{Action, ConnectionId, Frame, Time};
+
+/// The longest time from the start of a connection attempt to the relay's answer.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Traffic avoids a relay for this long for each corrupt frame that came from it, if there is another route.
+const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
+const MAX_QUARANTINE_DURATION: Duration = Duration::from_secs(8);
+
+/// Returns the end of a relay's quarantine after one more corrupt frame.
+pub(crate) fn extend_quarantine(now: Time, end: Time) -> Time {
+    (end.max(now) + QUARANTINE_DURATION).min(now + MAX_QUARANTINE_DURATION)
+}
+
+pub(crate) struct Connection<R> {
+    pub role: R,
+    pub counts: ByteCounts,
+    /// Whether the driver found nothing to write at its last poll, so that the connection can send now.
+    pub is_idle: bool,
+    /// When a dialed connection sent the first message of its TLS handshake.
+    handshake_time: Option<Time>,
+    queue: VecDeque<Frame>,
+    queued_bytes: u64,
+}
+
+/// An engine's connections, each with a role of type `R`.
+pub(crate) struct ConnectionTable<R> {
+    connections: FxHashMap<ConnectionId, Connection<R>>,
+    next_id: u64,
+    total_queued_bytes: u64,
+    actions: VecDeque<Action>,
+}
+
+impl<R> Default for ConnectionTable<R> {
+    fn default() -> Self {
+        Self { connections: FxHashMap::default(), next_id: 0, total_queued_bytes: 0, actions: VecDeque::new() }
+    }
+}
+
+impl<R> ConnectionTable<R> {
+    pub fn add_connection(&mut self, role: R) -> ConnectionId {
+        self.next_id += 1;
+        let id = ConnectionId(self.next_id);
+        let counts = ByteCounts::default();
+        self.connections
+            .insert(id, Connection { role, counts, is_idle: false, handshake_time: None, queue: VecDeque::new(), queued_bytes: 0 });
+        id
+    }
+
+    pub fn get_connection(&self, id: ConnectionId) -> Option<&Connection<R>> {
+        self.connections.get(&id)
+    }
+
+    pub fn get_connection_mut(&mut self, id: ConnectionId) -> Option<&mut Connection<R>> {
+        self.connections.get_mut(&id)
+    }
+
+    pub fn record_handshake_start(&mut self, now: Time, id: ConnectionId) {
+        self.get_connection_mut(id).into_iter().for_each(|connection| connection.handshake_time = Some(now));
+    }
+
+    pub fn get_counts(&self, id: Option<ConnectionId>) -> ByteCounts {
+        id.and_then(|id| self.get_connection(id)).map_or_else(ByteCounts::default, |connection| connection.counts)
+    }
+
+    pub fn get_queued_bytes(&self, id: ConnectionId) -> u64 {
+        self.get_connection(id).map_or(0, |connection| connection.queued_bytes)
+    }
+
+    pub fn get_total_queued_bytes(&self) -> u64 {
+        self.total_queued_bytes
+    }
+
+    /// Forgets the connection and tells the driver, which ignores a connection that has already ended.
+    pub fn close_connection(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.remove(&id) {
+            self.total_queued_bytes -= connection.queued_bytes;
+            self.actions.push_back(Action::Close(id));
+        }
+    }
+
+    pub fn wake_connection(&mut self, id: ConnectionId) {
+        if self.connections.get_mut(&id).is_some_and(|connection| std::mem::take(&mut connection.is_idle)) {
+            self.actions.push_back(Action::Wake(id));
+        }
+    }
+
+    /// Queues a frame, and returns the byte count that the other end will have read after it.
+    pub fn send_frame(&mut self, id: ConnectionId, frame: Frame) -> u64 {
+        self.wake_connection(id);
+        let Some(connection) = self.connections.get_mut(&id) else { return 0 };
+        connection.queued_bytes += frame.get_length() as u64;
+        self.total_queued_bytes += frame.get_length() as u64;
+        connection.queue.push_back(frame);
+        connection.counts.written + connection.queued_bytes
+    }
+
+    /// Queues a frame unless `limit` bytes are already waiting, and returns whether it did.
+    pub fn try_send_frame(&mut self, id: ConnectionId, frame: Frame, limit: u64) -> bool {
+        let has_room = self.get_queued_bytes(id) < limit;
+        if has_room {
+            self.send_frame(id, frame);
+        }
+        has_room
+    }
+
+    pub fn poll_frame(&mut self, id: ConnectionId) -> Option<Frame> {
+        let connection = self.connections.get_mut(&id)?;
+        let frame = connection.queue.pop_front();
+        connection.is_idle = frame.is_none();
+        let length = frame.as_ref().map_or(0, Frame::get_length) as u64;
+        connection.queued_bytes -= length;
+        self.total_queued_bytes -= length;
+        connection.counts.written += length;
+        frame
+    }
+
+    pub fn push_action(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+}
+
