@@ -202,7 +202,9 @@ impl<E: Engine + Send + 'static> Worker<E> {
         let credentials = &self.shared.credentials;
         let transport: Box<dyn Transport> = match target.uses_udp {
             true => Box::new(quic::dial_address(address, credentials)?),
-            false => Box::new(TcpTransport::new(FrameStream::start_client(socket::start_connect(address)?, credentials)?)),
+            false => {
+                Box::new(TcpTransport::new(FrameStream::start_client(socket::start_connect(address)?, credentials)?))
+            }
         };
         let mut connection = Box::new(Connection::new(transport, target.network));
         connection.set_lane(target.lane);

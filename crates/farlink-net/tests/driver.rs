@@ -31,7 +31,13 @@ struct ScriptedEngine {
 
 impl ScriptedEngine {
     fn dial_relay(&mut self, connection: ConnectionId, lane: Lane) {
-        self.actions.push_back(Action::Connect { connection, relay: 0, network: Network::Wan, lane, uses_udp: self.uses_udp });
+        self.actions.push_back(Action::Connect {
+            connection,
+            relay: 0,
+            network: Network::Wan,
+            lane,
+            uses_udp: self.uses_udp,
+        });
     }
 
     fn send_frames(&mut self, connection: ConnectionId, frames: impl IntoIterator<Item = Frame>) {
@@ -45,7 +51,9 @@ impl ScriptedEngine {
 }
 
 impl Engine for ScriptedEngine {
-    fn handle_handshake_started(&mut self, _: Time, connection: ConnectionId) {self.started_handshakes.push(connection);}
+    fn handle_handshake_started(&mut self, _: Time, connection: ConnectionId) {
+        self.started_handshakes.push(connection);
+    }
 
     fn handle_connected(&mut self, _: Time, connection: ConnectionId, _: Option<u32>) {
         self.established.push(connection);

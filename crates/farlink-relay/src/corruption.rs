@@ -24,7 +24,9 @@ impl Engine for CorruptibleEngine {
         Some(frame)
     }
 
-    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {self.engine.handle_handshake_started(now, connection);}
+    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {
+        self.engine.handle_handshake_started(now, connection);
+    }
 
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) {
         self.engine.handle_connected(now, connection, segment_size);

@@ -19,7 +19,7 @@ impl ExitReporter {
             let request = OperatorRequest::ReportExit { rank, supervisor, status: "simulated exit".to_owned() };
             reporter.requests.push(Some(encode_operator_request(job, relay, request)));
             reporter.actions.push(Action::Connect {
- uses_udp: false,
+                uses_udp: false,
                 connection: ConnectionId(id),
                 relay,
                 network: Network::Lan,

@@ -52,8 +52,10 @@ impl<R> ConnectionTable<R> {
         self.next_id += 1;
         let id = ConnectionId(self.next_id);
         let counts = ByteCounts::default();
-        self.connections
-            .insert(id, Connection { role, counts, is_idle: false, handshake_time: None, queue: VecDeque::new(), queued_bytes: 0 });
+        self.connections.insert(
+            id,
+            Connection { role, counts, is_idle: false, handshake_time: None, queue: VecDeque::new(), queued_bytes: 0 },
+        );
         id
     }
 
@@ -133,4 +135,3 @@ impl<R> ConnectionTable<R> {
         self.actions.pop_front()
     }
 }
-

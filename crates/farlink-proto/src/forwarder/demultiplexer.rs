@@ -143,7 +143,9 @@ impl<E: Engine> Demultiplexer<E> {
 }
 
 impl<E: Engine> Engine for Demultiplexer<E> {
-    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {self.engine.handle_handshake_started(now, connection);}
+    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {
+        self.engine.handle_handshake_started(now, connection);
+    }
 
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) {
         self.engine.handle_connected(now, connection, segment_size);

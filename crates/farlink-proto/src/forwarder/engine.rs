@@ -230,7 +230,9 @@ impl ForwarderEngine {
 }
 
 impl Engine for ForwarderEngine {
-    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {self.table.record_handshake_start(now, connection);}
+    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {
+        self.table.record_handshake_start(now, connection);
+    }
 
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, _segment_size: Option<u32>) {
         let Some(Role::Trunk(index)) = self.get_role(connection) else { return };

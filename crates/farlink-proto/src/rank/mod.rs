@@ -178,7 +178,9 @@ impl RankEngine {
 }
 
 impl Engine for RankEngine {
-    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {self.table.record_handshake_start(now, connection);}
+    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {
+        self.table.record_handshake_start(now, connection);
+    }
 
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, _segment_size: Option<u32>) {
         if let Some(role) = self.get_role(connection) {

@@ -270,7 +270,9 @@ impl RelayEngine {
 }
 
 impl Engine for RelayEngine {
-    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {self.table.record_handshake_start(now, connection);}
+    fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {
+        self.table.record_handshake_start(now, connection);
+    }
 
     fn handle_connected(&mut self, now: Time, connection: ConnectionId, segment_size: Option<u32>) {
         if let Some(Role::Peer { relay, lane, slot: Some(slot) }) = self.get_role(connection) {

@@ -230,12 +230,13 @@ impl Peer {
         let uses_udp = link.bulk_transport == BulkTransport::Udp && period.max(peer_period) <= MAX_HEARTBEAT_INTERVAL;
         // Only a stream can show progress. After an outage one is dialed together with the control connection, which
         // saves two round trips. QUIC starts with full-size packets, so it waits until the peer is reached.
-        let can_reach = !uses_udp
-            || self.dialers[Lane::Control as usize].iter().any(|dialer| dialer.is_reached(table));
+        let can_reach = !uses_udp || self.dialers[Lane::Control as usize].iter().any(|dialer| dialer.is_reached(table));
         let is_stream_urgent = (is_silent[Lane::Control as usize] || self.needs_probe || self.streams.is_empty())
             && period <= CONTROL_DIAL_INTERVAL * 2
             && (can_dial
-                || (can_reach && self.controls.is_empty() && !self.get_error().is_some_and(ConnectError::is_misconfiguration)));
+                || (can_reach
+                    && self.controls.is_empty()
+                    && !self.get_error().is_some_and(ConnectError::is_misconfiguration)));
 
         let mut next_time = None;
         for (lane, count, interval) in [

@@ -118,7 +118,9 @@ impl Node {
 }
 
 impl Engine for Node {
-    fn handle_handshake_started(&mut self, now: Time, id: ConnectionId) {self.call_member(now, id, |member, id| member.handle_handshake_started(now, id));}
+    fn handle_handshake_started(&mut self, now: Time, id: ConnectionId) {
+        self.call_member(now, id, |member, id| member.handle_handshake_started(now, id));
+    }
 
     fn handle_connected(&mut self, now: Time, id: ConnectionId, segment_size: Option<u32>) {
         self.call_member(now, id, |member, id| member.handle_connected(now, id, segment_size));

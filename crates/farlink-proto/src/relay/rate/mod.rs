@@ -20,7 +20,7 @@ use crate::Time;
 const INITIAL_RATE: f64 = 5e5;
 const MIN_RATE: f64 = 2e3;
 /// A collapse divides the rate by this, and lowers it at least to that.
-const COLLAPSE_DIVISOR: f64 = 3.0;
+const COLLAPSE_DIVISOR: f64 = 8.0;
 const MAX_COLLAPSED_RATE: f64 = 5e4;
 /// The ratio of the rate to the delivery rate, until the first queue appears. The excess lasts for more than a
 /// round trip, and must fit a queue of one round trip.

@@ -38,7 +38,7 @@ impl RelayEngine {
     }
 
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
-    fn select_stream(&self, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
+    fn select_stream(&self, now: Time, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
         // The sender changes its own relay with each timeout, so this sequence of peers tries every path.
         let relays = &self.job.sites[site].relays;
         let period = relays.len().max(self.job.sites[self.site].relays.len());
@@ -54,7 +54,7 @@ impl RelayEngine {
         let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
         let link = &self.links[site];
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
-        if self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window) {
+        if link.needs_evidence(now) || self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window) {
             return Err(Blockage::NoStream);
         }
         let has_window = |peer: &&Peer| {
@@ -116,7 +116,7 @@ impl RelayEngine {
                 self.links[site].controller.record_backlog(true);
                 break;
             }
-            let selection = self.select_stream(site, route);
+            let selection = self.select_stream(now, site, route);
             let link = &mut self.links[site];
             if let (Err(Blockage::NoStream), _) | (Err(_), None) = (&selection, route) {
                 link.controller.record_backlog(false);

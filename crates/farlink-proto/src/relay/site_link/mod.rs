@@ -141,6 +141,13 @@ impl SiteLink {
         self.compute_spacing(PROBE_SPACING * self.source_count as f64, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
     }
 
+    /// Returns whether a verdict may be near. Both directions then carry only probes until one is confirmed, because the
+    /// link may be slower than before, and payload at the earlier rate would displace them.
+    pub fn needs_evidence(&self, now: Time) -> bool {
+        let max_age = (self.failure_timeout / 2).max(2 * self.get_probe_interval() + self.round_trip_time);
+        self.progress_time.is_none_or(|time| now - time > max_age)
+    }
+
     fn get_active_heartbeat_interval(&self) -> Duration {
         let interval = Duration::from_secs_f64(
             HEARTBEAT_SPACING * self.pair_count as f64 / self.controller.estimate_capacity().max(self.delivery_rate),
