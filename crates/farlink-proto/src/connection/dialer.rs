@@ -10,10 +10,19 @@ use crate::{Action, ConnectError, ConnectionId, Frame, Lane, Network, Time};
 const REDIAL_DELAY: Duration = Duration::from_millis(40);
 /// The interval between attempts after a refusal or a failed authentication.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A handshake on the wide area delays further attempts for this long, and each further one for as long again.
+/// A handshake on the wide area delays further attempts by the time that its SYN took, and by this for each earlier one.
 const HANDSHAKE_DELAY: Duration = Duration::from_millis(400);
 /// The limit of that delay, unless the interval is long: the relay's gateway may have lost power since.
 const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    id: ConnectionId,
+    start_time: Time,
+    deadline: Time,
+    /// Whether it has authenticated and sent its hello.
+    is_awaiting_answer: bool,
+}
 
 /// Maintains one outbound connection.
 ///
@@ -24,9 +33,7 @@ pub(crate) struct Dialer {
     relay: usize,
     network: Network,
     lane: Lane,
-    /// Each with its deadline.
-    attempts: VecDeque<(ConnectionId, Time)>,
-    is_awaiting_answer: bool,
+    attempts: VecDeque<Attempt>,
     /// Whether attempts continue beside the established connection.
     is_suspected: bool,
     pub next_attempt_time: Time,
@@ -46,7 +53,6 @@ impl Dialer {
             network,
             lane,
             attempts: VecDeque::new(),
-            is_awaiting_answer: false,
             is_suspected: false,
             next_attempt_time: Time(0),
             uses_forwarder: false,
@@ -58,7 +64,7 @@ impl Dialer {
     }
 
     pub fn is_authenticated(&self) -> bool {
-        self.is_awaiting_answer || self.established.is_some()
+        self.established.is_some() || self.attempts.iter().any(|attempt| attempt.is_awaiting_answer)
     }
 
     /// While the established connection is suspected, attempts run beside it. One that authenticates first shows that
@@ -66,8 +72,12 @@ impl Dialer {
     pub fn set_suspected<R>(&mut self, table: &mut ConnectionTable<R>, is_suspected: bool) {
         self.is_suspected = is_suspected;
         if self.established.is_some() && !is_suspected {
-            self.attempts.drain(..).for_each(|(id, _)| table.close_connection(id));
+            self.close_attempts(table, |_| true);
         }
+    }
+
+    fn close_attempts<R>(&mut self, table: &mut ConnectionTable<R>, is_selected: impl Fn(ConnectionId) -> bool) {
+        self.attempts.retain(|attempt| is_selected(attempt.id).then(|| table.close_connection(attempt.id)).is_none());
     }
 
     /// Expires attempts, starts one every `interval`, and returns when to call again.
@@ -78,20 +88,18 @@ impl Dialer {
         role: R,
         interval: Duration,
     ) -> Option<Time> {
-        while let Some(&(id, deadline)) = self.attempts.front()
+        while let Some(&Attempt { id, deadline, .. }) = self.attempts.front()
             && deadline <= now
         {
             self.handle_failure(now, table, id, ConnectError::Timeout);
         }
-        if self.is_awaiting_answer || (self.established.is_some() && !self.is_suspected) {
-            return self.attempts.front().map(|(_, deadline)| *deadline);
+        if self.established.is_some() && !self.is_suspected {
+            return None;
         }
         if let Some(end) = self.find_handshake_delay_end(table, interval).filter(|end| *end > now) {
-            // The kernel would go on repeating their SYNs.
-            let is_unanswered = |id| table.get_connection(id).is_some_and(|attempt| attempt.handshake_time.is_none());
-            let unanswered: Vec<_> = self.attempts.iter().map(|(id, _)| *id).filter(|id| is_unanswered(*id)).collect();
-            self.attempts.retain(|(id, _)| !unanswered.contains(id));
-            unanswered.into_iter().for_each(|id| table.close_connection(id));
+            // The kernel would go on repeating the SYNs of the others.
+            let started: Vec<_> = self.iter_handshakes(table).map(|(attempt, _)| attempt.id).collect();
+            self.close_attempts(table, |id| !started.contains(&id));
             return Some(end.min(now + interval));
         }
         if self.next_attempt_time <= now {
@@ -101,25 +109,36 @@ impl Dialer {
                 true => Action::ConnectForwarder { connection, relay, lane },
                 false => Action::Connect { connection, relay, network, lane, uses_udp },
             });
-            self.attempts.push_back((connection, now + HANDSHAKE_TIMEOUT));
+            let deadline = now + HANDSHAKE_TIMEOUT;
+            self.attempts.push_back(Attempt { id: connection, start_time: now, deadline, is_awaiting_answer: false });
             self.next_attempt_time = now + interval;
         }
         Some(self.next_attempt_time)
     }
 
-    /// Returns the time until which the attempts that are in their TLS handshake delay others.
+    /// Returns the attempts that have reached the relay's machine, each with the time of that.
+    fn iter_handshakes<R>(&self, table: &ConnectionTable<R>) -> impl Iterator<Item = (Attempt, Time)> {
+        self.attempts.iter().filter_map(|attempt| Some((*attempt, table.get_connection(attempt.id)?.handshake_time?)))
+    }
+
+    /// Returns the time until which the attempts that are in their handshake delay others.
     fn find_handshake_delay_end<R>(&self, table: &ConnectionTable<R>, interval: Duration) -> Option<Time> {
-        let times = || self.attempts.iter().filter_map(|(id, _)| table.get_connection(*id)?.handshake_time);
-        let delay = match self.network {
-            Network::Lan => MAX_HANDSHAKE_DELAY,
-            Network::Wan => (HANDSHAKE_DELAY * times().count() as u32).min(MAX_HANDSHAKE_DELAY).max(4 * interval),
-        };
-        Some(times().max()? + delay)
+        let (earlier_count, (attempt, time)) = (0..).zip(self.iter_handshakes(table)).last()?;
+        // TLS takes a round trip, and the hello another.
+        let duration = (time - attempt.start_time) * (1 + u32::from(attempt.is_awaiting_answer));
+        Some(match self.network {
+            Network::Lan if attempt.is_awaiting_answer => attempt.deadline,
+            Network::Lan => time + MAX_HANDSHAKE_DELAY,
+            Network::Wan => {
+                time + (duration + HANDSHAKE_DELAY * earlier_count).min(MAX_HANDSHAKE_DELAY)
+                    + interval * (1 + earlier_count)
+            }
+        })
     }
 
     /// Returns whether an attempt has reached the relay's machine.
     pub fn is_reached<R>(&self, table: &ConnectionTable<R>) -> bool {
-        self.is_authenticated() || self.find_handshake_delay_end(table, Duration::ZERO).is_some()
+        self.is_authenticated() || self.iter_handshakes(table).next().is_some()
     }
 
     /// Adopts an attempt that has authenticated. Its answer is due within `answer_timeout`.
@@ -131,15 +150,18 @@ impl Dialer {
         hello: Frame,
         answer_timeout: Duration,
     ) {
-        self.attempts.drain(..).filter(|(other, _)| *other != id).for_each(|(other, _)| table.close_connection(other));
-        self.attempts.push_back((id, now + answer_timeout));
-        self.is_awaiting_answer = true;
+        self.close_attempts(table, |other| other != id);
+        for attempt in &mut self.attempts {
+            (attempt.deadline, attempt.is_awaiting_answer) = (now + answer_timeout, true);
+        }
+        // A forwarder's socket has no handshake.
+        table.get_connection_mut(id).map(|connection| connection.handshake_time.get_or_insert(now));
         table.send_frame(id, hello);
     }
 
-    pub fn handle_answer(&mut self, id: ConnectionId) {
+    pub fn handle_answer<R>(&mut self, table: &mut ConnectionTable<R>, id: ConnectionId) {
+        self.close_attempts(table, |other| other != id);
         self.attempts.clear();
-        self.is_awaiting_answer = false;
         self.established = Some(id);
         self.is_suspected = false;
         self.last_error = None;
@@ -154,11 +176,10 @@ impl Dialer {
         error: ConnectError,
     ) {
         table.close_connection(id);
-        self.attempts.retain(|(attempt, _)| *attempt != id);
+        self.attempts.retain(|attempt| attempt.id != id);
         if self.established.is_some_and(|established| established != id) {
             return;
         }
-        self.is_awaiting_answer = false;
         if self.established.take().is_some() {
             self.next_attempt_time = self.next_attempt_time.min(now + REDIAL_DELAY);
         }
@@ -174,9 +195,8 @@ impl Dialer {
 
     /// Closes everything. The next call of `run_timers` dials at once.
     pub fn reset_dialer<R>(&mut self, table: &mut ConnectionTable<R>) {
-        let attempts = self.attempts.drain(..).map(|(id, _)| id);
-        attempts.chain(self.established.take()).for_each(|id| table.close_connection(id));
-        self.is_awaiting_answer = false;
+        self.close_attempts(table, |_| true);
+        self.established.take().into_iter().for_each(|id| table.close_connection(id));
         self.next_attempt_time = Time(0);
     }
 }
@@ -188,20 +208,20 @@ mod tests {
 
     #[test]
     fn no_attempt_starts_while_a_recent_one_is_in_its_handshake() {
-        for (network, expected_delay) in [(Network::Lan, MAX_HANDSHAKE_DELAY), (Network::Wan, HANDSHAKE_DELAY)] {
+        let interval = Duration::from_millis(100);
+        for (network, expected_delay) in [(Network::Lan, MAX_HANDSHAKE_DELAY), (Network::Wan, 2 * interval)] {
             let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, network, Lane::Control));
-            let interval = Duration::from_millis(100);
             dialer.run_timers(Time(0), &mut table, (), interval);
             let start_time = Time(0) + interval;
             let mut now = dialer.run_timers(start_time, &mut table, (), interval).unwrap();
-            let first = dialer.attempts[0].0;
+            let first = dialer.attempts[0].id;
             table.record_handshake_start(start_time, first);
             while let Some(next_time) = dialer.run_timers(now, &mut table, (), interval)
                 && dialer.attempts.len() == 1
             {
                 now = next_time;
             }
-            assert_eq!((now - start_time, dialer.attempts[0].0), (expected_delay, first));
+            assert_eq!((now - start_time, dialer.attempts[0].id), (expected_delay, first));
         }
     }
 
@@ -212,7 +232,7 @@ mod tests {
         dialer.run_timers(Time(0), &mut table, (), interval);
         dialer.run_timers(Time(0) + interval, &mut table, (), interval);
         let refusal = ConnectError::Closed(CloseReason::Transport("refused".to_owned()));
-        dialer.handle_failure(Time(0) + interval, &mut table, dialer.attempts[1].0, refusal.clone());
+        dialer.handle_failure(Time(0) + interval, &mut table, dialer.attempts[1].id, refusal.clone());
         dialer.run_timers(Time(0) + HANDSHAKE_TIMEOUT, &mut table, (), interval);
         assert_eq!(dialer.last_error, Some(refusal));
         dialer.run_timers(Time(0) + 2 * HANDSHAKE_TIMEOUT, &mut table, (), interval);

@@ -241,7 +241,7 @@ impl Engine for ForwarderEngine {
         }
         let (dialer, hello) = (&mut self.trunks[index].dialer, encode_channel_message(&ChannelMessage::Begin));
         dialer.handle_connected(now, &mut self.table, connection, hello, Duration::ZERO);
-        dialer.handle_answer(connection);
+        dialer.handle_answer(&mut self.table, connection);
         self.open_channels(now, index);
     }
 

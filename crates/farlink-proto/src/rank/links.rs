@@ -40,7 +40,7 @@ impl RankEngine {
         if link.get_connection(role.lane) != Some(connection) {
             match decode_answer::<u64>(&frame) {
                 Ok(_) => {
-                    link.get_dialer(role.lane).handle_answer(connection);
+                    link.get_dialer(role.lane).handle_answer(&mut self.table, connection);
                     link.next_heartbeat_time = now;
                     self.table.wake_connection(connection);
                     self.schedule_timeout(now);

@@ -89,7 +89,7 @@ impl RelayEngine {
         if let Some(dialer) = sibling.dialer.as_mut().filter(|dialer| dialer.established != Some(connection)) {
             match decode_answer::<u64>(frame) {
                 Ok(_) => {
-                    dialer.handle_answer(connection);
+                    dialer.handle_answer(&mut self.table, connection);
                     self.adopt_sibling_connection(now, relay, connection);
                 }
                 Err(error) => self.close_sibling_connection(now, relay, connection, error),

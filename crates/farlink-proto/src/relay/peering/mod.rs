@@ -36,14 +36,8 @@ impl RelayEngine {
         (relay, lane, slot): (usize, Lane, usize),
     ) {
         if let Some(suspected) = self.peers[relay].get_dialer(lane, slot).established {
-            let timeout = SUSPICION_TIMEOUT + self.estimate_response_time(relay);
-            if lane == Lane::Control && now - self.peers[relay].bulk_input_time > timeout {
-                self.close_silent_controls(now, relay, timeout);
-                // The streams share their fate, even if a new control connection of the peer has kept them open.
-                let streams = self.peers[relay].streams.iter().filter(|(_, stream)| now - stream.start_time > timeout);
-                for stream in streams.map(|(id, _)| *id).collect::<Vec<_>>() {
-                    self.close_peer_connection(now, stream, ConnectError::Timeout);
-                }
+            if lane == Lane::Control {
+                self.close_outlived_connections(now, relay);
             }
             self.close_peer_connection(now, suspected, ConnectError::Timeout);
         }
@@ -135,7 +129,7 @@ impl RelayEngine {
             match decode_answer(&frame) {
                 Ok(incarnation) => {
                     self.adopt_peer_connection(now, (relay, incarnation), (connection, lane), None);
-                    self.peers[relay].get_dialer(lane, slot).handle_answer(connection);
+                    self.peers[relay].get_dialer(lane, slot).handle_answer(&mut self.table, connection);
                     let site = self.peers[relay].site;
                     self.dispatch_frames(now, site);
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{STALL_TIMEOUT, SUSPICION_TIMEOUT};
 use crate::relay::RelayEngine;
 use crate::relay::api::RelayEvent;
-use crate::relay::peer::Stream;
+use crate::relay::peer::{ControlConnection, Stream};
 use crate::{ConnectError, Time};
 
 /// A control connection is replaced after this silence plus three round trips.
@@ -35,6 +35,8 @@ impl RelayEngine {
         let is_silent = is_suspected && !peer.controls.is_empty() && bulk_silence > SUSPICION_TIMEOUT + response_time;
         if is_suspected {
             self.suspect_peer(now, relay);
+        } else {
+            self.close_outlived_connections(now, relay);
         }
         let timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
         let controls = &self.peers[relay].controls;
@@ -69,7 +71,28 @@ impl RelayEngine {
         }
     }
 
-    pub(super) fn close_silent_controls(&mut self, now: Time, relay: usize, timeout: Duration) {
+    /// Handles a new control connection that works. If every older one is silent, a firewall has forgotten them or they
+    /// are in TCP's backoff, and the streams share their fate.
+    pub(super) fn close_outlived_connections(&mut self, now: Time, relay: usize) {
+        let timeout = SUSPICION_TIMEOUT + self.estimate_response_time(relay);
+        let peer = &self.peers[relay];
+        let is_silent = |control: &&ControlConnection| now - control.input_time > timeout;
+        let Some(silence_start) = peer.controls.iter().filter(is_silent).map(|control| control.input_time).max() else {
+            return;
+        };
+        let mut older = peer.controls.iter().filter(|control| control.start_time <= silence_start);
+        if now - peer.bulk_input_time <= timeout || !older.all(|control| is_silent(&control)) {
+            return;
+        }
+        self.close_silent_controls(now, relay, timeout);
+        let streams =
+            self.peers[relay].streams.iter().filter(|(_, stream)| stream.start_time <= silence_start + timeout / 2);
+        for stream in streams.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close_peer_connection(now, stream, ConnectError::Timeout);
+        }
+    }
+
+    fn close_silent_controls(&mut self, now: Time, relay: usize, timeout: Duration) {
         let silent = self.peers[relay].controls.iter().filter(|control| now - control.input_time > timeout);
         for (connection, start_time) in silent.map(|control| (control.id, control.start_time)).collect::<Vec<_>>() {
             self.detect_collapse(now, self.peers[relay].site, start_time);
