@@ -8,6 +8,7 @@ import re
 import shutil
 import statistics
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -18,8 +19,9 @@ OASIS_OUTPUTS = {"ocean": "FRECVOCN_model1_03.nc", "atmosphere": "FRECVATM_model
 OASIS_WEIGHTS = "rmp_lmdz_to_torc_BILINEAR.nc"
 # The tutorial is lengthened by this factor, so that a relay can die in mid-run.
 OASIS_LENGTH_FACTOR = 100
-NETPIPE_SIZES = (8, 1 << 10, 1 << 16, 1 << 20)
-NETPIPE_RUN_COUNT = 7
+NETPIPE_OPTIONS = "-p 0 -n 400 -l 1 -u 1048576"
+NETPIPE_JOBS = ("native", "farlink")
+NETPIPE_RUN_COUNT = 11
 NO_YIELD = {"OMPI_MCA_mpi_yield_when_idle": "0"}
 # A shell expression that gives the two ranks of a site a processor each.
 RANK_PROCESSOR = f"$(({max(os.sched_getaffinity(0))} - ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} % 2))"
@@ -145,31 +147,51 @@ def check_lammps(launcher: Launcher, directory: Path) -> str:
     return "all 6 thermodynamic rows equal the native run's"
 
 
-def measure_netpipe(launcher: Launcher, directory: Path) -> str:
+def run_netpipe_jobs(launcher: Launcher, run: Path, library: str, first_job: str) -> dict[int, tuple[float, float]]:
+    """Runs a native and a Farlink job that alternate. Returns the one-way time in ns of both, for each size."""
+    executable = {"openmpi": "NPopenmpi", "mpich": "NPmpich2"}[launcher.implementation]
+
+    def run_job(job: str, other_job: str) -> dict[int, float]:
+        variables = f'OWN_JOB={job} OTHER_JOB={other_job} IS_SECOND_JOB={int(job != first_job)} LD_PRELOAD="$PWD/{library}.so $LD_PRELOAD"'
+        program = ["sh", "-c", f"{variables} exec taskset -c {RANK_PROCESSOR} {executable} {NETPIPE_OPTIONS} -o {job}"]
+        if job == "native":
+            require_success(launcher.run_natively([(3, program)], run, 600))
+        else:
+            require_success(launcher.run_on_loopback((2, 1), program, run, 600))
+        rows = map(str.split, (run / job).read_text().splitlines())
+        return {
+            int(size): int(size) * 8e9 / 2**20 / float(mebibits_per_second) for size, mebibits_per_second, _ in rows
+        }
+
+    with ThreadPoolExecutor() as executor:
+        native, interposed = executor.map(run_job, NETPIPE_JOBS, reversed(NETPIPE_JOBS))
+    return {size: (native[size], interposed[size]) for size in native}
+
+
+def measure_netpipe(launcher: Launcher, directory: Path, pattern: str) -> str:
     """Times ranks 0 and 1 of one site, on a world that spans sites and on a site-local communicator."""
     run = create_directory(directory / "netpipe")
+    for job in NETPIPE_JOBS:
+        for rank in range(2):
+            os.mkfifo(run / f"{job}-{rank}.fifo")
     shim = Path(__file__).resolve().with_name("netpipe_shim.c")
-    for name, flags in (("world.so", []), ("local.so", ["-DSITE_LOCAL"])):
-        run_tool([f"mpicc.{launcher.implementation}", "-O2", "-shared", "-fPIC", *flags, "-o", name, shim], run)
-    executable = {"openmpi": "NPopenmpi", "mpich": "NPmpich2"}[launcher.implementation]
     launcher = replace(launcher, environment=NO_YIELD)
-    netpipe = f"{executable} -p 0 -n 200 -l {min(NETPIPE_SIZES)} -u {max(NETPIPE_SIZES)} -o times"
-    summary = f"one-way time in ns, median (range) of {NETPIPE_RUN_COUNT} alternating runs"
-    for library in ("world", "local"):
-        program = ["sh", "-c", f'LD_PRELOAD="$PWD/{library}.so $LD_PRELOAD" exec taskset -c {RANK_PROCESSOR} {netpipe}']
-        times: dict[tuple[str, int], list[float]] = defaultdict(list)
-        for name in ["native", "Farlink"] * NETPIPE_RUN_COUNT:
-            if name == "native":
-                require_success(launcher.run_natively([(3, program)], run, 600))
-            else:
-                require_success(launcher.run_on_loopback((2, 1), program, run, 600))
-            for size, mebibits_per_second, _ in map(str.split, (run / "times").read_text().splitlines()):
-                times[name, int(size)].append(int(size) * 8e9 / 2**20 / float(mebibits_per_second))
-        for length in NETPIPE_SIZES:
-            summary += f"\n  {library}, {length} bytes:"
-            for name in ("native", "Farlink"):
-                values = times[name, length]
-                summary += f" {name} {statistics.median(values):.0f} ({min(values):.0f}-{max(values):.0f})"
+    summary = f"one-way time in ns, median (range) of {NETPIPE_RUN_COUNT} runs"
+    for library, flags in (("world", []), ("local", ["-DSITE_LOCAL"])):
+        if not re.search(pattern, library):
+            continue
+        compiler = [f"mpicc.{launcher.implementation}", "-O2", "-shared", "-fPIC"]
+        run_tool([*compiler, *flags, "-o", f"{library}.so", shim], run)
+        times: dict[int, list[tuple[float, float]]] = defaultdict(list)
+        for index in range(NETPIPE_RUN_COUNT):
+            for size, pair in run_netpipe_jobs(launcher, run, library, NETPIPE_JOBS[index % 2]).items():
+                times[size].append(pair)
+        for size, pairs in times.items():
+            native = statistics.median(native for native, _ in pairs)
+            differences = [interposed - native for native, interposed in pairs]
+            added = statistics.median(differences)
+            summary += f"\n  {library}, {size} bytes: native {native:.0f}, added {added:.0f} = {added / native:.1%}"
+            summary += f" ({min(differences):.0f} to {max(differences):.0f})"
     return summary
 
 

@@ -34,7 +34,7 @@ def check_client(client: str, launcher: Launcher, directory: Path, options: suit
         "lammps": lambda: applications.check_lammps(launcher, directory),
         "mpich-suite": lambda: suites.check_mpich_suite(launcher, directory, options),
         "mpi4py": lambda: suites.check_mpi4py(launcher, directory, install_python(directory), options),
-        "netpipe": lambda: applications.measure_netpipe(launcher, directory),
+        "netpipe": lambda: applications.measure_netpipe(launcher, directory, options.pattern),
         "overhead": lambda: applications.measure_overhead(launcher, directory),
     }
     return checks[client]()
@@ -50,7 +50,9 @@ def run_clients() -> int:
     parser.add_argument("--mpi", choices=list(LAUNCHERS), help="use only this implementation")
     parser.add_argument("--quick", action="store_true", help="run a subset of each suite")
     parser.add_argument("--jobs", type=int, default=1, help="suite cases to run at once, each with up to 4 ranks")
-    parser.add_argument("--filter", default="", help="a regular expression that selects suite cases")
+    parser.add_argument(
+        "--filter", default="", help="a regular expression that selects suite cases, or netpipe's world or local"
+    )
     parser.add_argument("--timeout", type=float, default=400, help="seconds for one suite case across sites")
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)

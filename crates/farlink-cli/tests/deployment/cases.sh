@@ -85,7 +85,7 @@ is_at_most_baseline() {
 
 # The ocean's only relay restarts. Its old sockets are destroyed while it is cut off, so no FIN or RST leaves.
 test_half_open_restart() {
-  local max_milliseconds=${1:-$((1000 * TIMEOUT_SECONDS))}
+  local max_milliseconds=2000
   create_job 10.1.0.1 10.2.0.1
   start_relay ocean-1
   start_relay atmosphere-1
@@ -239,10 +239,6 @@ test_rank_missing_from_native_initialization() {
   finish_job
   expect_status 0 run_farlink atmosphere-node1 status --site atmosphere
   expect_output '^HEALTHY: finished'
-}
-
-test_half_open_restart_within_two_seconds() {
-  test_half_open_restart 2000
 }
 
 mpicc.mpich -O1 -o model "${0%/*}/model.c"

@@ -37,11 +37,3 @@ test_cases!(
     dead_relay_and_missing_ranks,
     rank_missing_from_native_initialization
 );
-
-mod full_strength {
-    #[test]
-    #[ignore = "needs an idle machine"]
-    fn half_open_restart_within_two_seconds() {
-        super::run_case("half_open_restart_within_two_seconds");
-    }
-}

@@ -1,11 +1,13 @@
 //! Aborts, deaths and cuts. Without a cut, `failure_timeout` is longer than the test, so no test waits for it.
 
+use std::time::Duration;
+
 use crate::fixture::{Fixture, Mpi, Outcome, SITES};
 
-pub const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
+const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
 const CUT: &str = "failure_timeout = '3s'\n[[fault]]\naction = 'cut'\nsites = ['ocean', 'atmosphere']\nat = '5s'";
 
-pub fn create_fixture() -> Fixture {
+fn create_fixture() -> Fixture {
     Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "failures.c", &[])
 }
 
@@ -27,16 +29,21 @@ fn count_checkpoints(fixture: &Fixture) -> usize {
 }
 
 #[test]
-fn abort_on_a_site_local_communicator_ends_both_sites() {
+fn abort_on_a_site_local_communicator_ends_both_sites_within_two_seconds() {
     let fixture = create_fixture();
-    for (code, expected_status) in [("7", 7), ("0", 1)] {
-        let outcome = fixture.run_program(LONG_TIMEOUT, &["abort", code]);
+    for (code, expected_status, state) in
+        [("7", 7, "receive"), ("0", 1, "receive"), ("7", 7, "native"), ("0", 1, "native")]
+    {
+        let outcome = fixture.run_program(LONG_TIMEOUT, &["abort", code, state]);
         let reasons = [
             format!("rank 1: MPI_Abort was called with code {code}"),
             format!("rank 1 aborted the job with code {code}"),
         ];
         expect_failure(&outcome, [&reasons[0], &reasons[1]]);
         assert_eq!(outcome.get_exit_status("ocean"), expected_status);
+        let get_time = |name| fixture.directory.path().join(name).metadata().unwrap().modified().unwrap();
+        let delay = get_time("atmosphere.exited").duration_since(get_time("checkpoint-1")).unwrap();
+        assert!(delay < Duration::from_secs(2), "{delay:?}: {}", outcome.output);
     }
 }
 

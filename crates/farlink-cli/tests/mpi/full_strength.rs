@@ -1,9 +1,6 @@
-//! Cases that are too long for every run, or that time a deadline and so need an idle machine. Run them with
-//! `--run-ignored only`.
+//! Cases that are too long for every run. Run them with `--run-ignored only`.
 
-use std::time::Duration;
-
-use crate::failures::{LONG_TIMEOUT, create_fixture, expect_exit_without_finalize};
+use crate::failures::expect_exit_without_finalize;
 use crate::fixture::{Fixture, Mpi};
 use crate::run_flood;
 
@@ -38,17 +35,4 @@ fn exit_without_finalize_fails_in_each_of_200_runs() {
             });
         }
     });
-}
-
-#[test]
-#[ignore = "needs an idle machine"]
-fn abort_ends_the_other_site_within_two_seconds() {
-    let fixture = create_fixture();
-    for code in ["7", "0"] {
-        let outcome = fixture.run_program(LONG_TIMEOUT, &["abort", code]);
-        let get_time = |name| fixture.directory.path().join(name).metadata().unwrap().modified().unwrap();
-        let delay = get_time("atmosphere.exited").duration_since(get_time("checkpoint-1")).unwrap();
-        println!("code {code}: {delay:?}");
-        assert!(delay < Duration::from_secs(2), "{delay:?}: {}", outcome.output);
-    }
 }

@@ -90,39 +90,47 @@ fn restarts_on_the_same_ports_leak_no_descriptors() {
     wait_until(|| survivor.count_descriptors() <= baseline);
 }
 
-/// Replaces one of the two relays of `rank_count` ranks while `run_replacement` runs, and then restores it. Returns the
-/// time that the ranks take to reconnect.
-fn replace_relay(rank_count: u32, run_replacement: impl FnOnce(&Deployment)) -> Duration {
+const RANK_COUNT: u32 = 480;
+const OUTAGE_DURATION: Duration = Duration::from_secs(30);
+
+/// Replaces one of a site's two relays while `run_replacement` runs, restores it, and requires that all ranks reconnect
+/// within 2 s.
+fn replace_relay(run_replacement: impl FnOnce(&Deployment)) {
     farlink_net::raise_descriptor_limit(u64::MAX);
-    let deployment = Deployment::new([rank_count, 1], [2, 1]);
+    let deployment = Deployment::new([RANK_COUNT, 1], [2, 1]);
     let mut relays = deployment.start_relays();
     let ranks = join_ranks(&deployment);
-    let (first_rank, remote_rank) = (&ranks[0], &ranks[rank_count as usize]);
+    let (first_rank, remote_rank) = (&ranks[0], &ranks[RANK_COUNT as usize]);
     drop(relays.remove(0));
     run_replacement(&deployment);
     first_rank.transfer_message(remote_rank);
 
-    let _relay = deployment.start_relay(0);
+    // A relay has a gateway of its own. Here its 960 handshakes would wait for the threads of all ranks and of other
+    // tests. Without the privilege, `nice` runs it at normal priority.
+    let _relay = deployment.start_wrapped_relay(&["nice", "-n", "-15"], &deployment.job, 0, &[]);
     let start_time = Instant::now();
     wait_until(|| deployment.get_status(0).reachable.count_ranks() == ranks.len());
     let reconnection_time = start_time.elapsed();
+    println!("the ranks reconnected after {reconnection_time:?}");
+    assert!(reconnection_time < Duration::from_secs(2));
     remote_rank.transfer_message(first_rank);
-    reconnection_time
 }
 
-fn replace_relay_with_closing_listener(rank_count: u32, duration: Duration) -> Duration {
-    replace_relay(rank_count, |deployment| {
+#[test]
+fn ranks_retry_at_a_bounded_rate_and_reconnect_after_a_listener_that_closes() {
+    replace_relay(|deployment| {
         let mock = TcpListener::bind(&deployment.job.relays[0].lan_address).unwrap();
         let start_time = Instant::now();
-        let attempt_count = mock.incoming().take_while(|_| start_time.elapsed() < duration).count() as u64;
+        let attempt_count = mock.incoming().take_while(|_| start_time.elapsed() < OUTAGE_DURATION).count() as u64;
         // A rank dials every 200 to 300 ms. An accepted connection must not shorten that interval.
-        let max_count = u64::from(rank_count) * (5 * duration.as_secs() + 2);
-        assert!(attempt_count <= max_count, "{attempt_count} connection attempts in {duration:?}");
+        let max_count = u64::from(RANK_COUNT) * (5 * OUTAGE_DURATION.as_secs() + 2);
+        assert!(attempt_count <= max_count, "{attempt_count} connection attempts in {OUTAGE_DURATION:?}");
     })
 }
 
-fn replace_relay_with_other_secret(rank_count: u32, duration: Duration) -> Duration {
-    replace_relay(rank_count, |deployment| {
+#[test]
+fn ranks_retry_at_a_bounded_rate_and_reconnect_after_a_relay_with_another_secret() {
+    replace_relay(|deployment| {
         let mut other_job = deployment.job.clone();
         other_job.secret_file.set_extension("other");
         Secret::generate().save(&other_job.secret_file).unwrap();
@@ -130,33 +138,14 @@ fn replace_relay_with_other_secret(rank_count: u32, duration: Duration) -> Durat
         let impostor = deployment.start_relay_with(&other_job, 0, &["--metrics", "0"]);
         let report = deployment.wait_for_report("relay atmosphere-1 cannot reach relay ocean-1");
         assert_contains(&report, "authentication failed");
-        std::thread::sleep(duration);
+        std::thread::sleep(OUTAGE_DURATION);
         let failure_count = impostor.fetch_metric("farlink_authentication_failures_total");
         let line_count = impostor.read_log().matches("refused a connection").count() as u64;
         let elapsed = start_time.elapsed();
-        let attempt_rate = failure_count / f64::from(rank_count) / elapsed.as_secs_f64();
+        let attempt_rate = failure_count / f64::from(RANK_COUNT) / elapsed.as_secs_f64();
         assert!((0.1..4.0).contains(&attempt_rate), "{attempt_rate} attempts a second for each rank");
         assert!((1..=21 + elapsed.as_secs() / 5).contains(&line_count), "{line_count} log lines");
     })
-}
-
-#[test]
-fn ranks_retry_at_a_bounded_rate_and_reconnect_after_failed_handshakes() {
-    replace_relay_with_closing_listener(24, Duration::from_secs(2));
-    replace_relay_with_other_secret(24, Duration::from_secs(2));
-}
-
-mod full_strength {
-    use super::*;
-
-    #[test]
-    #[ignore = "needs an idle machine: the threads of 480 ranks compete with the relays"]
-    fn all_of_480_ranks_reconnect_within_two_seconds_after_failed_handshakes() {
-        for run_case in [replace_relay_with_closing_listener, replace_relay_with_other_secret] {
-            let reconnection_time = run_case(480, Duration::from_secs(30));
-            assert!(reconnection_time < Duration::from_secs(2), "the ranks reconnected after {reconnection_time:?}");
-        }
-    }
 }
 
 #[test]

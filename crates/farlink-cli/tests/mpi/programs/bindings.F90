@@ -16,7 +16,7 @@ program bindings
 #endif
   integer :: rank, rank_count, peer, error, total, index, bounds(2)
   integer, volatile :: value, received, values(4), gathered(4)
-  integer :: counts(4), offsets(4)
+  integer :: counts(4), offsets(4), initial_sentinels(4)
   integer(kind=MPI_ADDRESS_KIND) :: address(1), attribute
   logical :: flag
   HANDLE(MPI_Datatype) :: absolute, datatypes(4)
@@ -30,6 +30,7 @@ program bindings
   call MPI_Group_size(group, rank_count, error)
   call check(rank_count == 4, 'group size')
   peer = mod(rank + 2, 4)
+  initial_sentinels = read_sentinels()
 
   total = rank + 1
   call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, error)
@@ -75,10 +76,17 @@ program bindings
     call check(value == mod(rank + 4 - index, 4), 'the largest tag')
   end do
 
+  call check(all(read_sentinels() == initial_sentinels), 'a sentinel was written')
   call MPI_Finalize(error)
   print '(a, i0, a)', 'rank ', rank, ' passed'
 
 contains
+
+  function read_sentinels() result(sums)
+    integer :: sums(4)
+    sums = [sum(transfer(MPI_IN_PLACE, [0])), sum(transfer(MPI_BOTTOM, [0])), sum(transfer(MPI_STATUS_IGNORE, [0])), &
+            sum(transfer(MPI_STATUSES_IGNORE, [0]))]
+  end function
 
   subroutine check(condition, name)
     logical, intent(in) :: condition

@@ -45,7 +45,9 @@ int main(int argument_count, char **arguments) {
     if (strcmp(mode, "exit") == 0 && rank < size / 2) _exit(3);
     MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site);
     if (strcmp(mode, "abort") == 0 && rank == 1) write_checkpoint(), MPI_Abort(site, atoi(arguments[2]));
-    /* The other site is outside MPI, or blocked in the native library. */
+    /* The other site waits for the aborting rank, or else is outside MPI or blocked in the native library. */
+    if (strcmp(mode, "abort") == 0 && rank >= size / 2 && strcmp(arguments[3], "receive") == 0)
+        MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (strcmp(mode, "abort") == 0 && rank == size - 1) pause();
     if (strcmp(mode, "abort") == 0) MPI_Barrier(site);
     if (strcmp(mode, "native-error") == 0 && rank == 1) MPI_Send(NULL, 0, MPI_INT, size, 0, site);
