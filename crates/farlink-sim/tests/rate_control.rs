@@ -53,3 +53,17 @@ fn rate_returns_after_a_link_has_been_a_thousand_times_slower() {
     let ratios = compute_floor_ratios(2, "mtu = 9000", fault);
     assert!(ratios[0] < 20.0 && ratios[2] < 1.1, "{ratios:?}");
 }
+
+#[test]
+fn rate_returns_within_seconds_after_outages_that_resemble_a_collapse() {
+    let fault = r#"{ action = "forget_connections", exchange = 2, progress = 0.4, repeat = 3, period = "300ms" }"#;
+    let ratios = compute_floor_ratios(2, "mtu = 1500", fault);
+    assert!(ratios[1] < 4.0 && ratios[2] < 1.15, "{ratios:?}");
+}
+
+#[test]
+fn rate_returns_within_seconds_after_a_short_slow_period() {
+    let fault = r#"{ action = "slow", rate = "2 Mbps", exchange = 2, progress = 0.4, duration = "5s" }"#;
+    let ratios = compute_floor_ratios(2, "mtu = 1500", fault);
+    assert!(ratios[1] < 4.5 && ratios[2] < 1.15, "{ratios:?}");
+}

@@ -17,6 +17,9 @@ const UNDISTURBED_MARGIN: Duration = Duration::from_millis(800);
 const PROBING_CONTROL_LENGTH: u64 = 1 << 10;
 /// However high the delay estimate is, a control lane that has timed out gets two attempts within the slack of its verdict.
 const MAX_FAILING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Grants show how slow the link is now. So earlier delays count for a bulk frame only up to this multiple of its grant's
+/// expected delay, plus `UNDISTURBED_MARGIN`.
+const MAX_BULK_DELAY_FACTOR: u32 = 4;
 const MIN_WINDOW: u64 = 64 << 10;
 const MAX_WINDOW: u64 = 1 << 30;
 const CONTROL_WINDOW: u64 = 256 << 10;
@@ -170,7 +173,13 @@ impl Flight {
         let backoff = TIMEOUT_MARGIN * state.timeout_count.min(1);
         // A longer interval would miss the gap between two outages. A late receipt still counts.
         let is_probing = state.failure_count >= PROBING_FAILURE_COUNT;
-        let delay = if is_probing { expected_delay } else { expected_delay.max(self.peak_delay) };
+        let delay = match lane {
+            _ if is_probing => expected_delay,
+            Lane::Control => self.peak_delay.max(expected_delay),
+            Lane::Bulk => {
+                self.peak_delay.clamp(expected_delay, MAX_BULK_DELAY_FACTOR * expected_delay + UNDISTURBED_MARGIN)
+            }
+        };
         let timeout = delay * 3 / 2 + TIMEOUT_MARGIN + backoff;
         if state.failure_count > 0 && lane == Lane::Control { timeout.min(MAX_FAILING_TIMEOUT) } else { timeout }
     }
@@ -283,5 +292,18 @@ impl Flight {
         if self.is_empty() && has_output == [false; 2] {
             self.expired.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_of_a_slow_period_does_not_postpone_a_resend_on_a_fast_link() {
+        let flight = Flight { peak_delay: Duration::from_secs(12), ..Flight::default() };
+        let compute_timeout = |milliseconds| flight.compute_timeout(Lane::Bulk, Duration::from_millis(milliseconds));
+        assert!(compute_timeout(100) < Duration::from_secs(2));
+        assert!(compute_timeout(5000) > Duration::from_secs(18));
     }
 }

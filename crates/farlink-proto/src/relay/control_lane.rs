@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RelayEngine;
+use super::pacer::Pacer;
+use super::site_link::SiteLink;
 use crate::wire::routed::Route;
 use crate::{Frame, Time};
 
@@ -26,8 +28,22 @@ pub(super) struct ControlQueue {
     frames: VecDeque<(usize, Frame, bool)>,
     bytes: u64,
     flush_time: Time,
-    /// When the frames that have left will have used up their share of the link.
-    send_time: Time,
+    pacer: Pacer,
+}
+
+impl SiteLink {
+    /// The lane is unlimited until the capacity is measured.
+    fn get_control_rate(&self) -> f64 {
+        if self.controller.get_capacity() > 0.0 { self.get_rate() } else { f64::INFINITY }
+    }
+
+    fn compute_control_send_time(&self) -> Time {
+        self.control.pacer.compute_send_time(self.get_control_rate())
+    }
+
+    fn charge_control_bytes(&mut self, now: Time, length: u64) {
+        self.control.pacer.add_bytes(now, length, self.get_control_rate(), BURST_DURATION);
+    }
 }
 
 impl RelayEngine {
@@ -37,12 +53,11 @@ impl RelayEngine {
         let link = &mut self.links[site];
         // On a slow link a receipt must not wait behind long frames, or be dropped with them: its peer would take that
         // for a failure. The frames that arrive bound the rate of receipts.
-        if route.transmission.is_none() && link.control.send_time > now + BURST_DURATION {
-            link.control.send_time =
-                link.control.send_time + Duration::from_secs_f64(frame.get_length() as f64 / link.get_rate());
+        if route.transmission.is_none() && link.compute_control_send_time() > now + BURST_DURATION {
+            link.charge_control_bytes(now, frame.get_length() as u64);
             return self.send_peer_control(relay, frame, false);
         }
-        let is_limited = link.control.send_time > now;
+        let is_limited = link.compute_control_send_time() > now;
         if is_limited && link.control.bytes > link.convert_to_bytes(MAX_WAIT).max(MIN_QUEUE_LIMIT) {
             self.statistics.dropped_frames += 1;
             return link.handle_control_overload(now);
@@ -61,25 +76,23 @@ impl RelayEngine {
             link.control.flush_time = now + BATCH_INTERVAL.min(link.round_trip_time / BATCHES_PER_ROUND_TRIP);
             self.send_control_batch(now, site);
         }
-        let queue = &self.links[site].control;
-        if !queue.frames.is_empty() {
-            self.schedule_pacer(queue.flush_time.max(queue.send_time));
+        let link = &self.links[site];
+        if !link.control.frames.is_empty() {
+            self.schedule_pacer(link.control.flush_time.max(link.compute_control_send_time()));
         }
     }
 
     fn send_control_batch(&mut self, now: Time, site: usize) {
-        let link = &self.links[site];
-        let rate = if link.controller.get_capacity() > 0.0 { link.get_rate() } else { f64::INFINITY };
-        while let queue = &mut self.links[site].control
-            && queue.send_time <= now
-            && let Some((relay, frame, is_redundant)) = queue.frames.pop_front()
+        while let link = &mut self.links[site]
+            && link.compute_control_send_time() <= now
+            && let Some((relay, frame, is_redundant)) = link.control.frames.pop_front()
         {
             // A copy is worth its bytes only while no other frame has to wait for them.
-            let is_redundant = is_redundant && (queue.bytes as f64) < rate * BURST_DURATION.as_secs_f64() / 2.0;
+            let is_redundant = is_redundant
+                && link.control.bytes as f64 / link.get_control_rate() < BURST_DURATION.as_secs_f64() / 2.0;
             let length = frame.get_length() as u64;
-            queue.bytes -= length;
-            let cost = Duration::from_secs_f64((length << u8::from(is_redundant)) as f64 / rate);
-            queue.send_time = queue.send_time.max(now - BURST_DURATION) + cost;
+            link.control.bytes -= length;
+            link.charge_control_bytes(now, length << u8::from(is_redundant));
             self.send_peer_control(relay, frame, is_redundant);
         }
     }

@@ -16,6 +16,7 @@ mod listener;
 mod measure;
 mod membership;
 mod overload;
+mod pacer;
 mod peer;
 mod peering;
 mod rank_table;
@@ -31,7 +32,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::Job;
+use farlink_config::{BulkTransport, Job};
 
 use self::api::{RelayEvent, RelayStatistics};
 use self::attachment::Attachment;
@@ -139,6 +140,8 @@ impl RelayEngine {
     pub fn new(now: Time, job: Arc<Job>, relay: usize, incarnation: u64) -> Self {
         let site = job.relays[relay].site;
         let unit = job.relay_memory / 32;
+        // QUIC keeps its packets on the heap, with bookkeeping for each, where TCP's are freed at once.
+        let window_unit_count = if job.bulk_transport == BulkTransport::Udp { 8 } else { 10 };
         let link_count = (job.sites.len() as u64 - 1).max(1);
         let create_link = |other| SiteLink::new(&job, site, other);
         Self {
@@ -148,7 +151,7 @@ impl RelayEngine {
             start_time: now,
             budget: Budget {
                 grants: 4 * unit / link_count,
-                wide_area_window: 10 * unit / link_count,
+                wide_area_window: window_unit_count * unit / link_count,
                 delivery: 11 * unit,
                 inbound: 14 * unit,
                 control: unit,

@@ -190,6 +190,8 @@ pub(crate) struct PeerHeartbeat {
     pub stream_counts: Vec<(u64, u64)>,
     /// Whether `stream_counts` has every stream of the sender, changed or not.
     pub is_complete: bool,
+    /// The time since the sender last read bulk bytes of the receiver.
+    pub bulk_input_age: Duration,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
     /// The number of bulk streams that the sender needs.

@@ -61,6 +61,14 @@ impl RelayEngine {
             if count > stream.confirmed_bytes {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
+                let (write_time, length) = stream.last_frame;
+                if let Some(round_trip_time) = peer.session.min_round_trip_time
+                    && stream.unconfirmed.get_bytes() == 0
+                    && length >= PROGRESS_LENGTH
+                {
+                    let duration = now - heartbeat.bulk_input_age - round_trip_time - write_time;
+                    self.links[site].controller.handle_transit(now, length, duration);
+                }
                 has_progress |= count >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH;
             }
         }
@@ -133,6 +141,7 @@ impl RelayEngine {
                 queue_delay: peer.session.delay.get_queue_delay().saturating_sub(self.scheduling_delay),
                 stream_counts,
                 is_complete,
+                bulk_input_age: now - peer.bulk_input_time,
                 window,
                 stream_count: self.links[site].get_stream_count(),
                 heartbeat_period: self.links[site].get_heartbeat_period(),

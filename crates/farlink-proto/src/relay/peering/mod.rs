@@ -80,6 +80,7 @@ impl RelayEngine {
                     start_time: now,
                     is_listed: false,
                     unconfirmed,
+                    last_frame: (now, 0),
                     confirmed_bytes: INITIAL_BYTE_COUNT,
                     progress_time: now,
                     reported_bytes: INITIAL_BYTE_COUNT,

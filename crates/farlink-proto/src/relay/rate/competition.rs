@@ -20,8 +20,8 @@ const END_ROUND_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Competition {
-    /// The highest delivery rate of the site through a full queue, and its value before the last measurement.
-    peak_capacity: f64,
+    /// The highest sustained delivery rate of the site, and its value before the last measurement.
+    pub peak_capacity: f64,
     previous_peak: f64,
     measuring_interval: Duration,
     next_measuring_time: Time,

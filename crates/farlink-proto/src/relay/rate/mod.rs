@@ -8,11 +8,13 @@
 //! A delay that the reduction does not remove is foreign: jitter if it is short, and other users' traffic if it is long.
 
 mod competition;
+mod recovery;
 mod share;
 
 use std::time::Duration;
 
 use self::competition::Competition;
+use self::recovery::Recovery;
 use self::share::Share;
 use crate::Time;
 
@@ -138,6 +140,25 @@ impl Growth {
     }
 }
 
+/// The site's delivery rate in the last three rounds with a backlog, the oldest one first.
+#[derive(Default)]
+struct RecentRates([f64; 3]);
+
+impl RecentRates {
+    fn add_rate(&mut self, rate: f64) {
+        self.0 = [self.0[1], self.0[2], rate];
+    }
+
+    /// The repair of a loss releases a burst, which only the minimum excludes.
+    fn compute_minimum(&self) -> f64 {
+        self.0[0].min(self.0[1]).min(self.0[2])
+    }
+
+    fn compute_median(&self) -> f64 {
+        self.0[2].clamp(self.0[0].min(self.0[1]), self.0[0].max(self.0[1]))
+    }
+}
+
 enum Mode {
     Startup(Growth),
     Tracking(Episode),
@@ -157,16 +178,14 @@ pub(super) struct RateController {
     plateau: f64,
     /// The capacity for all relays of this site. Zero until it is measured.
     capacity: f64,
-    /// The smoothed capacity that standing queues have shown, and the site's smoothed delivery rate under load.
+    /// The smoothed capacity that standing queues have shown.
     usual_capacity: f64,
-    throughput: f64,
-    /// The site's delivery rate in the last three rounds. The repair of a loss releases a burst, which only their
-    /// minimum excludes.
-    site_rates: [f64; 3],
+    site_rates: RecentRates,
     step: f64,
     episode_count: u32,
     share: Share,
     competition: Competition,
+    recovery: Recovery,
     round: Round,
 }
 
@@ -181,12 +200,12 @@ impl Default for RateController {
             plateau: 0.0,
             capacity: 0.0,
             usual_capacity: 0.0,
-            throughput: 0.0,
-            site_rates: [0.0; 3],
+            site_rates: RecentRates::default(),
             step: MAX_STEP,
             episode_count: 0,
             share: Share::new(1),
             competition: Competition::default(),
+            recovery: Recovery::default(),
             round: Round::default(),
         }
     }
@@ -222,7 +241,7 @@ impl RateController {
 
     pub fn has_converged(&self) -> bool {
         self.episode_count >= CONVERGENCE_EPISODE_COUNT
-            && self.throughput > STABLE_FRACTION * self.usual_capacity
+            && self.site_rates.compute_median() > STABLE_FRACTION * self.usual_capacity
             && self.step <= CAUTIOUS_STEP
             && !self.is_in_doubt()
     }
@@ -255,10 +274,9 @@ impl RateController {
             return self.end_measuring();
         }
         self.mode = Mode::Tracking(Episode::default());
-        self.base_rate = (self.base_rate / 2.0).max(MIN_RATE);
-        self.plateau = self.plateau.min(2.0 * self.base_rate);
-
-        (self.capacity, self.step) = (self.base_rate * self.share.serving_count as f64, UNCERTAIN_STEP);
+        let rate = self.base_rate / 2.0;
+        self.set_base_rate(rate, rate * (self.share.serving_count - 1) as f64);
+        (self.plateau, self.step) = (self.plateau.min(2.0 * self.base_rate), UNCERTAIN_STEP);
     }
 
     /// Reacts to a link that does not even carry new connections. The capacity is then unknown, so probing is fast.
@@ -266,12 +284,12 @@ impl RateController {
         let rate = (self.base_rate / COLLAPSE_DIVISOR).clamp(MIN_RATE, MAX_COLLAPSED_RATE);
         *self = Self {
             mode: Mode::Tracking(Episode::default()),
-            base_rate: rate,
             previous_rate: rate,
-            capacity: rate * self.share.serving_count as f64,
             share: Share::new(self.share.serving_count),
+            recovery: std::mem::take(&mut self.recovery),
             ..Self::default()
         };
+        self.divide_capacity(rate * self.share.serving_count as f64);
     }
 
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
@@ -308,23 +326,20 @@ impl RateController {
 
     /// The first queue can be a burst, so probing continues with the largest steps until a queue stands.
     fn end_startup(&mut self) {
-        self.capacity = self.estimate_capacity();
+        self.divide_capacity(self.estimate_capacity());
         self.mode = Mode::Tracking(Episode::default());
-        self.take_equal_share();
     }
 
     fn finish_round(&mut self, round: Round) {
         let [own_rate, site_rate, pacing_rate] = round.rate_sums.map(|sum| sum / round.sample_count);
         let previous_rate = std::mem::replace(&mut self.previous_rate, pacing_rate);
         let expected_rates = pacing_rate.min(previous_rate)..pacing_rate.max(previous_rate);
-        self.site_rates = [self.site_rates[1], self.site_rates[2], site_rate];
         let delay = round.min_queue_delay.unwrap_or_default();
         if round.is_backlogged {
             self.foreign_delay = self.foreign_delay.mul_f64(FOREIGN_DECAY);
-            // The first round of an exchange delivers little.
-            if own_rate > 0.7 * expected_rates.start {
-                self.throughput += (site_rate - self.throughput) / 3.0;
-            }
+            self.site_rates.add_rate(site_rate);
+            self.competition.record_capacity(self.site_rates.compute_minimum());
+            self.confirm_recovery(self.site_rates.compute_minimum());
         }
         let has_queue = delay > self.foreign_delay || round.is_backed_up();
         let is_handover = self.is_handover_delay(delay);
@@ -336,10 +351,9 @@ impl RateController {
                 }
             }
             Mode::Measuring(growth) => {
-                let sustained_rate = compute_minimum(self.site_rates);
-                self.competition.record_capacity(sustained_rate);
-                self.capacity = self.capacity.max(sustained_rate);
-                if growth.add_round(own_rate, round.is_backlogged) {
+                let has_ended = growth.add_round(own_rate, round.is_backlogged);
+                self.raise_capacity(self.site_rates.compute_minimum());
+                if has_ended {
                     self.end_measuring();
                 }
             }
@@ -348,6 +362,9 @@ impl RateController {
             Mode::Tracking(episode) if has_queue && round.is_backlogged => {
                 if episode.round_count == 0 {
                     episode.start_state = (self.base_rate, self.step);
+                }
+                if delay > MAX_JITTER {
+                    self.step = self.step.min(UNCERTAIN_STEP);
                 }
                 episode.round_count += 1;
                 episode.site_rate = episode.site_rate.max(site_rate);
@@ -367,7 +384,7 @@ impl RateController {
                     self.set_base_rate(start_rate, site_rate - own_rate);
                 } else if count >= 2 {
                     // Packet loss makes delivery uneven, so one low round is partly discounted.
-                    let scale = (self.throughput / site_rate.max(1.0)).clamp(1.0, MAX_DISCOUNT);
+                    let scale = (self.site_rates.compute_median() / site_rate.max(1.0)).clamp(1.0, MAX_DISCOUNT);
                     self.reduce_rate(count == 2, own_rate * scale, site_rate * scale);
                 }
             }
@@ -389,20 +406,20 @@ impl RateController {
 
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
     fn raise_rate(&mut self, own_rate: f64, site_rate: f64) {
-        let is_measurable = self.base_rate > MIN_MEASURABLE_RATE;
-        if !is_measurable || self.throughput.max(site_rate) < STABLE_FRACTION * self.usual_capacity {
+        let (is_measurable, previous_site_rate) = (self.base_rate > MIN_MEASURABLE_RATE, self.site_rates.0[1]);
+        if !is_measurable || self.site_rates.compute_median().max(site_rate) < STABLE_FRACTION * self.usual_capacity {
             self.step = self.step.max(UNCERTAIN_STEP);
         }
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
         // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
-        let delivery_rate = if is_measurable { own_rate.min(self.site_rates[1]) } else { own_rate };
+        let delivery_rate = if is_measurable { own_rate.min(previous_site_rate) } else { own_rate };
         let limit = (delivery_rate * STARTUP_GAIN).max(self.base_rate);
         self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
         if recovery <= self.step {
             self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.25 } else { 2.0 }).min(MAX_STEP);
         }
-        self.capacity =
-            self.capacity.max(site_rate.min(self.site_rates[1]).min(self.base_rate * self.share.serving_count as f64));
+        self.raise_capacity(site_rate.min(previous_site_rate).min(self.base_rate * self.share.serving_count as f64));
+        self.accelerate_recovery(site_rate);
     }
 
     fn reduce_rate(&mut self, is_new_episode: bool, own_rate: f64, site_rate: f64) {
@@ -415,15 +432,16 @@ impl RateController {
         self.step = INITIAL_STEP;
         let rate = (own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate);
         self.set_base_rate(rate, (site_rate - own_rate) * UTILIZATION);
-        self.competition.record_capacity(compute_minimum(self.site_rates));
+        self.restore_equal_share();
     }
 
     fn set_base_rate(&mut self, rate: f64, sibling_rate: f64) {
         self.base_rate = rate.max(MIN_RATE);
+        self.share.record_capacity(self.capacity);
         self.capacity = self.base_rate + sibling_rate.max(0.0);
     }
-}
 
-fn compute_minimum(rates: [f64; 3]) -> f64 {
-    rates.into_iter().fold(f64::INFINITY, f64::min)
+    fn raise_capacity(&mut self, delivery_rate: f64) {
+        self.capacity = self.capacity.max(delivery_rate);
+    }
 }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use super::{Episode, Feedback, INITIAL_STEP, MAX_STEP, MIN_MEASURABLE_RATE, MIN_RATE, Mode, RateController, Round};
+use super::{
+    Episode, Feedback, INITIAL_STEP, MAX_STEP, MIN_MEASURABLE_RATE, MIN_PRECISE_RATE, MIN_RATE, Mode, RateController,
+    Round,
+};
 use crate::Time;
 
 /// A relay that returns to service has cold connections, and its ranks have yet to reconnect. The others yield only what
@@ -14,6 +17,8 @@ const MAX_HANDOVER_DELAY: Duration = Duration::from_millis(15);
 /// On a link that its siblings fill, a relay exceeds its delivery rate by at most this gain, from that part of its rate.
 const ENTRY_GAIN: f64 = 1.3;
 const ENTRY_FRACTION: f64 = 0.1;
+/// After the capacity has grown by this factor, the shares are made equal again.
+const MIN_GROWTH_FACTOR: f64 = 3.0;
 
 pub(super) struct Share {
     pub serving_count: usize,
@@ -21,11 +26,17 @@ pub(super) struct Share {
     /// The end of a handover to a returning relay, and this relay's fraction of the capacity meanwhile.
     handover: Option<(Time, f64)>,
     entry_limit: f64,
+    /// The lowest capacity since the relays last took equal shares at a standing queue.
+    min_capacity: f64,
 }
 
 impl Share {
     pub fn new(serving_count: usize) -> Self {
-        Self { serving_count, peer_count: 0, handover: None, entry_limit: f64::INFINITY }
+        Self { serving_count, peer_count: 0, handover: None, entry_limit: f64::INFINITY, min_capacity: 0.0 }
+    }
+
+    pub fn record_capacity(&mut self, capacity: f64) {
+        self.min_capacity = self.min_capacity.min(capacity);
     }
 
     /// Returns the highest rate of this relay, given the configured `limit` of the whole site.
@@ -39,9 +50,23 @@ impl RateController {
     /// Takes an equal share of the capacity, which the other relays of the site do at the same events.
     pub fn take_equal_share(&mut self) {
         if !self.is_in_startup() {
-            self.base_rate = (self.capacity / self.share.serving_count as f64).max(MIN_RATE);
-            self.plateau = self.base_rate;
+            self.divide_capacity(self.capacity);
         }
+    }
+
+    /// Handles a standing queue, which all relays of the site see. If the capacity has multiplied, the relay that grew
+    /// first has most of it, and would keep it.
+    pub(super) fn restore_equal_share(&mut self) {
+        if self.capacity > MIN_PRECISE_RATE.max(MIN_GROWTH_FACTOR * self.share.min_capacity) {
+            self.divide_capacity(self.capacity);
+            self.share.min_capacity = self.capacity;
+        }
+    }
+
+    /// Sets the capacity, and this relay's rate to an equal share of it.
+    pub(super) fn divide_capacity(&mut self, capacity: f64) {
+        self.base_rate = (capacity / self.share.serving_count as f64).max(MIN_RATE);
+        (self.capacity, self.plateau) = (capacity, self.base_rate);
     }
 
     /// During a handover the rates follow from the capacity. A short queue then only shows that they overlap.
@@ -50,9 +75,12 @@ impl RateController {
     }
 
     pub(super) fn update_share(&mut self, now: Time, feedback: &Feedback) {
-        let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > 0.0;
+        // A relay that repeats its startup has no use for the low estimate that it has just left.
+        let min_capacity = if self.capacity > 0.0 { self.estimate_capacity().max(self.capacity) } else { 0.0 };
+        let adopts_capacity = self.is_in_startup() && feedback.sibling_capacity > min_capacity;
         if adopts_capacity {
-            (self.mode, self.capacity) = (Mode::Tracking(Episode::default()), feedback.sibling_capacity);
+            self.mode = Mode::Tracking(Episode::default());
+            self.divide_capacity(feedback.sibling_capacity);
             self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
         }
         let old_counts = (self.share.serving_count, self.share.peer_count);

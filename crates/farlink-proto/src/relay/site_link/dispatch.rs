@@ -90,6 +90,7 @@ impl RelayEngine {
             stream.progress_time = now;
         }
         stream.unconfirmed.add_frame(end_offset, length, route);
+        stream.last_frame = (now, length);
         peer.unconfirmed_bytes += length;
         self.links[peer.site].bytes_since_probe += length;
     }
@@ -111,8 +112,9 @@ impl RelayEngine {
             {
                 break;
             }
-            if link.send_time > now {
-                self.schedule_pacer(link.send_time);
+            let send_time = link.pacer.compute_send_time(link.get_rate());
+            if send_time > now {
+                self.schedule_pacer(send_time);
                 self.links[site].controller.record_backlog(true);
                 break;
             }
@@ -135,9 +137,7 @@ impl RelayEngine {
                 route.into_iter().for_each(|route| self.drop_frame(now, route, false));
                 continue;
             };
-            link.send_time = link.send_time.max(now - BURST_DURATION - 2 * self.scheduling_delay)
-                + Duration::from_secs_f64(length as f64 / link.get_rate());
-
+            link.pacer.add_bytes(now, length, link.get_rate(), BURST_DURATION + 2 * self.scheduling_delay);
             if route.is_some() && !std::mem::replace(&mut link.has_carried_payload, true) {
                 link.controller.repeat_probing();
             }

@@ -10,6 +10,8 @@ use crate::relay::peering::PROBE_LENGTH;
 use crate::relay::rate::Feedback;
 
 const SETTLING_DURATION: Duration = Duration::from_millis(700);
+/// A stream without progress for more rounds is in TCP's backoff. A lower rate would not release its bytes.
+const MAX_PROGRESS_ROUND_COUNT: u32 = 4;
 
 impl RelayEngine {
     /// Switches to frequent heartbeats when more than a probe is sent or received.
@@ -46,14 +48,16 @@ impl RelayEngine {
         let [own_rate, site_rate] =
             [0, 1].map(|index| live_peers().map(|peer| peer.session.delivery.get_rates()[index]).sum());
         let queue_delay = heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default();
+        let round_duration = self.links[site].get_round_duration();
+        let streams = live_peers().flat_map(|peer| peer.streams.values());
+        let moving_streams =
+            streams.filter(|stream| now - stream.progress_time < MAX_PROGRESS_ROUND_COUNT * round_duration);
+        let moving_bytes: u64 = moving_streams.map(|stream| stream.unconfirmed.get_bytes()).sum();
         let feedback = Feedback {
             queue_delay: queue_delay.saturating_sub(self.scheduling_delay),
-            round_duration: self.links[site].get_round_duration(),
+            round_duration,
             own_rate,
-            unconfirmed_bytes: live_peers()
-                .map(|peer| peer.unconfirmed_bytes)
-                .sum::<u64>()
-                .saturating_sub(4 * self.links[site].get_chunk_length()),
+            unconfirmed_bytes: moving_bytes.saturating_sub(4 * self.links[site].get_chunk_length()),
             site_rate,
             serving_count: 1 + sibling_count.unwrap_or(0),
             peer_count: live_peers().count(),

@@ -11,6 +11,7 @@ use farlink_config::{BulkTransport, Job};
 use super::control_lane::ControlQueue;
 use super::grants::GrantScheduler;
 use super::overload::Overload;
+use super::pacer::Pacer;
 use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT};
 use super::rate::RateController;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
@@ -68,8 +69,7 @@ pub(super) struct SiteLink {
     /// The configured cap in bytes per second, packet headers included.
     max_rate: Option<f64>,
     pub segment_size: Option<u32>,
-    /// The pacer permits the next frame at this time.
-    send_time: Time,
+    pacer: Pacer,
     pub next_heartbeat_time: Time,
     pub next_report_time: Time,
     activity_time: Time,

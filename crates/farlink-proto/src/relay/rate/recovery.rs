@@ -1,0 +1,54 @@
+//! The return to a high rate after a fault or a slow period.
+//!
+//! Probing alone takes too long. Heartbeats stretch with a low estimate, so a round lasts seconds, and the estimate that
+//! a few short outages leave can be a ten-thousandth of the capacity.
+
+use std::time::Duration;
+
+use super::{Growth, MAX_STEP, Mode, RateController};
+use crate::Time;
+
+/// A link is fast if one frame has crossed it at this rate.
+const FAST_LINK_RATE: f64 = 2e6;
+/// A policer passes a single frame as quickly as a fast link. So the interval between restarts doubles, from this value,
+/// until the site delivers the rate that it has assumed.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    interval: Duration,
+    next_time: Time,
+}
+
+impl RateController {
+    /// Handles a frame of `length` bytes that took at most `duration` longer to cross the link than a short frame.
+    pub fn handle_transit(&mut self, now: Time, length: u64, duration: Duration) {
+        let capacity = FAST_LINK_RATE / 2.0;
+        if length as f64 > FAST_LINK_RATE * duration.as_secs_f64()
+            && self.base_rate * (self.share.serving_count as f64) < capacity / 2.0
+            && now >= self.recovery.next_time
+        {
+            let interval = (2 * self.recovery.interval).max(MIN_RESTART_INTERVAL);
+            self.recovery = Recovery { interval, next_time: now + interval };
+            self.divide_capacity(capacity);
+            self.restart_startup();
+        }
+    }
+
+    /// Handles a round in which the rate grew and the site delivered `site_rate`.
+    pub(super) fn accelerate_recovery(&mut self, site_rate: f64) {
+        if self.step >= MAX_STEP && (FAST_LINK_RATE / 2.0..self.competition.peak_capacity / 2.0).contains(&site_rate) {
+            self.restart_startup();
+        }
+    }
+
+    pub(super) fn confirm_recovery(&mut self, sustained_rate: f64) {
+        if sustained_rate > FAST_LINK_RATE {
+            self.recovery = Recovery::default();
+        }
+    }
+
+    fn restart_startup(&mut self) {
+        (self.mode, self.step) = (Mode::Startup(Growth::default()), MAX_STEP);
+    }
+}
