@@ -86,10 +86,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
     pub fn start_thread(self) -> io::Result<JoinHandle<()>> {
         let (index, shared) = (self.index, self.shared.clone());
         if index == CONTROL_WORKER {
-            return spawn_thread("farlink-control".into(), move || {
-                crate::scheduling::request_short_time_slice();
-                self.run_event_loop()
-            });
+            return spawn_thread("farlink-control".into(), move || self.run_event_loop());
         }
         let thread = spawn_thread(format!("farlink-bulk-{index}"), move || self.run_event_loop())?;
         shared.access_state(None, |state, _| state.assignment.add_bulk_worker());
@@ -99,7 +96,6 @@ impl<E: Engine + Send + 'static> Worker<E> {
     /// Each round gives every ready connection one read and one write, control connections first.
     fn run_event_loop(mut self) {
         let mut events = Events::with_capacity(256);
-        let mut wake_time = Instant::now();
         let (mut commands, mut round) = (Vec::new(), Vec::new());
         loop {
             self.shared.take_commands(self.index, self.ready_queue.is_empty(), &mut commands);
@@ -113,15 +109,10 @@ impl<E: Engine + Send + 'static> Worker<E> {
                 self.stop_deadline.inspect(|deadline| self.forwarder.stop_forwarder(*deadline));
                 return self.threads.into_iter().for_each(|thread| thread.join().expect("a panic aborts the process"));
             }
-            if is_idle && self.index != CONTROL_WORKER {
-                let interval = Duration::from_micros(farlink_proto::knob!("MOD",0) as u64);
-                std::thread::sleep(interval.saturating_sub(wake_time.elapsed()));
-            }
             match self.poll.poll(&mut events, if is_idle { time_left } else { Some(Duration::ZERO) }) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result.expect("the epoll descriptor is valid"),
             }
-            if is_idle { wake_time = Instant::now(); }
             for event in &events {
                 self.update_connection(ConnectionId(event.token().0 as u64), |connection| {
                     connection.transport.record_event(event)

@@ -39,4 +39,3 @@ pub use wire::{
     Frame, FrameDecoder, HEADER_LENGTH, Hop, INITIAL_SEQUENCE, WireError, decode_operator_response, describe_frame,
     encode_operator_request,
 };
-#[macro_export] #[doc(hidden)] macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).ok().map_or($d as f64, |v| v.parse().unwrap())); *V }} } //TRACE

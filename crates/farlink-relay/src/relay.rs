@@ -83,7 +83,7 @@ impl Relay {
         });
         let statistics_file = Mutex::new(statistics_file.transpose()?);
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let bulk_worker_count = options.bulk_worker_count.unwrap_or(core_count.min(farlink_proto::knob!("THR",4) as usize));
+        let bulk_worker_count = options.bulk_worker_count.unwrap_or(core_count.min(MAX_DEFAULT_BULK_WORKER_COUNT));
 
         let driver = start_driver(
             index,

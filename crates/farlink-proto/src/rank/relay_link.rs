@@ -170,12 +170,9 @@ impl RelayLink {
         [control_time, bulk_time, standby_time].into_iter().flatten().min()
     }
 
-    /// Schedules the next heartbeat at the phase that `seed` selects. Join and verdicts make all ranks send at one time,
-    /// and control frames would wait behind that burst in each later interval. A forwarder writes a burst more cheaply.
-    pub fn record_heartbeat(&mut self, now: Time, seed: u64) {
+    pub fn record_heartbeat(&mut self, now: Time) {
         self.unanswered_since.get_or_insert(now);
-        let offset = if self.forwarding.is_some() || crate::knob!("PHASE",1)==0.0 { 0 } else { now.0.wrapping_add(seed) };
-        self.next_heartbeat_time = now + RANK_HEARTBEAT_INTERVAL - Duration::from_nanos(offset % RANK_HEARTBEAT_INTERVAL.as_nanos() as u64);
+        self.next_heartbeat_time = now + RANK_HEARTBEAT_INTERVAL;
     }
 
     /// Closes every connection and attempt.

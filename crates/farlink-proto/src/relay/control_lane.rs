@@ -73,8 +73,7 @@ impl RelayEngine {
             return;
         }
         if now >= link.control.flush_time {
-            let interval = BATCH_INTERVAL.min(link.round_trip_time / BATCHES_PER_ROUND_TRIP);
-            link.control.flush_time = link.control.flush_time.max(now - interval * crate::knob!("BB",3) as u32) + interval;
+            link.control.flush_time = now + BATCH_INTERVAL.min(link.round_trip_time / BATCHES_PER_ROUND_TRIP);
             self.send_control_batch(now, site);
         }
         let link = &self.links[site];

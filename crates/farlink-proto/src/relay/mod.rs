@@ -344,10 +344,7 @@ impl Engine for RelayEngine {
     fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {
         self.table.poll_frame(connection).or_else(|| {
             let Role::Peer { relay, lane: Lane::Bulk, .. } = self.get_role(connection)? else { return None };
-            let peer = &mut self.peers[relay];
-            let is_selected = peer.streams.get_mut(&connection).is_some_and(|stream| std::mem::take(&mut stream.is_selected));
-            let site = peer.site;
-            self.serve_streams(now, site, is_selected.then_some(connection));
+            self.dispatch_frames(now, self.peers[relay].site);
             self.table.poll_frame(connection)
         })
     }

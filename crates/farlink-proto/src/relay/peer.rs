@@ -36,8 +36,6 @@ pub(super) struct Stream {
     pub start_time: Time,
     /// Whether a heartbeat of the peer has listed it.
     pub is_listed: bool,
-    /// Whether the pacer has woken it for a frame.
-    pub is_selected: bool,
     pub unconfirmed: Unconfirmed,
     /// The write time and the length of the last frame.
     pub last_frame: (Time, u64),

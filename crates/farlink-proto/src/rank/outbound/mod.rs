@@ -246,16 +246,12 @@ impl Outbound {
             self.envelope_queue.extend(missing.map(|(sequence, _)| *sequence));
             self.announced_end = sequence + 1;
         }
-        let is_backlogged = self.backlog > crate::knob!("COPY",1e6) as u64;
         self.update_message(shared, sequence, |message, shared| {
             if !message.is_inline {
                 message.unsent = message.unacknowledged.clone();
             }
-            if message.mode == SendMode::Blocking {
-                message.try_buffer(shared, u64::MAX);
-            } else if message.is_inline || !is_backlogged {
-                message.try_buffer(shared, SMALL_MESSAGE_LENGTH);
-            }
+            message
+                .try_buffer(shared, if message.mode == SendMode::Blocking { u64::MAX } else { SMALL_MESSAGE_LENGTH });
         });
     }
 

@@ -120,7 +120,7 @@ impl RelayEngine {
         let sources: Vec<_> = relays.clone().map(describe_source).collect();
         let free_bytes =
             self.budget.inbound.saturating_sub(self.delivery_bytes) / self.list_remote_sites().count() as u64;
-        let window = (self.budget.wide_area_window + if crate::knob!("WIN",0)>0.0 {self.budget.grants * 3 / 4} else {0}).min(free_bytes)
+        let window = self.budget.wide_area_window.min(free_bytes)
             / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
         let window = if self.links[site].needs_evidence(now) { 0 } else { window };
         for relay in relays {

@@ -79,7 +79,6 @@ impl RelayEngine {
                     is_inbound,
                     start_time: now,
                     is_listed: false,
-                    is_selected: false,
                     unconfirmed,
                     last_frame: (now, 0),
                     confirmed_bytes: INITIAL_BYTE_COUNT,

@@ -96,8 +96,6 @@ struct Round {
     sample_count: f64,
     /// The samples in which TCP held too many bytes.
     excess_count: f64,
-    /// The samples that suggest the overflow of a shallow queue.
-    overflow_count: f64,
     /// The sums of the samples of the own and the site's delivery rate, and of the pacing rate.
     rate_sums: [f64; 3],
 
@@ -156,10 +154,6 @@ impl RecentRates {
         self.0[0].min(self.0[1]).min(self.0[2])
     }
 
-    fn compute_mean(&self) -> f64 {
-        self.0.iter().sum::<f64>() / 3.0
-    }
-
     fn compute_median(&self) -> f64 {
         self.0[2].clamp(self.0[0].min(self.0[1]), self.0[0].max(self.0[1]))
     }
@@ -187,10 +181,8 @@ pub(super) struct RateController {
     /// The smoothed capacity that standing queues have shown.
     usual_capacity: f64,
     site_rates: RecentRates,
-    own_rates: RecentRates,
     step: f64,
     episode_count: u32,
-    backlogged_round_count: u32,
     share: Share,
     competition: Competition,
     recovery: Recovery,
@@ -209,10 +201,8 @@ impl Default for RateController {
             capacity: 0.0,
             usual_capacity: 0.0,
             site_rates: RecentRates::default(),
-            own_rates: RecentRates::default(),
             step: MAX_STEP,
             episode_count: 0,
-            backlogged_round_count: 0,
             share: Share::new(1),
             competition: Competition::default(),
             recovery: Recovery::default(),
@@ -309,7 +299,7 @@ impl RateController {
         let excess = delay.saturating_sub(self.foreign_delay);
         self.drain_factor = match self.mode {
             Mode::Measuring(_) | Mode::Competing => 1.0,
-            _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / crate::knob!("DRAIN",1.5)).max(MIN_DRAIN_FACTOR),
+            _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR),
         };
         let rates = [feedback.own_rate, feedback.site_rate, self.get_rate(f64::INFINITY)];
         let round = &mut self.round;
@@ -320,9 +310,6 @@ impl RateController {
             * feedback.own_rate.max(self.previous_rate);
         let is_backed_up = feedback.unconfirmed_bytes as f64 > limit;
         round.excess_count += f64::from(u8::from(is_backed_up));
-        let expected_bytes = feedback.round_duration.as_secs_f64() * self.own_rates.compute_mean();
-        let is_overflow = !excess.is_zero() && feedback.unconfirmed_bytes as f64 > crate::knob!("OVF",1.4) * expected_bytes;
-        round.overflow_count += f64::from(u8::from(is_overflow));
 
         round.rate_sums.iter_mut().zip(rates).for_each(|(sum, rate)| *sum += rate);
         if matches!(self.mode, Mode::Startup(_) | Mode::Measuring(_)) && !is_backed_up {
@@ -340,7 +327,6 @@ impl RateController {
     /// The first queue can be a burst, so probing continues with the largest steps until a queue stands.
     fn end_startup(&mut self) {
         self.divide_capacity(self.estimate_capacity());
-        self.backlogged_round_count = 0;
         self.mode = Mode::Tracking(Episode::default());
     }
 
@@ -349,12 +335,10 @@ impl RateController {
         let previous_rate = std::mem::replace(&mut self.previous_rate, pacing_rate);
         let expected_rates = pacing_rate.min(previous_rate)..pacing_rate.max(previous_rate);
         let delay = round.min_queue_delay.unwrap_or_default();
-        self.backlogged_round_count = if round.is_backlogged { self.backlogged_round_count.saturating_add(1) } else { 0 };
         if round.is_backlogged {
             self.foreign_delay = self.foreign_delay.mul_f64(FOREIGN_DECAY);
             self.site_rates.add_rate(site_rate);
             self.competition.record_capacity(self.site_rates.compute_minimum());
-            self.own_rates.add_rate(own_rate);
             self.confirm_recovery(self.site_rates.compute_minimum());
         }
         let has_queue = delay > self.foreign_delay || round.is_backed_up();
@@ -375,12 +359,6 @@ impl RateController {
             }
             Mode::Competing => self.finish_competing_round(&round, has_queue, own_rate > 0.7 * expected_rates.start),
             Mode::Tracking(_) if is_handover => {}
-            Mode::Tracking(_) if self.backlogged_round_count > 4 && delay <= MAX_JITTER && round.overflow_count > round.sample_count / 4.0 => {
-                let scale = (0.9 * self.base_rate / self.own_rates.compute_mean()).max(1.0).min(crate::knob!("OVS",1.3));
-                self.reduce_rate(false, scale * self.own_rates.compute_mean(), scale * self.site_rates.compute_mean());
-                self.plateau = self.base_rate;
-                self.backlogged_round_count = 2;
-            }
             Mode::Tracking(episode) if has_queue && round.is_backlogged => {
                 if episode.round_count == 0 {
                     episode.start_state = (self.base_rate, self.step);
@@ -433,18 +411,12 @@ impl RateController {
             self.step = self.step.max(UNCERTAIN_STEP);
         }
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
-        let recovery = if crate::knob!("PLAT",0) > 0.0 { recovery.min((crate::knob!("UTIL",0.982) * self.usual_capacity / site_rate.max(self.site_rates.compute_median()) - 1.0) / 3.0) } else { recovery };
         // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
         let delivery_rate = if is_measurable { own_rate.min(previous_site_rate) } else { own_rate };
         let limit = (delivery_rate * STARTUP_GAIN).max(self.base_rate);
-        let fairness = if crate::knob!("FAIR",0) > 0.0 { (site_rate / self.share.serving_count as f64 / own_rate.max(1.0)).clamp(0.25, 4.0) } else { 1.0 };
-        let increase = recovery.max(self.step * fairness).min(MAX_STEP);
-        self.base_rate = (self.base_rate * (1.0 + increase)).min(limit);
-        if increase > 2.0 * UNCERTAIN_STEP {
-            self.backlogged_round_count = 0;
-        }
+        self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
         if recovery <= self.step {
-            self.step = (self.step * if self.step < CAUTIOUS_STEP { crate::knob!("GROW",1.25) } else { 2.0 }).min(MAX_STEP);
+            self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.25 } else { 2.0 }).min(MAX_STEP);
         }
         self.raise_capacity(site_rate.min(previous_site_rate).min(self.base_rate * self.share.serving_count as f64));
         self.accelerate_recovery(site_rate);
@@ -458,7 +430,7 @@ impl RateController {
             self.usual_capacity += gain * (site_rate - self.usual_capacity);
         }
         self.step = INITIAL_STEP;
-        let rate = (own_rate * crate::knob!("UTIL",0.982)).clamp(self.base_rate / 4.0, self.base_rate);
+        let rate = (own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate);
         self.set_base_rate(rate, (site_rate - own_rate) * UTILIZATION);
         self.restore_equal_share();
     }
@@ -473,4 +445,3 @@ impl RateController {
         self.capacity = self.capacity.max(delivery_rate);
     }
 }
-impl RateController { pub fn is_new_round(&self, now: Time) -> bool { self.round.start_time == now } pub fn describe(&self) -> String { format!("{} base {:.2} cap {:.2} usual {:.2} plat {:.2} step {:.4} fd {:.1}", match &self.mode { Mode::Startup(_) => "S".into(), Mode::Tracking(e) => format!("T{}", e.round_count), Mode::Measuring(_) => "M".into(), Mode::Competing => "C".to_string() }, self.base_rate/1e6, self.capacity/1e6, self.usual_capacity/1e6, self.plateau/1e6, self.step, self.foreign_delay.as_secs_f64()*1e3) } } //TRACE

@@ -38,7 +38,7 @@ impl RelayEngine {
     }
 
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
-    fn select_stream(&self, now: Time, site: usize, route: Option<Route>, polled: Option<ConnectionId>) -> Result<(usize, ConnectionId), Blockage> {
+    fn select_stream(&self, now: Time, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
         // The sender changes its own relay with each timeout, so this sequence of peers tries every path.
         let relays = &self.job.sites[site].relays;
         let period = relays.len().max(self.job.sites[self.site].relays.len());
@@ -54,7 +54,7 @@ impl RelayEngine {
         let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
         let link = &self.links[site];
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
-        if link.needs_evidence(now) || self.sum_unconfirmed_bytes(site) >= window.min(self.compute_window_budget(site)) {
+        if link.needs_evidence(now) || self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window) {
             return Err(Blockage::NoStream);
         }
         let has_window = |peer: &&Peer| {
@@ -70,7 +70,7 @@ impl RelayEngine {
             let weighted_bytes =
                 (peer.unconfirmed_bytes + link.get_chunk_length()) as f64 / peer.session.weight.get_value();
             let load = (retry_relay != Some(peer.relay), weighted_bytes as u64);
-            idle.map(move |(id, stream)| ((load.0, polled != Some(*id), load.1), stream.unconfirmed.get_bytes(), peer.relay, *id))
+            idle.map(move |(id, stream)| (load, stream.unconfirmed.get_bytes(), peer.relay, *id))
         });
         streams.min().map(|(_, _, relay, connection)| (relay, connection)).ok_or(Blockage::NoStream)
     }
@@ -105,23 +105,6 @@ impl RelayEngine {
 
     /// Moves queued frames to streams as the pacer permits, and then grants what that has freed.
     pub(in crate::relay) fn dispatch_frames(&mut self, now: Time, site: usize) {
-        self.serve_streams(now, site, None);
-    }
-
-    pub(in crate::relay) fn compute_grant_budget(&self, site: usize) -> u64 {
-        let link = &self.links[site];
-        if crate::knob!("WIN",0) == 0.0 { return self.budget.grants; }
-        let needed = link.convert_to_bytes(link.get_round_duration());
-        (self.budget.grants + self.budget.wide_area_window).saturating_sub(needed).clamp(self.budget.grants / 4, self.budget.grants)
-    }
-
-    fn compute_window_budget(&self, site: usize) -> u64 {
-        let link = &self.links[site];
-        let held = link.queued_bytes + link.scheduler.granted_bytes + link.scheduler.expired_bytes;
-        self.budget.wide_area_window + self.budget.grants.saturating_sub(self.compute_grant_budget(site).max(held))
-    }
-
-    pub(in crate::relay) fn serve_streams(&mut self, now: Time, site: usize, mut polled: Option<ConnectionId>) {
         loop {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
@@ -135,26 +118,11 @@ impl RelayEngine {
                 self.links[site].controller.record_backlog(true);
                 break;
             }
-            let selection = self.select_stream(now, site, route, polled);
+            let selection = self.select_stream(now, site, route);
             let link = &mut self.links[site];
             if let (Err(Blockage::NoStream), _) | (Err(_), None) = (&selection, route) {
                 link.controller.record_backlog(false);
                 break;
-            }
-            let earliest_time = now - Duration::from_secs_f64(crate::knob!("BURST",2)/1e3) - 2 * self.scheduling_delay;
-            if let Ok((relay, connection)) = selection
-                && polled.take() != Some(connection) && crate::knob!("PULL",0) > 0.0
-            {
-                let wake_time = link.wake_time;
-                if wake_time > now {
-                    self.schedule_pacer(wake_time);
-                    break;
-                }
-                let length = link.queue.front().map_or(link.get_chunk_length(), |(_, frame)| frame.get_length() as u64);
-                link.wake_time = wake_time.max(send_time).max(earliest_time) + Duration::from_secs_f64(length as f64 / link.get_rate());
-                self.peers[relay].streams.entry(connection).and_modify(|stream| stream.is_selected = true);
-                self.table.wake_connection(connection);
-                continue;
             }
             let frame = match link.queue.pop_front() {
                 Some((_, frame)) => frame,
@@ -169,7 +137,7 @@ impl RelayEngine {
                 route.into_iter().for_each(|route| self.drop_frame(now, route, false));
                 continue;
             };
-            link.pacer.add_bytes(now, length, link.get_rate(), now - earliest_time);
+            link.pacer.add_bytes(now, length, link.get_rate(), BURST_DURATION + 2 * self.scheduling_delay);
             if route.is_some() && !std::mem::replace(&mut link.has_carried_payload, true) {
                 link.controller.repeat_probing();
             }

@@ -75,7 +75,6 @@ impl RelayEngine {
             (round_trip_time, feedback.queue_delay, site_rate);
         link.controller.handle_feedback(now, &feedback);
         link.update_warm_up(now);
-        if crate::knob!("FTRACE",0)>0.0 && link.controller.is_new_round(now) { eprintln!("T r{} {:.3} rate {:.2} own {:.2} site {:.2} qd {:.1} rtt {:.0} unc {:.2} q {:.2} gr {:.2} n {}/{} st {} wu {} {}", self.relay, (now-self.start_time).as_secs_f64(), link.get_rate()/1e6, own_rate/1e6, site_rate/1e6, feedback.queue_delay.as_secs_f64()*1e3, round_trip_time.as_secs_f64()*1e3, feedback.unconfirmed_bytes as f64/1e6, link.queued_bytes as f64/1e6, link.scheduler.granted_bytes as f64/1e6, feedback.serving_count, feedback.peer_count, link.stream_count, link.is_warming_up() as u8, link.controller.describe()); } //TRACE
         if now - link.activity_time < feedback.round_duration {
             for Peer { session, .. } in &mut self.peers[self.job.sites[site].relays.clone()] {
                 let delay = session.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| heartbeat.queue_delay);

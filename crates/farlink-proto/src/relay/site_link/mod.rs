@@ -70,8 +70,6 @@ pub(super) struct SiteLink {
     max_rate: Option<f64>,
     pub segment_size: Option<u32>,
     pacer: Pacer,
-    /// When the pacer may wake a further stream, because the previous one has not polled or its frame is due to end.
-    wake_time: Time,
     pub next_heartbeat_time: Time,
     pub next_report_time: Time,
     activity_time: Time,
@@ -168,7 +166,7 @@ impl SiteLink {
 
     /// Returns the period over which the delivery rate is averaged.
     pub fn get_measurement_window(&self) -> Duration {
-        (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time.clamp(Duration::from_millis(30), Duration::from_millis(crate::knob!("MW",50) as u64)))
+        (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time).max(Duration::from_millis(30))
     }
 
     fn is_warming_up(&self) -> bool {
@@ -207,7 +205,6 @@ impl SiteLink {
         // Either figure can spike after a fault, but not both.
         let capacity = self.controller.estimate_capacity().min(1.25 * self.delivery_rate);
         let needed = capacity * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
-        let needed = needed * crate::knob!("STR",1);
         let needed = needed.max((capacity / STREAM_RATE).min(LOSS_STREAM_COUNT));
         self.stream_count = self.stream_count.max((needed as usize).next_multiple_of(4).min(MAX_STREAM_COUNT));
     }
