@@ -80,6 +80,27 @@ The verdict falls 1.5 s after the timeout, counted from the first missing answer
 verdict is 1.5 to 2.5 s late, and the recovery needs at most 1.1 s. To make room for that slack, the number of probed
 successors grows fourfold every 100 ms instead of twofold every 120 ms.
 
+## Large sites
+
+Four things grew with the number of pairs: a table of 8 bytes for each rank in every rank; two finalize notices from each
+rank to each, along a ring of N hops; one notice for each failed rank; and the searches of a cut-off rank, which asked for
+N contacts every 100 ms. On real machines such a rank also kept its probes' connections, 507 descriptors instead of 35.
+
+| Change | Rejected without building | Reason |
+| --- | --- | --- |
+| Summaries with at most 16 ranges, or else only the range around the sender | Batched exact sets | A random order of finalizing makes N ÷ 2 ranges in every rank |
+| A pending receive subscribes to its source | Waiting for the summaries to converge | They converge only when all ranks finalize, which the receive prevents |
+| A binomial tree beside the ring | The ring alone | 61,440 hops do not fit the 3 s. The ring still bridges dead ranks of the tree |
+| 128 unanswered queries in 100 ms for all searches, and none to a rank that has one | Declaring ranks failed without a probe | A lost rack would take the live ranks behind it along |
+| The peer is asked through the relays after 400 ms | More contacts for each rank | If any two survivors must find each other without help, one of each pair must know the other |
+
+In a model of 61,440 `Membership`s that settle in random order over 30 steps, all finish within 32 further steps. A rank
+sends at most 130 summaries instead of 122,880 notices, and holds at most about 110 ranges. No real run has had a local path
+of that size.
+
+The first test of closing the probes' sockets failed: a search that had been cancelled could still deliver its contact,
+and the socket that followed belonged to nobody. A dialer now drops a socket that it no longer needs.
+
 ## Checks of the wake-up protocol
 
 The 750 ms probe timer would hide a lost wake-up from ordinary tests, so the ring and the notifier run under loom. Each

@@ -65,7 +65,13 @@ impl Endpoint {
         let notifier = Arc::new(Notifier::default());
         let listeners = Listeners::bind_sockets(&options)?;
         let (wide_area, run) = WideAreaEndpoint::join_run(&options, listeners.encode_contact(), notifier.clone())?;
-        let local = LocalEndpoint::start_endpoint(&options, listeners, &run.contacts, notifier.clone())?;
+        let local = LocalEndpoint::start_endpoint(
+            &options,
+            listeners,
+            &run.contacts,
+            wide_area.create_relay_lookup(),
+            notifier.clone(),
+        )?;
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
         let (sender, receiver) = channel();
         let (site_set, decided_wildcards) = (site_ranks.clone().into(), (sender, Mutex::new(receiver)));

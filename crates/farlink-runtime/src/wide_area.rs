@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::encoder::EncoderThread;
+use crate::local::RelayLookup;
 use crate::notifier::Notifier;
 use crate::request::{Path, Request};
 use crate::signals::spawn_with_blocked_signals;
@@ -144,6 +145,11 @@ impl WideAreaEndpoint {
             spawn_with_blocked_signals(|| shared.encoder.start_thread(driver.clone()))?;
         }
         Ok((Self { rank, driver, shared }, run))
+    }
+
+    pub(crate) fn create_relay_lookup(&self) -> RelayLookup {
+        let driver = self.driver.clone();
+        Box::new(move |ranks| driver.with_engine(|engine, now| engine.query_contacts(now, ranks)))
     }
 
     /// Posts a send to a rank of another site.

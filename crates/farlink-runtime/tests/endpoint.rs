@@ -340,6 +340,18 @@ fn local_traffic_and_death_detection_need_no_relay() {
 }
 
 #[test]
+fn rank_finds_a_peer_whose_contact_only_dead_ranks_had() {
+    let use_subsets = |job: &mut farlink_config::Job| job.attachment = Some(farlink_config::Attachment::Subset);
+    let deployment = Deployment::start_with_relay_count(&[130], 4, use_subsets);
+    let mut endpoints: Vec<_> = deployment.join_ranks().into_iter().map(Some).collect();
+    // Join gave neither of these the other's contact, and they share no relay.
+    let survivors = [1, 86].map(|rank| endpoints[rank].take().unwrap());
+    thread::scope(|scope| endpoints.into_iter().for_each(|endpoint| _ = scope.spawn(|| drop(endpoint))));
+    post_send(&survivors[0], 86, 0, vec![7]);
+    assert_eq!(wait_payload(&survivors[1], &post_receive(&survivors[1], 1, 0)), [7]);
+}
+
+#[test]
 fn local_traffic_continues_after_the_wide_area_times_out() {
     let deployment = Deployment::start_relays(&[4, 1], |job| job.failure_timeout = Duration::from_secs(2));
     let endpoints = deployment.join_ranks();

@@ -89,6 +89,7 @@ impl RankEngine {
         let period_count = self.job.failure_timeout.div_duration_f64(FAILURE_COUNT_PERIOD) as u32;
         let added_count =
             failure_counts.max().unwrap_or(0) / (URGENT_FAILURE_COUNT + period_count).min(MAX_FAILURE_COUNT);
+        let added_count = added_count.max(self.contact_queries.count_added_relays(now));
         let mut missing_count = SUBSET_LENGTH.saturating_add(stall_count).saturating_add(added_count);
 
         let timeout = if is_urgent { self.get_answer_timeout(now) } else { LONG_ANSWER_TIMEOUT };

@@ -97,6 +97,9 @@ impl RankEngine {
     }
 
     pub(super) fn handle_join_message(&mut self, now: Time, source: u32, link: usize, message: JoinMessage) {
+        if let JoinMessage::Contact { run_id, contact } = message {
+            return self.handle_contact_message(now, source, run_id, contact);
+        }
         let mut output = JoinOutput::new();
         let outcome = self.join.handle_message(now, &self.job, &self.reachable, (source, link, message), &mut output);
         self.apply_join_step(now, output, outcome);
@@ -129,7 +132,7 @@ impl RankEngine {
         }
     }
 
-    fn apply_join_step(&mut self, now: Time, output: JoinOutput, outcome: Option<JoinOutcome>) {
+    pub(super) fn apply_join_step(&mut self, now: Time, output: JoinOutput, outcome: Option<JoinOutcome>) {
         // Each rank repeats its request, so answers must not accumulate behind those that the commit has queued.
         let is_backlogged = self.links.iter().any(|link| link.join_answers.len() > MAX_QUEUED_ANSWER_COUNT);
         for (destination, path, message) in output {

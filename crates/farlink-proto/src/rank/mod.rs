@@ -1,11 +1,13 @@
 //! The engine of a rank.
 //!
-//! The submodules `operations`, `transmit`, `receive`, `links`, `attachment`, `subscription`, `deputy` and `lifecycle` each
+//! The submodules `operations`, `transmit`, `receive`, `links`, `attachment`, `contact_query`,
+//! `subscription`, `deputy` and `lifecycle` each
 //! implement one part of [`RankEngine`]. The others are data structures that do not know the engine.
 
 pub(crate) mod api;
 mod attachment;
 mod compression;
+mod contact_query;
 mod deputy;
 mod evidence;
 mod flight;
@@ -33,6 +35,7 @@ use farlink_config::Job;
 
 use self::api::{RankEvent, RankOptions, RankStatistics};
 pub use self::compression::EncodingJob;
+use self::contact_query::ContactQueries;
 use self::inline_budget::InlineBudget;
 use self::join::Join;
 use self::lifecycle::{Joining, Phase, Run};
@@ -71,6 +74,7 @@ pub struct RankEngine {
 
     phase: Phase,
     join: Join,
+    contact_queries: ContactQueries,
     /// Since when every rank has been connected without a commit.
     join_complete_time: Option<Time>,
     run: Option<Run>,
@@ -124,6 +128,7 @@ impl RankEngine {
             next_timeout: now,
             phase: Phase::Joining(Joining::new(now)),
             join: Join::new(&job, &options),
+            contact_queries: ContactQueries::default(),
             join_complete_time: None,
             run: None,
             ledger: Ledger::default(),

@@ -167,6 +167,8 @@ pub(crate) enum JoinMessage {
     Welcome { incarnation: u64, run_id: u64, contacts: crate::Contacts },
     /// From a leader that has committed, to a process that is not in its table.
     Excluded { incarnation: u64 },
+    /// After the join, between two ranks of a site: a query, or the source's `contact` in answer to one.
+    Contact { run_id: u64, contact: Option<Vec<u8>> },
 }
 
 /// Encodes each segment relative to its predecessor, so that a run of envelopes costs about seven bytes for each.

@@ -63,6 +63,13 @@ impl Connection {
         Ok(())
     }
 
+    /// Has no effect on shared memory, where a closed socket means an exit.
+    pub(super) fn close_tcp_sockets(&mut self) {
+        if let Transport::Tcp(stream) = &mut self.transport {
+            stream.close_sockets();
+        }
+    }
+
     /// Returns false while a TCP connection waits for a new socket.
     #[inline]
     pub(super) fn has_socket(&self) -> bool {

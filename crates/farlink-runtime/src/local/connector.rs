@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rustc_hash::{FxHashMap, FxHashSet};
 use socket2::{SockAddr, Socket, Type};
 
 use super::contact::Listeners;
@@ -21,8 +22,11 @@ pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of handshakes, beyond one for each rank of the site, above which the oldest accepted one is closed.
 pub(super) const SPARE_HANDSHAKE_COUNT: usize = 64;
-/// The most unanswered queries of one search. A further one closes the oldest.
-const MAX_QUERY_COUNT: usize = 16;
+/// The most unanswered queries that all searches together start in one `RETRY_INTERVAL`.
+const QUERY_BUDGET: usize = 128;
+
+/// Asks the given ranks for their contacts through the relays, and returns the answers to earlier calls.
+pub(crate) type RelayLookup = Box<dyn Fn(&[u32]) -> Vec<(u32, Vec<u8>)> + Send>;
 
 /// A result of the connector.
 pub(super) enum Outcome {
@@ -49,6 +53,12 @@ pub(super) struct Connector {
     handshakes: BTreeMap<Token, Handshake>,
     last_token: Token,
     dials: BTreeMap<u32, Vec<Target>>,
+    query_budget: usize,
+    /// The ranks that had an unanswered query at the last retry. They get no other.
+    silent_informants: FxHashSet<u32>,
+    relay_lookup: RelayLookup,
+    /// Whether a search in progress has asked through the relays.
+    awaits_relays: bool,
     retry_time: Option<Instant>,
     /// Whether the exhaustion of descriptors has been printed.
     has_reported_limit: bool,
@@ -57,7 +67,12 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    pub(super) fn new(directory: Directory, listeners: Listeners, registry: Registry) -> io::Result<Self> {
+    pub(super) fn new(
+        directory: Directory,
+        listeners: Listeners,
+        relay_lookup: RelayLookup,
+        registry: Registry,
+    ) -> io::Result<Self> {
         let has_other_hosts = directory.host_rank_count < directory.site_ranks.len();
         let mut sockets = vec![(listeners.unix, true)];
         sockets.extend(has_other_hosts.then_some((listeners.tcp, false)));
@@ -71,6 +86,10 @@ impl Connector {
             handshakes: BTreeMap::new(),
             last_token: LISTENER_TOKEN,
             dials: BTreeMap::new(),
+            query_budget: QUERY_BUDGET,
+            silent_informants: FxHashSet::default(),
+            relay_lookup,
+            awaits_relays: false,
             retry_time: None,
             has_reported_limit: false,
             outcomes: Vec::new(),
@@ -79,8 +98,9 @@ impl Connector {
 
     /// Starts to dial `peer`, unless that is in progress. It continues until it has an outcome or `stop_dial` is called.
     pub(super) fn dial_rank(&mut self, peer: u32) {
-        if self.directory.find_contact(peer).is_none() {
-            return self.send_query(peer);
+        if !self.has_contact(peer) {
+            self.directory.queue_search(peer);
+            return self.run_searches();
         }
         self.directory.end_search(peer);
         if !self.dials.contains_key(&peer) {
@@ -90,17 +110,37 @@ impl Connector {
         }
     }
 
-    /// Asks one more rank for the contact of `target`. Its answer, or else the retry timer, continues the search.
-    fn send_query(&mut self, target: u32) {
-        self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
-        let is_query = |handshake: &Handshake| handshake.is_dialer && handshake.get_query() == Some(target);
-        let query_count = self.handshakes.values().filter(|handshake| is_query(handshake)).count();
-        let oldest = self.handshakes.extract_if(.., |_, handshake| is_query(handshake));
-        oldest.take(query_count.saturating_sub(MAX_QUERY_COUNT)).for_each(drop);
-        let Some(informant) = self.directory.select_informant(target) else { return };
-        for address in self.directory.list_addresses(informant) {
-            if let Err(error) = self.connect_socket(&address, informant, Some(target)) {
-                self.schedule_retry(&error);
+    pub(super) fn has_contact(&self, rank: u32) -> bool {
+        self.directory.find_contact(rank).is_some()
+    }
+
+    /// Passes overdue searches to the relays, and collects their answers. It takes the wide area's lock for that.
+    pub(super) fn ask_relays(&mut self) {
+        let targets = std::mem::take(&mut self.directory.relay_queries);
+        self.awaits_relays = (self.awaits_relays || !targets.is_empty()) && self.directory.has_searches();
+        if self.awaits_relays {
+            for (rank, contact) in (self.relay_lookup)(&targets) {
+                self.directory.add_encoded_contact(rank, &contact);
+            }
+        }
+    }
+
+    /// Lets each due search ask one more rank, within the budget. An answer, or else the retry timer, continues it.
+    fn run_searches(&mut self) {
+        while self.query_budget > 0
+            && let Some(target) = self.directory.pop_search()
+        {
+            if self.has_contact(target) {
+                self.dial_rank(target);
+                continue;
+            }
+            self.query_budget -= 1;
+            self.start_retry_timer();
+            let Some(informant) = self.directory.select_informant(target, &self.silent_informants) else { continue };
+            for address in self.directory.list_addresses(informant) {
+                if let Err(error) = self.connect_socket(&address, informant, Some(target)) {
+                    self.schedule_retry(&error);
+                }
             }
         }
     }
@@ -123,13 +163,19 @@ impl Connector {
             for peer in self.dials.keys().copied().collect::<Vec<_>>() {
                 self.start_attempts(peer);
             }
-            self.directory.retain_searches(is_needed).into_iter().for_each(|target| self.dial_rank(target));
-            let is_obsolete = |target| !self.directory.is_searching(target);
+            self.directory.retry_searches(is_needed);
+            // Each informant keeps only its oldest query, at all of its addresses.
+            let mut oldest_queries = FxHashMap::default();
             self.handshakes.retain(|_, handshake| match handshake.get_query() {
                 _ if !handshake.is_dialer => true,
-                Some(target) => !is_obsolete(target),
+                Some(target) => {
+                    self.directory.is_searching(target)
+                        && *oldest_queries.entry(handshake.peer).or_insert(target) == target
+                }
                 None => handshake.is_committed() || self.dials.contains_key(&handshake.peer),
             });
+            (self.query_budget, self.silent_informants) = (QUERY_BUDGET, oldest_queries.into_keys().collect());
+            self.run_searches();
         }
         self.retry_time
     }
@@ -139,6 +185,10 @@ impl Connector {
             let rank = self.directory.rank;
             print_diagnostic(&format!("rank {rank} cannot open a site-local connection: {error}; raise `ulimit -n`"));
         }
+        self.start_retry_timer();
+    }
+
+    fn start_retry_timer(&mut self) {
         self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
     }
 
@@ -174,7 +224,7 @@ impl Connector {
         if targets.is_empty() {
             self.outcomes.push(Outcome::Refused(peer));
         } else {
-            self.retry_time.get_or_insert_with(|| Instant::now() + RETRY_INTERVAL);
+            self.start_retry_timer();
             self.dials.insert(peer, targets);
         }
     }
@@ -235,11 +285,17 @@ impl Connector {
                     }
                 }
                 Ok(Progress::Answered(answer)) => {
+                    let Some(target) = handshake.get_query().filter(|_| handshake.is_dialer) else { return };
                     self.directory.add_answer(&answer);
-                    let target = handshake
-                        .get_query()
-                        .filter(|target| handshake.is_dialer && self.directory.is_searching(*target));
-                    return target.into_iter().for_each(|target| self.dial_rank(target));
+                    // The same query may be pending at other addresses.
+                    let is_copy = |other: &Handshake| other.peer == handshake.peer && other.get_query() == Some(target);
+                    self.handshakes.retain(|_, other| !(other.is_dialer && is_copy(other)));
+                    self.silent_informants.remove(&handshake.peer);
+                    self.query_budget = QUERY_BUDGET.min(self.query_budget + 1);
+                    if self.directory.is_searching(target) {
+                        self.directory.queue_search(target);
+                    }
+                    return self.run_searches();
                 }
                 _ if handshake.get_query().is_some() || !handshake.is_dialer => return,
                 Err(error) if error.kind() != ErrorKind::ConnectionRefused => return self.schedule_retry(&error),

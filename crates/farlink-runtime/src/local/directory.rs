@@ -2,8 +2,10 @@
 //!
 //! In a large site, join gives a rank only the contacts at distances 1, 2, 4 and so on. To find another, the rank asks
 //! the known rank that is nearest to the target for its own nearest contacts, which at least halves the distance. The
-//! search needs no relay, and a rank that does not answer only makes it ask the next nearest.
+//! search needs no relay, and a rank that does not answer only makes it ask the next nearest. Only a search that takes
+//! long also asks the target itself, through the relays: every rank that knows it may have failed.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
@@ -18,6 +20,16 @@ use super::contact::Contact;
 /// The number of contacts in the answer to a query.
 const ANSWER_LENGTH: usize = 4;
 
+/// The number of retries of a search for each question through the relays.
+const RETRIES_PER_RELAY_QUERY: u32 = 4;
+
+#[derive(Default)]
+struct Search {
+    asked_ranks: FxHashSet<u32>,
+    retry_count: u32,
+    is_queued: bool,
+}
+
 /// The identities of a site's processes.
 pub(super) struct Directory {
     pub secret: Secret,
@@ -27,8 +39,11 @@ pub(super) struct Directory {
     contacts: FxHashMap<u32, Contact>,
     /// The address at which each rank on another host has authenticated itself.
     confirmed_addresses: FxHashMap<u32, IpAddr>,
-    /// For each rank whose contact is being searched, the ranks that were asked.
-    searches: FxHashMap<u32, FxHashSet<u32>>,
+    searches: FxHashMap<u32, Search>,
+    /// The searches that are due to ask another rank.
+    search_queue: VecDeque<u32>,
+    /// The ranks to ask through the relays, which the caller drains.
+    pub relay_queries: Vec<u32>,
 }
 
 impl Directory {
@@ -36,8 +51,18 @@ impl Directory {
         let decode_entry = |(rank, bytes): &(u32, Vec<u8>)| Ok((*rank, postcard::from_bytes(bytes)?));
         let entries = contacts.entries.iter().map(decode_entry).collect::<postcard::Result<_>>();
         let (host_rank_count, contacts) = (contacts.host_rank_count, entries.map_err(io::Error::other)?);
-        let (confirmed_addresses, searches) = Default::default();
-        Ok(Self { secret, rank, site_ranks, host_rank_count, contacts, confirmed_addresses, searches })
+        let (confirmed_addresses, searches, search_queue, relay_queries) = Default::default();
+        Ok(Self {
+            secret,
+            rank,
+            site_ranks,
+            host_rank_count,
+            contacts,
+            confirmed_addresses,
+            searches,
+            search_queue,
+            relay_queries,
+        })
     }
 
     /// Returns the capacity of each shared-memory ring on this host. Those that one rank can read take about 16 MiB.
@@ -88,16 +113,51 @@ impl Directory {
         self.contacts.extend(postcard::from_bytes::<Vec<(u32, Contact)>>(answer).unwrap_or_default());
     }
 
-    /// Returns the rank to ask next for the contact of `target`. After all have been asked, the search starts again.
-    pub(super) fn select_informant(&mut self, target: u32) -> Option<u32> {
-        let mut asked = self.searches.remove(&target).unwrap_or_default();
-        let candidates = self.contacts.keys().copied().filter(|rank| *rank != self.rank && !asked.contains(rank));
-        let informant = candidates.min_by_key(|rank| (self.measure_distance(*rank, target), *rank));
-        match informant {
-            Some(rank) => _ = asked.insert(rank),
-            None => asked.clear(),
+    pub(super) fn add_encoded_contact(&mut self, rank: u32, bytes: &[u8]) {
+        if let (true, Ok(contact)) = (self.is_searching(rank), postcard::from_bytes(bytes)) {
+            self.contacts.entry(rank).or_insert(contact);
         }
-        self.searches.insert(target, asked);
+    }
+
+    /// Starts the search for `target`, or continues it after an answer.
+    pub(super) fn queue_search(&mut self, target: u32) {
+        if !std::mem::replace(&mut self.searches.entry(target).or_default().is_queued, true) {
+            self.search_queue.push_back(target);
+        }
+    }
+
+    /// Ends the searches that are not needed, and queues the others.
+    pub(super) fn retry_searches(&mut self, is_needed: impl Fn(u32) -> bool) {
+        self.searches.retain(|target, _| is_needed(*target));
+        for (target, search) in self.searches.iter_mut().filter(|entry| !entry.1.is_queued) {
+            (search.is_queued, search.retry_count) = (true, search.retry_count + 1);
+            self.search_queue.push_back(*target);
+            self.relay_queries.extend(search.retry_count.is_multiple_of(RETRIES_PER_RELAY_QUERY).then_some(*target));
+        }
+    }
+
+    /// Returns the target of the search that has been due for the longest.
+    pub(super) fn pop_search(&mut self) -> Option<u32> {
+        loop {
+            let target = self.search_queue.pop_front()?;
+            if self.searches.get_mut(&target).is_some_and(|search| std::mem::take(&mut search.is_queued)) {
+                return Some(target);
+            }
+        }
+    }
+
+    /// Returns the rank to ask next for the contact of `target`. After all have been asked, the search starts again.
+    pub(super) fn select_informant(&mut self, target: u32, silent_ranks: &FxHashSet<u32>) -> Option<u32> {
+        let asked_ranks = &self.searches[&target].asked_ranks;
+        let is_candidate =
+            |rank: &u32| *rank != self.rank && !asked_ranks.contains(rank) && !silent_ranks.contains(rank);
+        let candidates = self.contacts.keys().copied().filter(is_candidate);
+        let informant = candidates.min_by_key(|rank| (self.measure_distance(*rank, target), *rank));
+        let asked_ranks = &mut self.searches.get_mut(&target)?.asked_ranks;
+        match informant {
+            Some(rank) => _ = asked_ranks.insert(rank),
+            None => asked_ranks.clear(),
+        }
         informant
     }
 
@@ -105,10 +165,8 @@ impl Directory {
         self.searches.contains_key(&target)
     }
 
-    /// Ends the searches for which `is_needed` does not hold, and returns the targets of the others.
-    pub(super) fn retain_searches(&mut self, is_needed: impl Fn(u32) -> bool) -> Vec<u32> {
-        self.searches.retain(|target, _| is_needed(*target));
-        self.searches.keys().copied().collect()
+    pub(super) fn has_searches(&self) -> bool {
+        !self.searches.is_empty()
     }
 
     pub(super) fn end_search(&mut self, target: u32) {

@@ -136,6 +136,10 @@ impl Inbox {
         }
     }
 
+    pub(super) fn iter_receives(&self) -> impl Iterator<Item = (&Pattern, &Receive)> {
+        self.matcher.iter_receives().map(|(_, pattern, receive)| (pattern, receive))
+    }
+
     /// Fails each unmatched receive for which `find_error` returns an error.
     pub(super) fn fail_receives(&mut self, find_error: impl Fn(&Pattern, &Receive) -> Option<Error>) {
         let receives = self.matcher.iter_receives();

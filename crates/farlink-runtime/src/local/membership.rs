@@ -1,26 +1,31 @@
 //! What a rank knows about the failure and the finalization of its site's ranks.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_proto::{Cause, Error, RankSet};
-use rustc_hash::FxHashMap;
 
-use super::record::Notice;
+use super::record::{Notice, Summary};
 
-/// The notices that a rank has learned, and the sets that follow from them.
+/// The notices and summaries that a rank has received, and the sets that follow from them.
+///
+/// In a large site, `closed` and `finished` are incomplete until the end: see [`Self::update_summary`].
 pub(super) struct Membership {
     rank: u32,
     site_ranks: Range<u32>,
     failure_timeout: Duration,
     /// In the order learned. Each subscribed peer has an index into it.
     notices: Vec<Notice>,
-    causes: FxHashMap<u32, Arc<Cause>>,
+    /// The observer of each notice, by its first rank. Notices are disjoint.
+    observers: BTreeMap<u32, Option<u32>>,
     failed: RankSet,
     closed: RankSet,
     /// Ranks that are settled or have failed.
     finished: RankSet,
+    summary: Summary,
+    summary_version: u64,
+    is_summary_stale: bool,
     first_failure: Option<Error>,
     /// Fails every operation: the site has excluded this rank, or the endpoint has stopped.
     own_failure: Option<Error>,
@@ -33,10 +38,13 @@ impl Membership {
             site_ranks,
             failure_timeout,
             notices: Vec::new(),
-            causes: FxHashMap::default(),
+            observers: BTreeMap::new(),
             failed: RankSet::default(),
             closed: RankSet::default(),
             finished: RankSet::default(),
+            summary: Summary::default(),
+            summary_version: 0,
+            is_summary_stale: false,
             first_failure: None,
             own_failure: None,
         }
@@ -46,34 +54,64 @@ impl Membership {
         &self.notices
     }
 
-    /// Records a notice, and returns whether it is new.
-    pub(super) fn add_notice(&mut self, notice: Notice) -> bool {
-        let (rank, known) = match notice {
-            Notice::Closed { rank } => (rank, &mut self.closed),
-            Notice::Settled { rank } => (rank, &mut self.finished),
-            Notice::Exited { rank } | Notice::Unreachable { rank, .. } => (rank, &mut self.failed),
+    /// Records a notice, and returns the ranks whose failure is new. After the site has finished, exits are expected.
+    pub(super) fn add_notice(&mut self, notice: Notice) -> RankSet {
+        if self.is_site_finished() {
+            return RankSet::default();
+        }
+        let mut ranks = RankSet::from(notice.ranks).intersect_with(&self.site_ranks.clone().into());
+        ranks.remove_all(&self.failed);
+        for range in ranks.iter_ranges() {
+            self.observers.insert(range.start, notice.observer);
+            self.notices.push(Notice { ranks: range, observer: notice.observer });
+        }
+        self.failed.insert_all(&ranks);
+        self.finished.insert_all(&ranks);
+        self.is_summary_stale |= !ranks.is_empty();
+        self.first_failure = self.first_failure.take().or_else(|| self.find_failure(ranks.iter_ranks().next()?));
+        self.own_failure = self.find_failure(self.rank);
+        ranks
+    }
+
+    /// Records a peer's summary, and returns whether anything in it is new.
+    pub(super) fn add_summary(&mut self, summary: &Summary) -> bool {
+        let is_new = !self.closed.contains_all(&summary.closed) || !self.finished.contains_all(&summary.finished);
+        self.closed.insert_all(&summary.closed);
+        self.finished.insert_all(&summary.finished);
+        self.is_summary_stale |= is_new;
+        is_new
+    }
+
+    /// Records that this rank is closed, and possibly settled. Returns whether that is new.
+    pub(super) fn add_own_progress(&mut self, is_settled: bool) -> bool {
+        let finished = if is_settled { self.rank.into() } else { RankSet::default() };
+        self.add_summary(&Summary { closed: self.rank.into(), finished })
+    }
+
+    pub(super) fn is_summary_stale(&self) -> bool {
+        self.is_summary_stale
+    }
+
+    /// Brings the summary up to date, and returns whether it has changed.
+    ///
+    /// Of a set with too many ranges, it has only the range around this rank. The ranges of neighbors merge, so every
+    /// rank still learns when the site has finished.
+    pub(super) fn update_summary(&mut self) -> bool {
+        let summarize = |set: &RankSet| match set.iter_ranges().len() <= Summary::MAX_RANGE_COUNT {
+            true => set.clone(),
+            false => set.iter_ranges().find(|ranks| ranks.contains(&self.rank)).unwrap_or_default().into(),
         };
-        if known.contains(rank) || !self.site_ranks.contains(&rank) || self.own_failure.is_some() {
-            return false;
-        }
-        known.insert(rank);
-        self.notices.push(notice);
-        let cause = Arc::new(match notice {
-            Notice::Closed { .. } | Notice::Settled { .. } => return true,
-            Notice::Exited { .. } => {
-                Cause::Exited { rank, status: "a site-local connection to it closed or was refused".to_owned() }
-            }
-            Notice::Unreachable { observer, .. } => {
-                Cause::Unreachable { source: observer, destination: rank, timeout: self.failure_timeout }
-            }
-        });
-        self.finished.insert(rank);
-        self.first_failure.get_or_insert(Error::Failed(cause.clone()));
-        if rank == self.rank {
-            self.own_failure = Some(Error::Failed(cause.clone()));
-        }
-        self.causes.insert(rank, cause);
-        true
+        let summary = Summary { closed: summarize(&self.closed), finished: summarize(&self.finished) };
+        let has_changed = summary != self.summary;
+        (self.summary, self.is_summary_stale) = (summary, false);
+        self.summary_version += u64::from(has_changed);
+        has_changed
+    }
+
+    /// Returns the summary and its version, which is 0 while there is nothing to send.
+    #[inline]
+    pub(super) fn get_summary(&self) -> (u64, &Summary) {
+        (self.summary_version, &self.summary)
     }
 
     pub(super) fn set_own_failure(&mut self, error: Error) {
@@ -88,13 +126,25 @@ impl Membership {
         self.first_failure.as_ref()
     }
 
+    /// Returns whether `peer` or this rank has failed.
+    #[inline]
+    pub(super) fn has_failed(&self, peer: u32) -> bool {
+        self.own_failure.is_some() || (!self.notices.is_empty() && self.failed.contains(peer))
+    }
+
     /// Returns the error of every operation with `peer`, if it or this rank has failed.
     #[inline]
     pub(super) fn find_failure(&self, peer: u32) -> Option<Error> {
-        if self.own_failure.is_none() && self.causes.is_empty() {
-            return None;
-        }
-        self.own_failure.clone().or_else(|| self.causes.get(&peer).cloned().map(Error::Failed))
+        self.has_failed(peer).then(|| self.own_failure.clone().unwrap_or_else(|| self.create_error(peer)))
+    }
+
+    #[cold]
+    fn create_error(&self, rank: u32) -> Error {
+        let cause = match *self.observers.range(..=rank).next_back().expect("a failed rank has a notice").1 {
+            None => Cause::Exited { rank, status: "a site-local connection to it closed or was refused".to_owned() },
+            Some(source) => Cause::Unreachable { source, destination: rank, timeout: self.failure_timeout },
+        };
+        Error::Failed(cause.into())
     }
 
     /// Returns the error of a failed member of `group`. `None` stands for the whole site.
@@ -112,22 +162,78 @@ impl Membership {
     /// Returns the error of a new send to `peer`, or of a receive from it that no stored message matches.
     #[inline]
     pub(super) fn find_peer_error(&self, peer: u32) -> Option<Error> {
-        if self.own_failure.is_none() && self.notices.is_empty() {
+        if !self.has_failed(peer) && self.closed.is_empty() {
             return None;
         }
         self.find_failure(peer).or_else(|| self.closed.contains(peer).then_some(Error::PeerFinalized { rank: peer }))
     }
 
-    /// Returns the members of `group` at this site, other than this rank, if all of them are closed.
-    pub(super) fn find_closed_members(&self, group: Option<&RankSet>) -> Option<RankSet> {
+    /// Returns the members of `group` at this site, other than this rank.
+    pub(super) fn list_other_members(&self, group: Option<&RankSet>) -> RankSet {
         let site = RankSet::from(self.site_ranks.clone());
         let mut members = group.map_or(site.clone(), |group| group.intersect_with(&site));
         members.remove_all(&self.rank.into());
-        self.closed.contains_all(&members).then_some(members)
+        members
+    }
+
+    pub(super) fn are_closed(&self, ranks: &RankSet) -> bool {
+        self.closed.contains_all(ranks)
+    }
+
+    /// Returns the first member of `group` after this rank, around the site, that is not known to be closed.
+    pub(super) fn find_open_member(&self, group: Option<&RankSet>) -> Option<u32> {
+        let mut members = self.list_other_members(group);
+        members.remove_all(&self.closed);
+        let mut starts = members.iter_ranges().map(|ranks| ranks.start);
+        starts.find(|start| *start > self.rank).or_else(|| members.iter_ranks().next())
     }
 
     /// Returns whether no rank of the site needs this rank any longer.
     pub(super) fn is_site_finished(&self) -> bool {
         self.own_failure.is_some() || self.finished.count_ranks() == self.site_ranks.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use rand::seq::SliceRandom;
+
+    use super::*;
+
+    /// Ranks settle in random order, a few in each step, and each step passes summaries over the ring and the tree.
+    #[test]
+    fn large_site_finishes_with_state_and_summaries_that_do_not_grow_with_it() {
+        const RANK_COUNT: u32 = 61_440;
+        let mut ranks =
+            Vec::from_iter((0..RANK_COUNT).map(|rank| Membership::new(rank, 0..RANK_COUNT, Duration::ZERO)));
+        let mut neighbors = vec![Vec::new(); RANK_COUNT as usize];
+        for rank in 1..RANK_COUNT as usize {
+            for other in BTreeSet::from([rank - 1, rank & (rank - 1)]) {
+                neighbors[rank].push(other);
+                neighbors[other].push(rank);
+            }
+        }
+        let mut order = Vec::from_iter(0..RANK_COUNT as usize);
+        order.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        let (mut summary_count, mut max_range_count) = (0, 0);
+        for step in 0..30 + 2 * RANK_COUNT.ilog2() as usize + 2 {
+            for rank in order.chunks(RANK_COUNT as usize / 30).nth(step).unwrap_or_default() {
+                ranks[*rank].add_own_progress(true);
+            }
+            let is_changed = |rank: &usize| ranks[*rank].is_summary_stale() && ranks[*rank].update_summary();
+            for rank in Vec::from_iter((0..RANK_COUNT as usize).filter(is_changed)) {
+                let summary = ranks[rank].get_summary().1.clone();
+                neighbors[rank].iter().for_each(|other| _ = ranks[*other].add_summary(&summary));
+                summary_count += neighbors[rank].len();
+                max_range_count = max_range_count.max(ranks[rank].finished.iter_ranges().len());
+            }
+            assert!(step >= 29 || !ranks.iter().any(Membership::is_site_finished));
+        }
+        assert!(ranks.iter().all(Membership::is_site_finished));
+        assert!(summary_count < 200 * ranks.len(), "summary_count is {summary_count}");
+        assert!(max_range_count < 200, "max_range_count is {max_range_count}");
     }
 }

@@ -1,7 +1,7 @@
 //! The path between the ranks of one site: shared memory on one host, TCP between hosts, never a relay.
 //!
 //! A thread that posts or waits moves data itself, and a progress thread takes over when none does. The path shares no
-//! lock, pool or queue with the wide area, and detects failures by itself.
+//! lock, pool or queue with the wide area, except in a [`RelayLookup`], and detects failures by itself.
 
 mod connection;
 mod connector;
@@ -38,6 +38,7 @@ use farlink_proto::{
 use mio::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
 
+pub(crate) use self::connector::RelayLookup;
 use self::connector::{Connector, SPARE_HANDSHAKE_COUNT};
 pub(crate) use self::contact::Listeners;
 use self::directory::Directory;
@@ -112,6 +113,7 @@ impl LocalEndpoint {
         options: &JoinOptions,
         listeners: Listeners,
         contacts: &Contacts,
+        relay_lookup: RelayLookup,
         notifier: Arc<Notifier>,
     ) -> io::Result<Self> {
         let (job, rank) = (&options.job, options.rank);
@@ -127,7 +129,7 @@ impl LocalEndpoint {
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             notifier,
         });
-        let connector = Connector::new(directory, listeners, poll.registry().try_clone()?)?;
+        let connector = Connector::new(directory, listeners, relay_lookup, poll.registry().try_clone()?)?;
         let progress = ProgressThread { shared: shared.clone(), poll, connector, ring_capacity, watches_tcp: false };
         // Without the thread, the other ranks would wait for `failure_timeout`, and this one forever.
         let run = || catch_unwind(AssertUnwindSafe(|| progress.run_event_loop())).unwrap_or_else(|_| process::abort());
@@ -172,7 +174,12 @@ impl LocalEndpoint {
         self.poll_progress();
         let mut state = self.shared.lock_state();
         state.is_in_use = true;
-        state.protocol.probe_message(pattern, group, is_claim)
+        let result = state.protocol.probe_message(pattern, group, is_claim);
+        if let (Ok(None), Some(source)) = (&result, pattern.source) {
+            state.protocol.watch_rank(source);
+        }
+        self.shared.release_state(state, false);
+        result
     }
 
     pub(crate) fn check_group(&self, group: &RankSet) -> Result<(), Error> {

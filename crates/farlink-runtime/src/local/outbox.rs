@@ -122,6 +122,11 @@ impl Outbox {
         !(self.controls.is_empty() && self.posted.is_empty() && self.streaming.is_empty())
     }
 
+    /// Returns whether a message has ever been posted.
+    pub(super) fn has_messages(&self) -> bool {
+        self.next_sequence != farlink_proto::INITIAL_SEQUENCE
+    }
+
     pub(super) fn add_credit(&mut self, byte_count: u64) {
         self.credit = self.credit.saturating_add(byte_count);
     }

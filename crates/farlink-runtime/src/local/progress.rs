@@ -40,6 +40,7 @@ impl ProgressThread {
             for event in events.iter().filter(|event| event.token() >= LISTENER_TOKEN) {
                 self.connector.handle_event(event.token());
             }
+            self.connector.ask_relays();
             let mut state = shared.lock_state();
             state.is_thread_idle = false;
             events.iter().filter(|event| event.token() < TCP_TOKEN).for_each(|event| state.handle_event(event.token()));
@@ -72,6 +73,7 @@ impl ProgressThread {
                 self.connector.dial_rank(peer);
             }
         }
+        state.release_probed_ranks(|rank| self.connector.has_contact(rank));
         let retry_time = self.connector.handle_timeout(now, |peer| state.protocol.is_connecting(peer));
         while let Some(outcome) = self.connector.outcomes.pop() {
             let (peer, result) = match outcome {

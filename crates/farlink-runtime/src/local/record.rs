@@ -1,8 +1,9 @@
 //! The records that two ranks of a site exchange. Their order on a connection is the order of processing.
 
 use std::io;
+use std::ops::Range;
 
-use farlink_proto::Envelope;
+use farlink_proto::{Envelope, RankSet};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -54,7 +55,7 @@ pub(super) enum Record<'a> {
 }
 
 /// A record without payload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) enum Control {
     /// Asks for the payload of a message that was not pushed.
     Request {
@@ -75,25 +76,35 @@ pub(super) enum Control {
     FlushAcknowledgment {
         record_count: u64,
     },
-    /// Subscribes both ranks to each other's notices.
+    /// Subscribes both ranks to each other's notices and summaries.
     Subscribe,
     /// Asks for a `ProbeAnswer`.
     Probe,
     ProbeAnswer,
     Notice(Notice),
+    Summary(Box<Summary>),
 }
 
-/// A permanent fact about one rank, which is forwarded to the whole site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Notice {
-    /// The rank is finalizing, and all of its envelopes have arrived.
-    Closed { rank: u32 },
-    /// The rank is closed, and all of its messages have arrived or were rejected.
-    Settled { rank: u32 },
-    /// The rank's sockets are closed.
-    Exited { rank: u32 },
-    /// The rank did not answer `observer` within `failure_timeout`.
-    Unreachable { rank: u32, observer: u32 },
+/// A failure, which is forwarded to the whole site.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Notice {
+    pub ranks: Range<u32>,
+    /// The rank that got no answer within `failure_timeout`, or `None` if `ranks` have exited.
+    pub observer: Option<u32>,
+}
+
+/// A part of what the sender knows about the progress of finalize.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Summary {
+    /// Ranks that are finalizing, and all of whose envelopes have arrived.
+    pub closed: RankSet,
+    /// Ranks that have failed, or that are settled: closed, with all of their messages arrived or rejected.
+    pub finished: RankSet,
+}
+
+impl Summary {
+    /// The most ranges in each set.
+    pub(super) const MAX_RANGE_COUNT: usize = 16;
 }
 
 /// The sending side of a connection.
@@ -129,8 +140,8 @@ pub(super) trait RecordWriter {
 
     /// Appends a control record, like `write_record`.
     fn write_control(&mut self, control: &Control) -> bool {
-        let mut bytes = [0; 16];
-        let bytes = postcard::to_slice(control, &mut bytes).expect("a control record has at most 12 bytes");
+        let mut bytes = [0; 16 + 20 * Summary::MAX_RANGE_COUNT];
+        let bytes = postcard::to_slice(control, &mut bytes).expect("a range has at most 10 bytes");
         self.write_record(HEADER_LENGTH + bytes.len(), |record| {
             encode_header(record, KIND_CONTROL, 0, 0, 0).copy_from_slice(bytes);
         })

@@ -138,7 +138,7 @@ impl State {
 
     /// Returns whether output would be lost if the process exited now, other than toward failed or unconnected ranks.
     fn has_unwritten_output(&self) -> bool {
-        let is_live = |peer: &u32| self.protocol.get_membership().find_failure(*peer).is_none();
+        let is_live = |peer: &u32| !self.protocol.get_membership().has_failed(*peer);
         self.protocol.backlog.iter().any(|peer| self.is_connected(*peer) && is_live(peer))
             || self.connections.iter().any(|entry| entry.1.has_buffered_output() && is_live(&entry.1.peer))
     }
@@ -158,6 +158,10 @@ impl State {
         registry: &Registry,
     ) -> io::Result<()> {
         let (peer, is_swapped, is_tcp) = (handshake.peer, handshake.is_swapped, !handshake.is_unix);
+        if is_tcp && handshake.is_dialer && !self.protocol.depends_on(peer) {
+            // The probe that started the dial has ended meanwhile.
+            return Ok(());
+        }
         self.has_tcp_connections |= is_tcp;
         let registry = if is_tcp { self.tcp_poll.registry() } else { registry };
         if let Some(&key) = self.routes.get(&peer).filter(|_| is_tcp) {
@@ -179,6 +183,13 @@ impl State {
     pub(super) fn list_ranks_to_dial(&self) -> Vec<u32> {
         let is_unconnected = |peer: &u32| !self.is_connected(*peer) && self.protocol.needs_dial(*peer);
         self.protocol.backlog.iter().copied().filter(is_unconnected).collect()
+    }
+
+    /// Closes the TCP sockets that only finished probes have used.
+    pub(super) fn release_probed_ranks(&mut self, has_contact: impl Fn(u32) -> bool) {
+        for key in self.protocol.release_probed_ranks(has_contact).iter().filter_map(|rank| self.routes.get(rank)) {
+            self.connections[*key].close_tcp_sockets();
+        }
     }
 
     /// Reports each outage to the protocol, and removes the connections that have an error.

@@ -174,6 +174,11 @@ impl RecordStream {
         self.flush_output();
     }
 
+    /// Closes the sockets without an outage. The stream continues if either side adds another.
+    pub(super) fn close_sockets(&mut self) {
+        self.sockets.clear();
+    }
+
     pub(super) fn has_socket(&self) -> bool {
         !self.sockets.is_empty()
     }

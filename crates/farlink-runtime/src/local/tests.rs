@@ -37,6 +37,11 @@ impl Site {
         Self { listeners: options.iter().map(|options| Listeners::bind_sockets(options).unwrap()).collect(), options }
     }
 
+    fn set_failure_timeout(&mut self, failure_timeout: Duration) {
+        let job = Arc::new(Job { failure_timeout, ..(*self.options[0].job).clone() });
+        self.options.iter_mut().for_each(|options| options.job = job.clone());
+    }
+
     fn start_ranks(self) -> Vec<LocalEndpoint> {
         self.start_with_contacts(ContactTable::MAX_COMPLETE_LENGTH)
     }
@@ -59,7 +64,7 @@ impl Site {
                 edit(options.rank, *rank, &mut contact);
                 *bytes = postcard::to_stdvec(&contact).unwrap();
             }
-            LocalEndpoint::start_endpoint(options, listeners, &contacts, Arc::default())
+            LocalEndpoint::start_endpoint(options, listeners, &contacts, Box::new(|_| Vec::new()), Arc::default())
         };
         self.options.iter().zip(self.listeners).map(start).collect::<io::Result<_>>().unwrap()
     }
@@ -247,8 +252,7 @@ const BPF_RETURN: u16 = (libc::BPF_RET | libc::BPF_K) as u16;
 impl CuttableSite {
     fn start_ranks(failure_timeout: Duration) -> Self {
         let mut site = Site::bind_ranks(&[0, 1, 2, 3, 4, 5, 6, 7]);
-        let job = Arc::new(Job { failure_timeout, ..(*site.options[0].job).clone() });
-        site.options.iter_mut().for_each(|options| options.job = job.clone());
+        site.set_failure_timeout(failure_timeout);
         let pair_listeners = CUT_PAIR.map(|rank| site.listeners[rank as usize].tcp.try_clone().unwrap());
         let endpoints = site.start_with_edited_contacts(usize::MAX, |rank, other, contact| {
             if [rank.min(other), rank.max(other)] == CUT_PAIR {
@@ -362,6 +366,52 @@ fn socket_resets_during_transfers_in_both_directions_lose_nothing() {
         }
     }
     assert!(reset_count >= 30, "reset_count is {reset_count}");
+}
+
+#[track_caller]
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline);
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn sockets_of_probes_are_closed_after_a_pause() {
+    let mut site = Site::bind_ranks(&Vec::from_iter(0..40));
+    site.set_failure_timeout(TEST_TIMEOUT);
+    let endpoints = site.start_with_contacts(0);
+    // Rank 1 has no child in the tree, so it needs only ranks 0 and 2.
+    assert_delivery(&endpoints, 1, 2);
+    run_while_paused(&endpoints[2..24], || wait_until(|| visit_sockets(&endpoints[1], 24, |_| {}) > 0));
+    wait_until(|| endpoints[1].shared.lock_state().routes.len() > 10);
+    wait_until(|| (3..40).all(|rank| visit_sockets(&endpoints[1], rank, |_| {}) == 0));
+    (2..40).for_each(|rank| assert_delivery(&endpoints, rank, 1));
+}
+
+#[test]
+fn receives_from_finalized_ranks_fail_although_no_summary_lists_them() {
+    let mut site = Site::bind_ranks(&Vec::from_iter((0..100).map(|rank| rank / 10)));
+    site.set_failure_timeout(TEST_TIMEOUT);
+    let endpoints = site.start_with_contacts(0);
+    endpoints.iter().skip(1).step_by(2).for_each(LocalEndpoint::begin_finalize);
+    for (rank, source) in (0..100).step_by(2).map(|rank| (rank, (rank + 37) % 100)) {
+        let result = wait_result(&endpoints[rank as usize], &post_receive(&endpoints[rank as usize], source));
+        assert_eq!(result, Err(Error::PeerFinalized { rank: source }));
+    }
+    let pattern = Pattern { source: Some(77), context: 0, tag: None };
+    wait_until(|| endpoints[4].probe_message(&pattern, None, false) == Err(Error::PeerFinalized { rank: 77 }));
+
+    let (request, pattern) = (Request::new(), Pattern { source: None, ..pattern });
+    let (group, buffer) = (Some(Arc::new((1..100).step_by(2).chain([6]).collect())), Box::new(Vec::<u8>::new()));
+    endpoints[6].post_receive(ReceiveRequest { pattern, group, gate: None, buffer }, Target::Request(request.clone()));
+    assert_eq!(wait_result(&endpoints[6], &request), Err(Error::PeerFinalized { rank: 1 }));
+
+    endpoints.iter().for_each(LocalEndpoint::begin_finalize);
+    wait_until(|| {
+        endpoints.iter().all(|endpoint| endpoint.get_finalize_report().is_some_and(|report| report.error.is_none()))
+    });
 }
 
 #[test]

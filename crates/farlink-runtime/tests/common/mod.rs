@@ -19,10 +19,14 @@ pub struct Deployment {
 impl Deployment {
     /// Starts two relays for each site of `rank_counts`. `configure` may change the job's settings.
     pub fn start_relays(rank_counts: &[u32], configure: impl FnOnce(&mut Job)) -> Self {
+        Self::start_with_relay_count(rank_counts, 2, configure)
+    }
+
+    pub fn start_with_relay_count(rank_counts: &[u32], relay_count: usize, configure: impl FnOnce(&mut Job)) -> Self {
         let (mut job, mut listener_sets) = (Job::new("test", "job.secret"), Vec::new());
         for (site, rank_count) in rank_counts.iter().enumerate() {
             job.add_site(format!("site-{site}"), *rank_count);
-            for relay in 0..2 {
+            for relay in 0..relay_count {
                 let bind = |network| Listener::bind_address((Ipv4Addr::LOCALHOST, 0).into(), network).unwrap();
                 let listeners = [Network::Lan, Network::Wan].map(bind);
                 let [lan, wan] = listeners.each_ref().map(|listener| listener.get_address().unwrap().into());

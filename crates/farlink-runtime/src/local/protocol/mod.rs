@@ -1,5 +1,7 @@
 //! The local path's protocol between the ranks of a site. It performs no I/O.
 
+mod site;
+
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -8,12 +10,13 @@ use farlink_config::Job;
 use farlink_proto::{
     Envelope, Error, FinalizeReport, MatchGate, OUTSTANDING_SEND_LIMIT, Pattern, RankSet, SendRequest,
 };
+use rustc_hash::FxHashMap;
 
 use super::inbox::{Inbox, MessageKey, Receive, Reply};
 use super::membership::Membership;
 use super::monitor::Monitor;
 use super::outbox::{Outbox, compute_charge};
-use super::record::{Control, Notice, Record, RecordWriter, Transfer, decode_record};
+use super::record::{Control, Record, RecordWriter, Transfer, decode_record};
 use crate::request::Request;
 use crate::wildcard::Target;
 
@@ -26,10 +29,46 @@ struct Peer {
     next_incoming_sequence: u64,
     /// Credit that has been released but not yet returned.
     released_credit: u64,
-    /// The next notice to send, if the peer is subscribed.
-    notice_index: Option<usize>,
+    subscription: Option<Subscription>,
     is_in_backlog: bool,
     is_connecting: bool,
+    has_connected: bool,
+    /// Whether this rank keeps its subscription to the peer for good.
+    is_watched: bool,
+}
+
+impl Peer {
+    #[cold]
+    fn create_boxed(credit: u64) -> Box<Self> {
+        Box::new(Self {
+            outbox: Outbox::new(credit),
+            next_incoming_sequence: farlink_proto::INITIAL_SEQUENCE,
+            released_credit: 0,
+            subscription: None,
+            is_in_backlog: false,
+            is_connecting: false,
+            has_connected: false,
+            is_watched: false,
+        })
+    }
+
+    fn has_messages(&self) -> bool {
+        self.outbox.has_messages() || self.next_incoming_sequence != farlink_proto::INITIAL_SEQUENCE
+    }
+
+    #[inline]
+    fn enter_backlog(&mut self, rank: u32, backlog: &mut Vec<u32>) {
+        if !std::mem::replace(&mut self.is_in_backlog, true) {
+            backlog.push(rank);
+        }
+    }
+}
+
+/// What a subscribed peer has been sent.
+#[derive(Default)]
+struct Subscription {
+    notice_count: usize,
+    summary_version: u64,
 }
 
 enum Phase {
@@ -46,19 +85,19 @@ pub(super) struct Protocol {
     rank: u32,
     site_ranks: Range<u32>,
     credit_window: u64,
-    peers: Vec<Option<Box<Peer>>>,
+    peers: FxHashMap<u32, Box<Peer>>,
     inbox: Inbox,
     membership: Membership,
     monitor: Monitor,
-    subscribers: Vec<u32>,
+    next_summary_time: Instant,
     phase: Phase,
     first_rejection: Option<Error>,
     store_deadline: Option<Instant>,
-    /// The monitor's deadline at the last call of `handle_timeout`.
+    /// The result of `get_site_deadline` at the last call of `handle_timeout`.
     reported_deadline: Instant,
     /// Whether notices have arrived that the pending operations do not reflect yet.
     has_new_failures: bool,
-    has_new_closed_ranks: bool,
+    has_new_summary: bool,
     /// The ranks with unwritten output.
     pub backlog: Vec<u32>,
 }
@@ -67,24 +106,26 @@ impl Protocol {
     pub(super) fn new(job: &Job, rank: u32, now: Instant) -> Self {
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
         let rank_count = site_ranks.len();
-        Self {
+        let mut protocol = Self {
             rank,
             // Half of `receive_buffer` is divided among the senders as credit, and half is the inbox's budget.
             credit_window: (job.receive_buffer / 2 / rank_count as u64).clamp(16 << 10, 4 << 20),
-            peers: (0..rank_count).map(|_| None).collect(),
+            peers: FxHashMap::default(),
             inbox: Inbox::new(job.receive_buffer / 2),
             membership: Membership::new(rank, site_ranks.clone(), job.failure_timeout),
             monitor: Monitor::new(rank, site_ranks.clone(), job.failure_timeout, now),
-            subscribers: Vec::new(),
+            next_summary_time: now,
             phase: Phase::Running,
             first_rejection: None,
             store_deadline: None,
             reported_deadline: now,
             has_new_failures: false,
-            has_new_closed_ranks: false,
+            has_new_summary: false,
             backlog: Vec::new(),
             site_ranks,
-        }
+        };
+        protocol.watch_parent();
+        protocol
     }
 
     #[inline]
@@ -151,7 +192,7 @@ impl Protocol {
         };
         let is_match = pattern.selects_envelope(&envelope) && self.inbox.can_bypass(&envelope);
         let is_whole = payload.len() as u64 == envelope.length && envelope.length <= capacity;
-        if !is_match || !is_whole || self.membership.find_failure(source).is_some() {
+        if !is_match || !is_whole || self.membership.has_failed(source) {
             return None;
         }
         write(payload);
@@ -189,16 +230,6 @@ impl Protocol {
         &self.membership
     }
 
-    /// Returns whether a connection attempt to `rank` is in progress and still of use.
-    pub(super) fn is_connecting(&self, rank: u32) -> bool {
-        self.find_peer(rank).is_some_and(|peer| peer.is_connecting) && self.membership.find_failure(rank).is_none()
-    }
-
-    /// Returns whether `rank`, which has output but no socket, must be dialed.
-    pub(super) fn needs_dial(&self, rank: u32) -> bool {
-        self.find_peer(rank).is_some_and(|peer| !peer.is_connecting) && self.membership.find_failure(rank).is_none()
-    }
-
     pub(super) fn begin_finalize(&mut self) {
         if matches!(self.phase, Phase::Running) {
             self.phase = Phase::Finalizing;
@@ -229,7 +260,7 @@ impl Protocol {
 
     #[inline]
     pub(super) fn handle_record(&mut self, source: u32, bytes: &[u8]) -> io::Result<()> {
-        if self.membership.find_failure(source).is_some() {
+        if self.membership.has_failed(source) {
             return Ok(());
         }
         match decode_record(source, bytes)? {
@@ -246,51 +277,9 @@ impl Protocol {
         Ok(())
     }
 
-    /// Reports a new socket to `rank`.
-    pub(super) fn handle_connected(&mut self, rank: u32, is_swapped: bool) {
-        let peer = self.get_peer(rank);
-        (peer.outbox.swaps_bytes, peer.is_connecting) = (is_swapped, false);
-        if self.membership.find_failure(rank).is_some() {
-            // The peer learns from the notices that it has been excluded.
-            self.subscribe_peer(rank);
-        }
-    }
-
-    /// Reports the start of a connection attempt.
-    pub(super) fn handle_connecting(&mut self, rank: u32, now: Instant) {
-        self.get_peer(rank).is_connecting = true;
-        self.handle_outage(rank, now);
-    }
-
-    /// Reports that nothing has passed to or from `rank` since `start`. Only the answer to a probe ends the outage: a
-    /// new socket does not, because a network may pass a handshake and drop full-size packets.
-    pub(super) fn handle_outage(&mut self, rank: u32, start: Instant) {
-        if self.membership.find_failure(rank).is_none() {
-            self.monitor.record_outage(rank, start);
-            self.schedule_peer(rank).outbox.push_control(Control::Probe);
-        }
-    }
-
-    /// Reports that the Unix socket of `rank` has closed, or that nothing listens at its addresses.
-    pub(super) fn handle_exit(&mut self, rank: u32) {
-        self.add_notice(Notice::Exited { rank });
-    }
-
     /// Runs the timers that are due, and returns the time at which the next one is.
     pub(super) fn handle_timeout(&mut self, now: Instant) -> Instant {
-        if now >= self.monitor.get_deadline() {
-            // Once the site has finished, its ranks exit, and nothing depends on them.
-            let is_finished = self.membership.is_site_finished();
-            for peer in
-                self.monitor.poll_probes(now, |peer| !is_finished && self.membership.find_failure(peer).is_none())
-            {
-                let outbox = &mut self.subscribe_peer(peer).outbox;
-                [Control::Subscribe, Control::Probe].into_iter().for_each(|control| outbox.push_control(control));
-            }
-            for rank in self.monitor.take_expired_ranks(now) {
-                self.add_notice(Notice::Unreachable { rank, observer: self.rank });
-            }
-        }
+        self.reported_deadline = self.run_site_timers(now);
         if !self.inbox.can_store_deferred_message() {
             self.store_deadline = None;
         } else if now >= *self.store_deadline.get_or_insert(now + STORE_DELAY) {
@@ -298,13 +287,12 @@ impl Protocol {
             self.inbox.store_deferred_messages();
             self.queue_replies();
         }
-        self.reported_deadline = self.monitor.get_deadline();
         self.store_deadline.map_or(self.reported_deadline, |deadline| deadline.min(self.reported_deadline))
     }
 
     /// Returns whether input has made `handle_timeout` due earlier than its last call returned.
     pub(super) fn has_new_timer(&self) -> bool {
-        self.monitor.get_deadline() < self.reported_deadline
+        self.get_site_deadline() < self.reported_deadline
             || (self.store_deadline.is_none() && self.inbox.can_store_deferred_message())
             || self.membership.get_own_failure().is_some()
     }
@@ -313,7 +301,7 @@ impl Protocol {
     /// Returns whether a waiting thread may observe a change.
     #[inline]
     pub(super) fn update_operations(&mut self) -> bool {
-        let has_new_notices = self.has_new_failures || self.has_new_closed_ranks;
+        let has_new_notices = self.has_new_failures || self.has_new_summary;
         if has_new_notices {
             self.apply_notices();
         }
@@ -323,30 +311,40 @@ impl Protocol {
     /// Writes output for a rank in `backlog`. Returns whether it wrote anything.
     #[inline]
     pub(super) fn write_output(&mut self, rank: u32, writer: &mut impl RecordWriter) -> bool {
-        let peer = self.peers[(rank - self.site_ranks.start) as usize].as_mut().expect("a backlog rank has a state");
+        let peer = self.peers.get_mut(&rank).expect("a backlog rank has a state");
         let mut has_written = peer.outbox.write_output(writer);
-        if let Some(index) = &mut peer.notice_index {
-            let notices = self.membership.get_notices()[*index..].iter();
-            let count = notices.take_while(|notice| writer.write_control(&Control::Notice(**notice))).count();
-            *index += count;
-            has_written |= count > 0;
+        if let Some(subscription) = &mut peer.subscription {
+            // A summary counts failed ranks as finished, so it follows their notices.
+            for notice in &self.membership.get_notices()[subscription.notice_count..] {
+                if !writer.write_control(&Control::Notice(notice.clone())) {
+                    return has_written;
+                }
+                (subscription.notice_count, has_written) = (subscription.notice_count + 1, true);
+            }
+            let (version, summary) = self.membership.get_summary();
+            if subscription.summary_version < version && writer.write_control(&Control::Summary(summary.clone().into()))
+            {
+                (subscription.summary_version, has_written) = (version, true);
+            }
         }
         has_written
     }
 
-    /// Removes `backlog[index]` if its output is written, or cannot ever be. Returns whether it did.
+    /// Removes `backlog[index]` if its output is written, or waits for `handle_connected`. Returns whether it did.
     #[inline]
     pub(super) fn retire_backlog_entry(&mut self, index: usize, is_connected: bool) -> bool {
-        let (rank, notice_count) = (self.backlog[index], self.membership.get_notices().len());
-        let is_unreachable = !is_connected && self.membership.find_failure(rank).is_some();
-        let peer = self.get_peer(rank);
-        let has_output = peer.outbox.has_output() || peer.notice_index.is_some_and(|index| index < notice_count);
-        let is_retired = is_unreachable || !has_output;
-        if is_retired {
-            peer.is_in_backlog = false;
+        let (rank, membership) = (self.backlog[index], &self.membership);
+        let needs_dial = !is_connected && self.needs_dial(rank);
+        let peer = self.peers.get_mut(&rank).expect("a backlog rank has a state");
+        let is_behind = |sent: &Subscription| {
+            sent.notice_count < membership.get_notices().len() || sent.summary_version < membership.get_summary().0
+        };
+        let has_output = peer.outbox.has_output() || peer.subscription.as_ref().is_some_and(is_behind);
+        peer.is_in_backlog = has_output && (is_connected || needs_dial);
+        if !peer.is_in_backlog {
             self.backlog.swap_remove(index);
         }
-        is_retired
+        !peer.is_in_backlog
     }
 
     fn handle_control(&mut self, source: u32, control: Control) {
@@ -368,70 +366,9 @@ impl Protocol {
             Control::Subscribe => _ = self.subscribe_peer(source),
             Control::Probe => self.schedule_peer(source).outbox.push_control(Control::ProbeAnswer),
             Control::ProbeAnswer => self.monitor.record_answer(source, Instant::now()),
-            Control::Notice(notice) => {
-                // The sender has this notice, so it needs no copy.
-                let notice_count = self.membership.get_notices().len();
-                if self.add_notice(notice) && self.get_peer(source).notice_index == Some(notice_count) {
-                    self.get_peer(source).notice_index = Some(notice_count + 1);
-                }
-            }
+            Control::Notice(notice) => self.add_notice(notice),
+            Control::Summary(summary) => self.has_new_summary |= self.membership.add_summary(&summary),
         }
-    }
-
-    fn add_notice(&mut self, notice: Notice) -> bool {
-        if !self.membership.add_notice(notice) {
-            return false;
-        }
-        match notice {
-            Notice::Closed { .. } => self.has_new_closed_ranks = true,
-            Notice::Settled { .. } => {}
-            Notice::Exited { rank } | Notice::Unreachable { rank, .. } => {
-                self.has_new_failures = true;
-                self.monitor.record_failure(rank, Instant::now());
-            }
-        }
-        for index in 0..self.subscribers.len() {
-            self.schedule_peer(self.subscribers[index]);
-        }
-        true
-    }
-
-    fn apply_notices(&mut self) {
-        let membership = &self.membership;
-        if self.has_new_failures {
-            self.inbox.discard_messages(|rank| membership.find_failure(rank));
-            for (rank, peer) in self.site_ranks.clone().zip(&mut self.peers) {
-                if let (Some(peer), Some(error)) = (peer, membership.find_failure(rank)) {
-                    peer.outbox.fail_sends(&error);
-                }
-            }
-        }
-        self.inbox.fail_receives(|pattern, receive| find_receive_error(membership, pattern, receive));
-        (self.has_new_failures, self.has_new_closed_ranks) = (false, false);
-    }
-
-    /// Announces that this rank is closed, and then that it is settled. Returns whether it has settled.
-    fn advance_finalize(&mut self) -> bool {
-        let (mut is_flushed, mut send_count) = (true, 0);
-        for rank in self.site_ranks.clone() {
-            let Some(peer) = &mut self.peers[(rank - self.site_ranks.start) as usize] else { continue };
-            if self.membership.find_failure(rank).is_none() {
-                is_flushed &= peer.outbox.poll_flush();
-                send_count += peer.outbox.count_sends();
-                if peer.outbox.has_output() {
-                    self.schedule_peer(rank);
-                }
-            }
-        }
-        if is_flushed {
-            self.add_notice(Notice::Closed { rank: self.rank });
-        }
-        let is_settled = is_flushed && send_count == 0;
-        if is_settled {
-            self.phase = Phase::Settled { failure: self.membership.get_first_failure().cloned() };
-            self.add_notice(Notice::Settled { rank: self.rank });
-        }
-        is_settled
     }
 
     #[inline]
@@ -468,40 +405,17 @@ impl Protocol {
         (!matches!(self.phase, Phase::Running)).then_some(Error::NotRunning)
     }
 
-    fn find_peer(&self, rank: u32) -> Option<&Peer> {
-        self.peers[(rank - self.site_ranks.start) as usize].as_deref()
-    }
-
     #[inline]
     fn get_peer(&mut self, rank: u32) -> &mut Peer {
-        let index = (rank - self.site_ranks.start) as usize;
-        self.peers[index].get_or_insert_with(|| {
-            Box::new(Peer {
-                outbox: Outbox::new(self.credit_window),
-                next_incoming_sequence: farlink_proto::INITIAL_SEQUENCE,
-                released_credit: 0,
-                notice_index: None,
-                is_in_backlog: false,
-                is_connecting: false,
-            })
-        })
+        self.peers.entry(rank).or_insert_with(|| Peer::create_boxed(self.credit_window))
     }
 
     /// Adds `rank` to the backlog, for output that the caller is about to queue.
     #[inline]
     fn schedule_peer(&mut self, rank: u32) -> &mut Peer {
-        if !std::mem::replace(&mut self.get_peer(rank).is_in_backlog, true) {
-            self.backlog.push(rank);
-        }
-        self.get_peer(rank)
-    }
-
-    fn subscribe_peer(&mut self, rank: u32) -> &mut Peer {
-        if self.get_peer(rank).notice_index.is_none() {
-            self.get_peer(rank).notice_index = Some(0);
-            self.subscribers.push(rank);
-        }
-        self.schedule_peer(rank)
+        let peer = self.peers.entry(rank).or_insert_with(|| Peer::create_boxed(self.credit_window));
+        peer.enter_backlog(rank, &mut self.backlog);
+        peer
     }
 }
 
@@ -522,7 +436,8 @@ fn find_receive_error(membership: &Membership, pattern: &Pattern, receive: &Rece
     if error.is_some() || pattern.source.is_some() {
         return error;
     }
-    let closed_rank = membership.find_closed_members(group)?.iter_ranks().next();
+    let members = membership.list_other_members(group);
+    let closed_rank = membership.are_closed(&members).then(|| members.iter_ranks().next())?;
     match &receive.target {
         // The receive stays posted while the other path can match it, because this rank may still send to itself.
         Target::Wildcard(branch) if !branch.report_exhausted() => None,

@@ -1,0 +1,213 @@
+//! The part of the protocol that concerns the whole site: probes, failure notices and the progress of finalize.
+//!
+//! Notices and summaries flood along subscriptions. A rank subscribes to its successor, which keeps the live ranks
+//! connected; to its parent in a binomial tree, which makes paths logarithmic; and to the ranks that its receives wait
+//! for, because a summary may omit them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use farlink_proto::RankSet;
+
+use super::{Peer, Phase, Protocol, Subscription, find_receive_error};
+use crate::local::record::{Control, Notice};
+
+/// The least time between two summaries that only forward other ranks' progress.
+const SUMMARY_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Protocol {
+    /// Returns whether a connection attempt to `rank` is in progress and still of use.
+    pub(in crate::local) fn is_connecting(&self, rank: u32) -> bool {
+        self.peers.get(&rank).is_some_and(|peer| peer.is_connecting) && !self.membership.has_failed(rank)
+    }
+
+    /// Returns whether `rank`, which has output but no socket, must be dialed.
+    pub(in crate::local) fn needs_dial(&self, rank: u32) -> bool {
+        !self.is_connecting(rank) && self.depends_on(rank)
+    }
+
+    /// Reports a new socket to `rank`.
+    pub(in crate::local) fn handle_connected(&mut self, rank: u32, is_swapped: bool) {
+        let peer = self.schedule_peer(rank);
+        (peer.outbox.swaps_bytes, peer.is_connecting, peer.has_connected) = (is_swapped, false, true);
+        if self.membership.has_failed(rank) || self.membership.is_site_finished() {
+            // The peer learns that it has been excluded, or that this rank may exit.
+            self.subscribe_peer(rank);
+        }
+    }
+
+    /// Reports the start of a connection attempt.
+    pub(in crate::local) fn handle_connecting(&mut self, rank: u32, now: Instant) {
+        self.get_peer(rank).is_connecting = true;
+        self.handle_outage(rank, now);
+    }
+
+    /// Reports that nothing has passed to or from `rank` since `start`. Only the answer to a probe ends the outage: a
+    /// new socket does not, because a network may pass a handshake and drop full-size packets.
+    pub(in crate::local) fn handle_outage(&mut self, rank: u32, start: Instant) {
+        if self.depends_on(rank) {
+            self.monitor.record_outage(rank, start);
+            self.schedule_peer(rank).outbox.push_control(Control::Probe);
+        }
+    }
+
+    /// Reports that the Unix socket of `rank` has closed, or that nothing listens at its addresses.
+    pub(in crate::local) fn handle_exit(&mut self, rank: u32) {
+        self.add_notice(Notice { ranks: rank..rank + 1, observer: None });
+    }
+
+    /// Ends the probes that have served their purpose, and returns the ranks whose sockets may be closed.
+    pub(in crate::local) fn release_probed_ranks(&mut self, has_contact: impl Fn(u32) -> bool) -> Vec<u32> {
+        let mut ranks = self.monitor.take_released_ranks(has_contact);
+        ranks.retain(|rank| !self.depends_on(*rank) && !self.membership.has_failed(*rank));
+        for rank in &ranks {
+            self.monitor.forget_rank(*rank);
+            let peer = self.get_peer(*rank);
+            peer.is_connecting = false;
+            if !peer.has_connected && !peer.is_in_backlog {
+                self.peers.remove(rank);
+            }
+        }
+        ranks
+    }
+
+    /// Subscribes to `rank` for good, unless it is this rank.
+    pub(in crate::local) fn watch_rank(&mut self, rank: u32) {
+        if rank != self.rank && !std::mem::replace(&mut self.get_peer(rank).is_watched, true) {
+            self.subscribe_peer(rank).outbox.push_control(Control::Subscribe);
+        }
+    }
+
+    /// Subscribes to the parent in the tree. That of an odd index is the predecessor, which subscribes by itself.
+    pub(super) fn watch_parent(&mut self) {
+        let index = self.rank - self.site_ranks.start;
+        if index > 0 && index.is_multiple_of(2) {
+            self.watch_rank(self.rank - (1 << index.trailing_zeros()));
+        }
+    }
+
+    /// Runs the timers of the probes and the summary, and returns the time at which the next one is due.
+    pub(super) fn run_site_timers(&mut self, now: Instant) -> Instant {
+        if now >= self.monitor.get_deadline() {
+            // Once the site has finished, its ranks exit, and nothing depends on them.
+            let is_finished = self.membership.is_site_finished();
+            for rank in self.monitor.poll_probes(now, |rank| !is_finished && !self.membership.has_failed(rank)) {
+                let outbox = &mut self.subscribe_peer(rank).outbox;
+                [Control::Subscribe, Control::Probe].into_iter().for_each(|control| outbox.push_control(control));
+            }
+            for ranks in RankSet::from_iter(self.monitor.take_expired_ranks(now)).iter_ranges() {
+                self.add_notice(Notice { ranks, observer: Some(self.rank) });
+            }
+            self.watch_awaited_ranks();
+        }
+        if self.membership.is_summary_stale() && now >= self.next_summary_time {
+            self.next_summary_time = now + SUMMARY_INTERVAL;
+            self.publish_summary();
+        }
+        self.get_site_deadline()
+    }
+
+    pub(super) fn get_site_deadline(&self) -> Instant {
+        let deadline = self.monitor.get_deadline();
+        if self.membership.is_summary_stale() { deadline.min(self.next_summary_time) } else { deadline }
+    }
+
+    pub(super) fn add_notice(&mut self, notice: Notice) {
+        let (ranks, now) = (self.membership.add_notice(notice), Instant::now());
+        self.has_new_failures |= !ranks.is_empty();
+        ranks.iter_ranks().for_each(|rank| self.monitor.record_failure(rank, now));
+    }
+
+    /// Applies new notices and summaries to the pending operations, and passes them on.
+    pub(super) fn apply_notices(&mut self) {
+        let membership = &self.membership;
+        if self.has_new_failures {
+            self.inbox.discard_messages(|rank| membership.find_failure(rank));
+            self.peers.retain(|rank, peer| {
+                let Some(error) = membership.find_failure(*rank) else { return true };
+                peer.outbox.fail_sends(&error);
+                peer.has_connected || peer.is_in_backlog
+            });
+        }
+        self.inbox.fail_receives(|pattern, receive| find_receive_error(membership, pattern, receive));
+        if membership.is_site_finished() {
+            self.publish_summary();
+        } else if std::mem::take(&mut self.has_new_failures) {
+            self.schedule_subscribers();
+        } else {
+            self.watch_awaited_ranks();
+        }
+        (self.has_new_failures, self.has_new_summary) = (false, false);
+    }
+
+    /// Announces that this rank is closed, and then that it is settled. Returns whether it has settled.
+    pub(super) fn advance_finalize(&mut self) -> bool {
+        let (mut is_flushed, mut send_count) = (true, 0);
+        for (rank, peer) in self.peers.iter_mut().filter(|entry| !self.membership.has_failed(*entry.0)) {
+            is_flushed &= peer.outbox.poll_flush();
+            send_count += peer.outbox.count_sends();
+            if peer.outbox.has_output() {
+                peer.enter_backlog(*rank, &mut self.backlog);
+            }
+        }
+        let is_settled = is_flushed && send_count == 0;
+        if is_settled {
+            self.phase = Phase::Settled { failure: self.membership.get_first_failure().cloned() };
+        }
+        if is_flushed && self.membership.add_own_progress(is_settled) {
+            self.publish_summary();
+        }
+        is_settled
+    }
+
+    pub(super) fn subscribe_peer(&mut self, rank: u32) -> &mut Peer {
+        let peer = self.schedule_peer(rank);
+        peer.subscription.get_or_insert_with(Subscription::default);
+        peer
+    }
+
+    /// Returns whether this rank must keep a socket to `rank`, and must notice an outage. Otherwise that is up to `rank`.
+    pub(in crate::local) fn depends_on(&self, rank: u32) -> bool {
+        let is_used = |peer: &Peer| peer.is_watched || peer.has_messages();
+        let find_successor = || self.monitor.iter_successors().find(|rank| !self.membership.has_failed(*rank));
+        !self.membership.has_failed(rank)
+            && !self.membership.is_site_finished()
+            && (self.peers.get(&rank).is_some_and(|peer| is_used(peer))
+                || self.monitor.is_probing(rank)
+                || find_successor() == Some(rank))
+    }
+
+    /// Subscribes to the source of each posted receive, and for a wildcard to one member that is not closed.
+    fn watch_awaited_ranks(&mut self) {
+        let (mut ranks, mut last_group) = (Vec::new(), None);
+        for (pattern, receive) in self.inbox.iter_receives() {
+            let group = Some(receive.group.as_ref().map(Arc::as_ptr));
+            if let Some(source) = pattern.source {
+                ranks.push(source);
+            } else if std::mem::replace(&mut last_group, group) != group {
+                ranks.extend(self.membership.find_open_member(receive.group.as_deref()));
+            }
+        }
+        ranks.dedup();
+        ranks.into_iter().for_each(|rank| self.watch_rank(rank));
+    }
+
+    fn publish_summary(&mut self) {
+        if self.membership.update_summary() {
+            self.schedule_subscribers();
+        }
+    }
+
+    /// The last summary goes to every peer, which would otherwise take this rank's exit for a failure and announce it.
+    fn schedule_subscribers(&mut self) {
+        let is_finished = self.membership.is_site_finished();
+        for (rank, peer) in self.peers.iter_mut().filter(|entry| entry.1.has_connected) {
+            if is_finished {
+                peer.subscription.get_or_insert_with(Subscription::default);
+            }
+            if peer.subscription.is_some() {
+                peer.enter_backlog(*rank, &mut self.backlog);
+            }
+        }
+    }
+}
