@@ -157,3 +157,8 @@ impl LinkScope {
             }
     }
 }
+
+/// Returns the part of `link_rate` that traffic of `competing_rate` leaves: at least a tenth, as a shared queue does.
+pub fn compute_available_rate(link_rate: u64, competing_rate: u64) -> u64 {
+    link_rate.saturating_sub(competing_rate).max(link_rate.div_ceil(10))
+}

@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario};
+use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario, compute_available_rate};
 use rand::Rng;
 use rustc_hash::FxHashSet;
 
 use crate::{Random, RandomStream, create_random};
-
-/// Competing traffic leaves at least the rate divided by this, as a shared queue would.
-const COMPETING_SHARE_DIVISOR: u64 = 10;
 
 /// The owner of sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -146,8 +143,7 @@ impl Links {
                 LinkEffect::ForgetConnections => {}
             }
         }
-        let minimum_rate = path.bits_per_second.div_ceil(COMPETING_SHARE_DIVISOR);
-        path.bits_per_second = path.bits_per_second.saturating_sub(competing_rate).max(minimum_rate);
+        path.bits_per_second = compute_available_rate(path.bits_per_second, competing_rate);
         path
     }
 

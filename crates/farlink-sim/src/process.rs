@@ -1,11 +1,11 @@
 //! The driver of one engine: the counterpart of the socket driver, over the simulated transport.
 
+use std::borrow::Cow;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use farlink_proto::{
-    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, HEADER_LENGTH, Hop, Network, Time, WireError,
-    describe_frame,
+    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, WireError, describe_frame,
 };
 use farlink_scenario::{LinkScope, Scenario};
 use rand::Rng;
@@ -25,8 +25,6 @@ use crate::{Random, RandomStream, create_random};
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(1);
 /// An engine whose timer is still due after this many consecutive timeouts would occupy a core.
 const MAX_IMMEDIATE_TIMEOUT_COUNT: u32 = 1000;
-/// One frame in this many, and each corrupted one, is serialized and decoded. The others travel by reference.
-const SERIALIZATION_INTERVAL: u64 = 61;
 
 /// What all processes share.
 pub struct Environment {
@@ -39,7 +37,6 @@ pub struct Environment {
     pub trace: FxHasher,
     pub corrupted_frame_count: u64,
     pub local_messages: LocalMessages,
-    frame_count: u64,
     pub traffic: Traffic,
     /// The ranks that have just dialed their node's forwarder, and so start it unless it exists.
     pub forwarder_requests: Vec<u32>,
@@ -55,7 +52,6 @@ impl Environment {
             trace: FxHasher::default(),
             corrupted_frame_count: 0,
             local_messages: LocalMessages::default(),
-            frame_count: 0,
             traffic: Traffic::default(),
             forwarder_requests: Vec::new(),
         }
@@ -276,17 +272,8 @@ impl<E: Engine> Process<E> {
                     && self.corruption_probability > 0.0
                     && random.random_bool(self.corruption_probability);
                 environment.corrupted_frame_count += u64::from(is_corrupted);
-                environment.frame_count += 1;
-                let length = frame.get_length();
-                if is_corrupted || environment.frame_count.is_multiple_of(SERIALIZATION_INTERVAL) {
-                    transport.write_frame(
-                        connection.socket,
-                        length,
-                        serialize_and_decode(&frame, is_corrupted, random),
-                    );
-                } else {
-                    transport.write_frame(connection.socket, length, Ok(frame));
-                }
+                let decoded = serialize_and_decode(&frame, is_corrupted, random);
+                transport.write_frame(connection.socket, frame.get_length(), decoded);
             }
             transport.flush_socket(environment.now, connection.socket);
         }
@@ -302,18 +289,23 @@ fn describe_input(frame: &Frame, source: Host, destination: Host) -> String {
     format!("{} bytes from {source:?}: {}", frame.get_length(), describe_frame(frame, hop))
 }
 
-/// Passes a frame's bytes to a decoder in two parts. With `is_corrupted`, one bit of its header, its metadata or its
-/// payload is flipped.
+/// Passes a frame's bytes to a decoder, with one more cut at a random offset. With `is_corrupted`, one bit of its
+/// header, its metadata or its payload is flipped.
 fn serialize_and_decode(frame: &Frame, is_corrupted: bool, random: &mut Random) -> Result<Frame, WireError> {
-    let mut bytes = [&frame.encode_header()[..], &frame.metadata, &frame.payload].concat();
+    let header = frame.encode_header();
+    let mut sections = [&header[..], &frame.metadata, &frame.payload].map(Cow::from);
     if is_corrupted {
-        let bounds = [0, HEADER_LENGTH, HEADER_LENGTH + frame.metadata.len(), bytes.len()];
-        let section_index = random.random_range(0..if frame.payload.is_empty() { 2 } else { 3 });
-        bytes[random.random_range(bounds[section_index]..bounds[section_index + 1])] ^= 1 << random.random_range(0..8);
+        let section = sections[random.random_range(0..if frame.payload.is_empty() { 2 } else { 3 })].to_mut();
+        let index = random.random_range(0..section.len());
+        section[index] ^= 1 << random.random_range(0..8);
     }
-    let (first, second) = bytes.split_at(random.random_range(0..bytes.len()));
+    let mut cut_offset = random.random_range(0..frame.get_length());
     let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
-    decoder.decode_frames(first, &mut frames)?;
-    decoder.decode_frames(second, &mut frames)?;
+    for section in &sections {
+        let (first, second) = section.split_at(cut_offset.min(section.len()));
+        cut_offset -= first.len();
+        decoder.decode_frames(first, &mut frames)?;
+        decoder.decode_frames(second, &mut frames)?;
+    }
     Ok(frames.pop().expect("the bytes contain one frame"))
 }

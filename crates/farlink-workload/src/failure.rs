@@ -18,8 +18,11 @@ pub(crate) fn describe_failure(error: &Error, job: &Job, rank: u32, peer: Option
 }
 
 pub(crate) fn describe_join_failure(error: &StartError) -> Outcome {
-    let is_timeout = matches!(error, StartError::Join(JoinError::Timeout { .. }));
-    let cause = if is_timeout { FailureCause::JoinTimeout } else { FailureCause::Other };
+    let cause = match error {
+        StartError::Join(JoinError::Timeout { .. }) => FailureCause::JoinTimeout,
+        StartError::Join(JoinError::LeaderUnreachable { leader, .. }) => FailureCause::Rank(*leader),
+        _ => FailureCause::Other,
+    };
     Outcome::Failed { cause, message: error.to_string() }
 }
 

@@ -38,14 +38,8 @@ fn assert_resent(report: &Report) {
     assert!(get_resent_bytes(report) > 0);
 }
 
-/// Returns the resent bytes that had not arrived. A busy machine stalls processes for longer than the resend timeout,
-/// which causes duplicates without any loss.
-fn get_lost_bytes(report: &Report) -> u64 {
-    get_resent_bytes(report).saturating_sub(report.measurements.counters["duplicate_bytes"])
-}
-
-fn assert_nothing_lost(report: &Report) {
-    assert_eq!(get_lost_bytes(report), 0);
+fn assert_nothing_resent(report: &Report) {
+    assert_eq!(get_resent_bytes(report), 0);
 }
 
 fn assert_relay_returned(report: &Report, relay: usize) {
@@ -91,7 +85,7 @@ define_scenario_tests! {
     gateway_power_loss: |report| assert_relay_returned(report, 0);
     half_open_restart: assert_resent;
     late_start;
-    long_transfer: |report| assert!(get_lost_bytes(report) < report.check.verified_bytes / 20);
+    long_transfer: |report| assert!(get_resent_bytes(report) < report.check.verified_bytes / 20);
     mtu_black_hole: |report| assert!(report.measurements.counters["link_lost_packets"] > 0);
     no_faults: assert_local_traffic_continued;
     node_pause;
@@ -109,7 +103,7 @@ define_scenario_tests! {
     relay_pause: assert_resent;
     relay_restart: |report| assert_relay_returned(report, 0);
     sensor_false_alarm: |report| assert_relay_returned(report, 0);
-    sensor_power_loss: assert_nothing_lost;
+    sensor_power_loss: assert_nothing_resent;
     slow_gateway: |report| {
         let [slow, fast] = [0, 1].map(|relay| get_forwarded_bytes(report, relay, report.measurements.exchanges[1].start));
         assert!(slow < fast / 2, "the slow relay forwarded {slow} bytes, the other {fast}");
@@ -117,7 +111,7 @@ define_scenario_tests! {
     slow_link;
     slow_receiver: |report| assert!(report.measurements.counters["deferred_messages"] > 0);
     subset_relays_dead: |report| assert!(get_forwarded_bytes(report, 0, report.measurements.exchanges[1].start) > 0);
-    terminate_under_load: assert_nothing_lost;
+    terminate_under_load: assert_nothing_resent;
     terminate_with_paused_rank;
     three_sites: |report| {
         assert_eq!(report.pair_exchanges.len(), 6);
@@ -125,20 +119,6 @@ define_scenario_tests! {
     };
     two_relays_killed: assert_resent;
     udp_relay_restart: |report| assert_relay_returned(report, 0);
-}
-
-mod full_strength {
-    use super::{get_resent_bytes, run_scenario};
-
-    #[test]
-    #[ignore = "needs an idle machine"]
-    fn drains_resend_nothing_and_a_slow_link_almost_nothing() {
-        for name in ["sensor-power-loss", "terminate-under-load"] {
-            assert_eq!(get_resent_bytes(&run_scenario(name)), 0, "{name}");
-        }
-        let report = run_scenario("long-transfer");
-        assert!(get_resent_bytes(&report) < report.check.verified_bytes / 20);
-    }
 }
 
 fn list_scenario_names(subdirectory: &str) -> Vec<String> {

@@ -184,6 +184,11 @@ pub enum JoinError {
     /// The site's ranks have joined a run that does not include this process.
     #[error("a run of this job is already in progress at site {site:?}")]
     RunInProgress { site: String },
+    /// The site's ranks have joined a run, and the site's first rank does not answer whether it includes this process.
+    #[error(
+        "a run of this job is already in progress at site {site:?}, and its first rank, {leader}, was unreachable for longer than failure_timeout ({timeout:?})"
+    )]
+    LeaderUnreachable { site: String, leader: u32, timeout: std::time::Duration },
     /// `join_timeout` expired.
     #[error("join_timeout ({timeout:?}) expired: {obstacle}")]
     Timeout { timeout: std::time::Duration, obstacle: String },

@@ -284,16 +284,18 @@ impl RankEngine {
                 .is_some_and(|report| report.is_run_active)
         });
         // A member of the active run may only be waiting for the welcome of a paused leader.
-        let conflict_timeout = match is_rank_in_use || self.join.is_leader() {
-            true => JOIN_GRACE_PERIOD,
-            false => self.job.failure_timeout + VERDICT_SLACK,
-        };
+        let awaits_leader = !is_rank_in_use && !self.join.is_leader();
+        let (site, timeout) = (&self.job.sites[self.site], self.job.failure_timeout);
+        let conflict_timeout = if awaits_leader { timeout + VERDICT_SLACK } else { JOIN_GRACE_PERIOD };
         let obstacle = is_grace_period_over.then(|| self.describe_join_obstacle());
 
         let Phase::Joining(joining) = &mut self.phase else { return };
         joining.conflict_since = (is_rank_in_use || is_run_active).then(|| joining.conflict_since.unwrap_or(now));
         if joining.conflict_since.is_some_and(|since| now - since >= conflict_timeout) {
-            return self.fail_join(self.create_conflict_error());
+            return self.fail_join(match awaits_leader {
+                true => JoinError::LeaderUnreachable { site: site.name.clone(), leader: site.ranks.start, timeout },
+                false => self.create_conflict_error(),
+            });
         }
         if let Some(obstacle) = obstacle
             && joining

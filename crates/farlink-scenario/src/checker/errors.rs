@@ -88,19 +88,24 @@ impl Checker<'_> {
     }
 
     /// A join may time out only if something kept the ranks apart for nearly all of `join_timeout`, or broke the run
-    /// that the other ranks had joined. A restarted rank may be refused.
+    /// that the other ranks had joined. A restarted rank may be refused. Like any operation, a join may name a rank
+    /// from which an outage has separated it. A failed join counts as a death, which cannot justify that same failure.
     fn is_join_failure_justified(&self, record: &Record, cause: FailureCause) -> bool {
         let (outages, time) = (self.outages, record.get_end());
         let has_broken_run = outages
             .iter_representatives()
             .any(|rank| outages.get_rank_faults(rank).first_kill.is_some_and(|kill| kill <= time));
-        if cause != FailureCause::JoinTimeout {
-            return has_broken_run;
+        match cause {
+            FailureCause::JoinTimeout => {}
+            FailureCause::Rank(peer) if outages.get_pair(record.rank, peer).first_justified_error < time => {
+                return true;
+            }
+            _ => return has_broken_run,
         }
         let last_start = self.joins.iter().map(|join| join.map_or(NEVER, |join| join.begin)).max().unwrap_or(NEVER);
         let is_obstructed = |rank, peer| {
             let pair = outages.get_pair(rank, peer);
-            pair.first_justified_error <= time
+            pair.first_justified_error < time
                 || pair.possible.find_gap_end(last_start, self.scenario.join_timeout / 2) > time
         };
         time >= record.begin + self.scenario.join_timeout

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::intervals::{Intervals, NEVER};
 use super::operations::Records;
-use crate::fault::{Fault, LinkEffect, Target};
+use crate::fault::{Fault, LinkEffect, Target, compute_available_rate};
 use crate::history::{FaultRecord, History, Operation};
 use crate::scenario::Scenario;
 
@@ -28,8 +28,6 @@ const MAX_TOLERATED_PROBABILITY: f64 = 0.2;
 const MIN_RATE: u64 = 64_000;
 /// The link must also carry this many bits before an error is due: the handshakes of a reconnection, and a probe.
 const MIN_BIT_COUNT: f64 = 4e6;
-/// Competing traffic leaves at least the rate divided by this, as a shared queue does.
-const COMPETING_SHARE_DIVISOR: u64 = 10;
 
 /// The effect of a fault on the path between two relays.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -290,8 +288,7 @@ fn list_starved_times(
         starved.extend(times.windows(2).map(|span| span[0]..span[1]).filter(|span| {
             let active = || limits.iter().filter(|(interval, ..)| interval.contains(&span.start));
             let rate = active().map(|(_, rates)| rates.0).fold(link_rate, u64::min);
-            let available = active().fold(rate, |rate, (_, rates)| rate.saturating_sub(rates.1));
-            available.max(rate / COMPETING_SHARE_DIVISOR) < min_rate
+            compute_available_rate(rate, active().map(|(_, rates)| rates.1).sum()) < min_rate
         }));
     }
     starved

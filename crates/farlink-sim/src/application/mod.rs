@@ -195,8 +195,11 @@ impl Application {
             }
             (RankEvent::JoinFailed(error), Stage::Joining { operation }) => {
                 self.stage = Stage::Exited;
-                let cause =
-                    if let JoinError::Timeout { .. } = error { FailureCause::JoinTimeout } else { FailureCause::Other };
+                let cause = match error {
+                    JoinError::Timeout { .. } => FailureCause::JoinTimeout,
+                    JoinError::LeaderUnreachable { leader, .. } => FailureCause::Rank(leader),
+                    _ => FailureCause::Other,
+                };
                 (operation, Outcome::Failed { cause, message: error.to_string() })
             }
             (RankEvent::SendCompleted { operation, result, .. }, Stage::Running { .. } | Stage::Finalizing { .. }) => {
