@@ -92,7 +92,7 @@ impl RelayEngine {
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
         if let Some(send_time) = send_time {
-            if let Some(time) = self.peers[relay].find_two_way_time().filter(|_| has_progress) {
+            if let Some(time) = self.peers[relay].date_progress(has_progress) {
                 self.record_progress(now, site, send_time.min(time));
             }
             self.replace_stalled_streams(now, relay, send_time);
