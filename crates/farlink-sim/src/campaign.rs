@@ -8,7 +8,7 @@ use farlink_scenario::{Promise, Report, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::simulate_scenario;
+use crate::{Serialization, simulate_with_serialization};
 
 /// How many failures a campaign describes. All are counted.
 const MAX_DESCRIBED_FAILURE_COUNT: usize = 1000;
@@ -50,11 +50,12 @@ pub struct SeedFailure {
 /// Simulates `create_scenario(seed)` for each seed on Rayon's thread pool, and calls `report_progress` after each.
 pub fn run_campaign(
     seeds: Range<u64>,
+    serialization: Serialization,
     create_scenario: impl Fn(u64) -> Scenario + Sync,
     report_progress: impl Fn(&Report) + Sync,
 ) -> Result<Campaign, ConfigError> {
     let run_seed = |seed| {
-        let report = simulate_scenario(&create_scenario(seed))?;
+        let report = simulate_with_serialization(&create_scenario(seed), serialization)?;
         report_progress(&report);
         Ok(Campaign::summarize_report(seed, report))
     };

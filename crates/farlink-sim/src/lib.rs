@@ -29,8 +29,9 @@ mod transport;
 pub use campaign::{Campaign, SeedFailure, run_campaign};
 pub use cause::classify_cause;
 pub use generate::generate_scenario;
+pub use process::Serialization;
 pub use shrink::shrink_scenario;
-pub use simulation::simulate_scenario;
+pub use simulation::{simulate_scenario, simulate_with_serialization};
 
 use rand::SeedableRng;
 

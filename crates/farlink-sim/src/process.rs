@@ -26,6 +26,15 @@ const MAX_TIMER_LATENESS: Duration = Duration::from_millis(1);
 /// An engine whose timer is still due after this many consecutive timeouts would occupy a core.
 const MAX_IMMEDIATE_TIMEOUT_COUNT: u32 = 1000;
 
+/// Which frames pass through the wire encoding and the decoder. It does not change a simulation's trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Serialization {
+    /// All of them.
+    EveryFrame,
+    /// The others travel by reference, which halves the cost of a seed. See `journal/simulator-findings.md`.
+    CorruptedFrames,
+}
+
 /// What all processes share.
 pub struct Environment {
     pub now: Duration,
@@ -37,13 +46,14 @@ pub struct Environment {
     pub trace: FxHasher,
     pub corrupted_frame_count: u64,
     pub local_messages: LocalMessages,
+    serialization: Serialization,
     pub traffic: Traffic,
     /// The ranks that have just dialed their node's forwarder, and so start it unless it exists.
     pub forwarder_requests: Vec<u32>,
 }
 
 impl Environment {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, serialization: Serialization) -> Self {
         Self {
             now: Duration::ZERO,
             transport: Transport::new(scenario),
@@ -52,6 +62,7 @@ impl Environment {
             trace: FxHasher::default(),
             corrupted_frame_count: 0,
             local_messages: LocalMessages::default(),
+            serialization,
             traffic: Traffic::default(),
             forwarder_requests: Vec::new(),
         }
@@ -272,8 +283,13 @@ impl<E: Engine> Process<E> {
                     && self.corruption_probability > 0.0
                     && random.random_bool(self.corruption_probability);
                 environment.corrupted_frame_count += u64::from(is_corrupted);
-                let decoded = serialize_and_decode(&frame, is_corrupted, random);
-                transport.write_frame(connection.socket, frame.get_length(), decoded);
+                let length = frame.get_length();
+                let cut_offset = random.random_range(0..length);
+                let decoded = match is_corrupted || environment.serialization == Serialization::EveryFrame {
+                    true => serialize_and_decode(&frame, cut_offset, is_corrupted.then_some(random)),
+                    false => Ok(frame),
+                };
+                transport.write_frame(connection.socket, length, decoded);
             }
             transport.flush_socket(environment.now, connection.socket);
         }
@@ -289,17 +305,20 @@ fn describe_input(frame: &Frame, source: Host, destination: Host) -> String {
     format!("{} bytes from {source:?}: {}", frame.get_length(), describe_frame(frame, hop))
 }
 
-/// Passes a frame's bytes to a decoder, with one more cut at a random offset. With `is_corrupted`, one bit of its
-/// header, its metadata or its payload is flipped.
-fn serialize_and_decode(frame: &Frame, is_corrupted: bool, random: &mut Random) -> Result<Frame, WireError> {
+/// Passes a frame's bytes to a decoder, with one more cut at `cut_offset`. `corruption` chooses a bit of its header,
+/// its metadata or its payload, which is flipped.
+fn serialize_and_decode(
+    frame: &Frame,
+    mut cut_offset: usize,
+    corruption: Option<&mut Random>,
+) -> Result<Frame, WireError> {
     let header = frame.encode_header();
     let mut sections = [&header[..], &frame.metadata, &frame.payload].map(Cow::from);
-    if is_corrupted {
+    if let Some(random) = corruption {
         let section = sections[random.random_range(0..if frame.payload.is_empty() { 2 } else { 3 })].to_mut();
         let index = random.random_range(0..section.len());
         section[index] ^= 1 << random.random_range(0..8);
     }
-    let mut cut_offset = random.random_range(0..frame.get_length());
     let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
     for section in &sections {
         let (first, second) = section.split_at(cut_offset.min(section.len()));

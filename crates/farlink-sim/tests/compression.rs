@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use farlink_scenario::Scenario;
-use farlink_sim::{generate_scenario, run_campaign};
+use farlink_sim::{Serialization, generate_scenario, run_campaign};
 
 /// Each must be nonzero in some seed.
 const COUNTERS: [&str; 7] = [
@@ -29,7 +29,7 @@ fn generate_field_scenario(seed: u64) -> Scenario {
 #[test]
 fn predicted_fields_keep_every_promise_under_every_fault() {
     let seed_count = std::env::var("FARLINK_FIELD_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
-    let campaign = run_campaign(0..seed_count, generate_field_scenario, |_| {}).unwrap();
+    let campaign = run_campaign(0..seed_count, Serialization::EveryFrame, generate_field_scenario, |_| {}).unwrap();
     assert_eq!(campaign.failures, Vec::new());
     assert!(campaign.coverage["rank.predicted_bytes"] > seed_count / 2, "{:#?}", campaign.coverage);
     for name in COUNTERS {

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use farlink_scenario::{Promise, Report, Scenario};
-use farlink_sim::{generate_scenario, run_campaign, shrink_scenario, simulate_scenario};
+use farlink_sim::{
+    Serialization, generate_scenario, run_campaign, shrink_scenario, simulate_scenario, simulate_with_serialization,
+};
 
 const SEED_COUNT: u64 = 2000;
 const REGRESSION_SEED_COUNT: u64 = 60;
@@ -67,7 +69,7 @@ fn create_outage(timeout_milliseconds: u64, fault: &str, duration_milliseconds: 
 
 #[test]
 fn generated_seeds_keep_every_promise_and_reach_every_recovery_path() {
-    let campaign = run_campaign(0..SEED_COUNT, generate_scenario, |_| {}).unwrap();
+    let campaign = run_campaign(0..SEED_COUNT, Serialization::EveryFrame, generate_scenario, |_| {}).unwrap();
     assert_eq!((campaign.seed_count, campaign.failures), (SEED_COUNT, Vec::new()));
     for name in RECOVERY_COUNTERS {
         assert!(campaign.coverage.get(name).is_some_and(|seed_count| *seed_count > 0), "no seed reached {name}");
@@ -135,6 +137,7 @@ fn saved_scenario_replays_the_same_trace_and_other_seeds_do_not() {
         let scenario = generate_scenario(seed);
         let report = simulate_scenario(&scenario).unwrap();
         assert_eq!(simulate_scenario(&Scenario::parse(&scenario.to_toml().unwrap()).unwrap()).unwrap(), report);
+        assert_eq!(simulate_with_serialization(&scenario, Serialization::CorruptedFrames).unwrap(), report);
         assert!(hashes.insert(report.trace_hash.unwrap()));
     }
 }
@@ -155,7 +158,8 @@ fn shrinking_keeps_only_the_fault_that_causes_the_failure() {
 #[test]
 fn regression_scenarios_pass_under_many_seeds() {
     for scenario in load_scenarios("tests/regressions") {
-        let campaign = run_campaign(0..REGRESSION_SEED_COUNT, |seed| Scenario { seed, ..scenario.clone() }, |_| {});
+        let create_scenario = |seed| Scenario { seed, ..scenario.clone() };
+        let campaign = run_campaign(0..REGRESSION_SEED_COUNT, Serialization::EveryFrame, create_scenario, |_| {});
         assert_eq!(campaign.unwrap().failures, [], "{}", scenario.name);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use farlink_scenario::{Report, Scenario};
-use farlink_sim::{Campaign, generate_scenario, run_campaign, shrink_scenario, simulate_scenario};
+use farlink_sim::{Campaign, Serialization, generate_scenario, run_campaign, shrink_scenario, simulate_scenario};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::report::OutputArguments;
@@ -36,6 +36,9 @@ pub struct Arguments {
     /// Run the seeds from A up to, but excluding, B
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "print_scenario"])]
     seeds: Option<Range<u64>>,
+    /// Pass intact frames by reference: twice as many seeds a second, with the same results
+    #[arg(long, requires = "seeds")]
+    no_serialize: bool,
     /// Print the scenario with every default, and exit
     #[arg(long)]
     print_scenario: bool,
@@ -53,7 +56,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let file = arguments.scenario.as_deref().map(Scenario::load).transpose()?;
     let create_scenario = |seed| file.clone().map_or_else(|| generate_scenario(seed), |file| Scenario { seed, ..file });
     let (exit_code, failure) = if let Some(seeds) = arguments.seeds.clone() {
-        let campaign = run_seeds(seeds, create_scenario, arguments.output.json)?;
+        let serialization =
+            if arguments.no_serialize { Serialization::CorruptedFrames } else { Serialization::EveryFrame };
+        let campaign = run_seeds(seeds, serialization, create_scenario, arguments.output.json)?;
         let failure = campaign.failures.first().map(|failure| (failure.seed, failure.promise));
         (ExitCode::from(u8::from(failure.is_some())), failure)
     } else {
@@ -82,13 +87,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn run_seeds(
     seeds: Range<u64>,
+    serialization: Serialization,
     create_scenario: impl Fn(u64) -> Scenario + Sync,
     is_json: bool,
 ) -> anyhow::Result<Campaign> {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seeds.end - seeds.start).with_style(style);
     let start = Instant::now();
-    let campaign = run_campaign(seeds, create_scenario, |_: &Report| progress.inc(1))?;
+    let campaign = run_campaign(seeds, serialization, create_scenario, |_: &Report| progress.inc(1))?;
     progress.finish_and_clear();
     if is_json {
         println!("{}", serde_json::to_string_pretty(&campaign)?);

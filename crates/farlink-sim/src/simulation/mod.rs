@@ -14,7 +14,7 @@ use farlink_scenario::{FaultSchedule, LinkKind, Promise, Report, Scenario, Viola
 
 use crate::application::{Application, Stage};
 use crate::link::Host;
-use crate::process::{Environment, Process, Trigger};
+use crate::process::{Environment, Process, Serialization, Trigger};
 use crate::program::Program;
 use crate::recorder::Recorder;
 use crate::supervisor::ExitReporter;
@@ -27,8 +27,13 @@ const HANG_MARGIN: Duration = Duration::from_secs(10);
 
 /// Runs `scenario` in virtual time and checks its history. A panic in an engine is reported as a violation.
 pub fn simulate_scenario(scenario: &Scenario) -> Result<Report, ConfigError> {
+    simulate_with_serialization(scenario, Serialization::EveryFrame)
+}
+
+/// Like [`simulate_scenario`], with the same report.
+pub fn simulate_with_serialization(scenario: &Scenario, serialization: Serialization) -> Result<Report, ConfigError> {
     scenario.validate()?;
-    let mut simulation = Simulation::new(scenario)?;
+    let mut simulation = Simulation::new(scenario, serialization)?;
     let panic = catch_unwind(AssertUnwindSafe(|| simulation.run_to_end())).err();
     let mut report = simulation.create_report();
     if let Some(panic) = panic {
@@ -86,12 +91,12 @@ struct Simulation<'a> {
 }
 
 impl<'a> Simulation<'a> {
-    fn new(scenario: &'a Scenario) -> Result<Self, ConfigError> {
+    fn new(scenario: &'a Scenario, serialization: Serialization) -> Result<Self, ConfigError> {
         let job = scenario.create_offline_job();
         let program = Program::new(scenario)?;
         Ok(Self {
             scenario,
-            environment: Environment::new(scenario),
+            environment: Environment::new(scenario, serialization),
             recorder: Recorder::new(scenario, program.bulk_bytes),
             schedule: FaultSchedule::new(scenario),
             ranks: create_slots(job.get_world_size() as usize),
