@@ -69,8 +69,8 @@ pub(super) struct Session {
     pub heartbeat_time: Time,
     /// A lower bound of the time at which the peer sent the last heartbeat before its last silence.
     pub silence_time: Option<Time>,
-    /// Whether the peer has confirmed bytes, and has not echoed a heartbeat from after its last silence.
-    pub has_undated_progress: bool,
+    /// The same for the last heartbeat that confirmed bulk bytes.
+    pub confirmation_send_time: Option<Time>,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.
     pub report_time: Option<Time>,
@@ -146,21 +146,15 @@ impl Peer {
         self.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_draining)
     }
 
-    /// Returns the time of the progress that a heartbeat shows: the last at which both directions worked together.
+    /// Returns the time of the last confirmation, or the last at which both directions worked together if that is earlier.
     ///
     /// Bytes can wait in a socket while the peer is paused or its answers are cut, and be confirmed after their own
-    /// direction has failed. An echo from before the end of a silence therefore counts only up to its beginning,
-    /// and the confirmation counts again with the next echo.
-    pub fn date_progress(&mut self, has_confirmation: bool) -> Option<Time> {
-        let session = &mut self.session;
-        let echo_time = session.heartbeat.as_ref()?.echo_time;
-        let has_progress = has_confirmation || session.has_undated_progress;
-        session.has_undated_progress = has_progress && echo_time < self.live_since;
-        if session.has_undated_progress {
-            echo_time.min(session.silence_time)
-        } else {
-            echo_time.filter(|_| has_progress)
-        }
+    /// direction has failed. An echo from before the end of a silence therefore counts only up to its beginning.
+    pub fn find_progress_time(&self) -> Option<Time> {
+        let echo_time = self.session.heartbeat.as_ref()?.echo_time;
+        let two_way_time =
+            if echo_time >= self.live_since { echo_time } else { echo_time.min(self.session.silence_time) };
+        two_way_time.min(self.session.confirmation_send_time)
     }
 
     /// Returns whether the peer seems to have failed. A draining relay holds little or nothing, and one whose bulk bytes

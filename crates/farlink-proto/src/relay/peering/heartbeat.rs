@@ -92,8 +92,11 @@ impl RelayEngine {
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
         if let Some(send_time) = send_time {
-            if let Some(time) = self.peers[relay].date_progress(has_progress) {
-                self.record_progress(now, site, send_time.min(time));
+            let peer = &mut self.peers[relay];
+            peer.session.confirmation_send_time =
+                peer.session.confirmation_send_time.max(has_progress.then_some(send_time));
+            if let Some(time) = peer.find_progress_time().filter(|time| Some(*time) > self.links[site].progress_time) {
+                self.record_progress(now, site, time);
             }
             self.replace_stalled_streams(now, relay, send_time);
             self.free_stream_for_probe(now, relay, send_time);

@@ -129,8 +129,12 @@ impl RelayEngine {
     /// Replaces one stream at a time while none makes progress. If large packets are dropped, every stream is soon in
     /// TCP's backoff, and only a new one shows in time that they pass again.
     pub(super) fn free_stream_for_probe(&mut self, now: Time, relay: usize, heartbeat_time: Time) {
-        let interval = self.links[self.peers[relay].site].get_probe_interval();
-        let timeout = interval + 2 * self.estimate_response_time(relay);
+        let link = &self.links[self.peers[relay].site];
+        let (interval, response_time) = match link.find_recovery_interval(now) {
+            Some(interval) => (interval, self.peers[relay].get_round_trip_time()),
+            None => (link.get_probe_interval(), self.estimate_response_time(relay)),
+        };
+        let timeout = interval + 2 * response_time;
         let peer = &mut self.peers[relay];
         if heartbeat_time - peer.confirmation_time < 2 * timeout
             || now - peer.probe_replacement_time < interval

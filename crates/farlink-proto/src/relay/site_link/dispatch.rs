@@ -164,11 +164,12 @@ impl RelayEngine {
         if now < link.probe_time {
             return;
         }
-        let interval = link.get_probe_interval();
+        let recovery_interval = link.find_recovery_interval(now);
+        let interval = recovery_interval.unwrap_or(link.get_probe_interval());
         let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + interval)
             || link.bytes_since_probe < PROBE_LENGTH;
         // A peer that has yet to confirm earlier bytes gets probes at half the rate.
-        let is_overdue = now - link.probe_time > interval;
+        let is_overdue = recovery_interval.is_some() || now - link.probe_time > interval;
         let peers = &self.peers[self.job.sites[site].relays.clone()];
         let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
         let stream = rotation.find_map(|peer| {
