@@ -94,6 +94,17 @@ fn rank_kill_spares_its_supervisor() {
 }
 
 #[test]
+fn rank_that_starts_after_its_kill_is_killed() {
+    let (directory, mut command) =
+        create_fixture("[[fault]]\naction = 'kill'\nrank = 6\nfrom_launch = true\nat = '0s'");
+    let launcher = r#"sleep 1; farlink=$1; shift 2; exec "$farlink" exec -n 4 "$@""#;
+    std::fs::write(directory.path().join("launcher.sh"), launcher).unwrap();
+    let script = format!("{JOIN}; [ {{site}}$FARLINK_RANK != atmosphere2 ] || exec sleep 600");
+    let report = expect_report(command.args(["--launcher", "sh launcher.sh", "--", "sh", "-c", &script]), 1);
+    assert_violation(&report, Promise::ExpectedOutcome, "exit status: 137");
+}
+
+#[test]
 fn timeout_ends_a_program_that_hangs() {
     let (directory, _) = create_fixture("version = 1");
     let mut command = Command::new(FARLINK);

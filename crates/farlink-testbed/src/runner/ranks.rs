@@ -1,6 +1,6 @@
 //! The rank processes of all sites, and the faults on ranks and nodes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
@@ -31,6 +31,8 @@ pub struct Ranks<'a> {
     hosts: Vec<Host>,
     /// The state that was last applied to each world rank.
     states: Vec<RunState>,
+    /// The killed ranks that had no process yet.
+    pending_kills: BTreeSet<u32>,
     node_states: HashMap<Host, RunState>,
     pending_sites: Vec<usize>,
     launches: Vec<Launch>,
@@ -45,6 +47,7 @@ impl<'a> Ranks<'a> {
             deployment,
             coordinator,
             states: vec![RunState::Running; hosts.len()],
+            pending_kills: BTreeSet::new(),
             hosts,
             node_states: HashMap::new(),
             pending_sites: (0..deployment.job.sites.len()).collect(),
@@ -134,14 +137,12 @@ impl<'a> Ranks<'a> {
             let applied_node_state = self.node_states.entry(host).or_default();
             let affects_node = node_state.max(*applied_node_state) != RunState::Running;
             applied_node_state.update_host(node_state, &self.deployment.network, host)?;
-            if let Some(launch) = self.launches.iter().find(|launch| launch.ranks.contains(&rank)) {
-                // A fault of the rank alone spares its `farlink exec`, which then reports the exit.
-                let is_rank = |process: &Pid| self.coordinator.is_some() || self.is_supervised_rank(*process, rank);
-                let (rank_processes, others): (Vec<_>, Vec<_>) =
-                    launch.process.list_tree().into_iter().partition(is_rank);
-                signal_processes(others.into_iter().filter(|_| affects_node), node_state.get_signal());
-                signal_processes(rank_processes, state.get_signal());
+            let (rank_processes, others) = self.partition_processes(rank);
+            if state == RunState::Dead && rank_processes.is_empty() {
+                self.pending_kills.insert(rank);
             }
+            signal_processes(others.into_iter().filter(|_| affects_node), node_state.get_signal());
+            signal_processes(rank_processes, state.get_signal());
             let applied_state = &mut self.states[rank as usize];
             if *applied_state != RunState::Dead {
                 *applied_state = state;
@@ -153,6 +154,14 @@ impl<'a> Ranks<'a> {
         Ok(())
     }
 
+    /// Returns the processes of `rank`, and the others of its launch. A fault of the rank alone spares its `farlink exec`,
+    /// which then reports the exit.
+    fn partition_processes(&self, rank: u32) -> (Vec<Pid>, Vec<Pid>) {
+        let launch = self.launches.iter().find(|launch| launch.ranks.contains(&rank));
+        let processes = launch.into_iter().flat_map(|launch| launch.process.list_tree());
+        processes.partition(|process| self.coordinator.is_some() || self.is_supervised_rank(*process, rank))
+    }
+
     /// Returns whether `farlink exec` started `process`, or an ancestor of it, as `rank`.
     fn is_supervised_rank(&self, process: Pid, rank: u32) -> bool {
         let environment = fs::read(format!("/proc/{process}/environ")).unwrap_or_default();
@@ -162,8 +171,15 @@ impl<'a> Ranks<'a> {
             && variables().any(|variable| variable.starts_with(b"FARLINK_SUPERVISOR="))
     }
 
-    /// Reaps the processes that have ended.
+    /// Kills the ranks that have started after their fault, and reaps the processes that have ended.
     pub fn poll_exits(&mut self, now: Duration) -> anyhow::Result<()> {
+        for rank in self.pending_kills.clone() {
+            let (rank_processes, _) = self.partition_processes(rank);
+            if !rank_processes.is_empty() {
+                self.pending_kills.remove(&rank);
+            }
+            signal_processes(rank_processes, RunState::Dead.get_signal());
+        }
         for mut launch in std::mem::take(&mut self.launches) {
             let Some(status) = launch.process.poll_exit()? else {
                 self.launches.push(launch);
