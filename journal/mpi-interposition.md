@@ -72,6 +72,16 @@ argument and in the status whose source is replaced. Three runs under each MPI o
 The three changes were not measured separately. A translated `MPI_Irecv` still records its source under a mutex, which
 is about 12 of those nanoseconds; a lock-free table was not worth a second structure.
 
+### NetPIPE side by side
+
+Whole native and Farlink runs, alternated and pinned, could not resolve 5% from 1 KiB up: each run took one of two levels,
+a factor of two to four apart (MPICH, 8 B: 190 or 730 ns). The likely cause is that the host places the two virtual
+processors in one core complex or in two, and moves them when they go idle. Both jobs now run at once on the same two
+processors, and pass control through a FIFO at the barrier before each trial, so the processors never idle and both see
+the same level. The level still changes between runs, but the difference does not. No real gap remained: Open MPI gains
+about 10 ns and MPICH about 20, which includes `MPI_THREAD_MULTIPLE`. A first series of 7 runs under MPICH had one median of
+80 outside the target (2 KiB, 5.9%), and the series of 11 had one of 160 (192 B, 5.8%). Each size passed in the other series.
+
 ## A failure during the creation of a communicator
 
 The agreement across sites can succeed at one member of a site and fail at another, which has learned of a verdict. The
@@ -92,6 +102,16 @@ The timeout of a case had been raised from 400 s to 900 s without a cause. Nothi
 communicators, `ctxsplit` 100,000, and `sendflood` and mpi4py's collective modules are similar. Each creation is a
 crossing, which took 1.2 to 2.4 ms through the emulator on idle cores and 7 ms on busy ones. The emulator and the relays
 used 70% of the processor time. The suites now run on loopback with one relay a site.
+
+That was only half of the cause. On idle cores a round trip on loopback still took 2.3 ms, with a p90 of 2.6 ms: a timer,
+not the load. A relay sends control frames in batches 750 µs apart, and the receipt for a message took the idle lane just
+before the reply. The interval is now at most 1/60 of the link's round trip, which leaves 45 ms links as they were.
+Means of 1,000 calls by 2 + 2 ranks under Open MPI, one run each at a load average of 30, in µs:
+
+| Batch interval | Round trip | Barrier | `MPI_Comm_dup` | `MPI_Comm_split` |
+| --- | --- | --- | --- | --- |
+| 750 µs | 2,336 | 1,192 | 1,518 | 1,189 |
+| Round trip / 60 | 655 | 616 | 895 | 950 |
 
 mpi4py's connection tests hung because one end was refused while the other waited; that refusal is now fatal. Its spawn
 tests hang under Open MPI 4.1.4 alone: one class in one run of six, and the whole module in two of two on busy cores.

@@ -32,7 +32,7 @@ pub use rank::{EncodingJob, RankEngine};
 pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
-pub use relay::initializing::compute_initialization_report_interval;
+pub use relay::startup::{Startup, compute_initialization_report_interval};
 pub use time::Time;
 pub use totals::RunTotals;
 pub use wire::{

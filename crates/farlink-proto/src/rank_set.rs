@@ -11,6 +11,19 @@ use smallvec::SmallVec;
 pub struct RankSet(SmallVec<[Range<u32>; 2]>);
 
 impl RankSet {
+    /// Formats world ranks site by site, with their numbers in the site's own MPI where those differ, as in
+    /// `rank 1 of site ocean and ranks 4-5 of site land (its ranks 0-1)`.
+    pub fn describe_by_site(&self, job: &farlink_config::Job) -> String {
+        let describe_part = |site: &farlink_config::Site| {
+            let (ranks, mut local_ranks) = (self.intersect_with(&site.ranks.clone().into()), Self::default());
+            let offset = site.ranks.start;
+            ranks.iter_ranges().for_each(|range| local_ranks.insert_range(range.start - offset..range.end - offset));
+            let suffix = if offset > 0 { format!(" (its {local_ranks})") } else { String::new() };
+            (!ranks.is_empty()).then(|| format!("{ranks} of site {}{suffix}", site.name))
+        };
+        job.sites.iter().filter_map(describe_part).collect::<Vec<_>>().join(" and ")
+    }
+
     /// Adds a rank.
     pub fn insert(&mut self, rank: u32) {
         self.insert_range(rank..rank.saturating_add(1));

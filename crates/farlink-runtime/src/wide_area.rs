@@ -134,8 +134,10 @@ impl WideAreaEndpoint {
             drop(outcomes);
             if let Some(obstacle) = obstacle.filter(|_| rank == site.ranks.start) {
                 print_diagnostic(&format!(
-                    "site {:?} is waiting to join: {obstacle}; `farlink status` has details",
-                    site.name
+                    "site {:?} is waiting to join: {obstacle}. It waits up to join_timeout ({}), so the cause can be \
+                     corrected without a restart of this site; `farlink status` has details",
+                    site.name,
+                    farlink_config::format_duration(job.join_timeout)
                 ));
             }
             result.is_some()

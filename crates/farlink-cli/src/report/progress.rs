@@ -45,7 +45,7 @@ impl ProgressDisplay {
         match progress {
             Progress::Started(backend) => {
                 if let Backend::Proxy { reason } = backend {
-                    self.print_line(&format!("A TCP proxy replaces the packet emulator: {reason}"));
+                    self.print_line(&format!("The link runs through a TCP proxy, which checks the same promises but hides congestion control and loss. The packet emulator needs more privileges ({reason})."));
                 }
                 self.print_line(&format!("Starting {} ranks and {} relays", self.rank_count, self.relay_count));
                 self.bar.set_message("Joining");

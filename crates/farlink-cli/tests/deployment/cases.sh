@@ -160,7 +160,11 @@ test_blocked_port() {
   start_relays
   wait_for_output 'cannot reach relay atmosphere-1: wan_address 10.2.0.1:7401: no answer .*firewall' \
     run_farlink ocean-node1 check --site ocean
+  expect_output 'One direction suffices: open 10.1.0.1:7401 or 10.2.0.1:7401'
+  expect_status 1 run_farlink ocean-node1 status --site ocean
+  nft add rule inet firewall forward iifname ocean oifname atmosphere tcp dport 7400 drop
   expect_status 1 run_farlink ocean-node1 status
+  reject_output ':7400'
   nft flush chain inet firewall forward
   wait_for_output '^HEALTHY' run_farlink ocean-node1 status
 
@@ -230,15 +234,41 @@ test_rank_missing_from_native_initialization() {
   chmod +x model
   start_site ocean
   start_site atmosphere
-  local site
+  local site rank='rank 3 of site atmosphere \(its rank 1\)'
   for site in ocean atmosphere; do
-    wait_for_output '^HEALTHY: joining, waiting for rank 3 of site atmosphere$' run_farlink $site-node1 status --site $site
-    wait_for_output "own MPI_Init: rank 2 of site atmosphere$" run_farlink $site-node1 status --site $site
+    wait_for_output "waiting to join: no call of MPI_Init from $rank" cat $site.log
+    wait_for_output "^HEALTHY: joining, waiting for $rank$" run_farlink $site-node1 status --site $site
+    expect_output "own MPI_Init: rank 2 of site atmosphere"
   done
   touch go
   finish_job
   expect_status 0 run_farlink atmosphere-node1 status --site atmosphere
   expect_output '^HEALTHY: finished'
+}
+
+test_exit_before_initialization() {
+  block_dialing atmosphere
+  create_ipv4_job
+  start_relays
+  mv model real-model
+  printf '%s\n' '#!/bin/sh' '[ "$FARLINK_SITE$FARLINK_RANK" != ocean1 ] || [ -e go ] || exit 3' 'exec ./real-model "$@"' > model
+  chmod +x model
+  start_site atmosphere
+  start_site ocean
+  local cause='rank 1 of site ocean ended \(exit status: 3\) before it joined'
+  wait_for_output "^FAILED: $cause" run_farlink atmosphere-node1 status --site atmosphere
+  wait_for_output "waiting to join: $cause.*join_timeout \(12h\)" cat atmosphere.log
+  # MPICH's launcher does not end the other ranks, also without Farlink. Their cancellation must not hide the cause.
+  wait_for_output "waiting to join: $cause" cat ocean.log
+  kill "${site_pids[ocean]}"
+  wait "${site_pids[ocean]}" || true
+  expect_status 1 run_farlink ocean-node1 status --site ocean
+  expect_output "^FAILED: $cause"
+  touch go
+  start_site ocean
+  wait_for_output '^HEALTHY: running' run_farlink atmosphere-node1 status --site atmosphere
+  finish_job
+  wait_for_output '^HEALTHY: finished' run_farlink ocean-node1 status --site ocean
 }
 
 mpicc.mpich -O1 -o model "${0%/*}/model.c"

@@ -35,5 +35,6 @@ test_cases!(
     blocked_udp_port,
     throughput_measurement,
     dead_relay_and_missing_ranks,
+    exit_before_initialization,
     rank_missing_from_native_initialization
 );

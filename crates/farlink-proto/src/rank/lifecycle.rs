@@ -242,7 +242,7 @@ impl RankEngine {
                 errors if errors.len() == site.relays.len() => {
                     Some(format!("no relay of site {:?} is reachable ({})", site.name, errors.join("; ")))
                 }
-                _ => Some(format!("no connection from {missing} of site {:?}", site.name)),
+                _ => Some(report.startup.describe_delay(&self.job, &missing)),
             }
         });
         let text = obstacles.collect::<Vec<_>>().join("; ");

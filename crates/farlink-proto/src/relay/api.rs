@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, Ledger, RankSet, RunTotals, WireError};
+use crate::{CloseReason, Ledger, RankSet, RunTotals, Startup, WireError};
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +94,13 @@ pub enum OperatorRequest {
     ReportInitialization {
         /// World rank.
         rank: u32,
+    },
+    /// Reports that a supervised process ended before it connected. The other ranks keep waiting for a new one.
+    ReportEarlyExit {
+        /// World rank.
+        rank: u32,
+        /// A description, such as `exit status 3`.
+        status: String,
     },
 }
 
@@ -213,8 +220,8 @@ pub struct RelayStatus {
     pub drain_reasons: Vec<String>,
     /// The ranks of all sites that this relay can reach, whether they have joined or not.
     pub reachable: RankSet,
-    /// The ranks of all sites that have started and not yet joined a run: connected, or in their site's own `MPI_Init`.
-    pub joining: RankSet,
+    /// The ranks that have not yet joined a run.
+    pub startup: Startup,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,
     /// The relays of the other sites.

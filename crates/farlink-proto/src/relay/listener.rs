@@ -7,10 +7,10 @@ use super::membership::RunState;
 use super::peer::Peer;
 use super::{RelayEngine, Role};
 use crate::wire::handshake::{Client, Hello, PROTOCOL_VERSION, encode_answer};
-use crate::{Action, ConnectError, ConnectionId, Frame, Network, RankSet, RunTotals, Time, WireError};
+use crate::{Action, ConnectError, ConnectionId, Frame, Network, RankSet, RunTotals, Startup, Time, WireError};
 
 /// An operator sees the ranks of reports up to this age as heard.
-const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// A refused peer dials again within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -90,11 +90,17 @@ impl RelayEngine {
                     OperatorRequest::SetDrain(is_requested) => self.set_operator_drain(now, is_requested),
                     OperatorRequest::SendPadding(duration) => self.start_padding(now, duration),
                     OperatorRequest::ReportInitialization { rank } => {
-                        self.report_initialization(now, rank);
+                        // Only the lowest rank prints what its site waits for.
+                        let is_lowest = self.report_initialization(now, rank);
+                        let startup = if is_lowest { self.describe_startup(now) } else { Startup::default() };
+                        let status = RelayStatus { startup, ..self.describe_relay(now) };
+                        return Ok((Role::Answered, encode_answer(Ok(status))));
+                    }
+                    OperatorRequest::ReportEarlyExit { rank, status } => {
+                        self.report_early_exit(now, rank, status);
                         return Ok((Role::Answered, encode_answer(Ok(self.describe_relay(now)))));
                     }
                     OperatorRequest::ReportExit { rank, supervisor, status } => {
-                        self.membership.initialization_reports.remove(&rank);
                         self.report_exit(now, rank, supervisor, status);
                         // Every rank ends with this request, so its answer must not take a pass over all ranks.
                         return Ok((Role::Answered, encode_answer(Ok(self.describe_relay(now)))));
@@ -108,22 +114,18 @@ impl RelayEngine {
 
     /// Returns everything that an operator sees.
     pub fn get_status(&self, now: Time) -> RelayStatus {
-        let collect_heard_ranks = |run_id| {
-            let mut heard = RankSet::default();
-            let reports = self.list_heard_ranks(run_id).filter(|(time, _)| now - *time < REPORT_LIFETIME);
-            reports.for_each(|(_, ranks)| heard.insert_all(ranks));
-            heard
-        };
         let describe_run = |(run_id, run): (&u64, &RunState)| {
-            let heard = collect_heard_ranks(Some(*run_id));
+            let mut heard = RankSet::default();
+            let reports = self.list_heard_ranks(Some(*run_id)).filter(|(time, _)| now - *time < REPORT_LIFETIME);
+            reports.for_each(|(_, ranks)| heard.insert_all(ranks));
             let totals = RunTotals::combine_ranks(run.totals.values());
             RunStatus { run_id: *run_id, heard, ledger: run.ledger.clone(), totals }
         };
         let mut runs: Vec<_> = self.membership.runs.iter().collect();
         runs.sort_by_key(|(_, run)| std::cmp::Reverse(run.active_time));
         let runs = runs.into_iter().map(describe_run).collect();
-        let (reachable, joining) = (self.compute_routes(None).reachable, collect_heard_ranks(None));
-        RelayStatus { reachable, joining, runs, ..self.describe_relay(now) }
+        let (reachable, startup) = (self.compute_routes(None).reachable, self.describe_startup(now));
+        RelayStatus { reachable, startup, runs, ..self.describe_relay(now) }
     }
 
     /// Returns the last failure to dial `peer`, or the recent refusal of a client if that says more about its silence.
@@ -175,7 +177,7 @@ impl RelayEngine {
             drain_state: self.drain.state,
             drain_reasons: self.drain.list_reasons(),
             reachable: RankSet::default(),
-            joining: RankSet::default(),
+            startup: Startup::default(),
             runs: Vec::new(),
             peers: self.peers.iter().filter(|peer| peer.site != self.site).map(describe_peer).collect(),
             links: self.list_remote_sites().map(describe_link).collect(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::RelayEngine;
 use super::api::RelayEvent;
-use super::initializing::InitializationReports;
+use super::startup::StartupReports;
 use crate::summary::HeardTimes;
 use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
@@ -37,7 +37,7 @@ pub(super) struct RunState {
 #[derive(Default)]
 pub(super) struct Membership {
     pub runs: BTreeMap<u64, RunState>,
-    pub initialization_reports: InitializationReports,
+    pub startup: StartupReports,
     /// This relay's own ranks at `refresh_time`.
     pub reports: Vec<RunReport>,
     refresh_time: Time,
@@ -192,10 +192,10 @@ impl RelayEngine {
     }
 
     fn collect_reports(&mut self, now: Time) -> Vec<RunReport> {
+        let startup_report = self.create_startup_report(now);
         let runs = self.membership.runs.iter().map(|(run_id, run)| (Some(*run_id), run.ledger.clone()));
         let create_report = |(run_id, ledger)| RunReport { run_id, ledger, ..RunReport::default() };
-        let mut reports: Vec<_> = [(None, Ledger::default())].into_iter().chain(runs).map(create_report).collect();
-        reports[0].heard = self.collect_initializing_ranks(now);
+        let mut reports: Vec<_> = [startup_report].into_iter().chain(runs.map(create_report)).collect();
         for (rank, attachment) in self.attachments.iter() {
             let Some(report) = reports.iter_mut().find(|report| report.run_id == attachment.run_id) else { continue };
             if attachment.control.is_some() && attachment.bulk.is_some() {
@@ -244,12 +244,14 @@ impl RelayEngine {
 
     /// Returns each relay's latest set of heard ranks of a run, with the time of its report.
     pub(super) fn list_heard_ranks(&self, run_id: Option<u64>) -> impl Iterator<Item = (Time, &RankSet)> {
+        self.list_run_reports(run_id).map(|(time, report)| (time, &report.heard))
+    }
+
+    pub(super) fn list_run_reports(&self, run_id: Option<u64>) -> impl Iterator<Item = (Time, &RunReport)> {
         let peers = self.peers.iter().filter_map(|peer| Some((peer.session.report_time?, &peer.session.reports)));
         let siblings = self.siblings.values().filter_map(|sibling| Some((sibling.report_time?, &sibling.reports)));
         peers.chain(siblings).chain([(self.membership.refresh_time, &self.membership.reports)]).filter_map(
-            move |(time, reports)| {
-                reports.iter().find(|report| report.run_id == run_id).map(|report| (time, &report.heard))
-            },
+            move |(time, reports)| reports.iter().find(|report| report.run_id == run_id).map(|report| (time, report)),
         )
     }
 }

@@ -11,7 +11,6 @@ mod deputies;
 mod drain;
 mod forward;
 mod grants;
-pub(crate) mod initializing;
 mod listener;
 mod measure;
 mod membership;
@@ -24,6 +23,7 @@ mod rate;
 mod siblings;
 mod site_link;
 mod slack;
+pub(crate) mod startup;
 mod status;
 mod unconfirmed;
 

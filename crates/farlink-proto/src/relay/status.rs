@@ -132,6 +132,7 @@ impl RelayEngine {
             is_run_active: self.membership.reports.iter().any(is_active),
             run_ids: self.membership.runs.keys().copied().collect(),
             peer_errors: self.peers.iter().filter(is_silent).map(describe_error).collect(),
+            startup: Default::default(),
         };
         View { routes, join_report: Some(join_report), ..View::default() }
     }
@@ -174,7 +175,10 @@ impl RelayEngine {
             is_impaired: view.is_impaired,
             links: self.links.iter().map(describe_link).collect(),
             bulk_counts: self.table.get_counts(attachment.get_connection(Lane::Bulk)),
-            join_report: view.join_report,
+            join_report: view.join_report.map(|report| match rank == self.job.sites[self.site].ranks.start {
+                true => JoinReport { startup: self.describe_startup(now), ..report },
+                false => report,
+            }),
         };
         self.send_rank_control(connection, encode_hop_message(&RelayMessage::Status(Box::new(status))));
     }

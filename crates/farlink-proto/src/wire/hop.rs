@@ -153,6 +153,8 @@ pub(crate) struct JoinReport {
     pub run_ids: Vec<u64>,
     /// Silent peer relays, each with the last failure to dial it.
     pub peer_errors: Vec<(usize, ConnectError)>,
+    /// Empty except for a site's first rank, which prints what the join waits for.
+    pub startup: crate::Startup,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

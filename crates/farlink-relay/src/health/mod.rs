@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use farlink_config::{BitRate, BulkTransport, Job, format_duration};
 use farlink_proto::{
-    ConnectError, DrainState, LinkStatus, Network, PeerStatus, RankSet, RelayStatus, RunStatus, RunTotals,
+    ConnectError, DrainState, LinkStatus, Network, PeerStatus, RankSet, RelayStatus, RunStatus, RunTotals, Startup,
 };
 use serde::Serialize;
 
@@ -162,7 +162,7 @@ impl JobHealth {
                 let counts = format!("{} of {} ranks connected", ranks.connected.count_ranks(), job.get_world_size());
                 (Condition::Healthy, format!("{}, {counts}, all {} relays up", ranks.phase, job.relays.len()))
             }
-            None => (Condition::Healthy, format!("joining, waiting for {}", describe_ranks(job, &ranks.missing))),
+            None => (Condition::Healthy, format!("joining, waiting for {}", ranks.missing.describe_by_site(job))),
         };
         Self { condition, summary, findings, ranks, relays, links, totals }
     }
@@ -194,14 +194,6 @@ fn combine_backlogs(job: &Job, site: usize, links: &[&LinkStatus]) -> u64 {
     let relays_per_rank = if job.has_relay_subsets(site) { 2 } else { links.len() as u64 };
     // Ranks offer nothing to a relay that is drained.
     backlogs().fold(backlogs().sum::<u64>() / relays_per_rank, u64::max)
-}
-
-/// Formats world ranks site by site, as in `ranks 0-3 of site ocean`.
-pub fn describe_ranks(job: &Job, ranks: &RankSet) -> String {
-    let parts = job.sites.iter().map(|site| (ranks.intersect_with(&site.ranks.clone().into()), &site.name));
-    let descriptions =
-        parts.filter(|(ranks, _)| !ranks.is_empty()).map(|(ranks, site)| format!("{ranks} of site {site}"));
-    descriptions.collect::<Vec<_>>().join(" and ")
 }
 
 struct Evaluator<'a> {
@@ -305,17 +297,22 @@ impl<'a> Evaluator<'a> {
         if let Some(Err(error)) = answer {
             // An operator's machine often reaches no address of another site's relay, which is no fault.
             let has_reachable_sibling = !self.list_site_statuses(job.relays[relay].site).is_empty();
-            let is_explained =
-                live_view.is_some() || views.iter().any(|(_, view)| describe_mismatch(job, view).is_some());
-            if !is_explained || has_reachable_sibling {
+            if views.is_empty() || has_reachable_sibling || (live_view.is_none() && error.is_misconfiguration) {
                 self.add_finding(Condition::Degraded, Subject::Relay, format!("relay {name} gives no status: {error}"));
             }
         }
         for (observer, view) in views.iter().filter(|(_, view)| !view.is_live) {
-            let mut message = format!("relay {} cannot reach relay {name}", job.relays[*observer].name);
+            let observer = &job.relays[*observer];
+            let mut message = format!("relay {} cannot reach relay {name}", observer.name);
             message.extend(
                 view.error.iter().map(|error| format!(": {}", describe_dial_error(job, relay, Network::Wan, error))),
             );
+            if view.error == Some(ConnectError::Timeout) {
+                let (own_address, other_address) = (&observer.wan_address, &job.relays[relay].wan_address);
+                message += &format!(
+                    "; no connection arrives from it either. One direction suffices: open {own_address} or {other_address}"
+                );
+            }
             self.add_finding(Condition::Degraded, Subject::Relay, message);
         }
         for (observer, _) in views.iter().filter(|(_, view)| is_udp_blocked(job, view)) {
@@ -337,12 +334,17 @@ impl<'a> Evaluator<'a> {
 
     fn evaluate_ranks(&mut self) -> RankHealth {
         let mut ranks = RankHealth { phase: "idle", ..RankHealth::default() };
-        let mut joining = RankSet::default();
+        let mut startup = Startup::default();
         for status in &self.statuses {
             ranks.connected.insert_all(&status.reachable);
-            joining.insert_all(&status.joining);
+            startup.merge_view(&status.startup);
         }
         let world = RankSet::from(0..self.job.get_world_size());
+        if let Some(exit) = startup.describe_early_exit(self.job, &world) {
+            let advice = "see that site's output, and submit it again; other sites wait up to join_timeout";
+            self.add_finding(Condition::Failed, Subject::Run, format!("{exit} ({advice})"));
+        }
+        let mut joining = startup.started;
         let Some(run) = self.find_run().filter(|run| !run.heard.is_empty() || joining.is_empty()) else {
             if !joining.is_empty() {
                 (ranks.phase, ranks.missing) = ("joining", world);
@@ -375,7 +377,7 @@ impl<'a> Evaluator<'a> {
             (false, false) => "running",
         };
         if !ranks.silent.is_empty() {
-            let message = format!("no relay hears {}", describe_ranks(self.job, &ranks.silent));
+            let message = format!("no relay hears {}", ranks.silent.describe_by_site(self.job));
             self.add_finding(Condition::Stalled, Subject::Run, message);
         }
         ranks

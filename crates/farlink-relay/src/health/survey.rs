@@ -118,6 +118,9 @@ pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, err
         ConnectError::InboundRefused(_) => {
             return format!("{error} (give every site the same secret file, job file and release)");
         }
+        ConnectError::Timeout if network == Network::Lan => {
+            "only the relay's own site needs this port; there, does a firewall drop it, or is the relay or its gateway down?"
+        }
         ConnectError::Timeout => "does a firewall drop this port, or is the relay or its gateway down?",
         ConnectError::Refused(Refusal::VersionMismatch { .. }) => "install the same release at every site",
         ConnectError::Refused(Refusal::JobMismatch) => {

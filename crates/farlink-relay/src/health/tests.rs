@@ -42,7 +42,7 @@ fn create_status(relay: usize) -> RelayStatus {
         drain_state: DrainState::Serving,
         drain_reasons: Vec::new(),
         reachable: (0..8).into(),
-        joining: RankSet::default(),
+        startup: Startup::default(),
         runs: vec![RunStatus { run_id: 1, heard: (0..8).into(), ledger: Ledger::default(), totals: None }],
         peers: vec![create_peer(2), create_peer(3)],
         links: vec![link],
@@ -116,9 +116,9 @@ fn backlog_is_counted_once_whichever_relays_it_is_offered_to() {
 #[test]
 fn ranks_in_the_native_initialization_are_not_missing() {
     let health = evaluate_view(|status| {
-        (status.runs, status.reachable, status.joining) = (Vec::new(), (0..4).into(), (0..7).into());
+        (status.runs, status.reachable, status.startup.started) = (Vec::new(), (0..4).into(), (0..7).into());
     });
-    assert_verdict(&health, Condition::Healthy, "joining, waiting for rank 7 of site atmosphere");
+    assert_verdict(&health, Condition::Healthy, "joining, waiting for rank 7 of site atmosphere (its rank 3)");
     assert_eq!(health.ranks.initializing, (4..7).into());
 }
 
@@ -126,7 +126,7 @@ fn ranks_in_the_native_initialization_are_not_missing() {
 fn rank_that_one_relay_hears_is_not_silent() {
     let health =
         evaluate_view(|status| status.runs[0].heard.remove_all(&[status.relay as u32, 6].into_iter().collect()));
-    assert_verdict(&health, Condition::Stalled, "no relay hears rank 6 of site atmosphere");
+    assert_verdict(&health, Condition::Stalled, "no relay hears rank 6 of site atmosphere (its rank 2)");
 }
 
 #[test]
@@ -139,9 +139,9 @@ fn verdict_outranks_other_findings_until_a_new_run_joins() {
     assert_verdict(&evaluate_view(fail_run), Condition::Failed, "rank 1 aborted the job with code 7");
     let health = evaluate_view(|status| {
         fail_run(status);
-        (status.reachable, status.joining) = ((0..5).into(), (0..5).into());
+        (status.reachable, status.startup.started) = ((0..5).into(), (0..5).into());
     });
-    assert_verdict(&health, Condition::Healthy, "joining, waiting for ranks 5-7 of site atmosphere");
+    assert_verdict(&health, Condition::Healthy, "joining, waiting for ranks 5-7 of site atmosphere (its ranks 1-3)");
 }
 
 #[test]

@@ -1,37 +1,53 @@
-//! Reports the ranks that wait in the site's own `MPI_Init`, so that `farlink status` names only those that are absent.
+//! Reports the ranks that wait in the site's own `MPI_Init`, so that every site can name those that are absent.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use farlink_config::preload::{JoinStage, read_join_marker};
 use farlink_config::{Job, Secret};
 use farlink_net::OperatorClient;
-use farlink_proto::{Network, OperatorRequest, compute_initialization_report_interval};
+use farlink_proto::{Network, OperatorRequest, RankSet, Startup, compute_initialization_report_interval};
 
 use super::REPORT_TIMEOUT;
+
+/// The least time before the first notice, and between two of them.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Starts a thread that runs until each of `markers`, a world rank and its join marker, shows that the rank joins.
 pub fn start_reporting(job: Job, secret: Secret, site: usize, mut markers: Vec<(u32, PathBuf)>) -> io::Result<()> {
     let report_until_joined = move || {
-        let client = OperatorClient::new(&job, &secret, REPORT_TIMEOUT);
-        let (interval, relays) = (compute_initialization_report_interval(&job, site), &job.sites[site].relays);
-        // A launcher starts all supervisors at once, and their reports must not arrive together.
+        let (client, mut notice) =
+            (OperatorClient::new(&job, &secret, REPORT_TIMEOUT), (Instant::now(), String::new()));
+        let interval = compute_initialization_report_interval(&job, site);
+        let mut relays: Vec<_> = job.sites[site].relays.clone().collect();
+        // A launcher starts all supervisors at once, and their reports must not arrive together, or at one relay.
+        rand::seq::SliceRandom::shuffle(&mut relays[..], &mut rand::rng());
         thread::sleep(interval.mul_f64(rand::random()));
-        let mut relay = rand::random_range(relays.clone());
         while !markers.is_empty() {
             thread::sleep(interval);
-            markers.retain(|&(rank, ref path)| {
-                let stage = read_join_marker(path);
+            markers.retain(|(_, path)| read_join_marker(path) != JoinStage::Joining);
+            for &(rank, _) in markers.iter().filter(|(_, path)| read_join_marker(path) == JoinStage::Initializing) {
+                let request = OperatorRequest::ReportInitialization { rank };
                 // One relay suffices, because it tells the others.
-                for _ in relays.clone().filter(|_| stage == JoinStage::Initializing) {
-                    match client.send_request(relay, Network::Lan, OperatorRequest::ReportInitialization { rank }) {
-                        Ok(_) => break,
-                        Err(_) => relay = if relay + 1 < relays.end { relay + 1 } else { relays.start },
-                    }
+                let status =
+                    relays.iter().find_map(|relay| client.send_request(*relay, Network::Lan, request.clone()).ok());
+                if let Some(text) = status.and_then(|status| describe_wait(&job, rank, &status.startup))
+                    && notice.0.elapsed() >= NOTICE_INTERVAL
+                    && notice.1 != text
+                {
+                    eprintln!("farlink: site {:?} is waiting to join: {text}", job.sites[site].name);
+                    notice = (Instant::now(), text);
                 }
-                stage != JoinStage::Joining
-            });
+            }
         }
     };
     thread::Builder::new().name("farlink-report".into()).spawn(report_until_joined).map(drop)
+}
+
+/// Describes what the site of `rank` waits for, if that is its lowest waiting rank.
+fn describe_wait(job: &Job, rank: u32, startup: &Startup) -> Option<String> {
+    let site_ranks = RankSet::from(job.sites[job.find_site_of_rank(rank)].ranks.clone());
+    let is_lowest = startup.started.intersect_with(&site_ranks).iter_ranks().next() == Some(rank);
+    is_lowest.then(|| startup.describe_delay(job, &site_ranks))
 }

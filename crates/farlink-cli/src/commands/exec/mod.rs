@@ -36,8 +36,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that the other ranks of a site give its first rank to explain a failure that they share.
 const STAGGER_DELAY: Duration = Duration::from_secs(1);
 
-const PRELOAD_CAUSES: &str = "If it called MPI_Init, the preloaded library had no effect: the program links its MPI \
-    statically, loads it with dlsym or is set-user-ID, or a wrapper replaced LD_PRELOAD";
+const EARLY_EXIT_ADVICE: &str = "The other sites keep waiting for this one. If the program's own output gives no cause and \
+    it called MPI_Init, the preloaded library had no effect: the program links its MPI statically, loads it with dlsym or \
+    is set-user-ID, or a wrapper replaced LD_PRELOAD";
 
 /// Run one rank under mpirun or srun, or start all ranks of a site on this machine
 #[derive(clap::Args)]
@@ -106,23 +107,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if status.signal().is_some() {
                 eprintln!("farlink: rank {rank} of site {} ended with {status}", arguments.site);
             }
-            let is_outside_job = join_markers[&rank].exists() && status.code().is_some();
-            if is_outside_job && !std::mem::replace(&mut has_reported_preload, true) {
-                // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.
-                if !(launch.has_launcher && launch.ranks.start > 0 && supervisor.wait_for_signal(STAGGER_DELAY)) {
-                    let site = &arguments.site;
-                    eprintln!(
-                        "farlink: rank {rank} of site {site} ended ({status}) without joining the job. {PRELOAD_CAUSES}"
-                    );
-                }
-            }
-            if exit_code == 0 {
-                exit_code = convert_exit_status(status).max(is_outside_job.into());
-            }
+            let is_early = join_markers[&rank].exists();
+            let is_outside_job = is_early && status.code().is_some();
+            // SIGTERM cancels a start, often because another rank has ended, and must not replace that cause.
+            let is_cancelled = is_early && status.signal() == Some(libc::SIGTERM);
             // Status 0 is reported too: only the relays know whether the rank had finalized.
-            for relay in job.sites[site].relays.clone() {
-                let request =
-                    OperatorRequest::ReportExit { rank, supervisor: supervisor_id, status: status.to_string() };
+            for relay in job.sites[site].relays.clone().filter(|_| !is_cancelled) {
+                let request = match is_early {
+                    true => OperatorRequest::ReportEarlyExit { rank, status: status.to_string() },
+                    false => {
+                        OperatorRequest::ReportExit { rank, supervisor: supervisor_id, status: status.to_string() }
+                    }
+                };
                 let relay_name = &job.relays[relay].name;
                 scope.spawn(move || {
                     // Without the report the other ranks still fail, after `failure_timeout`.
@@ -130,6 +126,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                         tracing::debug!(rank, relay = relay_name, %error, "the exit report failed");
                     }
                 });
+            }
+            if is_outside_job && !std::mem::replace(&mut has_reported_preload, true) {
+                // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.
+                if !(launch.has_launcher && launch.ranks.start > 0 && supervisor.wait_for_signal(STAGGER_DELAY)) {
+                    let site = &arguments.site;
+                    eprintln!(
+                        "farlink: rank {rank} of site {site} ended ({status}) without joining the job. {EARLY_EXIT_ADVICE}"
+                    );
+                }
+            }
+            if exit_code == 0 {
+                exit_code = convert_exit_status(status).max(is_outside_job.into());
             }
         }
         Ok(ExitCode::from(exit_code))

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use farlink_config::Job;
 use farlink_proto::{PeerStatus, RankSet};
-use farlink_relay::health::{JobHealth, Subject, Surveyor, describe_ranks};
+use farlink_relay::health::{JobHealth, Subject, Surveyor};
 use serde::Serialize;
 
 use super::{ConnectionArguments, escape_controls, host, throughput};
@@ -125,7 +125,7 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
             answers.iter().flatten().all(|answer| answer.as_ref().is_err_and(|error| error.is_misconfiguration));
         if is_hopeless || Instant::now() >= deadline {
             let advice = "check that site's batch queue and its relays, or raise join_timeout in the job file";
-            let message = format!("did not see {} start; {advice}", describe_ranks(job, &missing));
+            let message = format!("did not see {} start; {advice}", missing.describe_by_site(job));
             return report.add_check(Outcome::Failure, message);
         }
         std::thread::sleep(POLL_INTERVAL);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use farlink_config::{Job, format_duration};
-use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, SiteTotals, describe_ranks};
+use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, SiteTotals};
 
 use super::{ConnectionArguments, escape_controls, format_rate};
 
@@ -68,8 +68,15 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
         ("in finalize", &ranks.finalizing),
     ] {
         if !set.is_empty() && ranks.phase != "finished" {
-            lines.push(format!("  {label}: {}", describe_ranks(job, set)));
+            lines.push(format!("  {label}: {}", set.describe_by_site(job)));
         }
+    }
+    if !ranks.missing.is_empty() {
+        let advice = match ranks.initializing.is_empty() {
+            true => "Missing ranks are still queued, or reach no relay: see their site's queue and output.",
+            false => "Missing ranks of a site in MPI_Init have not called it: see their nodes and output.",
+        };
+        lines.push(format!("  {advice}"));
     }
     let titles = ["Site", "Run time", "Waiting", "Messages", "Sent", "Saved", "Resent", "Disruptions"];
     append_table(&mut lines, titles, health.totals.iter().map(format_totals).collect());

@@ -1,0 +1,124 @@
+//! Ranks that wait in their site's own `MPI_Init`, or have ended before it returned. They have no connection, so their
+//! supervisors report them. This only informs operators, and never decides a join.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farlink_config::Job;
+use serde::{Deserialize, Serialize};
+
+use super::RelayEngine;
+use super::listener::REPORT_LIFETIME;
+use crate::wire::hop::RunReport;
+use crate::{Cause, Ledger, RankSet, Time, Verdict};
+
+const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Each report is a handshake, so the ranks of a large site report less often.
+const TIME_PER_REPORT: Duration = Duration::from_millis(2);
+/// A supervisor may first wait this long for relays that do not answer.
+const REPORT_DELAY: Duration = Duration::from_secs(5);
+/// A launcher ends the other ranks within this time after one has ended. Only that first exit is kept.
+const LAUNCHER_DELAY: Duration = Duration::from_secs(10);
+
+/// Returns the interval between two [`OperatorRequest::ReportInitialization`](crate::OperatorRequest) for a rank of `site`.
+pub fn compute_initialization_report_interval(job: &Job, site: usize) -> Duration {
+    MIN_REPORT_INTERVAL.max(TIME_PER_REPORT * job.sites[site].ranks.len() as u32)
+}
+
+/// The ranks of all sites on their way into a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Startup {
+    /// Ranks that are connected and have not joined, or that wait in their site's own `MPI_Init`.
+    pub started: RankSet,
+    /// Ranks that ended before they connected, each with its exit status. They may have started again since.
+    pub early_exits: BTreeMap<u32, String>,
+}
+
+impl Startup {
+    /// Adds the view of another relay.
+    pub fn merge_view(&mut self, other: &Self) {
+        self.started.insert_all(&other.started);
+        self.early_exits.extend(other.early_exits.clone());
+    }
+
+    /// Describes the exit of one of `ranks`, unless it has started again.
+    pub fn describe_early_exit(&self, job: &Job, ranks: &RankSet) -> Option<String> {
+        let is_absent = |rank: u32| ranks.contains(rank) && !self.started.contains(rank);
+        let (rank, status) = self.early_exits.iter().find(|(rank, _)| is_absent(**rank))?;
+        Some(format!("{} ended ({status}) before it joined", RankSet::from(*rank).describe_by_site(job)))
+    }
+
+    /// Describes why `unconnected`, which are ranks of one site, have not connected.
+    pub fn describe_delay(&self, job: &Job, unconnected: &RankSet) -> String {
+        let mut missing = unconnected.clone();
+        missing.remove_all(&self.started);
+        self.describe_early_exit(job, unconnected).unwrap_or_else(|| match () {
+            _ if missing.is_empty() => {
+                format!("the site's own MPI_Init has not returned for {}", unconnected.describe_by_site(job))
+            }
+            _ if missing == *unconnected => format!("no connection from {}", missing.describe_by_site(job)),
+            _ => format!("no call of MPI_Init from {}", missing.describe_by_site(job)),
+        })
+    }
+}
+
+/// What the supervisors of this site have reported.
+#[derive(Default)]
+pub(super) struct StartupReports {
+    /// The time of the last report for each rank.
+    initializing: BTreeMap<u32, Time>,
+    early_exit: Option<(Time, u32, String)>,
+}
+
+impl RelayEngine {
+    /// Returns whether `rank` is the lowest that this relay knows to wait.
+    pub(super) fn report_initialization(&mut self, now: Time, rank: u32) -> bool {
+        let reports = &mut self.membership.startup.initializing;
+        if self.job.sites[self.site].ranks.contains(&rank) {
+            reports.insert(rank, now);
+        }
+        reports.keys().next() == Some(&rank)
+    }
+
+    pub(super) fn report_early_exit(&mut self, now: Time, rank: u32, status: String) {
+        let reports = &mut self.membership.startup;
+        reports.initializing.remove(&rank);
+        if reports.early_exit.as_ref().is_none_or(|(time, ..)| now - *time > LAUNCHER_DELAY) {
+            reports.early_exit = Some((now, rank, status));
+        }
+    }
+
+    /// Starts the report on the ranks that have not joined. Its ledger belongs to no run, and only carries the exit.
+    ///
+    /// Whatever precedes the activity of a run is void.
+    pub(super) fn create_startup_report(&mut self, now: Time) -> RunReport {
+        let lifetime = 2 * compute_initialization_report_interval(&self.job, self.site) + REPORT_DELAY;
+        let active_time = self.membership.runs.values().map(|run| run.active_time).max();
+        let reports = &mut self.membership.startup;
+        reports.initializing.retain(|_, time| now - *time < lifetime && Some(*time) > active_time);
+        reports.early_exit.take_if(|(time, ..)| Some(*time) <= active_time);
+        let create_verdict = |(_, rank, status): (Time, u32, String)| Verdict {
+            first: rank.into(),
+            second: RankSet::default(),
+            cause: Cause::Exited { rank, status },
+        };
+        let verdicts = reports.early_exit.clone().map(create_verdict).into_iter().collect();
+        let (heard, ledger) =
+            (reports.initializing.keys().copied().collect(), Ledger { verdicts, ..Ledger::default() });
+        RunReport { heard, ledger, ..RunReport::default() }
+    }
+
+    /// Combines the recent reports of all relays.
+    pub(super) fn describe_startup(&self, now: Time) -> Startup {
+        let mut startup = Startup::default();
+        for (_, report) in self.list_run_reports(None).filter(|(time, _)| now - *time < REPORT_LIFETIME) {
+            startup.started.insert_all(&report.heard);
+            for verdict in &report.ledger.verdicts {
+                if let Cause::Exited { rank, status } = &verdict.cause {
+                    startup.early_exits.insert(*rank, status.clone());
+                }
+            }
+        }
+        startup
+    }
+}
