@@ -27,17 +27,17 @@ test_one_way_firewall() {
   block_dialing atmosphere
   create_ipv4_job
   start_relays
-  wait_for_output '^0 of .* checks failed' run_farlink atmosphere-node1 check --site atmosphere
+  wait_for_output '^0 of .* checks failed' run_farlink atmosphere-compute1 check --site atmosphere
   expect_output 'atmosphere-1 reaches relay ocean-2: only ocean-2 can dial'
   expect_output 'measured [1-9][0-9.]* Mbps from atmosphere to ocean'
   local run
   for run in 1 2 3; do
     start_job
-    wait_for_output '^HEALTHY: running, 4 of 4 ranks' run_farlink atmosphere-node1 status
+    wait_for_output '^HEALTHY: running, 4 of 4 ranks' run_farlink atmosphere-compute1 status
     finish_job
     wait_for_output "^$run\$" grep -Ec 'the run ended outcome="finished".* sent_bytes=[1-9]' ocean-1.log
   done
-  wait_for_output '^HEALTHY: finished' run_farlink ocean-node1 status --site ocean
+  wait_for_output '^HEALTHY: finished' run_farlink ocean-compute1 status --site ocean
   expect_output '^ocean +[0-9].*%\) +[1-9][0-9]* +[1-9][0-9.]* [kM]B'
   wait_for_output 'INFO cannot dial peer relay, which is up' cat atmosphere-1.log
 }
@@ -62,7 +62,7 @@ test_nat() {
   sed -i -e 's/10.1.0.1:7401/198.51.100.1:7401/' \
     -e 's/"10.1.0.2:7401"/"198.51.100.1:443"\nwan_listen = "0.0.0.0:7401"/' ./*/job.toml
   start_relays
-  wait_for_output '^0 of .* checks failed' run_farlink ocean-node1 check --site ocean
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
   expect_output 'ocean-2 reaches relay atmosphere-1: only atmosphere-1 can dial'
   start_job
   finish_job
@@ -71,8 +71,8 @@ test_nat() {
   stop_relay ocean-1 KILL
   start_relay ocean-1
   wait_for_output 'atmosphere-1 cannot reach relay ocean-1: wan_address 198.51.100.1:7401: no answer .*firewall' \
-    run_farlink atmosphere-node1 check --site atmosphere
-  expect_status 1 run_farlink atmosphere-node1 check --site atmosphere
+    run_farlink atmosphere-compute1 check --site atmosphere
+  expect_status 1 run_farlink atmosphere-compute1 check --site atmosphere
 }
 
 count_descriptors() {
@@ -90,7 +90,7 @@ test_half_open_restart() {
   start_relay ocean-1
   start_relay atmosphere-1
   start_job
-  wait_for_output measured run_farlink ocean-node1 check --site ocean
+  wait_for_output measured run_farlink ocean-compute1 check --site ocean
   local baseline restart step_count start_time milliseconds
   baseline=$(count_descriptors atmosphere-1)
   for restart in {1..20}; do
@@ -121,13 +121,13 @@ test_gateway_replacement() {
   create_job gw1.ocean.test,gw2.ocean.test gw1.atmosphere.test,gw2.atmosphere.test
   start_relays
   start_job
-  expect_status 0 run_farlink ocean-node1 drain --name ocean-1
+  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
   stop_relay ocean-1 TERM
   ip -netns ocean-gw1 link set eth0 down
   sed 's/10.1.0.1 /10.1.0.3 /' hosts > new-hosts
   cat new-hosts > hosts
   start_relay ocean-1 ocean-spare
-  wait_for_output '^HEALTHY: running' run_farlink ocean-node1 status
+  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status
   stop_relay ocean-2 KILL
   finish_job
   wait_for_output 'the run ended outcome="finished".* disruptions=[1-9]' cat ocean-1.log
@@ -140,11 +140,11 @@ test_wrong_secret() {
   cp other.secret atmosphere/job.secret
   start_relays
   wait_for_output 'cannot reach relay atmosphere-1: .*authentication failed.*copy one secret file' \
-    run_farlink ocean-node1 check --site ocean
+    run_farlink ocean-compute1 check --site ocean
   # This site cannot dial, so only its listeners see the cause.
   wait_for_output '^STALLED: .* refuses connections from 10\.1\.0\.[12], which has another secret' \
-    run_farlink atmosphere-node1 status
-  expect_status 1 run_farlink atmosphere-node1 check --site atmosphere
+    run_farlink atmosphere-compute1 status
+  expect_status 1 run_farlink atmosphere-compute1 check --site atmosphere
   expect_output 'atmosphere-2 cannot reach relay ocean-1: .*10\.1\.0\.[12], which has another secret'
   reject_output 'no answer|firewall'
   start_site atmosphere
@@ -159,20 +159,20 @@ test_blocked_port() {
   create_ipv4_job
   start_relays
   wait_for_output 'cannot reach relay atmosphere-1: wan_address 10.2.0.1:7401: no answer .*firewall' \
-    run_farlink ocean-node1 check --site ocean
+    run_farlink ocean-compute1 check --site ocean
   expect_output 'One direction suffices: open 10.1.0.1:7401 or 10.2.0.1:7401'
-  expect_status 1 run_farlink ocean-node1 status --site ocean
+  expect_status 1 run_farlink ocean-compute1 status --site ocean
   nft add rule inet firewall forward iifname ocean oifname atmosphere tcp dport 7400 drop
-  expect_status 1 run_farlink ocean-node1 status
+  expect_status 1 run_farlink ocean-compute1 status
   reject_output ':7400'
   nft flush chain inet firewall forward
-  wait_for_output '^HEALTHY' run_farlink ocean-node1 status
+  wait_for_output '^HEALTHY' run_farlink ocean-compute1 status
 
   run_on ocean-gw1 nft 'add table inet firewall
     add chain inet firewall input { type filter hook input priority filter; }
     add rule inet firewall input tcp dport 7400 drop'
   wait_for_output 'relay ocean-1 gives no status: lan_address 10.1.0.1:7400: no answer .*firewall' \
-    run_farlink ocean-node1 check --site ocean
+    run_farlink ocean-compute1 check --site ocean
 }
 
 test_blocked_udp_port() {
@@ -181,10 +181,10 @@ test_blocked_udp_port() {
   sed -i 's/^bulk_transport = .*/bulk_transport = "udp"/' ./*/job.toml
   start_relays
   wait_for_output 'relays ocean-1 and atmosphere-2 connect by TCP but not by UDP .*10.2.0.2:7401' \
-    run_farlink ocean-node1 check --site ocean
+    run_farlink ocean-compute1 check --site ocean
   expect_output 'TCP passes but UDP does not'
   nft flush chain inet firewall forward
-  wait_for_output '^0 of .* checks failed' run_farlink ocean-node1 check --site ocean
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
   expect_output 'measured [1-9][0-9.]* Mbps from ocean to atmosphere'
 }
 
@@ -192,15 +192,15 @@ test_blocked_udp_port() {
 test_throughput_measurement() {
   create_ipv4_job
   start_relays
-  wait_for_output '^OK +measured [2-4][0-9]\.[0-9] Mbps from ocean to atmosphere' run_farlink ocean-node1 check
+  wait_for_output '^OK +measured [2-4][0-9]\.[0-9] Mbps from ocean to atmosphere' run_farlink ocean-compute1 check
   expect_output 'measured [1-9][0-9.]* Mbps from atmosphere to ocean'
   nft add rule inet firewall forward iifname ocean oifname atmosphere meta length '>' 1000 \
     limit rate over 1 mbytes/second drop
   wait_for_output '^WARNING +measured 1?[0-9]\.[0-9] Mbps from ocean to atmosphere, below half of max_rate' \
-    run_farlink ocean-node1 check --site ocean
+    run_farlink ocean-compute1 check --site ocean
   nft flush chain inet firewall forward
   start_job
-  wait_for_output '^WARNING +throughput is not measured' run_farlink ocean-node1 check --site ocean
+  wait_for_output '^WARNING +throughput is not measured' run_farlink ocean-compute1 check --site ocean
   finish_job
 }
 
@@ -209,17 +209,17 @@ test_dead_relay_and_missing_ranks() {
   create_ipv4_job
   start_relays
   start_site ocean
-  wait_for_output '^HEALTHY: joining, waiting for ranks 2-3 of site atmosphere' run_farlink ocean-node1 status
+  wait_for_output '^HEALTHY: joining, waiting for ranks 2-3 of site atmosphere' run_farlink ocean-compute1 status
   wait_for_output 'waiting to join: .*atmosphere.*farlink status' cat ocean.log
   start_site atmosphere
   wait_for_progress
   stop_relay ocean-2 KILL
-  wait_for_output '^DEGRADED: relay ocean-2 gives no status: .*is the relay running' run_farlink ocean-node1 status
-  wait_for_output '^DEGRADED: .*relay ocean-2' run_farlink atmosphere-node1 status
-  ip -netns atmosphere-node2 link set eth0 down
-  wait_for_output '^STALLED: no relay hears rank 3 of site atmosphere' run_farlink ocean-node1 status
-  ip -netns atmosphere-node2 link set eth0 up
-  ip -netns atmosphere-node2 route add default via 10.2.0.254
+  wait_for_output '^DEGRADED: relay ocean-2 gives no status: .*is the relay running' run_farlink ocean-compute1 status
+  wait_for_output '^DEGRADED: .*relay ocean-2' run_farlink atmosphere-compute1 status
+  ip -netns atmosphere-compute2 link set eth0 down
+  wait_for_output '^STALLED: no relay hears rank 3 of site atmosphere' run_farlink ocean-compute1 status
+  ip -netns atmosphere-compute2 link set eth0 up
+  ip -netns atmosphere-compute2 route add default via 10.2.0.254
   finish_job
 }
 
@@ -237,12 +237,12 @@ test_rank_missing_from_native_initialization() {
   local site rank='rank 3 of site atmosphere \(its rank 1\)'
   for site in ocean atmosphere; do
     wait_for_output "waiting to join: no call of MPI_Init from $rank" cat $site.log
-    wait_for_output "^HEALTHY: joining, waiting for $rank$" run_farlink $site-node1 status --site $site
+    wait_for_output "^HEALTHY: joining, waiting for $rank$" run_farlink $site-compute1 status --site $site
     expect_output "own MPI_Init: rank 2 of site atmosphere"
   done
   touch go
   finish_job
-  expect_status 0 run_farlink atmosphere-node1 status --site atmosphere
+  expect_status 0 run_farlink atmosphere-compute1 status --site atmosphere
   expect_output '^HEALTHY: finished'
 }
 
@@ -256,19 +256,19 @@ test_exit_before_initialization() {
   start_site atmosphere
   start_site ocean
   local cause='rank 1 of site ocean ended \(exit status: 3\) before it joined'
-  wait_for_output "^FAILED: $cause" run_farlink atmosphere-node1 status --site atmosphere
+  wait_for_output "^FAILED: $cause" run_farlink atmosphere-compute1 status --site atmosphere
   wait_for_output "waiting to join: $cause.*join_timeout \(12h\)" cat atmosphere.log
   # MPICH's launcher does not end the other ranks, also without Farlink. Their cancellation must not hide the cause.
   wait_for_output "waiting to join: $cause" cat ocean.log
   kill "${site_pids[ocean]}"
   wait "${site_pids[ocean]}" || true
-  expect_status 1 run_farlink ocean-node1 status --site ocean
+  expect_status 1 run_farlink ocean-compute1 status --site ocean
   expect_output "^FAILED: $cause"
   touch go
   start_site ocean
-  wait_for_output '^HEALTHY: running' run_farlink atmosphere-node1 status --site atmosphere
+  wait_for_output '^HEALTHY: running' run_farlink atmosphere-compute1 status --site atmosphere
   finish_job
-  wait_for_output '^HEALTHY: finished' run_farlink ocean-node1 status --site ocean
+  wait_for_output '^HEALTHY: finished' run_farlink ocean-compute1 status --site ocean
 }
 
 mpicc.mpich -O1 -o model "${0%/*}/model.c"

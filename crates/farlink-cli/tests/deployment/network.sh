@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Two routed sites in private namespaces, and the functions that the cases share.
 #
-#   ocean       10.1.0.0/24, fd01::/64   ocean-gw1 .1, ocean-gw2 .2, ocean-spare .3, ocean-node1 .11, ocean-node2 .12
+#   ocean       10.1.0.0/24, fd01::/64   ocean-gw1 .1, ocean-gw2 .2, ocean-spare .3, ocean-compute1 .11, ocean-compute2 .12
 #   atmosphere  10.2.0.0/24, fd02::/64   the same
 #
 # The script's own namespace is the router between them, and holds the firewall.
@@ -23,7 +23,7 @@ link add $site up type bridge mcast_snooping 0
 address add 10.$subnet.0.254/24 dev $site
 address add fd0$subnet::fe/64 dev $site nodad
 END
-    for entry in gw1:1 gw2:2 spare:3 node1:11 node2:12; do
+    for entry in gw1:1 gw2:2 spare:3 compute1:11 compute2:12; do
       create_host "$site" "${entry%:*}" "$subnet" "${entry#*:}"
     done
   done
@@ -98,8 +98,8 @@ stop_relay() {
 start_site() {
   local rank=(farlink exec --config "$1/job.toml" --site "$1" -- ./model stop)
   : > "$1.log"
-  timeout $((3 * TIMEOUT_SECONDS)) mpirun.mpich -np 1 nsenter "--net=/run/netns/$1-node1" "${rank[@]}" \
-    : -np 1 nsenter "--net=/run/netns/$1-node2" "${rank[@]}" >> "$1.log" 2>&1 &
+  timeout $((3 * TIMEOUT_SECONDS)) mpirun.mpich -np 1 nsenter "--net=/run/netns/$1-compute1" "${rank[@]}" \
+    : -np 1 nsenter "--net=/run/netns/$1-compute2" "${rank[@]}" >> "$1.log" 2>&1 &
   site_pids[$1]=$!
 }
 

@@ -1,0 +1,48 @@
+# Diagnosing a job that does not start
+
+## Problem
+
+Two trials by a new user found that the tools named the wrong cause in three cases.
+
+| Case | What was shown | Why |
+| --- | --- | --- |
+| One MPI rank hangs or exits before `MPI_Init` | Its whole site was missing, and that site printed nothing | The other ranks block in the native `MPI_Init`, and connect only after it |
+| Another secret, at the site that cannot dial | `no answer`, with advice about firewalls | Its own attempts do time out. Only its listener sees the cause |
+| A finished run | `finalizing`, for up to 1.75 s | A rank counts as heard for some time after its last heartbeat |
+
+## Ranks that have not connected
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Join while the native `MPI_Init` runs | A site whose MPI then fails would end another that has waited hours for it. A spawned process would also claim its parent's rank |
+| `farlink exec` reports each rank when it starts | A program that hangs before `MPI_Init` would count as present |
+| A thread in the rank reports during the native call | It would resolve names and map memory while that call changes the environment and patches `mmap` |
+| The rank writes to its join marker, and `farlink exec` reports that | Chosen |
+
+Each report is a TLS handshake, so the first waits 1 to 2 s, which a normal start does not reach, and a site sends at most
+500 a second. Reports expire, and never affect the join: a site that failed at its start can be submitted again while the other waits.
+
+The first test of an early exit waited for MPICH's launcher to end the site. It never does, also without Farlink, if a rank
+exits before it contacts the launcher. So the lowest waiting rank prints the cause, and a later SIGTERM does not replace it.
+
+## Another secret
+
+Showing the refusal as one more finding had left the wrong advice above it. It now replaces the dial error of each silent
+peer, in the relay's engine, so `status`, `check` and the waiting ranks all have it. It does not fail the join, since
+any client can provoke a refusal.
+
+## The 2 s deadlines
+
+Three tests had left the default suite because they failed on a busy machine. On 2 cores that 8 spinning processes share:
+
+| Test | Time |
+| --- | --- |
+| A step after each of 20 half-open restarts | 0.33 to 0.44 s |
+| `MPI_Abort` until the other site has exited | 0.30 and 0.31 s |
+| 480 ranks reconnect | 2.77 s |
+| The same, with the restored relay at nice −15 | 0.69 and 0.56 s |
+
+Only the third failed. One thread of the relay makes all 960 handshakes, and competed with 480 rank threads and the
+spinning processes, none of which run on a real gateway. At normal priority without the spinning processes it took 0.75 and 0.84 s.
