@@ -61,6 +61,8 @@ struct LaneState {
     unacknowledged_since: Option<Time>,
     /// The relays that have carried one of them in this rotation, as bits by index modulo 64.
     failed_links: u64,
+    /// Whether `unacknowledged_since` has been restarted at the end of an outage of the other lane.
+    was_restarted: bool,
 }
 
 impl LaneState {
@@ -210,8 +212,12 @@ impl Flight {
             }
             None => self.expired.remove(&number)?,
         };
+        if transmission.lane == Lane::Control && self.get_failure_count(Lane::Control) >= PROBING_FAILURE_COUNT {
+            self.restart_bulk_timeout(now);
+        }
         let state = &mut self.lanes[transmission.lane as usize];
         (state.timeout_count, state.failure_count, state.failed_links, state.unacknowledged_since) = (0, 0, 0, None);
+        state.was_restarted = false;
         // A peer that acknowledges anything is reachable. Only the bulk lane can fail by itself for good.
         self.lanes[Lane::Control as usize].unacknowledged_since = None;
         if transmission.lane == Lane::Control {
@@ -223,6 +229,15 @@ impl Flight {
         }
         self.window = (self.window + transmission.length / 2).min(MAX_WINDOW);
         Some(transmission)
+    }
+
+    /// Handles the end of an outage of both lanes. A bulk frame needs a grant and a stream, and may not pass before the
+    /// next outage. The timeout restarts only once, so that a flapping control lane cannot hide a failure for good.
+    fn restart_bulk_timeout(&mut self, now: Time) {
+        let state = &mut self.lanes[Lane::Bulk as usize];
+        if state.unacknowledged_since.is_some() && !std::mem::replace(&mut state.was_restarted, true) {
+            state.unacknowledged_since = Some(now);
+        }
     }
 
     /// Handles a relay's notice of a drop, and returns the new deadline.

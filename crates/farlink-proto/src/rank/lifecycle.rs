@@ -41,9 +41,11 @@ impl Joining {
 
 pub(super) enum Phase {
     Joining(Joining),
-    /// Committed. The application starts once a relay knows it, so that the relay can report its exit.
+    /// Committed. The application starts once a relay knows it, so that the relay can report its exit, or else at the
+    /// `deadline` of the join.
     Joined {
         contacts: Contacts,
+        deadline: Time,
     },
     Running,
     /// Once this rank is confirmed, `outcome` has the start of its lingering and the error that it will report.
@@ -158,7 +160,8 @@ impl RankEngine {
                 }
             }
         }
-        match outcome.filter(|_| matches!(self.phase, Phase::Joining(_))) {
+        let Phase::Joining(Joining { start_time, .. }) = self.phase else { return };
+        match outcome {
             Some(JoinOutcome::Committed { run_id, contacts }) => {
                 self.meter.record_join(now);
                 self.run = Some(Run {
@@ -167,7 +170,7 @@ impl RankEngine {
                     evidence: Evidence::new(now, &self.job),
                     recovery_end: now,
                 });
-                self.phase = Phase::Joined { contacts };
+                self.phase = Phase::Joined { contacts, deadline: start_time + self.job.join_timeout };
                 self.send_heartbeats(now);
                 self.update_routes(now);
             }
@@ -177,7 +180,7 @@ impl RankEngine {
     }
 
     pub(super) fn announce_join(&mut self) {
-        if let (Phase::Joined { contacts }, Some(run)) = (&mut self.phase, &self.run) {
+        if let (Phase::Joined { contacts, .. }, Some(run)) = (&mut self.phase, &self.run) {
             self.shared.events.push_back(RankEvent::Joined { run_id: run.id, contacts: std::mem::take(contacts) });
             self.phase = Phase::Running;
         }
@@ -256,7 +259,11 @@ impl RankEngine {
     }
 
     pub(super) fn run_join_timers(&mut self, now: Time) {
-        let Phase::Joining(Joining { start_time, .. }) = self.phase else { return };
+        let start_time = match self.phase {
+            Phase::Joining(Joining { start_time, .. }) => start_time,
+            Phase::Joined { deadline, .. } if now < deadline => return self.schedule_timeout(deadline),
+            _ => return self.announce_join(),
+        };
         let mut output = JoinOutput::new();
         let reports = self.links.iter().filter_map(|link| link.status.as_ref()?.join_report.as_ref());
         let mut run_ids = reports.flat_map(|report| &report.run_ids);
