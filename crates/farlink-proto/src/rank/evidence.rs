@@ -88,13 +88,22 @@ impl Evidence {
 
     /// Returns those of `ranks` that have been silent for the length of a verdict while this rank heard its relays.
     pub fn find_silent_ranks(&self, now: Time, job: &Job, ranks: &RankSet) -> RankSet {
-        let mut silent = RankSet::default();
-        if now - self.stable_relay_time <= MAX_STATUS_INTERVAL {
-            let entries = self.rank_times.iter_overlapping(0..job.get_world_size());
-            let expired = entries.filter(|(_, time)| now - *time >= job.failure_timeout + VERDICT_SLACK);
-            expired.for_each(|(range, _)| silent.insert_range(range));
+        match now - self.stable_relay_time <= MAX_STATUS_INTERVAL {
+            true => self.find_unheard_ranks(now - job.failure_timeout - VERDICT_SLACK, job).intersect_with(ranks),
+            false => RankSet::default(),
         }
-        silent.intersect_with(ranks)
+    }
+
+    /// Returns the ranks that were in an outage at the last status.
+    pub fn find_missing_ranks(&self, job: &Job) -> RankSet {
+        self.find_unheard_ranks(self.relay_time - MAX_HEALTHY_AGE, job)
+    }
+
+    fn find_unheard_ranks(&self, since: Time, job: &Job) -> RankSet {
+        let mut unheard = RankSet::default();
+        let entries = self.rank_times.iter_overlapping(0..job.get_world_size());
+        entries.filter(|(_, time)| *time <= since).for_each(|(range, _)| unheard.insert_range(range));
+        unheard
     }
 
     /// Returns the time since the last evidence of `peer` or of its link, if that is long enough to show an outage.

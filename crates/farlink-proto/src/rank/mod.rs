@@ -68,7 +68,7 @@ pub struct RankEngine {
     reachable: RankSet,
     /// Until this time, transmissions get their early deadline.
     disruption_end: Time,
-    /// For each site, when a relay last discarded frames because the link is slow.
+    /// For each site, when a relay last discarded or delayed frames because the link is slow.
     overload_times: Vec<Time>,
     next_timeout: Time,
 

@@ -51,6 +51,7 @@ impl RelayEngine {
                 self.drop_frame(now, route, false)
             }
             Lane::Bulk => {
+                self.detect_early_resend(now, site, route);
                 let rate = self.links[site].get_rate();
                 self.links[site].scheduler.slack.record_frame(now, length + u64::from(route.saved_length), rate);
                 self.statistics.saved_bytes += u64::from(route.saved_length);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::RelayEngine;
 use super::peering::PROBE_LENGTH;
 use super::site_link::MIN_WINDOW;
+use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectError, Time};
 
 /// Streams and queues that hold more than this much transmission time during a lasting overflow are discarded.
@@ -28,7 +29,7 @@ pub(super) struct Overload {
     collapse_time: Time,
     /// When a peer last became silent after the link had carried its load. An outage explains that silence.
     outage_time: Time,
-    /// When this relay last discarded frames because the link is slow.
+    /// When this relay last discarded or delayed frames because the link is slow.
     pub time: Option<Time>,
 }
 
@@ -112,6 +113,20 @@ impl RelayEngine {
         for connection in busy {
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
+        }
+    }
+
+    /// Handles a bulk frame from a rank. If its pair keeps timing out although this relay still holds an earlier frame of
+    /// it, the link is slow and the peer is not at fault.
+    pub(super) fn detect_early_resend(&mut self, now: Time, site: usize, route: Route) {
+        if route.failure_count < PROBING_FAILURE_COUNT {
+            return;
+        }
+        let streams = self.get_site_peers(site).iter().flat_map(|peer| peer.streams.values());
+        let queued = self.links[site].queue.iter().map(|(route, _)| *route);
+        let is_same_pair = |held: Route| (held.source, held.destination) == (route.source, route.destination);
+        if queued.chain(streams.flat_map(|stream| stream.unconfirmed.iter_routes())).any(is_same_pair) {
+            self.links[site].overload.time = Some(now);
         }
     }
 

@@ -140,7 +140,7 @@ pub(crate) struct LinkReport {
     /// The estimated capacity in bytes per second.
     pub capacity: u64,
     pub progress_age: Option<Duration>,
-    /// The time since the relay last discarded frames because the link is slow.
+    /// The time since the relay last discarded or delayed frames because the link is slow.
     pub overload_age: Option<Duration>,
 }
 
