@@ -76,6 +76,12 @@ impl Dialer {
         }
     }
 
+    /// Abandons the attempts after a pause of this process, which would count as the duration of their handshakes.
+    pub fn abandon_attempts<R>(&mut self, table: &mut ConnectionTable<R>) {
+        self.close_attempts(table, |_| true);
+        self.next_attempt_time = Time(0);
+    }
+
     fn close_attempts<R>(&mut self, table: &mut ConnectionTable<R>, is_selected: impl Fn(ConnectionId) -> bool) {
         self.attempts.retain(|attempt| is_selected(attempt.id).then(|| table.close_connection(attempt.id)).is_none());
     }

@@ -128,9 +128,12 @@ impl Flight {
     }
 
     /// Returns whether the next frame should avoid the relay with index `link`, so that resends try each in turn.
-    pub fn has_link_failed(&self, lane: Lane, link: usize) -> bool {
+    /// If the others grant nothing, any relay may carry it: waiting is no failure, and would have no end.
+    pub fn has_link_failed(&self, now: Time, lane: Lane, link: usize) -> bool {
         let state = &self.lanes[lane as usize];
-        state.failure_count >= PROBING_FAILURE_COUNT && state.failed_links & (1 << (link % 64)) != 0
+        state.failure_count >= PROBING_FAILURE_COUNT
+            && state.failed_links & (1 << (link % 64)) != 0
+            && !state.has_waited(now)
     }
 
     /// Returns since when a lane's transmissions have been timing out repeatedly. Waiting for a grant is no failure.
@@ -212,7 +215,7 @@ impl Flight {
             }
             None => self.expired.remove(&number)?,
         };
-        if transmission.lane == Lane::Control && self.get_failure_count(Lane::Control) >= PROBING_FAILURE_COUNT {
+        if transmission.lane == Lane::Control {
             self.restart_bulk_timeout(now);
         }
         let state = &mut self.lanes[transmission.lane as usize];
@@ -231,12 +234,15 @@ impl Flight {
         Some(transmission)
     }
 
-    /// Handles the end of an outage of both lanes. A bulk frame needs a grant and a stream, and may not pass before the
-    /// next outage. The timeout restarts only once, so that a flapping control lane cannot hide a failure for good.
+    /// Handles a control receipt, which ends an outage of both lanes if control frames had timed out too. A bulk frame
+    /// needs a grant and a stream, and may not pass before the next outage. The timeout restarts only once, so that a
+    /// flapping control lane cannot hide a failure for good.
     fn restart_bulk_timeout(&mut self, now: Time) {
         let state = &mut self.lanes[Lane::Bulk as usize];
-        if state.unacknowledged_since.is_some() && !std::mem::replace(&mut state.was_restarted, true) {
-            state.unacknowledged_since = Some(now);
+        let Some(since) = state.unacknowledged_since.filter(|_| !state.was_restarted) else { return };
+        let lost = self.expired.values().filter(|lost| lost.lane == Lane::Control && lost.send_time >= since);
+        if lost.count() >= PROBING_FAILURE_COUNT as usize {
+            (state.unacknowledged_since, state.was_restarted) = (Some(now), true);
         }
     }
 

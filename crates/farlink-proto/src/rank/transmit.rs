@@ -52,7 +52,7 @@ impl RankEngine {
     }
 
     fn rate_route(&self, now: Time, link: usize, lane: Lane, peer: u32) -> Option<u8> {
-        let has_failed = self.pairs.get(&peer).is_some_and(|pair| pair.flight.has_link_failed(lane, link));
+        let has_failed = self.pairs.get(&peer).is_some_and(|pair| pair.flight.has_link_failed(now, lane, link));
         self.links[link]
             .rate_route(now, self.get_run_id(), lane, peer)
             .map(|rating| rating | (4 * u8::from(has_failed)))

@@ -45,6 +45,8 @@ use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane
 
 /// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
+/// After a longer pause, connection attempts start again.
+const LONG_PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(3);
 /// Events beyond this count are discarded, in case the owner does not read them.
 const MAX_EVENT_COUNT: usize = 1024;
@@ -244,6 +246,9 @@ impl RelayEngine {
             for time in controls.chain(self.attachments.values_mut().map(|attachment| &mut attachment.input_time)) {
                 *time = now.min(*time + lateness);
             }
+        }
+        if lateness > LONG_PAUSE_THRESHOLD {
+            self.peers.iter_mut().for_each(|peer| peer.abandon_attempts(&mut self.table));
         }
         while let Some((_, connection)) = self.handshake_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             if let Some(Role::Accepted(_) | Role::Answered) = self.get_role(connection) {

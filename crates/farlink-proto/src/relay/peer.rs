@@ -188,6 +188,10 @@ impl Peer {
         &mut self.dialers[lane as usize][slot]
     }
 
+    pub fn abandon_attempts(&mut self, table: &mut ConnectionTable<Role>) {
+        self.dialers.iter_mut().flatten().for_each(|dialer| dialer.abandon_attempts(table));
+    }
+
     pub fn get_error(&self) -> Option<&ConnectError> {
         self.dialers[Lane::Control as usize].first()?.last_error.as_ref()
     }
