@@ -87,8 +87,11 @@ impl RankEngine {
             .map_or(0, |time| (now - time).div_duration_f64(self.join.get_request_lifetime()) as u32);
         let is_urgent = is_recovery_urgent(&self.job);
         let period_count = self.job.failure_timeout.div_duration_f64(FAILURE_COUNT_PERIOD) as u32;
-        let added_count =
-            failure_counts.max().unwrap_or(0) / (URGENT_FAILURE_COUNT + period_count).min(MAX_FAILURE_COUNT);
+        let failure_count_per_relay = (URGENT_FAILURE_COUNT + period_count).min(MAX_FAILURE_COUNT);
+        let added_count = failure_counts.max().unwrap_or(0) / failure_count_per_relay;
+        // Once the site has committed, a rank without its welcome is as close to a verdict as a failing pair.
+        let request_count = self.measure_join_conflict(now).div_duration_f64(self.join.get_retry_interval(true)) as u32;
+        let added_count = added_count.max(request_count / (2 * failure_count_per_relay));
         let added_count = added_count.max(self.contact_queries.count_added_relays(now));
         let mut missing_count = SUBSET_LENGTH.saturating_add(stall_count).saturating_add(added_count);
 

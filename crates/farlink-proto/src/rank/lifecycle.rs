@@ -186,6 +186,14 @@ impl RankEngine {
         }
     }
 
+    /// Returns for how long this rank has been joining while its site is in a run.
+    pub(super) fn measure_join_conflict(&self, now: Time) -> Duration {
+        match self.phase {
+            Phase::Joining(Joining { conflict_since: Some(since), .. }) => now - since,
+            _ => Duration::ZERO,
+        }
+    }
+
     fn create_conflict_error(&self) -> JoinError {
         JoinError::RunInProgress { site: self.job.sites[self.site].name.clone() }
     }

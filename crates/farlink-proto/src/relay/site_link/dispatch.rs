@@ -39,12 +39,11 @@ impl RelayEngine {
 
     /// Returns the least loaded stream that can send now, at the least loaded of the best-rated peers.
     fn select_stream(&self, now: Time, site: usize, route: Option<Route>) -> Result<(usize, ConnectionId), Blockage> {
-        // The sender changes its own relay with each timeout, so this sequence of peers tries every path.
         let relays = &self.job.sites[site].relays;
-        let period = relays.len().max(self.job.sites[self.site].relays.len());
+        let source_count = self.job.sites[self.site].relays.len();
         let failure_count = route.map_or(0, |route| route.failure_count as usize);
         let retry_relay =
-            (failure_count > 0).then(|| relays.start + (failure_count + failure_count / period) % relays.len());
+            (failure_count > 0).then(|| relays.start + select_retry_peer(failure_count, source_count, relays.len()));
         let rate_peer = |peer: &Peer| {
             let rating = route.map_or(peer.rate_peer(), |route| peer.rate_route(route.destination))?;
             // The best-rated peer may be the one that damages payloads, which only the receiving rank notices.
@@ -191,4 +190,28 @@ impl RelayEngine {
 
 fn create_padding(length: u64) -> Frame {
     Frame { payload: Bytes::from_static(&PADDING[..length as usize]), ..encode_hop_message(&PeerMessage::Padding) }
+}
+
+/// Returns the index of the peer for a resend. The sender takes the next of its `source_count` relays with each timeout,
+/// so each of those takes the next peer in each round.
+fn select_retry_peer(failure_count: usize, source_count: usize, peer_count: usize) -> usize {
+    (failure_count % source_count + failure_count / source_count) % peer_count
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn resends_try_every_path_before_they_repeat_one() {
+        for (source_count, peer_count) in
+            (1..=6).flat_map(|source_count| (1..=6).map(move |count| (source_count, count)))
+        {
+            let find_path = |count| (count % source_count, select_retry_peer(count, source_count, peer_count));
+            let paths: BTreeSet<_> = (2..2 + source_count * peer_count).map(find_path).collect();
+            assert_eq!(paths.len(), source_count * peer_count, "{source_count} sources and {peer_count} peers");
+        }
+    }
 }
