@@ -37,5 +37,5 @@ pub use descriptors::raise_descriptor_limit;
 pub use driver::{Driver, DriverOptions, spawn_thread};
 pub use operator::OperatorClient;
 pub use shared::read_clock;
-pub use socket::{Listener, probe_congestion_control};
+pub use socket::{CONGESTION_CONTROL_VARIABLE, Listener, probe_congestion_control};
 use tls::ConnectionError;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 
 use farlink_proto::{Lane, Network};
 use mio::net::{TcpListener, TcpStream};
@@ -13,6 +14,9 @@ use crate::quic::QuicListener;
 /// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
 /// most one chunk and a half.
 const BULK_UNSENT_LIMIT: u32 = 512 << 10;
+
+/// The environment variable that names a congestion control for wide-area connections to prefer to BBR.
+pub const CONGESTION_CONTROL_VARIABLE: &str = "FARLINK_CONGESTION_CONTROL";
 
 /// Every rank of a site may dial a restarted relay at once. The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65535;
@@ -96,7 +100,12 @@ pub(crate) fn restart_congestion_control(stream: &TcpStream) {
 
 /// Where BBR is not allowed, CUBIC regains its window after a loss far sooner than Reno.
 fn set_wide_area_congestion_control(socket: &Socket) -> Option<&'static str> {
-    ["bbr", "cubic"].into_iter().find(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok())
+    static REQUESTED: LazyLock<Option<String>> = LazyLock::new(|| std::env::var(CONGESTION_CONTROL_VARIABLE).ok());
+    REQUESTED
+        .as_deref()
+        .into_iter()
+        .chain(["bbr", "cubic"])
+        .find(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok())
 }
 
 /// Returns the congestion control that wide-area connections get on this machine, or `None` for Reno.

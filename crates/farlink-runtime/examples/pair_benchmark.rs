@@ -81,7 +81,10 @@ fn run_rank(mode: &str, arguments: &[String]) -> Result<(), Box<dyn Error>> {
     match mode {
         "idle" => measure_idle_time(pair.0.get_rank()),
         "self" => pair.measure_self_send(),
-        "relay" => pair.measure_exchange(),
+        "relay" => {
+            pair.measure_relay_latency();
+            pair.measure_exchange();
+        }
         _ => LENGTHS.into_iter().for_each(|length| pair.measure_length(length)),
     }
     pair.0.finalize().error.map_or(Ok(()), |error| Err(error.into()))
@@ -189,6 +192,25 @@ impl Pair {
         }
         assert_eq!(*buffers[1], [1; 8]);
         println!("{best_time:?} for each message, in the best of 300 batches");
+    }
+
+    /// Prints the one-way time of 8 bytes through two relays, after they have measured the link.
+    fn measure_relay_latency(&self) {
+        thread::sleep(Duration::from_secs(4));
+        let is_first = self.0.get_rank() == 0;
+        for pause in [Duration::from_millis(5), Duration::ZERO] {
+            let measure_round = |_| {
+                thread::sleep(if is_first { pause } else { Duration::ZERO });
+                let start = Instant::now();
+                self.run_ping_pong(Box::new(vec![0; 8]), 1);
+                start.elapsed() / 2
+            };
+            let mut times: Vec<_> = (0..400).map(measure_round).collect();
+            times.sort();
+            if is_first {
+                println!("one way, after a pause of {pause:?}: p50 {:.0?}, p99 {:.0?}", times[200], times[396]);
+            }
+        }
     }
 
     /// Prints the rate and the processor time of exchanges of 1 GiB each way.

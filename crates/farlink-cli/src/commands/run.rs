@@ -41,7 +41,7 @@ pub struct Arguments {
     /// Use the TCP proxy even where the packet-level emulator is permitted
     #[arg(long)]
     proxy: bool,
-    /// The TCP congestion control of the emulated hosts, such as reno
+    /// The TCP congestion control of the emulated hosts and the relays, such as reno
     #[arg(long, value_name = "NAME", conflicts_with = "proxy")]
     congestion_control: Option<String>,
     /// Run the scenario's big-endian ranks and relays with this command, such as 'qemu-s390x ./farlink-s390x'

@@ -162,7 +162,7 @@ impl RankEngine {
             subscription,
         };
         self.table.send_frame(connection, encode_hop_message(&heartbeat));
-        link.record_heartbeat(now);
+        link.record_heartbeat(now, self.options.incarnation);
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Time) {

@@ -170,9 +170,14 @@ impl RelayLink {
         [control_time, bulk_time, standby_time].into_iter().flatten().min()
     }
 
-    pub fn record_heartbeat(&mut self, now: Time) {
+    /// Schedules the next heartbeat at the phase that `seed` selects. Join makes all ranks send at one time, and control
+    /// frames would wait behind that burst in each later interval. The ranks of a forwarder share the phase of their
+    /// node's clock, so that one write carries their heartbeats.
+    pub fn record_heartbeat(&mut self, now: Time, seed: u64) {
         self.unanswered_since.get_or_insert(now);
-        self.next_heartbeat_time = now + RANK_HEARTBEAT_INTERVAL;
+        let interval = RANK_HEARTBEAT_INTERVAL.as_nanos() as u64;
+        let phase = if self.forwarding.is_some() { 0 } else { seed % interval };
+        self.next_heartbeat_time = now + Duration::from_nanos(interval - (now.0 + phase) % interval);
     }
 
     /// Closes every connection and attempt.
@@ -213,5 +218,20 @@ impl RelayLink {
         self.bulk.stalled_since = is_stalled.then(|| self.bulk.stalled_since.unwrap_or(now));
         let timeout = if was_paused { RESUMED_STALL_TIMEOUT } else { REPLACEMENT_TIMEOUT };
         self.bulk.stalled_since.is_some_and(|since| now - since > timeout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_that_send_a_heartbeat_together_send_the_next_ones_apart() {
+        let mut link = RelayLink::new(0, 0, 0);
+        let milliseconds = [0, 100_000_000, 499_000_000].map(|seed| {
+            link.record_heartbeat(Time(0), seed);
+            link.next_heartbeat_time.0 / 1_000_000
+        });
+        assert_eq!(milliseconds, [500, 400, 1]);
     }
 }

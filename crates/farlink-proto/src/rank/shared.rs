@@ -9,7 +9,7 @@ use farlink_config::Job;
 use super::api::{Error, RankEvent, RankStatistics};
 use super::compression::{BlockPool, EncoderSchedule};
 
-/// A non-blocking send is copied at once up to this length. It also has priority over longer messages.
+/// A non-blocking send is copied at once up to this length, unless it waits behind a backlog. It also has priority over longer messages.
 pub(super) const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
 
 pub(super) struct Shared {

@@ -15,6 +15,8 @@ const CONNECTION_QUEUE_LIMIT: u64 = 4 << 20;
 const BATCH_INTERVAL: Duration = Duration::from_micros(750);
 /// A shorter link has as many batches in flight, so that batching adds the same share to its latency.
 const BATCHES_PER_ROUND_TRIP: u32 = 60;
+/// An idle lane saves up this many batches, so that a reply does not wait behind the receipt that precedes it.
+const SAVED_BATCH_COUNT: u32 = 3;
 /// Routed frames may use as much of the link as this relay's bulk frames, in bursts of this duration.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
@@ -73,7 +75,8 @@ impl RelayEngine {
             return;
         }
         if now >= link.control.flush_time {
-            link.control.flush_time = now + BATCH_INTERVAL.min(link.round_trip_time / BATCHES_PER_ROUND_TRIP);
+            let interval = BATCH_INTERVAL.min(link.round_trip_time / BATCHES_PER_ROUND_TRIP);
+            link.control.flush_time = link.control.flush_time.max(now - SAVED_BATCH_COUNT * interval) + interval;
             self.send_control_batch(now, site);
         }
         let link = &self.links[site];

@@ -110,6 +110,9 @@ impl<'a> Gateway<'a> {
         let samples_path = deployment.get_relay_path(self.index, "jsonl");
         File::create(&samples_path)?;
         let mut command = deployment.create_command(&[], deployment.scenario.sites[relay.site].relay_byte_order);
+        command.envs(
+            deployment.options.congestion_control.iter().map(|name| (farlink_net::CONGESTION_CONTROL_VARIABLE, name)),
+        );
         command.args([
             "relay",
             "--name",

@@ -147,7 +147,7 @@ struct LinkArguments {
     /// Set bulk_transport = "udp" in the job file
     #[arg(long)]
     udp: bool,
-    /// The TCP congestion control of the emulated hosts, such as reno
+    /// The TCP congestion control of the emulated hosts and the relays, such as reno
     #[arg(long, value_name = "NAME", conflicts_with = "proxy")]
     congestion_control: Option<String>,
     /// Use the TCP proxy even where the packet-level emulator is permitted

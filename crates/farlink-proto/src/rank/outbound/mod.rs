@@ -23,6 +23,9 @@ use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, MessageClass, Segment};
 /// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
 /// the send half a round trip before the acknowledgment could.
 const COPIED_TAIL_LENGTH: u64 = 16 << 20;
+/// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
+/// than its transmission.
+const MAX_COPYING_BACKLOG: u64 = 1 << 20;
 /// The charge against the send budget for the state of one message.
 const MESSAGE_OVERHEAD: u64 = 512;
 /// The charge against a frame's capacity for the metadata of one segment.
@@ -246,12 +249,16 @@ impl Outbound {
             self.envelope_queue.extend(missing.map(|(sequence, _)| *sequence));
             self.announced_end = sequence + 1;
         }
+        let is_backlogged = self.backlog > MAX_COPYING_BACKLOG;
         self.update_message(shared, sequence, |message, shared| {
             if !message.is_inline {
                 message.unsent = message.unacknowledged.clone();
             }
-            message
-                .try_buffer(shared, if message.mode == SendMode::Blocking { u64::MAX } else { SMALL_MESSAGE_LENGTH });
+            if message.mode == SendMode::Blocking {
+                message.try_buffer(shared, u64::MAX);
+            } else if message.is_inline || !is_backlogged {
+                message.try_buffer(shared, SMALL_MESSAGE_LENGTH);
+            }
         });
     }
 
@@ -300,7 +307,7 @@ impl Outbound {
     }
 
     pub fn acknowledge_piece(&mut self, shared: &mut Shared, (sequence, range): Piece, is_deferred: bool) {
-        self.update_message(shared, sequence, |message, _| {
+        self.update_message(shared, sequence, |message, shared| {
             message.is_envelope_acknowledged = true;
             if is_deferred {
                 // The notice of the match can overtake this receipt.
@@ -311,6 +318,9 @@ impl Outbound {
                     pipeline.discard_chunks();
                 }
                 message.queue_unacknowledged(&range);
+                if message.length <= SMALL_MESSAGE_LENGTH {
+                    message.try_buffer(shared, SMALL_MESSAGE_LENGTH);
+                }
             } else if !range.is_empty() {
                 message.unacknowledged.remove(range.clone());
                 message.unsent.remove(range);
@@ -411,7 +421,8 @@ impl Outbound {
         shared.statistics.resent_bytes += resent_length;
         shared.statistics.sent_bytes += length - resent_length;
         message.transmitted_end = message.transmitted_end.max(range.end);
-        if range.end == message.length {
+        if range.end == message.length && (message.length > SMALL_MESSAGE_LENGTH || self.backlog <= MAX_COPYING_BACKLOG)
+        {
             message.try_buffer(shared, COPIED_TAIL_LENGTH);
         }
     }

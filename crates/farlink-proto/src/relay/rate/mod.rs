@@ -53,6 +53,7 @@ const MIN_MEASURABLE_RATE: f64 = 2e5;
 /// `CAUTIOUS_STEP`, and then by doubling.
 const INITIAL_STEP: f64 = 0.0005;
 const CAUTIOUS_STEP: f64 = 0.01;
+const CAUTIOUS_STEP_GAIN: f64 = 1.15;
 const MAX_STEP: f64 = 0.35;
 /// The least step while the site delivers less than that fraction of the usual capacity: the last reduction may have
 /// been wrong, or its cause gone.
@@ -407,17 +408,32 @@ impl RateController {
     /// Returns quickly to the plateau, in case the reduction was transient, and then probes ever faster beyond it.
     fn raise_rate(&mut self, own_rate: f64, site_rate: f64) {
         let (is_measurable, previous_site_rate) = (self.base_rate > MIN_MEASURABLE_RATE, self.site_rates.0[1]);
-        if !is_measurable || self.site_rates.compute_median().max(site_rate) < STABLE_FRACTION * self.usual_capacity {
+        // What the site would deliver if no relay were short of frames.
+        let paced_site_rate = site_rate * (self.base_rate / own_rate.max(1.0)).max(1.0);
+        if !is_measurable
+            || paced_site_rate.max(self.site_rates.compute_median()) < STABLE_FRACTION * self.usual_capacity
+        {
             self.step = self.step.max(UNCERTAIN_STEP);
         }
         let recovery = ((self.plateau / self.base_rate - 1.0) / 2.0).min(MAX_STEP);
+        let mut increase = recovery.max(self.step);
+        if recovery <= self.step {
+            self.step = (self.step * if self.step < CAUTIOUS_STEP { CAUTIOUS_STEP_GAIN } else { 2.0 }).min(MAX_STEP);
+        }
+        // A large step ends at the highest rate that the site has sustained. Beyond it, probing starts cautiously.
+        let headroom = UTILIZATION * self.competition.peak_capacity / paced_site_rate - 1.0;
+        if self.episode_count >= CONVERGENCE_EPISODE_COUNT
+            && self.base_rate > MIN_PRECISE_RATE
+            && increase > CAUTIOUS_STEP
+            && (-CAUTIOUS_STEP..increase).contains(&headroom)
+        {
+            increase = headroom.max(0.0);
+            (self.step, self.plateau) = (INITIAL_STEP, self.base_rate * (1.0 + increase));
+        }
         // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
         let delivery_rate = if is_measurable { own_rate.min(previous_site_rate) } else { own_rate };
         let limit = (delivery_rate * STARTUP_GAIN).max(self.base_rate);
-        self.base_rate = (self.base_rate * (1.0 + recovery.max(self.step))).min(limit);
-        if recovery <= self.step {
-            self.step = (self.step * if self.step < CAUTIOUS_STEP { 1.25 } else { 2.0 }).min(MAX_STEP);
-        }
+        self.base_rate = (self.base_rate * (1.0 + increase)).min(limit);
         self.raise_capacity(site_rate.min(previous_site_rate).min(self.base_rate * self.share.serving_count as f64));
         self.accelerate_recovery(site_rate);
     }

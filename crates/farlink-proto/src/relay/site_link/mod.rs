@@ -30,6 +30,9 @@ const STREAM_WINDOW: f64 = 2e6;
 /// Slower streams would cost a wake-up for every few packets.
 const LOSS_STREAM_COUNT: f64 = 16.0;
 const STREAM_RATE: f64 = 1.5e7;
+/// The delivery rate is averaged over a round trip, within these limits. A longer window would slow the startup.
+const MIN_RATE_WINDOW: Duration = Duration::from_millis(30);
+const MAX_RATE_WINDOW: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Heartbeats are this far apart in bytes of the link's capacity for each pair of relays, within the following limits.
 const HEARTBEAT_SPACING: f64 = 4e4;
@@ -178,7 +181,7 @@ impl SiteLink {
 
     /// Returns the period over which the delivery rate is averaged.
     pub fn get_measurement_window(&self) -> Duration {
-        (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time).max(Duration::from_millis(30))
+        (3 * self.get_active_heartbeat_interval()).max(self.round_trip_time.clamp(MIN_RATE_WINDOW, MAX_RATE_WINDOW))
     }
 
     fn is_warming_up(&self) -> bool {
