@@ -128,6 +128,16 @@ impl Socket {
         }
     }
 
+    /// Moves the bytes beyond `max_length` of unacknowledged segment `index` to a new one after it.
+    pub fn split_segment(&mut self, index: usize, max_length: usize) {
+        let Segment { offset, length, is_lost } = self.unacknowledged[index];
+        if length > max_length {
+            self.unacknowledged[index].length = max_length;
+            let remainder = Segment { offset: offset + max_length as u64, length: length - max_length, is_lost };
+            self.unacknowledged.insert(index + 1, remainder);
+        }
+    }
+
     /// Marks segment `index` of the unacknowledged ones as lost, and reduces the window.
     pub fn record_loss(&mut self, index: usize, segment_size: usize) {
         self.unacknowledged[index].is_lost = true;

@@ -358,15 +358,23 @@ impl Transport {
         }
         self.timeout_count += 1;
         socket.timeout_count += 1;
-        let segments = &socket.unacknowledged;
-        let mut indexes: Vec<_> = (0..segments.len()).filter(|index| segments[*index].is_lost).collect();
-        if indexes.is_empty() {
-            indexes.push(0);
-        }
-        for index in indexes {
-            if !self.transmit_segment(now, id, index) {
-                break;
+        let has_loss = socket.unacknowledged.iter().any(|segment| segment.is_lost);
+        let burst_size = self.links.get_burst_size(socket.host, socket.peer_host);
+        let received_offset = self.sockets[id.get_peer().0].as_ref().map_or(0, |peer| peer.received_offset);
+        let mut index = 0;
+        while let Some(socket) = &mut self.sockets[id.0]
+            && let Some(&Segment { offset, is_lost, .. }) = socket.unacknowledged.get(index)
+        {
+            if is_lost || !has_loss {
+                // A queue admits a burst whole, so one from a faster link would overfill it by seconds.
+                if is_lost || offset < received_offset {
+                    socket.split_segment(index, burst_size);
+                }
+                if !self.transmit_segment(now, id, index) || !has_loss {
+                    break;
+                }
             }
+            index += 1;
         }
     }
 }

@@ -349,10 +349,11 @@ impl RankEngine {
         self.run.as_ref().is_some_and(|run| now < run.recovery_end)
     }
 
-    /// Returns whether this rank may make a verdict. A confirmed rank needs nothing more from any other.
+    /// Returns whether this rank may make a verdict. One that has confirmed needs nothing more from any other. The ledger
+    /// does not show that, because its neighbors also enter a rank that is paused for too long.
     pub(super) fn can_judge(&self, now: Time) -> bool {
         self.run.as_ref().is_some_and(|run| now >= run.recovery_end)
-            && !self.ledger.confirmed.contains(self.options.rank)
+            && !matches!(self.phase, Phase::Finalizing { outcome: Some(_) } | Phase::Finalized)
     }
 
     pub(super) fn run_verdict_timer(&mut self, now: Time) {
