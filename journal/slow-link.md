@@ -34,8 +34,44 @@ Steps 1 to 4 remove separate causes of one collapse, and were not run separately
 **Rejected without being built.** A window that collapses after every timeout, as TCP's does, needs no second
 attempt. But it would add six round trips to every healed cut, which is the common case.
 
-**Real sockets do worse.** The simulator's handshake messages are one byte. Real TLS handshakes of overlapping attempts can
-fill a link of 1 Mbps or less, so that none completes.
+## Connection attempts fill the link
+
+Real sockets did worse than the simulator, whose handshake messages were one byte. Sixteen dialers that each start an
+attempt every 100 ms need about 900 kbps for TLS, and QUIC needs several times that, so no handshake finished. The
+simulator now has the real order of sizes, and its kernel answers a SYN while the process is paused.
+
+Real processes: 2 + 2 ranks, 56 Mbps slowed for `T` + 10 s, MTU 1500 and 9000, round trips of 4 to 80 ms, on a loaded machine.
+
+| Step | Result |
+| --- | --- |
+| Before | With UDP, 8 of 8 runs failed at 320 kbps (`T` = 10 s) and 130 kbps (30 s). Six seeds of the audit failed |
+| 6. No attempt starts while one is in its handshake; QUIC waits until the peer is reached | 2 of those 8 |
+| 7. New streams use TCP on a slow link. QUIC has no window here, and its retransmissions displaced the heartbeats | 1 of 8, then 0 of 4 |
+| 8. Only probes after `T` / 2 without progress; a collapse divides the rate by 8, not 3 | 64 kbps (60 s): from 8 of 8 to 5 of 8. Simulated seed 608, a slower link after an outage of 0.8 `T`, passes |
+| 9. The delay of step 6 follows the SYN's round trip, not a fixed 400 ms, and also ends while the answer is awaited. Streams end with the control connections that a new one outlives | 0 of 36 from 130 to 700 kbps; the six audit seeds pass |
+
+Step 6 alone broke 30 of 100 seeds of `forgotten-streams-beside-new-control`. The first half of step 9 left 9 of 60, and
+the second none: the scenario had passed only because both sides happened to replace their connections together.
+
+No gain at 64 kbps (60 s), where 1 to 4 of 8 runs failed with or without them: a shorter probe, doubled timeouts, dialing
+every 4 s, and probes only from the start. A collapse despite a stable connection made it worse (9 of 12). There a jumbo
+packet takes 1.1 s, and a 45 ms queue drops whatever arrives meanwhile.
+
+**A long queue was a different fault**, and it also failed with the default timeout. The SYNs alone, with the kernel's
+repeats, their answers and the resets, take over 300 kbps. They kept the queue full, every attempt timed out after 4 s,
+and to the relay that looked like a cut. Now attempts end before their SYN is repeated, except one that waits 24 s. If only
+that one is answered, the link has collapsed. Simulated, failures in 12 seeds:
+
+| Rate, timeout, queue | Before | After |
+| --- | --- | --- |
+| 64 kbps, 600 s, 2 s or 10 s | 12, 12 | 0, 0 |
+| 130 kbps, 30 s, 2 s | 12 | 0 |
+| 64 kbps, 60 s, 500 ms | 3 | 0 |
+| 64 kbps, 60 s, 2 s | 12 | 5 |
+| 320 kbps, 10 s, 2 s | 12 | 4 |
+| 1 Mbps, 3 s, 2 s | 10 | 3 |
+
+Dialing slowly in the middle of a long outage would have been simpler, but it misses a short gap between two outages.
 
 **The remaining limit.** A link must carry 500 kB in `failure_timeout` + 3 s, and 64 kbps. Below that, the two
 reconnections and a jumbo-size probe do not fit. With the default timeout only the 64 kbps matter.

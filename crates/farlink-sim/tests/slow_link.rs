@@ -5,12 +5,14 @@ use farlink_sim::simulate_scenario;
 
 #[test]
 fn job_survives_the_slowest_links_that_the_guarantees_cover() {
-    for (rate, timeout_seconds) in [("1 Mbps", 3), ("310 kbps", 10), ("64 kbps", 60)] {
+    let short_queues = [("1 Mbps", 3, "45ms"), ("310 kbps", 10, "45ms"), ("64 kbps", 60, "45ms")];
+    let long_queues = [("130 kbps", 30, "500ms"), ("130 kbps", 60, "2s")];
+    for (rate, timeout_seconds, queue) in short_queues.into_iter().chain(long_queues) {
         for (seed, mtu) in [(1, 1500), (2, 9000)] {
             let text = format!(
                 r#"failure_timeout = "{timeout_seconds}s"
                 seed = {seed}
-                link = {{ rate = "100 Mbps", mtu = {mtu} }}
+                link = {{ rate = "100 Mbps", mtu = {mtu}, queue = "{queue}" }}
                 workload = {{ exchanges = 2, bytes = "6 MB", pairs = 12, control_messages = 200 }}
                 fault = [{{ action = "slow", rate = "{rate}", exchange = 1, progress = 0.4, duration = "{}s" }}]"#,
                 3 * timeout_seconds + 10

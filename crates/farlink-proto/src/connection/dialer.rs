@@ -15,13 +15,27 @@ const HANDSHAKE_DELAY: Duration = Duration::from_millis(400);
 /// The limit of that delay, unless the interval is long: the relay's gateway may have lost power since.
 const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
 
+/// Attempts on the wide area end before the kernel repeats their SYN, after a second.
+const SHORT_SYN_TIMEOUT: Duration = Duration::from_millis(850);
+/// One of them at a time waits longer, and can show a long queue.
+const LONG_SYN_TIMEOUT: Duration = Duration::from_secs(24);
+/// After a cut, a newer attempt is answered within this time of that one.
+const RECOVERY_DURATION: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy)]
 struct Attempt {
     id: ConnectionId,
     start_time: Time,
-    deadline: Time,
-    /// Whether it has authenticated and sent its hello.
-    is_awaiting_answer: bool,
+    syn_timeout: Duration,
+    /// Present once it has authenticated and sent its hello.
+    answer_deadline: Option<Time>,
+}
+
+impl Attempt {
+    fn get_deadline<R>(&self, table: &ConnectionTable<R>) -> Time {
+        let handshake_deadline = table.get_handshake_time(self.id).map(|time| time + HANDSHAKE_TIMEOUT);
+        self.answer_deadline.or(handshake_deadline).unwrap_or(self.start_time + self.syn_timeout)
+    }
 }
 
 /// Maintains one outbound connection.
@@ -64,7 +78,7 @@ impl Dialer {
     }
 
     pub fn is_authenticated(&self) -> bool {
-        self.established.is_some() || self.attempts.iter().any(|attempt| attempt.is_awaiting_answer)
+        self.established.is_some() || self.attempts.iter().any(|attempt| attempt.answer_deadline.is_some())
     }
 
     /// While the established connection is suspected, attempts run beside it. One that authenticates first shows that
@@ -94,10 +108,8 @@ impl Dialer {
         role: R,
         interval: Duration,
     ) -> Option<Time> {
-        while let Some(&Attempt { id, deadline, .. }) = self.attempts.front()
-            && deadline <= now
-        {
-            self.handle_failure(now, table, id, ConnectError::Timeout);
+        while let Some(attempt) = self.attempts.iter().find(|attempt| attempt.get_deadline(table) <= now) {
+            self.handle_failure(now, table, attempt.id, ConnectError::Timeout);
         }
         if self.established.is_some() && !self.is_suspected {
             return None;
@@ -115,8 +127,12 @@ impl Dialer {
                 true => Action::ConnectForwarder { connection, relay, lane },
                 false => Action::Connect { connection, relay, network, lane, uses_udp },
             });
-            let deadline = now + HANDSHAKE_TIMEOUT;
-            self.attempts.push_back(Attempt { id: connection, start_time: now, deadline, is_awaiting_answer: false });
+            let syn_timeout = match network {
+                Network::Lan => HANDSHAKE_TIMEOUT,
+                _ if self.attempts.iter().any(|attempt| attempt.syn_timeout == LONG_SYN_TIMEOUT) => SHORT_SYN_TIMEOUT,
+                Network::Wan => LONG_SYN_TIMEOUT,
+            };
+            self.attempts.push_back(Attempt { id: connection, start_time: now, syn_timeout, answer_deadline: None });
             self.next_attempt_time = now + interval;
         }
         Some(self.next_attempt_time)
@@ -124,22 +140,33 @@ impl Dialer {
 
     /// Returns the attempts that have reached the relay's machine, each with the time of that.
     fn iter_handshakes<R>(&self, table: &ConnectionTable<R>) -> impl Iterator<Item = (Attempt, Time)> {
-        self.attempts.iter().filter_map(|attempt| Some((*attempt, table.get_connection(attempt.id)?.handshake_time?)))
+        self.attempts.iter().filter_map(|attempt| Some((*attempt, table.get_handshake_time(attempt.id)?)))
     }
 
     /// Returns the time until which the attempts that are in their handshake delay others.
     fn find_handshake_delay_end<R>(&self, table: &ConnectionTable<R>, interval: Duration) -> Option<Time> {
-        let (earlier_count, (attempt, time)) = (0..).zip(self.iter_handshakes(table)).last()?;
+        // A late answer may be that to a repeated SYN, and only newer attempts can tell.
+        let is_counted = |(attempt, time): &(Attempt, Time)| {
+            self.network == Network::Lan
+                || attempt.answer_deadline.is_some()
+                || *time - attempt.start_time < SHORT_SYN_TIMEOUT
+        };
+        let (earlier_count, (attempt, time)) = (0..).zip(self.iter_handshakes(table).filter(is_counted)).last()?;
         // TLS takes a round trip, and the hello another.
-        let duration = (time - attempt.start_time) * (1 + u32::from(attempt.is_awaiting_answer));
+        let duration = (time - attempt.start_time) * (1 + u32::from(attempt.answer_deadline.is_some()));
         Some(match self.network {
-            Network::Lan if attempt.is_awaiting_answer => attempt.deadline,
-            Network::Lan => time + MAX_HANDSHAKE_DELAY,
+            Network::Lan => attempt.answer_deadline.unwrap_or(time + MAX_HANDSHAKE_DELAY),
             Network::Wan => {
                 time + (duration + HANDSHAKE_DELAY * earlier_count).min(MAX_HANDSHAKE_DELAY)
                     + interval * (1 + earlier_count)
             }
         })
+    }
+
+    /// Returns when an old attempt was answered, if no newer one has been since. The SYNs then wait in a long queue.
+    pub fn find_late_answer<R>(&self, now: Time, table: &ConnectionTable<R>) -> Option<Time> {
+        let (attempt, time) = self.iter_handshakes(table).last()?;
+        (time - attempt.start_time >= SHORT_SYN_TIMEOUT && now - time > RECOVERY_DURATION).then_some(time)
     }
 
     /// Returns whether an attempt has reached the relay's machine.
@@ -157,9 +184,7 @@ impl Dialer {
         answer_timeout: Duration,
     ) {
         self.close_attempts(table, |other| other != id);
-        for attempt in &mut self.attempts {
-            (attempt.deadline, attempt.is_awaiting_answer) = (now + answer_timeout, true);
-        }
+        self.attempts.iter_mut().for_each(|attempt| attempt.answer_deadline = Some(now + answer_timeout));
         // A forwarder's socket has no handshake.
         table.get_connection_mut(id).map(|connection| connection.handshake_time.get_or_insert(now));
         table.send_frame(id, hello);
@@ -233,7 +258,7 @@ mod tests {
 
     #[test]
     fn timeout_of_an_older_attempt_keeps_the_newer_error() {
-        let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, Network::Wan, Lane::Control));
+        let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, Network::Lan, Lane::Control));
         let interval = HANDSHAKE_TIMEOUT / 2;
         dialer.run_timers(Time(0), &mut table, (), interval);
         dialer.run_timers(Time(0) + interval, &mut table, (), interval);

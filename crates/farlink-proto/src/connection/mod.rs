@@ -71,6 +71,10 @@ impl<R> ConnectionTable<R> {
         self.get_connection_mut(id).into_iter().for_each(|connection| connection.handshake_time = Some(now));
     }
 
+    fn get_handshake_time(&self, id: ConnectionId) -> Option<Time> {
+        self.get_connection(id)?.handshake_time
+    }
+
     pub fn get_counts(&self, id: Option<ConnectionId>) -> ByteCounts {
         id.and_then(|id| self.get_connection(id)).map_or_else(ByteCounts::default, |connection| connection.counts)
     }

@@ -192,6 +192,12 @@ impl Peer {
         self.dialers.iter_mut().flatten().for_each(|dialer| dialer.abandon_attempts(table));
     }
 
+    /// See [`Dialer::find_late_answer`].
+    pub fn find_late_answer(&self, now: Time, table: &ConnectionTable<Role>) -> Option<Time> {
+        let dialers = self.dialers.iter().flatten().filter(|_| self.controls.is_empty());
+        dialers.filter_map(|dialer| dialer.find_late_answer(now, table)).max()
+    }
+
     pub fn get_error(&self) -> Option<&ConnectError> {
         self.dialers[Lane::Control as usize].first()?.last_error.as_ref()
     }

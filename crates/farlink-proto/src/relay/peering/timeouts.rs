@@ -47,6 +47,10 @@ impl RelayEngine {
             if bulk_silence < timeout { timeout + CONGESTION_ALLOWANCE } else { timeout },
         );
 
+        if let Some(time) = self.peers[relay].find_late_answer(now, &self.table) {
+            self.detect_collapse(now, site, time);
+        }
+
         let peer = &mut self.peers[relay];
         peer.restart_congestion_control(now, &mut self.table);
         let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site], [is_silent || is_stalled, is_silent]);
