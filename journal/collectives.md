@@ -42,7 +42,17 @@ ordered pairs of 960 ranks.
 On 22 otherwise idle cores the 32 MiB allreduce takes 416 ms, against a link floor of 50 ms. About half of the processor time is
 page faults and `munmap`: each of the 32 ranks allocates its packed input, the received pieces, their concatenation and the result anew
 in every call. Copies are 11%, the reduction 2% and TLS 1%. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, which asks for huge pages,
-it takes 256 ms (one run each). Reusing buffers between calls, and writing pieces straight to the output, are the untried next steps.
+it takes 256 ms (one run each).
+
+| Change, on a busier machine | One alternating run | Three more |
+| --- | --- | --- |
+| Before | 592 ms | 858, 652, 494 ms |
+| The result's pieces go to the caller's buffer without a concatenation | 523 ms | |
+| `MADV_HUGEPAGE` for values from 2 MiB | 312 ms | 297, 361, 314 ms |
+
+A pool of buffers was not built: it would keep three times the largest operand in every rank between calls. The processors
+are now idle for half of the call, and a sixth of their busy time still clears pages. All eight pieces pass through packing,
+reduction, the link and the broadcast at the same time, so these stages hardly overlap.
 
 Every call uses new tags, which would expose state that the engines keep for each channel. Over 60,000 rounds of duplicate,
 allreduce and barrier at 2 + 2 ranks, rank 0's anonymous memory was 3.5 MB after 10,000 rounds and 3.8 MB at the end.

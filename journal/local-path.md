@@ -42,8 +42,36 @@ time, in a flat profile: two reference-counted requests, their locks, two clock 
 item exceeded a quarter, so blocking calls now skip all of them, which halved the time. The last two rows are within the
 noise of the third.
 
-Non-blocking calls still pay that cost: their rate for small messages is five to eight times below Open MPI's. Pooled
-requests without locks are the untried next step.
+### Non-blocking calls
+
+Their rate for 8 bytes was a third of Open MPI's. Each row adds one change. The self-send is three alternating runs of six
+builds at once; the rate is three alternating runs of windows of 16 messages, on otherwise idle cores.
+
+| Change | Self-send, ns | Million messages a second |
+| --- | --- | --- |
+| Before | 632, 633, 671 | 1.3, 1.4, 1.6 |
+| The matcher indexes only entries beyond the newest 32 | 485, 524, 575 | 1.5, 1.6, 2.0 |
+| A send that fits the ring returns a completed request; no fence for the notifier without sleepers | 419, 476, 482 | 1.6, 1.8, 2.1 |
+| A pass reads up to 16 records while receives are posted | 416, 455, 481 | 1.8, 1.9, 2.1 |
+| The only owner of a request takes its completion without a lock (`triomphe`) | 375, 414, 430 | 1.9, 2.0, 2.3 |
+| Open MPI | | 4.6, 4.8, 4.9 |
+
+The gap stays at a factor of two. Timing each phase of a window gave two limits, as medians for one message:
+
+- Where a line transfer is cheap (8 bytes take 0.15 µs one way), the receiver's processor is the limit: 75 ns to post, and
+  160 ns to match, complete and take. The profile is flat: an allocation, a clock read for `completed_at`, and about six
+  atomic updates of 9 ns. Open MPI, without threads, needs none of them.
+- Where it is expensive (0.5 µs), a send takes 280 ns instead of 120. The wake-up check's fence and the unlock wait for the
+  line that the receiver polls, while Open MPI's store stays in the store buffer. Both are the price of a progress thread
+  and of ranks that sleep.
+
+| Attempt, not kept | Result |
+| --- | --- |
+| Creating the request between the ring's store and the fence | 1.9–2.3 million a second: no change |
+| `prefetchw` of the fourth next record | The send falls to 150–230 ns, but the window only from 380–410 to 330–380 ns a message, and not at all where transfers are cheap. It needs assembly |
+| The same, and the receiver does not poll for 30 pauses after a message, so that the sender keeps its lines | 310–370 ns, for a delay of every second message of a burst |
+| Forced inlining and no padding in a posted receive, against store-forwarding stalls | Self-send 369, 414, 421 ns: no change |
+| The progress thread checks every 8 ms instead of 1 ms during long polling | 1.9–2.3 million a second: no change |
 
 ## TCP: the spinning thread starved the reader
 

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 
+use crate::request_huge_pages;
 use crate::schedule::{MESSAGE_INDEX_BITS, Schedule, Step, Value};
 
 /// A failure notice replaces a message. It has this prefix, and a length other than the expected one.
@@ -119,7 +120,7 @@ impl<E: Display> Executor<E> {
                 is_finished: false,
             });
         }
-        for (step, _) in &schedule.outputs {
+        for step in schedule.outputs.iter().flat_map(|(steps, _)| steps) {
             states[*step].remaining_use_count += 1;
         }
         let (unfinished_count, base_tag) = (states.len(), call_index << MESSAGE_INDEX_BITS);
@@ -164,7 +165,7 @@ impl<E: Display> Executor<E> {
                     };
                     let operands = take_data(&mut self.states, *left).zip(take_data(&mut self.states, *right));
                     operands.map(|(left, right)| {
-                        let mut result = Vec::from(convert_data(right, layout, self.byte_order));
+                        let mut result = take_vector(convert_data(right, layout, self.byte_order));
                         reducer(&convert_data(left, layout, self.byte_order), &mut result);
                         convert_data(result.into(), layout, self.byte_order)
                     })
@@ -211,12 +212,18 @@ impl<E: Display> Executor<E> {
     ///
     /// Panics unless [`is_finished`](Self::is_finished).
     pub fn take_outputs(&mut self) -> Result<Vec<Bytes>, CollectiveError<E>> {
+        Ok(self.take_output_pieces()?.iter().map(|pieces| pieces.concat().into()).collect())
+    }
+
+    /// Like [`take_outputs`](Self::take_outputs), but without a copy: each output consists of pieces of whole elements.
+    pub fn take_output_pieces(&mut self) -> Result<Vec<Vec<Bytes>>, CollectiveError<E>> {
         assert!(self.is_finished(), "{} steps are unfinished", self.unfinished_count);
         if let Some(error) = self.error.take() {
             return Err(error);
         }
-        let outputs = self.schedule.outputs.iter().map(|(step, layout)| {
-            convert_data(take_data(&mut self.states, *step).expect("no step has failed"), layout, self.byte_order)
+        let outputs = self.schedule.outputs.iter().map(|(steps, layout)| {
+            let pieces = steps.iter().map(|step| take_data(&mut self.states, *step).expect("no step has failed"));
+            pieces.map(|piece| convert_data(piece, layout, self.byte_order)).collect()
         });
         Ok(outputs.collect())
     }
@@ -269,7 +276,7 @@ fn concatenate_data(states: &mut [StepState], parts: &[Value], length: usize) ->
     if let [part] = parts {
         return take_data(states, part.step).map(|data| data.slice(part.offset..part.offset + length));
     }
-    let mut result = Vec::with_capacity(length);
+    let mut result = request_huge_pages(Vec::with_capacity(length));
     for part in parts {
         let state = &mut states[part.step];
         result.extend_from_slice(&state.data.as_ref()?[part.offset..][..part.length]);
@@ -281,12 +288,22 @@ fn concatenate_data(states: &mut [StepState], parts: &[Value], length: usize) ->
     Some(result.into())
 }
 
+/// Returns the bytes of `data`, which are copied only if they are shared.
+fn take_vector(data: Bytes) -> Vec<u8> {
+    if data.is_unique() {
+        return data.into();
+    }
+    let mut vector = request_huge_pages(Vec::with_capacity(data.len()));
+    vector.extend_from_slice(&data);
+    vector
+}
+
 /// Converts between `byte_order` and little-endian, in either direction.
 fn convert_data(data: Bytes, layout: &Layout, byte_order: ByteOrder) -> Bytes {
     if byte_order == ByteOrder::Little {
         return data;
     }
-    let mut data = Vec::from(data);
+    let mut data = take_vector(data);
     layout.swap_bytes(0, &mut data);
     data.into()
 }

@@ -19,10 +19,12 @@ mod algorithms;
 mod context;
 mod executor;
 mod group;
+mod memory;
 mod schedule;
 
 pub use algorithms::{Participant, Reduction, Root};
 pub use context::{ContextAllocator, WORLD_CONTEXT, get_collective_context};
 pub use executor::{Action, CollectiveError, Executor, Reducer, StepId};
 pub use group::Group;
+pub use memory::request_huge_pages;
 pub use schedule::{Block, Payload, Schedule};

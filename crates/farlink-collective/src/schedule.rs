@@ -48,7 +48,7 @@ pub struct Schedule {
     pub(crate) steps: Vec<Step>,
     /// The length of each step's value.
     pub(crate) lengths: Vec<usize>,
-    pub(crate) outputs: Vec<(usize, Layout)>,
+    pub(crate) outputs: Vec<(Vec<usize>, Layout)>,
 }
 
 #[derive(Debug)]
@@ -101,7 +101,7 @@ pub(crate) struct Builder {
     pub rank: u32,
     steps: Vec<Step>,
     lengths: Vec<usize>,
-    outputs: Vec<(usize, Layout)>,
+    outputs: Vec<(Vec<usize>, Layout)>,
     send_counts: FxHashMap<u32, u32>,
     receive_counts: FxHashMap<u32, u32>,
 }
@@ -118,8 +118,13 @@ impl Builder {
     }
 
     pub fn add_output(&mut self, value: Value, layout: Layout) {
-        let step = self.materialize_value(value);
-        self.outputs.push((step, layout));
+        self.add_output_pieces(vec![value], layout);
+    }
+
+    /// Adds the concatenation of `pieces`, which consist of whole elements, without computing it.
+    pub fn add_output_pieces(&mut self, pieces: Vec<Value>, layout: Layout) {
+        let steps = pieces.into_iter().map(|piece| self.materialize_value(piece)).collect();
+        self.outputs.push((steps, layout));
     }
 
     /// Moves `length` bytes from `source`, where `value` is `Some`, to `destination`, where the result is `Some`.

@@ -1,6 +1,6 @@
 //! Matching of messages with receives, by MPI's non-overtaking rule.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The identity and size of a message, as its receiver sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,93 +48,158 @@ impl Envelope {
     }
 }
 
+/// The most entries of a queue that are searched linearly.
+const RECENT_LENGTH: usize = 32;
+
+/// The key of a queue's entry.
+trait Key {
+    /// Returns the patterns under which the entry is indexed.
+    fn iter_patterns(&self) -> impl Iterator<Item = Pattern>;
+}
+
+impl Key for Pattern {
+    fn iter_patterns(&self) -> impl Iterator<Item = Pattern> {
+        std::iter::once(*self)
+    }
+}
+
+impl Key for Envelope {
+    fn iter_patterns(&self) -> impl Iterator<Item = Pattern> {
+        self.list_patterns().into_iter()
+    }
+}
+
+/// Entries in ascending order of their ids. Most leave soon, so only those beyond the newest few are indexed.
+#[derive(Debug)]
+struct Queue<K, V> {
+    indexed: BTreeMap<u64, (K, V)>,
+    index: BTreeSet<(Pattern, u64)>,
+    /// These have higher ids than all indexed entries.
+    recent: VecDeque<(u64, K, V)>,
+    /// Above every id so far.
+    id_limit: u64,
+}
+
+impl<K, V> Default for Queue<K, V> {
+    fn default() -> Self {
+        Self { indexed: BTreeMap::new(), index: BTreeSet::new(), recent: VecDeque::new(), id_limit: 0 }
+    }
+}
+
+impl<K: Key, V> Queue<K, V> {
+    #[inline]
+    fn insert_entry(&mut self, id: u64, key: K, value: V) {
+        let is_newest = id >= self.id_limit;
+        self.id_limit = self.id_limit.max(id.saturating_add(1));
+        self.recent.push_back((id, key, value));
+        while self.recent.len() > if is_newest { RECENT_LENGTH } else { 0 } {
+            let (id, key, value) = self.recent.pop_front().expect("the queue is not empty");
+            self.index.extend(key.iter_patterns().map(|pattern| (pattern, id)));
+            self.indexed.insert(id, (key, value));
+        }
+    }
+
+    /// Returns the earliest entry whose key satisfies `is_match`. Those keys are indexed under the patterns of `query`.
+    #[inline]
+    fn find_entry(&self, query: &impl Key, is_match: impl Fn(&K) -> bool) -> Option<(u64, &K, &V)> {
+        if let Some((first_id, (first_key, _))) = self.indexed.first_key_value() {
+            let find_id = |pattern| self.index.range((pattern, 0)..=(pattern, u64::MAX)).next().map(|(_, id)| *id);
+            // The first entry usually matches.
+            let id =
+                if is_match(first_key) { Some(*first_id) } else { query.iter_patterns().filter_map(find_id).min() };
+            if let Some(id) = id {
+                let (key, value) = &self.indexed[&id];
+                return Some((id, key, value));
+            }
+        }
+        self.recent.iter().find(|entry| is_match(&entry.1)).map(|(id, key, value)| (*id, key, value))
+    }
+
+    #[inline]
+    fn remove_entry(&mut self, id: u64) -> Option<V> {
+        if self.recent.front().is_some_and(|entry| entry.0 == id) {
+            return self.recent.pop_front().map(|entry| entry.2);
+        }
+        if let Ok(index) = self.recent.binary_search_by_key(&id, |entry| entry.0) {
+            return self.recent.remove(index).map(|entry| entry.2);
+        }
+        let (key, value) = self.indexed.remove(&id)?;
+        key.iter_patterns().for_each(|pattern| _ = self.index.remove(&(pattern, id)));
+        Some(value)
+    }
+
+    fn iter_entries(&self) -> impl Iterator<Item = (u64, &K, &V)> {
+        let indexed = self.indexed.iter().map(|(id, (key, value))| (*id, key, value));
+        indexed.chain(self.recent.iter().map(|(id, key, value)| (*id, key, value)))
+    }
+}
+
 /// Posted receives of type `R` and unmatched messages of type `M`. Every operation takes logarithmic time.
 ///
 /// The caller assigns ids, in ascending order of posting and of arrival. The lowest id matches first.
 #[derive(Debug)]
 pub struct Matcher<R, M> {
-    receives: BTreeMap<u64, (Pattern, R)>,
-    receive_index: BTreeSet<(Pattern, u64)>,
-    messages: BTreeMap<u64, (Envelope, M)>,
-    message_index: BTreeSet<(Pattern, u64)>,
+    receives: Queue<Pattern, R>,
+    messages: Queue<Envelope, M>,
 }
 
 impl<R, M> Default for Matcher<R, M> {
     fn default() -> Self {
-        Self {
-            receives: BTreeMap::new(),
-            receive_index: BTreeSet::new(),
-            messages: BTreeMap::new(),
-            message_index: BTreeSet::new(),
-        }
+        Self { receives: Queue::default(), messages: Queue::default() }
     }
-}
-
-fn find_lowest_id(index: &BTreeSet<(Pattern, u64)>, pattern: Pattern) -> Option<u64> {
-    index.range((pattern, 0)..=(pattern, u64::MAX)).next().map(|(_, id)| *id)
 }
 
 impl<R, M> Matcher<R, M> {
     /// Adds a receive that no stored message matches.
+    #[inline]
     pub fn insert_receive(&mut self, id: u64, pattern: Pattern, receive: R) {
-        self.receive_index.insert((pattern, id));
-        self.receives.insert(id, (pattern, receive));
+        self.receives.insert_entry(id, pattern, receive);
     }
 
     /// Returns the earliest receive that selects `envelope`.
     #[inline]
     pub fn find_receive(&self, envelope: &Envelope) -> Option<(u64, &R)> {
-        // With the receives in posting order, the first one usually matches.
-        let (id, (pattern, receive)) = self.receives.first_key_value()?;
-        if pattern.selects_envelope(envelope) {
-            return Some((*id, receive));
-        }
-        let patterns = envelope.list_patterns().into_iter();
-        let id = patterns.filter_map(|pattern| find_lowest_id(&self.receive_index, pattern)).min()?;
-        Some((id, &self.receives[&id].1))
+        let entry = self.receives.find_entry(envelope, |pattern| pattern.selects_envelope(envelope));
+        entry.map(|(id, _, receive)| (id, receive))
     }
 
     /// Removes a receive.
+    #[inline]
     pub fn remove_receive(&mut self, id: u64) -> Option<R> {
-        let (pattern, receive) = self.receives.remove(&id)?;
-        self.receive_index.remove(&(pattern, id));
-        Some(receive)
+        self.receives.remove_entry(id)
+    }
+
+    /// Returns whether any receive is posted.
+    #[inline]
+    pub fn has_receives(&self) -> bool {
+        !(self.receives.recent.is_empty() && self.receives.indexed.is_empty())
     }
 
     /// Iterates over the receives in posting order.
     pub fn iter_receives(&self) -> impl Iterator<Item = (u64, &Pattern, &R)> {
-        self.receives.iter().map(|(id, (pattern, receive))| (*id, pattern, receive))
+        self.receives.iter_entries()
     }
 
     /// Adds a message that no posted receive matches.
     pub fn insert_message(&mut self, id: u64, envelope: Envelope, message: M) {
-        self.message_index.extend(envelope.list_patterns().map(|pattern| (pattern, id)));
-        self.messages.insert(id, (envelope, message));
+        self.messages.insert_entry(id, envelope, message);
     }
 
     /// Returns the earliest message that `pattern` selects.
     #[inline]
     pub fn find_message(&self, pattern: &Pattern) -> Option<(u64, Envelope, &M)> {
-        if self.messages.is_empty() {
-            return None;
-        }
-        let id = find_lowest_id(&self.message_index, *pattern)?;
-        let (envelope, message) = &self.messages[&id];
-        Some((id, *envelope, message))
+        let entry = self.messages.find_entry(pattern, |envelope| pattern.selects_envelope(envelope));
+        entry.map(|(id, envelope, message)| (id, *envelope, message))
     }
 
     /// Removes a message.
     pub fn remove_message(&mut self, id: u64) -> Option<M> {
-        let (envelope, message) = self.messages.remove(&id)?;
-        for pattern in envelope.list_patterns() {
-            self.message_index.remove(&(pattern, id));
-        }
-        Some(message)
+        self.messages.remove_entry(id)
     }
 
     /// Iterates over the messages in arrival order.
     pub fn iter_messages(&self) -> impl Iterator<Item = (u64, &Envelope, &M)> {
-        self.messages.iter().map(|(id, (envelope, message))| (*id, envelope, message))
+        self.messages.iter_entries()
     }
 }
 
@@ -150,11 +215,13 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
         #[test]
         fn index_agrees_with_a_linear_search(
-            operations in collection::vec((any::<bool>(), option::of(0..3u32), 0..2u64, option::of(0..3u32)), 0..80),
+            operations in collection::vec((any::<bool>(), option::of(0..3u32), 0..2u64, option::of(0..3u32)), 0..400),
+            phase_length in 1..150u64,
         ) {
             let mut matcher = Matcher::<(), ()>::default();
             for (id, (is_receive, source, context, tag)) in (0..).zip(operations) {
-                if is_receive {
+                // Phases of one kind fill its queue beyond `RECENT_LENGTH`.
+                if if phase_length < 50 { is_receive } else { (id / phase_length) % 2 == 0 } {
                     let pattern = Pattern { source, context, tag };
                     let expected = matcher.iter_messages().find(|entry| pattern.selects_envelope(entry.1)).map(|entry| entry.0);
                     prop_assert_eq!(matcher.find_message(&pattern).map(|entry| entry.0), expected);

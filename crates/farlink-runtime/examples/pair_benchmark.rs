@@ -124,8 +124,8 @@ impl Pair {
         self.0.post_receive(ReceiveRequest { pattern, group: None, gate: None, buffer })
     }
 
-    fn wait_buffer(&self, request: Request) -> Buffer {
-        let completion = self.0.wait_request(&request);
+    fn wait_buffer(&self, mut request: Request) -> Buffer {
+        let completion = self.0.wait_request(&mut request);
         completion.result.expect("the operation succeeds");
         completion.buffer.downcast().expect("the buffer has its posted type")
     }

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
-use farlink_collective::{Action, CollectiveError, Executor, Reducer, Schedule, StepId, get_collective_context};
+use farlink_collective::{
+    Action, CollectiveError, Executor, Reducer, Schedule, StepId, get_collective_context, request_huge_pages,
+};
 use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendBuffer, SendMode, SendRequest};
 
 use crate::{CompletionQueue, Endpoint, Request};
@@ -70,21 +72,21 @@ impl CollectiveCall {
         }
     }
 
-    /// Returns the schedule's outputs, once [`poll_completion`](Self::poll_completion) has returned true.
+    /// Returns the pieces of each output, once [`poll_completion`](Self::poll_completion) has returned true.
     ///
     /// A known failure of a member fails the call even if this rank's part succeeded, as it does at a sender whose
     /// messages were all buffered.
-    pub fn take_outputs(&mut self, endpoint: &Endpoint) -> Result<Vec<Bytes>, CollectiveError<Error>> {
+    pub fn take_outputs(&mut self, endpoint: &Endpoint) -> Result<Vec<Vec<Bytes>>, CollectiveError<Error>> {
         endpoint.check_group(&self.members).map_err(CollectiveError::Transport)?;
-        self.executor.take_outputs()
+        self.executor.take_output_pieces()
     }
 
-    /// Runs the call to its end, and returns the schedule's outputs.
+    /// Runs the call to its end, and returns the pieces of each output.
     pub fn wait_outputs(
         mut self,
         endpoint: &Endpoint,
         mut reducer: Option<&mut Reducer<'_>>,
-    ) -> Result<Vec<Bytes>, CollectiveError<Error>> {
+    ) -> Result<Vec<Vec<Bytes>>, CollectiveError<Error>> {
         endpoint.wait_until(None, || self.poll_completion(endpoint, reducer.as_deref_mut()));
         self.take_outputs(endpoint)
     }
@@ -121,7 +123,10 @@ impl CollectiveCall {
             }
             Action::Receive { id, source, tag, expected_length } => {
                 let pattern = Pattern { source: Some(source), context, tag: Some(tag) };
-                let (group, buffer) = (Some(self.members.clone()), Box::new(Vec::<u8>::with_capacity(expected_length)));
+                let (group, buffer) = (
+                    Some(self.members.clone()),
+                    Box::new(request_huge_pages(Vec::<u8>::with_capacity(expected_length))),
+                );
                 let request = endpoint.post_receive(ReceiveRequest { pattern, group, gate: None, buffer });
                 self.receives.insert_request(&request.clone(), (id, request));
             }

@@ -220,9 +220,9 @@ impl Endpoint {
     ///
     /// If the outcome has already been taken.
     #[inline]
-    pub fn wait_request(&self, request: &Request) -> Completion {
+    pub fn wait_request(&self, request: &mut Request) -> Completion {
         self.wait_until(None, || request.is_complete());
-        request.take_completion().expect("the request's completion was already taken")
+        request.take_completion_mut().expect("the request's completion was already taken")
     }
 
     /// Makes every thread in [`wait_until`](Self::wait_until) evaluate its condition again.

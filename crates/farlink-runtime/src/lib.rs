@@ -12,8 +12,8 @@
 //! let endpoint = Endpoint::join(JoinOptions::from_environment()?)?;
 //! let pattern = Pattern { source: None, context: 0, tag: Some(7) };
 //! let buffer = Box::new(Vec::<u8>::new());
-//! let request = endpoint.post_receive(ReceiveRequest { pattern, group: None, gate: None, buffer });
-//! let envelope = endpoint.wait_request(&request).result?;
+//! let mut request = endpoint.post_receive(ReceiveRequest { pattern, group: None, gate: None, buffer });
+//! let envelope = endpoint.wait_request(&mut request).result?;
 //! println!("{} bytes from rank {}", envelope.length, envelope.source);
 //! assert_eq!(endpoint.finalize().error, None);
 //! # Ok::<(), Box<dyn std::error::Error>>(())

@@ -2,13 +2,14 @@
 
 use std::any::Any;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Instant;
 
 use farlink_proto::{Envelope, Error};
 use parking_lot::Mutex;
+// Without weak references, a drop is one atomic update and a test for the last owner is none.
+use triomphe::Arc;
 
 /// The outcome of an operation.
 #[derive(Debug)]
@@ -41,7 +42,6 @@ struct Shared {
 
 const NO_ID: u64 = u64::MAX;
 
-#[derive(Default)]
 struct Outcome {
     completion: Option<Completion>,
     waker: Option<Waker>,
@@ -50,8 +50,19 @@ struct Outcome {
 impl Request {
     #[inline]
     pub(crate) fn new() -> Self {
-        let receive_ids = [NO_ID; 2].map(AtomicU64::new);
-        Self(Arc::new(Shared { is_complete: AtomicBool::new(false), receive_ids, outcome: Mutex::default() }))
+        Self::with_completion(None)
+    }
+
+    /// Creates the request of an operation that has completed within its posting call.
+    #[inline]
+    pub(crate) fn new_complete(envelope: Envelope, buffer: Box<dyn Any + Send>) -> Self {
+        Self::with_completion(Some(Completion { result: Ok(envelope), buffer, time: Instant::now() }))
+    }
+
+    #[inline]
+    fn with_completion(completion: Option<Completion>) -> Self {
+        let (is_complete, receive_ids) = (AtomicBool::new(completion.is_some()), [NO_ID; 2].map(AtomicU64::new));
+        Self(Arc::new(Shared { is_complete, receive_ids, outcome: Mutex::new(Outcome { completion, waker: None }) }))
     }
 
     /// Returns whether the operation has completed. It is one atomic load.
@@ -64,6 +75,15 @@ impl Request {
     #[inline]
     pub fn take_completion(&self) -> Option<Completion> {
         if self.is_complete() { self.0.outcome.lock().completion.take() } else { None }
+    }
+
+    /// Like [`take_completion`](Self::take_completion), but without a lock if this is the only handle.
+    #[inline]
+    pub(crate) fn take_completion_mut(&mut self) -> Option<Completion> {
+        match Arc::get_mut(&mut self.0) {
+            Some(shared) => shared.outcome.get_mut().completion.take(),
+            None => self.take_completion(),
+        }
     }
 
     /// Returns whether [`take_completion`](Self::take_completion) has returned the outcome.

@@ -1,7 +1,7 @@
 //! Collective operations.
 
 use bytes::Bytes;
-use farlink_collective::{Block, Payload, Reducer, Reduction, Root, Schedule};
+use farlink_collective::{Block, Payload, Reducer, Reduction, Root, Schedule, request_huge_pages};
 
 use crate::element::{pack_elements, unpack_elements, unpack_range};
 use crate::{Communicator, Element, Error, Operation, Result};
@@ -114,9 +114,11 @@ impl Communicator {
         Ok(unpack_outputs(&self.run_schedule(plan(data, &reduction), Some(&mut reducer))?))
     }
 
+    /// Returns the pieces of all outputs. Only the result of an allreduce has more than one.
     fn run_schedule(&self, schedule: Schedule, reducer: Option<&mut Reducer<'_>>) -> Result<Vec<Bytes>> {
         let endpoint = self.get_endpoint();
-        self.0.channel.start_call(schedule).wait_outputs(endpoint, reducer).map_err(Error::from_collective)
+        let outputs = self.0.channel.start_call(schedule).wait_outputs(endpoint, reducer);
+        Ok(outputs.map_err(Error::from_collective)?.into_iter().flatten().collect())
     }
 }
 
@@ -129,7 +131,8 @@ fn pack_payload<T: Element>(values: &[T]) -> Result<Payload> {
 }
 
 fn unpack_outputs<T: Element>(outputs: &[Bytes]) -> Vec<T> {
-    let mut values = Vec::with_capacity(outputs.iter().map(Bytes::len).sum::<usize>() / T::PACKED_SIZE);
+    let mut values =
+        request_huge_pages(Vec::with_capacity(outputs.iter().map(Bytes::len).sum::<usize>() / T::PACKED_SIZE));
     outputs.iter().for_each(|packed| values.extend(unpack_elements::<T>(packed)));
     values
 }

@@ -107,7 +107,7 @@ impl<T: Element, const N: usize> Element for [T; N] {
 
 /// Returns the packed form of `elements`.
 pub(crate) fn pack_elements<T: Element>(elements: &[T]) -> Vec<u8> {
-    let mut packed = vec![0; elements.len() * T::PACKED_SIZE];
+    let mut packed = farlink_collective::request_huge_pages(vec![0; elements.len() * T::PACKED_SIZE]);
     pack_range(elements, 0, &mut packed);
     packed
 }

@@ -152,8 +152,8 @@ impl Communicator {
         source: impl Into<Source>,
         tag: impl Into<Tag>,
     ) -> Result<(Vec<T>, Status)> {
-        let request = self.post_receive(source.into(), tag.into(), Box::new(Vec::<u8>::new()))?;
-        let completion = self.get_endpoint().wait_request(&request);
+        let mut request = self.post_receive(source.into(), tag.into(), Box::new(Vec::<u8>::new()))?;
+        let completion = self.get_endpoint().wait_request(&mut request);
         let status = self.convert_result(completion.result)?;
         let packed = completion.buffer.downcast::<Vec<u8>>().expect("the endpoint returns the posted buffer");
         Ok((unpack_elements(&packed).collect(), status))

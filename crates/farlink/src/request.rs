@@ -46,8 +46,8 @@ impl<B> Request<B> {
     }
 
     /// Waits for the operation to complete.
-    pub fn wait_completion(self) -> Completion<B> {
-        let completion = self.communicator.get_endpoint().wait_request(&self.operation);
+    pub fn wait_completion(mut self) -> Completion<B> {
+        let completion = self.communicator.get_endpoint().wait_request(&mut self.operation);
         let result = self.communicator.convert_result(completion.result);
         Completion { buffer: (self.recover_buffer)(completion.buffer), result, completed_at: completion.time }
     }

@@ -60,8 +60,8 @@ impl Participant {
     pub fn plan_all_reduce(&self, data: Bytes, reduction: &Reduction) -> Schedule {
         let mut builder = self.create_builder();
         let input = add_operand(&mut builder, data, reduction);
-        let result = self.reduce_to_all(&mut builder, input, reduction);
-        builder.add_output(result, reduction.layout.clone());
+        let pieces = self.reduce_to_all(&mut builder, input, reduction);
+        builder.add_output_pieces(pieces, reduction.layout.clone());
         builder.finish_schedule()
     }
 
@@ -76,8 +76,8 @@ impl Participant {
         let mut output = None;
         if self.is_intercommunicator() {
             // Neither group knows the other's lengths, so each site receives the whole result.
-            output =
-                Some(self.reduce_to_all(&mut builder, input, reduction).get_slice(ranges[self.get_index()].clone()));
+            let pieces = self.reduce_to_all(&mut builder, input, reduction);
+            output = Some(builder.concatenate_values(pieces).get_slice(ranges[self.get_index()].clone()));
         } else if reduction.is_deferred {
             for (&member, range) in self.group.get_members().iter().zip(ranges) {
                 let part = input.get_slice(range);
@@ -175,8 +175,8 @@ impl Participant {
         result
     }
 
-    /// Reduces `input` over the peers, for every member.
-    fn reduce_to_all(&self, builder: &mut Builder, input: Value, reduction: &Reduction) -> Value {
+    /// Reduces `input` over the peers, for every member. Returns the consecutive pieces of the result.
+    fn reduce_to_all(&self, builder: &mut Builder, input: Value, reduction: &Reduction) -> Vec<Value> {
         let mut pieces = Vec::new();
         for (sources, destinations) in self.list_directions() {
             let is_source = sources.find_index(self.rank).is_some();
@@ -195,7 +195,7 @@ impl Participant {
                 }
             }
         }
-        builder.concatenate_values(pieces)
+        pieces
     }
 
     /// Returns each group that sends, with the group that receives its data.

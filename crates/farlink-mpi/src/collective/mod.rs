@@ -148,8 +148,9 @@ impl Collective {
         };
         let outputs = poll_outputs(call, Some(&mut reducer))?;
         Some(
-            outputs
-                .map(|outputs| self.outputs.iter().zip(outputs).for_each(|(buffer, data)| buffer.unpack_bytes(&data))),
+            outputs.map(|outputs| {
+                self.outputs.iter().zip(outputs).for_each(|(buffer, pieces)| buffer.unpack_pieces(&pieces))
+            }),
         )
     }
 }
@@ -168,7 +169,7 @@ impl Operation for PendingCollective {
 fn poll_outputs(
     call: &mut CollectiveCall,
     reducer: Option<&mut farlink_collective::Reducer>,
-) -> Option<Result<Vec<Bytes>>> {
+) -> Option<Result<Vec<Vec<Bytes>>>> {
     let endpoint = &get_session().endpoint;
     let convert_error = |error: CollectiveError<farlink_proto::Error>| match error {
         CollectiveError::Transport(error) => error.into(),
@@ -214,7 +215,7 @@ fn describe_bytes(length: usize) -> Block {
 /// Runs one of Farlink's own calls among `communicator.all_members`.
 fn run_internal_call(communicator: &Communicator, plan: impl FnOnce(&Participant) -> Schedule) -> Result<Vec<Bytes>> {
     let mut call = communicator.collectives.channel.start_call(plan(&communicator.collectives.all_members));
-    progress::wait_until(false, || poll_outputs(&mut call, None))
+    Ok(progress::wait_until(false, || poll_outputs(&mut call, None))?.concat())
 }
 
 /// An allgather of Farlink's own. Its result has the members' bytes in the order of `all_members`.
@@ -222,7 +223,7 @@ pub struct PendingBytes(Arc<SharedCall>);
 
 impl PendingBytes {
     pub fn poll_bytes(&mut self) -> Option<Result<Vec<u8>>> {
-        poll_outputs(&mut self.0.lock_call(), None).map(|outputs| Ok(outputs?.concat()))
+        poll_outputs(&mut self.0.lock_call(), None).map(|outputs| Ok(outputs?.concat().concat()))
     }
 
     pub fn wait_for_bytes(mut self) -> Result<Vec<u8>> {

@@ -50,7 +50,7 @@ impl Buffer {
 
     /// Returns a packed copy in native byte order.
     pub fn pack_bytes(&self) -> Vec<u8> {
-        let mut bytes = vec![0; self.get_size() as usize];
+        let mut bytes = farlink_collective::request_huge_pages(vec![0; self.get_size() as usize]);
         self.read_range(0, &mut bytes);
         bytes
     }
@@ -58,6 +58,15 @@ impl Buffer {
     /// Stores packed bytes in native byte order. Bytes beyond the buffer's size are ignored.
     pub fn unpack_bytes(&self, bytes: &[u8]) {
         self.store_range(0, bytes);
+    }
+
+    /// Like `unpack_bytes`, for the concatenation of `pieces`.
+    pub fn unpack_pieces(&self, pieces: &[bytes::Bytes]) {
+        let mut offset = 0;
+        for piece in pieces {
+            self.store_range(offset, piece);
+            offset += piece.len() as u64;
+        }
     }
 
     /// Returns a packed little-endian copy.

@@ -1,4 +1,4 @@
-//! Blocking sends and receives of small messages that bypass requests, queues and the matcher.
+//! Sends and blocking receives of small messages that bypass queues and the matcher.
 //!
 //! Each either does the whole operation or nothing, and the caller then posts it. See `journal/local-path.md`.
 
@@ -24,6 +24,7 @@ impl LocalEndpoint {
         let connection = &mut state.connections[*key];
         let is_sent = connection.has_socket() && state.protocol.send_directly(destination, envelope, connection, fill);
         connection.flush_output();
+        state.is_in_use = true;
         self.shared.release_state(guard, false);
         is_sent
     }

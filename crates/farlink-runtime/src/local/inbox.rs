@@ -136,6 +136,11 @@ impl Inbox {
         }
     }
 
+    #[inline]
+    pub(super) fn has_posted_receive(&self) -> bool {
+        self.matcher.has_receives()
+    }
+
     pub(super) fn iter_receives(&self) -> impl Iterator<Item = (&Pattern, &Receive)> {
         self.matcher.iter_receives().map(|(_, pattern, receive)| (pattern, receive))
     }

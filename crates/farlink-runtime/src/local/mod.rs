@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 use std::{hint, io, process, thread};
 
 use farlink_proto::{
-    Contacts, Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendRequest,
+    Contacts, Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendMode, SendRequest,
 };
 use mio::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
@@ -85,11 +85,13 @@ impl Shared {
     fn release_state(&self, mut state: MutexGuard<'_, State>, has_changed: bool) {
         let has_work = state.has_connection_work || !state.protocol.backlog.is_empty();
         let wakes_thread = has_work && std::mem::take(&mut state.is_thread_idle);
+        // A thread that is not counted yet evaluates its condition after it has taken the lock.
+        let has_sleepers = state.sleeper_count > 0;
         drop(state);
         if wakes_thread {
             self.wake_thread();
         }
-        if has_changed {
+        if has_changed && has_sleepers {
             self.notifier.notify_all();
         }
     }
@@ -102,6 +104,7 @@ impl Shared {
 
 /// A rank's end of the local path.
 pub(crate) struct LocalEndpoint {
+    rank: u32,
     shared: Arc<Shared>,
     thread: Mutex<Option<JoinHandle<()>>>,
     spin_duration: Duration,
@@ -136,13 +139,23 @@ impl LocalEndpoint {
         let thread = spawn_with_blocked_signals(|| thread::Builder::new().name("farlink-local".into()).spawn(run))?;
         let is_oversubscribed = host_rank_count > count_host_processors();
         let spin_duration = if is_oversubscribed { SHORT_SPIN_DURATION } else { SPIN_DURATION };
-        Ok(Self { shared, thread: Mutex::new(Some(thread)), spin_duration })
+        Ok(Self { rank, shared, thread: Mutex::new(Some(thread)), spin_duration })
     }
 
     #[inline]
     pub(crate) fn post_send(&self, send: SendRequest) -> Request {
+        let envelope =
+            Envelope { source: self.rank, context: send.context, tag: send.tag, length: send.buffer.get_length() };
+        let fill = |payload: &mut [u8]| {
+            if !payload.is_empty() {
+                send.buffer.read_range(0, payload);
+            }
+        };
+        if send.mode != SendMode::Synchronous && self.try_send(send.destination, &envelope, fill) {
+            return Request::new_complete(envelope, send.buffer);
+        }
         let request = Request::new();
-        self.update_protocol(|protocol| protocol.post_send(send, request.clone()));
+        self.update_protocol(|protocol| protocol.post_send(send, envelope, request.clone()));
         request
     }
 
@@ -238,13 +251,15 @@ impl LocalEndpoint {
         let mut spin_end = None;
         loop {
             for _ in 0..PASSES_PER_CLOCK_READ {
-                if self.poll_progress() {
-                    spin_end = None;
-                }
+                let has_progress = self.poll_progress();
                 if condition() {
                     return true;
                 }
-                hint::spin_loop();
+                if has_progress {
+                    spin_end = None;
+                } else {
+                    hint::spin_loop();
+                }
             }
             let now = Instant::now();
             let get_duration =

@@ -14,6 +14,7 @@ use super::protocol::Protocol;
 
 /// A system call in every pass would delay shared-memory messages.
 const PASSES_PER_TCP_POLL: u8 = 8;
+const RECORDS_PER_PASS: usize = 16;
 
 /// Everything behind the local path's lock.
 pub(super) struct State {
@@ -86,16 +87,23 @@ impl State {
         !self.tcp_events.is_empty()
     }
 
-    /// Reads at most one record from each connection, and writes output. Returns whether anything changed.
+    /// Reads a few records from each connection, and writes output. Returns whether anything changed.
     ///
-    /// Reading on would wait for the cache line of the next record before the caller sees its completion.
+    /// Without another posted receive, reading on would wait for the cache line of the next record before the caller
+    /// sees its completion.
     #[inline]
     pub(super) fn run_pass(&mut self) -> bool {
         let mut has_progress = false;
         for (_, connection) in self.connections.iter_mut().filter(|entry| entry.1.has_input()) {
             let peer = connection.peer;
-            has_progress |=
-                connection.error.is_none() && connection.read_record(|bytes| self.protocol.handle_record(peer, bytes));
+            for _ in 0..RECORDS_PER_PASS {
+                let has_read = connection.error.is_none()
+                    && connection.read_record(|bytes| self.protocol.handle_record(peer, bytes));
+                has_progress |= has_read;
+                if !has_read || !self.protocol.has_posted_receive() {
+                    break;
+                }
+            }
             self.has_connection_work |= connection.has_fault();
         }
         has_progress |= self.protocol.update_operations();

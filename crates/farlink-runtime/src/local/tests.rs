@@ -6,7 +6,7 @@ use std::sync::mpsc;
 
 use farlink_codec::Layout;
 use farlink_config::{Job, Secret};
-use farlink_proto::{Cause, ContactTable, SendMode};
+use farlink_proto::{Cause, ContactTable};
 use socket2::{Domain, SockFilter, Socket, Type};
 
 use super::contact::Contact;

@@ -129,9 +129,8 @@ impl Protocol {
     }
 
     #[inline]
-    pub(super) fn post_send(&mut self, send: SendRequest, request: Request) {
-        let (destination, length) = (send.destination, send.buffer.get_length());
-        let envelope = Envelope { source: self.rank, context: send.context, tag: send.tag, length };
+    pub(super) fn post_send(&mut self, send: SendRequest, envelope: Envelope, request: Request) {
+        let destination = send.destination;
         let error = self.find_phase_error().or_else(|| self.membership.find_peer_error(destination)).or_else(|| {
             let is_full = self.get_peer(destination).outbox.count_sends() >= OUTSTANDING_SEND_LIMIT;
             is_full.then_some(Error::TooManySends { limit: OUTSTANDING_SEND_LIMIT })
@@ -224,6 +223,11 @@ impl Protocol {
             return Ok(Some(message));
         }
         self.find_phase_error().or_else(|| find_source_error(&self.membership, pattern, group)).map_or(Ok(None), Err)
+    }
+
+    #[inline]
+    pub(super) fn has_posted_receive(&self) -> bool {
+        self.inbox.has_posted_receive()
     }
 
     pub(super) fn get_membership(&self) -> &Membership {
