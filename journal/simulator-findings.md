@@ -121,12 +121,12 @@ Files are in `crates/farlink-sim/tests/regressions`.
 | 15184 | Hang: each restored route opened the window, the burst overloaded the link, and that excused the failure | One frame in flight after six timeouts, and no excuse after 20 | |
 | 27228 | Padding on other links overloaded a slowed gateway during a reconnection | Pause it while a link is stalled. **Not enough** | 9/200 to 5/300 |
 
-**Still open**, with the generator of this commit: 27228; 302579 and 303900 (forgotten connections every second or two, with
+**Open at that time**, with the generator of this commit: 27228; 302579 and 303900 (forgotten connections every second or two, with
 a timeout near 1 s); and 300763, an error 1.3 s late after a pause of every gateway and a one-way cut. Ignoring late
 confirmations of bytes that had waited in a paused relay's socket did not change 300763.
 
 Seeds 0..40000 at fa758f9 took 99 s on 16 threads, and one failed: in 22556 two ranks behind a corrupting relay get no
-welcome within `failure_timeout` plus 2 s, and their join fails. Its cause has not been found.
+welcome within `failure_timeout` plus 2 s, and their join fails. Its cause is in the next section.
 
 Seed 6576 (14/100) was the simulator's mistake: traffic that competed on one link slowed a gateway's queue for all of its
 links. A slowed gateway is now a queue in series, as in the emulator.
@@ -135,12 +135,64 @@ links. A slowed gateway is now a queue in series, as in the emulator.
 breaks the deadline for short timeouts. Restarting a pair's timeout at each outage would let one stall in ten minutes
 hide a failure for good.
 
+## The long tail
+
+**Method.** One seed in 12,000 failed (4 of 50,000 at 9e30810), nearly each for another reason. Seeds are cheap to
+generate and costly to run, so temporary filters picked those with four or more faults (*many*), with two outages just
+far enough apart (*chain*), with two corrupting faults (*corrupt*), or with two that hit ranks (*ranks*). Another added a gateway of 2 Mbps to jobs with
+three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of the shrunk scenario.
+
+| Seeds | Symptom | Cause | Fix | Rate |
+| --- | --- | --- | --- | --- |
+| 22556 | Join failure | The first rank revoked the job, finalized and exited while a welcome was lost | It lingers until each rank of its site has been heard in the run. An overdue request is repeated every 100 ms | |
+| 300763, 1019213 | Late error | Bytes from a paused relay's socket were confirmed during a one-way cut. The earlier attempt had probably failed because the resumed relay can send a heartbeat before it reads | A heartbeat echoes the last one from the other side, and progress is dated no later than the echo | 194/300 to 0 |
+| 1043189 | Late error | The echoed heartbeat had waited in that socket too | An echo from before the end of a silence counts up to its beginning | 143/200 to 0/600 |
+| *chain* 4114; *gateway* | Link verdict | **The last two fixes:** they discarded a confirmation whose echo was old | A later echo dates it | 28/100 to 0/200; 27 to 9 of 3,000 |
+| 303900, 1021444 | Link verdict | A dialer made no attempt for 1.3 s while it awaited an answer that a firewall had dropped | Dial beside it | 19/300 to 0/200 |
+| *many* 138556 | Link verdict | A relay's own pause counted as the duration of its handshake, and delayed the next attempt | Abandon attempts after a pause | 31/100 to 0/300 |
+| *chain* 8273 | Link verdict | Dropped large packets lowered the capacity estimate, which stretched the replacement of streams to seconds | A short interval while progress is overdue and the link has no queue | 4/200 to 0/200 |
+| 1041254 | Rank verdict | A rank was heard between two outages, but the summary did not change, so no status was pushed | Push, at a bounded rate, whenever more ranks are heard | 6/200 to 0/600 |
+| *ranks* 4752 | A rank excluded itself | Between its pause and one of its relay, its statuses were too far apart to show 0.4 s of contact | A resumed rank asks again after 0.4 s | 3/100 to 0/400 |
+| A regression scenario | Late finalize | After a verdict, two steps each waited 500 ms for a heartbeat, for the same reason | The same for the ledger; a finalizing rank renews its subscription at once | 6/600 to 0/400 |
+| *many* 117666 | Late finalize | A dead, settled rank kept the summary from showing that all others were confirmed | Subscribe also to the ranks that are still heard | 1/100 to 0/400 |
+| *many* 348803 | **Hang** | Neighbors had entered a paused rank as confirmed, so it made no verdict when it resumed | A rank goes by its own phase | 5/100 to 0 |
+| 2416811 | **Hang** | After two timeouts a rank preferred a relay that passed no large packet, and waited for its grant | After 1 s any relay may grant | 18/100 to 0/300 |
+| 2102393, 2104641 | Join beyond `join_timeout` | A rank with its welcome waited for a relay without a limit | The program starts at `join_timeout` | 100/100 to 0/10 |
+| *many* 318653 | Join failure | Both relays of a subset corrupted the welcome | Add relays while it is overdue | 4/100 to 0/300 |
+| *many* 324468 | Unreachable peer | With three and two relays, resends cycled through three of the six paths | Each source relay takes the next peer in each round | |
+| *corrupt* 7431, 8757 | Unreachable peer | Between two outages a control frame passed, but no bulk frame | That receipt restarts the bulk timeout, once | 1/400 to 0/600 |
+| *many* 113328, 121272 | Unreachable peer | Frames waited in the sender's own relay for several timeouts | A relay that still holds a frame of the pair excuses the timeout | 7/200 and 10/200 to 0/400 |
+
+| Seeds | Mistake in the checker or the simulator |
+| --- | --- |
+| *many* 20622 | Values seemed to differ. Both ranks had restarted and formed a second run, and the history mixed the two runs |
+| *many* 9848, 37014 | After an outage beyond the timeout, a rank without its welcome reported another run. The error now names the first rank, and the checker accepts that as it does for any operation |
+| None | The checker accepted every expired `join_timeout`: the failed join counted as the death that justified it |
+| *many* 336611 | A burst of 64 kB from a fast link was retransmitted whole, and filled a queue of 20 ms for 2.6 s. It is now cut again |
+
+**A slow gateway with several links** (27228) is rarer, and not solved. Relays of other sites keep their estimates, and
+their probes, heartbeats and retransmissions fill the gateway. Failures of 3,000 *gateway* seeds with a timeout 0.5 s
+shorter than the checker's, each change alone; none was kept:
+
+| Change | Failures |
+| --- | --- |
+| None | 82 |
+| Discard the streams' backlog without waiting for an overflow | 58 |
+| No padding while any link's progress is late | 64 |
+| Other links carry only probes while one starves | 58; after the dating of confirmations was fixed, 11 instead of 9 at the full timeout |
+| Linear retransmission timeouts for probes | 69 |
+| Replace a stalled stream sooner | 85 |
+| All five | 32 |
+| Divide the budget for heartbeats and probes by the number of links | 47 instead of 38, of 4,000 at the full timeout |
+
+Counting late heartbeats as progress would halve the failures too, but delays the verdict on dropped large packets.
+
 ## Tests that count resent bytes
 
 They failed now and then on a busy machine. With a load of 250, one of three runs of `slow-receiver`, which has no fault,
 resent 6.4 MB, all of it duplicates: a process that stalls for a second is a pause, and a resend is the right answer. The
 real-process tests now count only resent bytes that had not arrived. The exact counts are required in virtual time, and of
-real processes on an idle machine.
+real processes on an idle machine. That was weaker, so the real-process tests count every resent byte again, and run alone.
 
 `long-transfer` also resends 0.7 to 2.7 MB in virtual time. Its queue holds six packets, and a probe of the rate overflows it.
 
@@ -150,3 +202,7 @@ A seed cost 85 ms of processor time on a loaded machine, 28% of it in copies and
 together, brought it to 38 ms: frames travel by reference, an acknowledgment is an event only while a window is full, and
 the event heap holds one integer for each event. The profile is now flat: no function has more than 4%. A seed at 1 Gbps
 costs 1.6 times one at 10 Mbps instead of 4 times, so three seeds in ten now have 100 Mbps or more instead of one.
+
+Serializing every frame doubles the cost (31 to 60 ms for each of 150 seeds), so only a campaign can skip it, with
+`--no-serialize`. Padding of the warm-up is ten to three hundred times a seed's payload. With another allocator the profile
+stayed flat, and no further change was worth its code.

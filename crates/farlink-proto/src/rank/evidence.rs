@@ -80,6 +80,11 @@ impl Evidence {
         self.rank_times.combine_times(bounds.iter_entries(), Time::min);
     }
 
+    /// Returns when a further status would show that the contact with the relays is stable again.
+    pub fn find_stabilization_time(&self) -> Option<Time> {
+        (self.stable_relay_time < self.relay_time).then_some(self.contact_start + RECONNECTION_DURATION)
+    }
+
     /// Returns the last time at which any of `ranks` was heard.
     pub fn find_last_heard_time(&self, ranks: &RankSet) -> Option<Time> {
         let find_latest = |range| self.rank_times.iter_overlapping(range).map(|(_, time)| time).max();

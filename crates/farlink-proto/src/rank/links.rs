@@ -13,6 +13,8 @@ use crate::{ConnectError, ConnectionId, Frame, Lane, RankSet, Time};
 
 /// The time after a sign of failure in which further losses are plausible.
 const DISRUPTION_DURATION: Duration = Duration::from_secs(1);
+/// The shortest interval of the heartbeats with which a resumed rank tests its contact with the relays.
+const STABILIZATION_INTERVAL: Duration = Duration::from_millis(20);
 
 impl RankEngine {
     pub(super) fn send_hello(&mut self, now: Time, LinkRole { link, lane }: LinkRole, connection: ConnectionId) {
@@ -130,6 +132,14 @@ impl RankEngine {
         }
         if needs_heartbeat {
             self.send_heartbeat(now, index);
+        }
+        // The next outage may begin before the usual heartbeat, and this rank would then take its pause for a part of it.
+        if let Some(time) =
+            self.run.as_ref().and_then(|run| run.evidence.find_stabilization_time()).filter(|_| was_paused)
+        {
+            let link = &mut self.links[index];
+            link.next_heartbeat_time = link.next_heartbeat_time.min(time.max(now + STABILIZATION_INTERVAL));
+            self.schedule_timeout(self.links[index].next_heartbeat_time);
         }
         if is_disrupted {
             self.handle_disruption(now);
