@@ -41,8 +41,8 @@ impl Attempt {
 /// Maintains one outbound connection.
 ///
 /// Attempts overlap, so that recovery from a cut never waits for TCP's backoff. None starts while a recent one is in
-/// its TLS handshake: those of all dialers together can fill a slow link or a busy relay, so that none finishes. Only the
-/// first attempt that authenticates sends a hello, so both ends adopt the same connection.
+/// its TLS handshake: those of all dialers together can fill a slow link or a busy relay, so that none finishes. An
+/// attempt that authenticates closes the others before it sends its hello, so both ends adopt the same connection.
 pub(crate) struct Dialer {
     relay: usize,
     network: Network,

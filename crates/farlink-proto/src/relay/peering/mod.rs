@@ -37,7 +37,7 @@ impl RelayEngine {
     ) {
         if let Some(suspected) = self.peers[relay].get_dialer(lane, slot).established {
             if lane == Lane::Control {
-                self.close_outlived_connections(now, relay);
+                self.close_stale_connections(now, relay);
             }
             self.close_peer_connection(now, suspected, ConnectError::Timeout);
         }

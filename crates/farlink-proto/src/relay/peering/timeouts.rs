@@ -36,7 +36,7 @@ impl RelayEngine {
         if is_suspected {
             self.suspect_peer(now, relay);
         } else {
-            self.close_outlived_connections(now, relay);
+            self.close_stale_connections(now, relay);
         }
         let timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
         let controls = &self.peers[relay].controls;
@@ -76,8 +76,8 @@ impl RelayEngine {
     }
 
     /// Handles a new control connection that works. If every older one is silent, a firewall has forgotten them or they
-    /// are in TCP's backoff, and the streams share their fate.
-    pub(super) fn close_outlived_connections(&mut self, now: Time, relay: usize) {
+    /// are in TCP's backoff, and so are the streams.
+    pub(super) fn close_stale_connections(&mut self, now: Time, relay: usize) {
         let timeout = SUSPICION_TIMEOUT + self.estimate_response_time(relay);
         let peer = &self.peers[relay];
         let is_silent = |control: &&ControlConnection| now - control.input_time > timeout;
