@@ -1,5 +1,6 @@
 //! The event loop of one thread. System calls, TLS and frame decoding run outside the engine's lock.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,6 +24,18 @@ use crate::{ConnectionError, quic, socket};
 const WRITE_BATCH_SIZE: usize = 64 << 10;
 
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
+
+/// A round of more connections than this is served in slices of that duration.
+const MIN_SLICED_LENGTH: usize = 8;
+const SLICE_DURATION: Duration = Duration::from_millis(4);
+
+/// The order in which a round serves connections.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    WideAreaControl,
+    Control,
+    Bulk,
+}
 
 /// Bulk workers whose threads start once the control worker is busy with bulk traffic.
 struct Standby<E> {
@@ -48,8 +61,8 @@ pub(crate) struct Worker<E> {
     shared: Arc<Shared<E>>,
     poll: Poll,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
-    /// The connections to serve in the next round, each with whether it is a bulk connection.
-    ready_queue: Vec<(bool, ConnectionId)>,
+    /// The connections to serve in the next round.
+    ready_queue: Vec<(Priority, ConnectionId)>,
     scratch: Scratch,
     outgoing_frames: Vec<Frame>,
     stop_deadline: Option<Instant>,
@@ -96,10 +109,11 @@ impl<E: Engine + Send + 'static> Worker<E> {
     /// Each round gives every ready connection one read and one write, control connections first.
     fn run_event_loop(mut self) {
         let mut events = Events::with_capacity(256);
-        let (mut commands, mut round) = (Vec::new(), Vec::new());
+        let (mut commands, mut round) = (Vec::new(), VecDeque::new());
         loop {
-            self.shared.take_commands(self.index, self.ready_queue.is_empty(), &mut commands);
-            let is_idle = self.ready_queue.is_empty() && commands.is_empty();
+            let has_ready_connection = !self.ready_queue.is_empty() || !round.is_empty();
+            self.shared.take_commands(self.index, !has_ready_connection, &mut commands);
+            let is_idle = !has_ready_connection && commands.is_empty();
             commands.drain(..).for_each(|command| self.execute_command(command));
             let time_left = self.stop_deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
             if time_left.is_some_and(|time_left| {
@@ -118,9 +132,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     connection.transport.record_event(event)
                 });
             }
-            std::mem::swap(&mut round, &mut self.ready_queue);
-            round.sort_by_key(|(is_bulk, _)| *is_bulk);
-            round.drain(..).for_each(|(_, id)| self.serve_connection(id));
+            self.serve_slice(&mut round);
             // Timers run after input, so that a thread that was descheduled does not mistake its delay for silence.
             if events.iter().any(|event| event.token() == TIMER_TOKEN) {
                 self.access_state(State::run_timers);
@@ -128,6 +140,27 @@ impl<E: Engine + Send + 'static> Worker<E> {
             if let Some(standby) = self.standby.take_if(|standby| standby.remaining_size == 0) {
                 self.offload_bulk_connections(standby.workers);
             }
+        }
+    }
+
+    /// Continues `round`, or starts the next one. The heartbeats of thousands of ranks make a round so long that other
+    /// relays would suspect this one, so it is interrupted for their control connections and for the timers.
+    fn serve_slice(&mut self, round: &mut VecDeque<(Priority, ConnectionId)>) {
+        if round.is_empty() {
+            self.ready_queue.sort_by_key(|(priority, _)| *priority);
+            round.extend(self.ready_queue.drain(..));
+        } else {
+            let urgent = self.ready_queue.extract_if(.., |(priority, _)| *priority == Priority::WideAreaControl);
+            urgent.for_each(|entry| round.push_front(entry));
+        }
+        while let Some((_, id)) = round.pop_front_if(|(priority, _)| *priority == Priority::WideAreaControl) {
+            self.serve_connection(id);
+        }
+        let end_time = (round.len() > MIN_SLICED_LENGTH).then(|| Instant::now() + SLICE_DURATION);
+        while end_time.is_none_or(|time| Instant::now() < time)
+            && let Some((_, id)) = round.pop_front()
+        {
+            self.serve_connection(id);
         }
     }
 
@@ -149,7 +182,12 @@ impl<E: Engine + Send + 'static> Worker<E> {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         update(connection);
         if connection.is_ready() && !std::mem::replace(&mut connection.is_queued, true) {
-            self.ready_queue.push((connection.lane == Some(Lane::Bulk), id));
+            let priority = match (connection.lane, connection.network) {
+                (Some(Lane::Bulk), _) => Priority::Bulk,
+                (_, Network::Lan) => Priority::Control,
+                (_, Network::Wan) => Priority::WideAreaControl,
+            };
+            self.ready_queue.push((priority, id));
         }
     }
 

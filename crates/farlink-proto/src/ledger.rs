@@ -122,6 +122,10 @@ impl Ledger {
         [&self.closed, &self.settled, &self.confirmed]
     }
 
+    pub(crate) fn list_sets_mut(&mut self) -> [&mut RankSet; 3] {
+        [&mut self.closed, &mut self.settled, &mut self.confirmed]
+    }
+
     pub(crate) fn includes_sets(&self, other: &Ledger) -> bool {
         self.list_sets().into_iter().zip(other.list_sets()).all(|(own, other)| own.contains_all(other))
     }

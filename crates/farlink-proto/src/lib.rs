@@ -10,6 +10,7 @@ mod defect;
 mod engine;
 mod forwarder;
 mod ledger;
+mod load;
 mod matcher;
 mod rank;
 mod rank_set;

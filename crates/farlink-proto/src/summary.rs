@@ -19,6 +19,8 @@ use crate::{RankSet, Time};
 const AUDITOR_COUNT: u32 = 32;
 /// Evidence is exact up to this many ranges, whatever `max_status_range_count` is.
 const EXACT_EVIDENCE_RANGE_COUNT: usize = 16;
+/// The ranks with the same first relay have at most this many different second relays.
+pub(crate) const MAX_SUBSETS_PER_RELAY: usize = 4;
 
 /// Iterates over the auditors of a site. The leader, which join keeps busy, is none. Their distances vary, so that
 /// they are on different nodes under a cyclic placement too.
@@ -29,7 +31,7 @@ pub(crate) fn iter_auditors(site_ranks: Range<u32>) -> impl Iterator<Item = u32>
 }
 
 /// Returns whether a summary may call ranks heard that are not in `heard`.
-pub(crate) fn is_evidence_summarized(heard: &RankSet) -> bool {
+pub(crate) fn is_fragmented(heard: &RankSet) -> bool {
     heard.iter_ranges().len() > EXACT_EVIDENCE_RANGE_COUNT
 }
 
@@ -56,8 +58,8 @@ impl HeardTimes {
         self.summary = None;
         for site in &job.sites {
             let times = || self.exact.iter_overlapping(site.ranks.clone()).map(|(_, time)| time);
-            // A silent range also divides a heard one, and each relay's subset of the ranks has a time of its own.
-            if times().count() > 2 * EXACT_EVIDENCE_RANGE_COUNT + site.relays.len() {
+            // A silent range also divides a heard one, and each subset of the relays gives its ranks a time of their own.
+            if times().count() > 2 * EXACT_EVIDENCE_RANGE_COUNT + MAX_SUBSETS_PER_RELAY * site.relays.len() {
                 let summary = self.summary.get_or_insert_with(|| self.exact.clone());
                 summary.advance_times(&site.ranks.clone().into(), times().max().unwrap_or_default());
             }

@@ -122,6 +122,48 @@ fn failure_of_the_rank_that_runs_the_forwarder_fails_no_other_pair() {
     assert!(get_counter(&simulate_fault("pause"), "rank.bypassed_forwarders") >= 124);
 }
 
+/// Simulates a site that is large enough for its timeouts to allow for busy relays.
+fn simulate_large_site(faults: &str) -> Report {
+    simulate_text(&format!(
+        r#"failure_timeout = "8s"
+        site = [{{ name = "ocean", ranks = 4100, ranks_per_node = 128 }}, {{ name = "atmosphere", ranks = 8 }}]
+        link = {{ rate = "100 Mbps" }}
+        workload = {{ exchanges = 1, bytes = "4 MB", pairs = 400, control_messages = 20 }}
+        fault = [{faults}]"#
+    ))
+}
+
+#[test]
+fn ranks_of_a_large_site_keep_their_connections_to_late_relays() {
+    let report =
+        simulate_large_site(r#"{ action = "pause", relay = "ocean", exchange = 1, progress = 0.3, duration = "2s" }"#);
+    // The leader has no forwarder, and replaces its connection to each relay.
+    assert_eq!(get_counter(&report, "rank.lost_connections"), 2);
+}
+
+#[test]
+fn large_site_survives_paused_gateways_for_nearly_the_timeout() {
+    simulate_large_site(
+        r#"{ action = "pause", gateway = "ocean", exchange = 1, progress = 0.3, duration = "7900ms" }"#,
+    );
+}
+
+#[test]
+fn heartbeats_between_many_relays_take_under_a_thousandth_of_the_link() {
+    let count_bytes = |seconds: u64| {
+        let report = simulate_text(&format!(
+            r#"attachment = "subset"
+            site = [{{ name = "ocean", ranks = 64, relays = 8 }}, {{ name = "atmosphere", ranks = 64, relays = 8 }}]
+            link = {{ rate = "10 Gbps" }}
+            workload = {{ exchanges = 2, bytes = "1 MB", idle = "{seconds}s" }}"#
+        ));
+        (get_counter(&report, "traffic.wan_heartbeat_bytes") as f64, report.duration.as_secs_f64())
+    };
+    let [short, long] = [4, 6].map(count_bytes);
+    let share = (long.0 - short.0) / (long.1 - short.1) / 2.0 / 1.25e9;
+    assert!((0.0001..0.001).contains(&share), "{share}");
+}
+
 #[test]
 fn cut_of_one_pair_of_sites_does_not_delay_the_others() {
     let text = include_str!("../../../scenarios/three-sites.toml");

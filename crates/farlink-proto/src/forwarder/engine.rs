@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use farlink_config::Job;
 
-use super::{ChannelMessage, LONG_ANSWER_TIMEOUT, decode_channel_message, encode_channel_message, is_recovery_urgent};
+use super::{ChannelMessage, decode_channel_message, encode_channel_message};
 use crate::connection::{ConnectionTable, Dialer};
+use crate::load::{LONG_ANSWER_TIMEOUT, compute_load_allowance, is_recovery_urgent};
 use crate::wire::handshake::{Client, Hello};
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of [`ChannelMessage::Waiting`].
 const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
-/// A trunk that has owed an answer for this long is replaced when a rank gives up.
+/// A trunk that has owed an answer for this long is replaced when a new connection authenticates, or a rank gives up.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Heartbeats on a trunk with more channels than this wait to share a write, which saves the relay most of its reads.
 const MAX_UNBATCHED_CHANNEL_COUNT: usize = 16;
@@ -59,8 +60,8 @@ pub struct ForwarderEngine {
     table: ConnectionTable<Role>,
     /// For each relay of the site, the control trunk and then the bulk trunk.
     trunks: Vec<Trunk>,
-    /// After this silence a trunk is also replaced when a new connection authenticates.
-    standby_timeout: Duration,
+    /// [`SILENCE_TIMEOUT`], or more if there is time to wait.
+    silence_timeout: Duration,
     next_timeout: Option<Time>,
     next_notice_time: Option<Time>,
 }
@@ -76,11 +77,15 @@ impl ForwarderEngine {
             .relays
             .clone()
             .flat_map(|relay| [Lane::Control, Lane::Bulk].map(|lane| create_trunk(relay, lane)));
-        let standby_timeout = if is_recovery_urgent(job) { SILENCE_TIMEOUT } else { LONG_ANSWER_TIMEOUT };
+        let silence_timeout = if is_recovery_urgent(job) {
+            SILENCE_TIMEOUT
+        } else {
+            LONG_ANSWER_TIMEOUT + 4 * compute_load_allowance(job, site)
+        };
         Self {
             table: ConnectionTable::default(),
             trunks: trunks.collect(),
-            standby_timeout,
+            silence_timeout,
             next_timeout: None,
             next_notice_time: None,
         }
@@ -139,7 +144,7 @@ impl ForwarderEngine {
             self.table.send_frame(connection, Frame { hop_sequence: id, ..hello });
             trunk.silent_since.get_or_insert(now);
         }
-        let is_silent = trunk.silent_since.is_some_and(|since| now - since > self.standby_timeout);
+        let is_silent = trunk.silent_since.is_some_and(|since| now - since > self.silence_timeout);
         trunk.dialer.set_suspected(&mut self.table, is_silent && trunk.lane == Lane::Control);
         let dial_time = trunk.dialer.run_timers(now, &mut self.table, Role::Trunk(index), DIAL_INTERVAL);
         self.schedule_timeout(dial_time);
@@ -200,7 +205,7 @@ impl ForwarderEngine {
         let trunk = &mut self.trunks[index];
         trunk.channels.remove(&channel);
         match trunk.dialer.established {
-            Some(_) if trunk.silent_since.is_some_and(|since| now - since > SILENCE_TIMEOUT) => {
+            Some(_) if trunk.silent_since.is_some_and(|since| now - since > self.silence_timeout) => {
                 self.reset_trunk(now, index)
             }
             Some(connection) => {

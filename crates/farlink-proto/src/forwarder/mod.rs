@@ -8,9 +8,6 @@
 mod demultiplexer;
 mod engine;
 
-use std::time::Duration;
-
-use farlink_config::Job;
 use serde::{Deserialize, Serialize};
 
 pub use self::demultiplexer::Demultiplexer;
@@ -19,16 +16,6 @@ use crate::{CloseReason, Frame, WireError};
 
 /// The `hop_sequence` of a [`ChannelMessage`]. On a trunk, any other value is the id of a channel.
 const MESSAGE_MARKER: u64 = u64::MAX;
-
-/// From this `failure_timeout` on there is time to wait for a slow relay or forwarder. If it is merely busy, new
-/// connections make it busier.
-const LONG_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
-/// The time that either then has to answer.
-pub(crate) const LONG_ANSWER_TIMEOUT: Duration = Duration::from_millis(1400);
-
-pub(crate) fn is_recovery_urgent(job: &Job) -> bool {
-    job.failure_timeout < LONG_FAILURE_TIMEOUT
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ChannelMessage {

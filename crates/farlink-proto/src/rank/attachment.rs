@@ -6,7 +6,9 @@ use farlink_config::{Attachment, Job};
 
 use super::RankEngine;
 use super::relay_link::{LinkRole, RelayLink, SUSPICION_TIMEOUT};
-use crate::forwarder::{ChannelMessage, LONG_ANSWER_TIMEOUT, decode_channel_message, is_recovery_urgent};
+use crate::forwarder::{ChannelMessage, decode_channel_message};
+use crate::load::{LONG_ANSWER_TIMEOUT, compute_load_allowance, is_recovery_urgent};
+use crate::summary::MAX_SUBSETS_PER_RELAY;
 use crate::{ConnectError, ConnectionId, Frame, Lane, RankOptions, RankSet, Time};
 
 /// The number of working relays in a subset.
@@ -18,6 +20,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 const URGENT_FAILURE_COUNT: u32 = 2;
 const FAILURE_COUNT_PERIOD: Duration = Duration::from_secs(8);
 const MAX_FAILURE_COUNT: u32 = 16;
+/// If there is time to wait, a connection through a forwarder is replaced when an answer is this late.
+const FORWARDED_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A further relay is released when it has not been needed for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
 /// New connections bypass a forwarder for this long after it did not answer.
@@ -33,6 +37,8 @@ pub(super) struct Selection {
 /// The evidence that the forwarder runs.
 #[derive(Default)]
 pub(super) struct Forwarding {
+    /// Replaces the usual timeout of a connection. A forwarder replaces a silent trunk itself.
+    pub replacement_timeout: Option<Duration>,
     bypass_end: Time,
     /// Since when the control connection has been dialed through the forwarder.
     dial_time: Option<Time>,
@@ -41,10 +47,13 @@ pub(super) struct Forwarding {
 
 pub(super) fn create_links(job: &Job, site: usize, options: &RankOptions) -> Vec<RelayLink> {
     let attachment = get_rank_attachment(job, site, options.rank);
+    let replacement_timeout =
+        (!is_recovery_urgent(job)).then(|| FORWARDED_REPLACEMENT_TIMEOUT + 4 * compute_load_allowance(job, site));
     let create_link = |(index, relay)| {
         let mut link = RelayLink::new(relay, index, options.incarnation);
         link.selection.take_if(|_| attachment != Attachment::Direct && job.has_relay_subsets(site));
-        link.forwarding = (attachment == Attachment::Shared).then(Forwarding::default);
+        link.forwarding =
+            (attachment == Attachment::Shared).then(|| Forwarding { replacement_timeout, ..Forwarding::default() });
         link
     };
     job.sites[site].relays.clone().enumerate().map(create_link).collect()
@@ -53,6 +62,16 @@ pub(super) fn create_links(job: &Job, site: usize, options: &RankOptions) -> Vec
 /// The leader exchanges join messages with every rank of its site, so it connects to each relay itself.
 fn get_rank_attachment(job: &Job, site: usize, rank: u32) -> Attachment {
     if rank == job.sites[site].ranks.start { Attachment::Direct } else { job.get_attachment(site) }
+}
+
+/// Iterates over all relay indexes in the order of a rank's preference. Consecutive ranks have the same first relay.
+/// They differ in the distance to the next, so several relays share the load of one that is slow or has failed.
+fn iter_relay_order(rank_index: usize, rank_count: usize, relay_count: usize) -> impl Iterator<Item = usize> {
+    let is_coprime = |stride: &usize| !(2..=*stride).any(|n| stride.is_multiple_of(n) && relay_count.is_multiple_of(n));
+    let strides = || (1..relay_count).filter(is_coprime).take(MAX_SUBSETS_PER_RELAY);
+    let (first_index, remainder) = (rank_index * relay_count / rank_count, rank_index * relay_count % rank_count);
+    let stride = strides().nth(remainder * strides().count() / rank_count).unwrap_or(1);
+    (0..relay_count).map(move |position| (first_index + position * stride) % relay_count)
 }
 
 impl RankEngine {
@@ -97,8 +116,7 @@ impl RankEngine {
 
         let timeout = if is_urgent { self.get_answer_timeout(now) } else { LONG_ANSWER_TIMEOUT };
         let ranks = &self.job.sites[self.site].ranks;
-        let first_index = (self.options.rank - ranks.start) as usize * self.links.len() / ranks.len();
-        for index in (first_index..self.links.len()).chain(0..first_index) {
+        for index in iter_relay_order((self.options.rank - ranks.start) as usize, ranks.len(), self.links.len()) {
             let link = &mut self.links[index];
             if missing_count > 0 {
                 let start_time = link.selection.map_or(now, |selection| selection.start_time);
@@ -185,5 +203,29 @@ impl RankEngine {
         link.forwarding =
             Some(Forwarding { dial_time: (is_forwarded && is_dialing).then_some(dial_time), ..forwarding });
         self.schedule_timeout(deadline.filter(|_| is_forwarded));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_rank_can_use_every_relay() {
+        for (relay_count, rank_index) in (1..13).flat_map(|count| (0..50).map(move |index| (count, index))) {
+            let mut order: Vec<_> = iter_relay_order(rank_index, 50, relay_count).collect();
+            order.sort_unstable();
+            assert!(order.into_iter().eq(0..relay_count));
+        }
+    }
+
+    #[test]
+    fn several_relays_share_the_ranks_of_a_failed_one() {
+        let mut rank_counts = [0; 8];
+        for rank_index in 0..3200 {
+            let working = iter_relay_order(rank_index, 3200, 8).filter(|index| *index != 0);
+            working.take(2).for_each(|index| rank_counts[index] += 1);
+        }
+        assert!(rank_counts[1..].iter().all(|count| (800..=1000).contains(count)), "{rank_counts:?}");
     }
 }

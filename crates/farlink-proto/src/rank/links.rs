@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::RankEngine;
 use super::lifecycle::Phase;
-use super::relay_link::{LinkRole, REPLACEMENT_TIMEOUT, RESUMED_ANSWER_TIMEOUT};
+use super::relay_link::{LinkRole, RESUMED_ANSWER_TIMEOUT};
 use crate::connection::extend_quarantine;
 use crate::defect::Defect;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
@@ -30,8 +30,9 @@ impl RankEngine {
         };
         let link = &mut self.links[link];
         let hello = encode_hello(self.job_digest, link.relay, Client::Rank { identity, lane });
-        link.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, REPLACEMENT_TIMEOUT);
-        self.schedule_timeout(now + REPLACEMENT_TIMEOUT);
+        let timeout = link.get_replacement_timeout();
+        link.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, timeout);
+        self.schedule_timeout(now + timeout);
     }
 
     pub(super) fn handle_frame(&mut self, now: Time, role: LinkRole, connection: ConnectionId, frame: Frame) {
@@ -246,9 +247,9 @@ impl RankEngine {
             self.send_heartbeats(now);
         }
         let was_paused = self.is_recovering(now);
-        let answer_timeout = if was_paused { RESUMED_ANSWER_TIMEOUT } else { REPLACEMENT_TIMEOUT };
         for index in 0..self.links.len() {
             let link = &self.links[index];
+            let answer_timeout = if was_paused { RESUMED_ANSWER_TIMEOUT } else { link.get_replacement_timeout() };
             if let Some(connection) = link.get_connection(Lane::Control) {
                 if link.unanswered_since.is_some_and(|since| now - since >= answer_timeout) {
                     let role = LinkRole { link: index, lane: Lane::Control };

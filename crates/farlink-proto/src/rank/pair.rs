@@ -28,6 +28,8 @@ pub(super) struct Departure {
     /// The index of the relay of this site that carries it. A redundant frame also takes a second one.
     pub link: usize,
     pub expected_delay: Duration,
+    /// Added to its resend timeout. See [`crate::load`].
+    pub load_allowance: Duration,
     /// Whether a relay or a connection has failed recently.
     pub is_disrupted: bool,
 }
@@ -196,7 +198,7 @@ impl Pair {
     fn build_frame(
         &mut self,
         shared: &mut Shared,
-        Departure { now, mut route, link, expected_delay, is_disrupted }: Departure,
+        Departure { now, mut route, link, expected_delay, load_allowance, is_disrupted }: Departure,
         mut transfer: Transfer,
         Batch { pieces, segments, payload, saved_length, .. }: Batch,
     ) -> (Frame, Route, Option<Time>) {
@@ -205,7 +207,8 @@ impl Pair {
             pieces.iter().for_each(|piece| self.outbound.acknowledge_piece(shared, piece.clone(), false));
         }
         let item_count = pieces.len() + transfer.notices.len();
-        let (early_deadline, deadline) = self.flight.compute_deadlines(now, route.lane, expected_delay, is_disrupted);
+        let (early_deadline, deadline) =
+            self.flight.compute_deadlines(now + load_allowance, route.lane, expected_delay, is_disrupted);
         let deadline = (item_count > 0).then_some(deadline);
         route.transmission = deadline.map(|deadline| {
             self.flight.add_transmission(Transmission {

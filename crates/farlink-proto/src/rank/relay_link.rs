@@ -15,7 +15,7 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Traffic avoids a relay whose answer to a heartbeat is this late.
 pub(super) const SUSPICION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The connections are replaced when an answer is this late, or when the bulk connection is stalled for this long.
-pub(super) const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A new control connection is dialed beside one whose answer is this late, because TCP's backoff starts soon after.
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(700);
 /// Applies to the bulk connection just after a pause. If the whole node was paused, the relay's TCP has backed off.
@@ -101,6 +101,11 @@ impl RelayLink {
 
     pub fn get_error(&self) -> Option<&ConnectError> {
         self.dialers[Lane::Control as usize].last_error.as_ref()
+    }
+
+    pub fn get_replacement_timeout(&self) -> Duration {
+        let forwarding = self.forwarding.as_ref().filter(|_| self.dialers[Lane::Control as usize].uses_forwarder);
+        forwarding.and_then(|forwarding| forwarding.replacement_timeout).unwrap_or(REPLACEMENT_TIMEOUT)
     }
 
     pub fn is_suspected(&self, now: Time) -> bool {
@@ -216,7 +221,7 @@ impl RelayLink {
         let is_stalled = (relay.read == previous_relay.read && relay.read < previous_own.written)
             || (own.read == previous_own.read && own.read < previous_relay.written);
         self.bulk.stalled_since = is_stalled.then(|| self.bulk.stalled_since.unwrap_or(now));
-        let timeout = if was_paused { RESUMED_STALL_TIMEOUT } else { REPLACEMENT_TIMEOUT };
+        let timeout = if was_paused { RESUMED_STALL_TIMEOUT } else { self.get_replacement_timeout() };
         self.bulk.stalled_since.is_some_and(|since| now - since > timeout)
     }
 }

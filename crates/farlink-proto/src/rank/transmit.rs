@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::RankEngine;
 use super::evidence::VERDICT_SLACK;
 use super::pair::Departure;
+use crate::load::compute_resend_allowance;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{Grant, LinkReport, RankMessage, encode_hop_message};
 use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
@@ -80,7 +81,9 @@ impl RankEngine {
         };
         // A relay that underestimates the link must not delay a resend beyond the timeout.
         let expected_delay = expected_delay.min(self.job.failure_timeout / 4);
-        Departure { now, route, link, expected_delay, is_disrupted: now < self.disruption_end }
+        let sites = [self.site, self.job.find_site_of_rank(peer)];
+        let load_allowance = compute_resend_allowance(&self.job, sites, route.failure_count);
+        Departure { now, route, link, expected_delay, load_allowance, is_disrupted: now < self.disruption_end }
     }
 
     /// Builds the control frames of all pairs. It runs when the driver polls, so consecutive posts share a frame.

@@ -8,6 +8,7 @@ use super::RelayEngine;
 use super::grants::Demand;
 use super::site_link::SiteLink;
 use super::unconfirmed::Unconfirmed;
+use crate::load::compute_load_allowance;
 use crate::time::PeerClock;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::hop::{Grant, RankMessage, RelayMessage, Subscription, encode_hop_message};
@@ -269,9 +270,12 @@ impl RelayEngine {
     }
 
     pub(super) fn detach_silent_ranks(&mut self, now: Time) {
+        // Before the join, a rank's next process may be waiting for its number.
+        let allowance = 8 * compute_load_allowance(&self.job, self.site);
         let is_silent = |attachment: &Attachment| {
             (attachment.control.is_some() || attachment.bulk.is_some())
-                && now - attachment.input_time > DETACHMENT_TIMEOUT
+                && now - attachment.input_time
+                    > DETACHMENT_TIMEOUT + attachment.run_id.map_or(Duration::ZERO, |_| allowance)
         };
         let silent: Vec<_> =
             self.attachments.iter().filter(|(_, attachment)| is_silent(attachment)).map(|(rank, _)| rank).collect();

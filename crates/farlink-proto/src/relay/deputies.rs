@@ -6,7 +6,7 @@
 use super::RelayEngine;
 use super::attachment::Attachment;
 use crate::Time;
-use crate::summary::{HeardTimes, is_evidence_summarized};
+use crate::summary::{HeardTimes, is_fragmented};
 use crate::wire::hop::RunReport;
 
 const MIN_DEPUTY_COUNT: usize = 16;
@@ -26,9 +26,7 @@ impl RelayEngine {
 
     pub(super) fn appoint_deputies(&mut self, now: Time) {
         for (run_id, run) in &self.membership.runs {
-            if !run.heard_times.as_ref().is_some_and(HeardTimes::has_summary)
-                && !is_evidence_summarized(&run.ledger.confirmed)
-            {
+            if !run.heard_times.as_ref().is_some_and(HeardTimes::has_summary) && !is_fragmented(&run.ledger.confirmed) {
                 continue;
             }
             let is_heard =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::RelayEngine;
 use super::api::RelayEvent;
 use super::startup::StartupReports;
-use crate::summary::HeardTimes;
+use crate::summary::{HeardTimes, is_fragmented};
 use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
@@ -31,7 +31,7 @@ pub(super) struct RunState {
     pub active_time: Time,
     pub heard_times: Option<HeardTimes>,
     /// The last totals of each rank of this site.
-    pub totals: rustc_hash::FxHashMap<u32, RunTotals>,
+    pub totals: BTreeMap<u32, RunTotals>,
 }
 
 #[derive(Default)]
@@ -217,12 +217,19 @@ impl RelayEngine {
             }
             let period = link.get_heartbeat_period();
             link.next_report_time = if period > REPORT_INTERVAL / 2 { now + period - REPORT_INTERVAL / 2 } else { now };
-            link.next_heartbeat_time = link.next_heartbeat_time.max(now + period);
+            link.next_heartbeat_time = link.next_heartbeat_time.max(now + period.max(link.get_heartbeat_excess()));
             self.send_peer_heartbeats(now, site, true);
-            for relay in self.job.sites[site].relays.clone() {
+            let relays = self.job.sites[site].relays.clone();
+            let turn = self.relay + (now - Time(0)).div_duration_f64(REPORT_INTERVAL) as usize;
+            for (index, relay) in relays.clone().enumerate() {
+                let mut runs = self.membership.reports.clone();
+                // The progress of a large finalize is long. One peer gets it, and passes it on to its siblings.
+                if self.job.has_relay_subsets(site) && index != turn % relays.len() {
+                    let sets = runs.iter_mut().flat_map(|run| run.ledger.list_sets_mut());
+                    sets.filter(|set| is_fragmented(set)).for_each(|set| *set = RankSet::default());
+                }
                 let timestamp = self.peers[relay].session.clock.create_timestamp(now);
-                let report = PeerMessage::Report { timestamp, runs: self.membership.reports.clone() };
-                self.send_peer_control(relay, encode_hop_message(&report), true);
+                self.send_peer_control(relay, encode_hop_message(&PeerMessage::Report { timestamp, runs }), true);
             }
         }
     }

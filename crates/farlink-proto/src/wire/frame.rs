@@ -15,6 +15,7 @@ pub const HEADER_LENGTH: usize = 22;
 pub(crate) const MAX_PAYLOAD_LENGTH: usize = 512 << 10;
 /// The largest metadata of a frame. A report with fragmented rank sets is the largest message.
 const MAX_METADATA_LENGTH: usize = 16 << 20;
+const SHORT_METADATA_LENGTH: usize = 512;
 const CRC_LENGTH: usize = size_of::<u32>();
 
 #[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
@@ -57,8 +58,16 @@ pub struct Frame {
 
 impl Frame {
     pub(crate) fn encode_message(is_routed: bool, message: &impl Serialize) -> Frame {
-        let mut metadata = postcard::to_extend(message, Vec::with_capacity(64)).expect("serialization is infallible");
-        metadata.extend(compute_crc(&metadata).to_le_bytes());
+        // Nearly every message is short, and then takes one allocation of the exact length.
+        let mut buffer = [0; SHORT_METADATA_LENGTH];
+        let mut metadata = match postcard::to_slice(message, &mut buffer) {
+            Ok(content) => [content, &[0; CRC_LENGTH][..]].concat(),
+            Err(_) => {
+                [postcard::to_stdvec(message).expect("serialization is infallible"), vec![0; CRC_LENGTH]].concat()
+            }
+        };
+        let (content, crc) = metadata.split_last_chunk_mut().expect("the metadata has room for its CRC");
+        *crc = compute_crc(content).to_le_bytes();
         let metadata = Bytes::from(metadata);
         Frame { is_routed, byte_order: ByteOrder::Little, hop_sequence: 0, metadata, payload: Bytes::new() }
     }

@@ -96,7 +96,8 @@ fn main() -> anyhow::Result<()> {
     let finalize_start = read_clock();
     for node in &site.nodes {
         node.with_engine(|node, now| {
-            (0..node.get_ranks().len()).for_each(|index| node.call_rank(now, index, |rank| rank.begin_finalize(now)));
+            (0..node.get_ranks().len())
+                .for_each(|index| node.call_rank(now, index, |rank, now| rank.begin_finalize(now)));
         });
     }
     let finalize_end = site.collect_events(rank_count, |_, event| matches!(event, RankEvent::Finalized(_)))?;
@@ -124,15 +125,16 @@ impl Site {
         let secret = Secret::load(&job.secret_file)?;
         let DriverOptions { credentials, .. } = DriverOptions::new(job.clone(), &secret);
         let start_node = |first_rank: u32| {
+            let clock_offset = Duration::from_nanos(rand::random::<u32>().into());
             let create_rank = |rank| {
                 let mut contact = u64::from(first_rank).to_le_bytes().to_vec();
                 contact.resize(CONTACT_LENGTH, 0);
                 let (incarnation, byte_order) = (rand::random(), ByteOrder::NATIVE);
                 let options = RankOptions { rank, incarnation, supervisor: None, byte_order, contact };
-                RankEngine::new(read_clock(), job.clone(), options)
+                RankEngine::new(read_clock() + clock_offset, job.clone(), options)
             };
             let engines = (first_rank..ranks.end.min(first_rank + ranks_per_node)).map(create_rank).collect();
-            let node = Node::new(engines, ForwarderEngine::new(job, job.find_site_of_rank(first_rank)));
+            let node = Node::new(engines, ForwarderEngine::new(job, job.find_site_of_rank(first_rank)), clock_offset);
             let (job, credentials) = (job.clone(), credentials.clone());
             let options =
                 DriverOptions { job, credentials, bulk_worker_count: 0, bulk_start_rate: 0, listeners: Vec::new() };
@@ -211,7 +213,7 @@ impl Site {
                 let buffer = Box::new(vec![1u8; message.length as usize]);
                 let request = ReceiveRequest { pattern, group: None, gate: None, buffer };
                 let post_receive =
-                    |node: &mut Node, now| node.call_rank(now, index, |rank| rank.post_receive(now, request));
+                    |node: &mut Node, now| node.call_rank(now, index, |rank, now| rank.post_receive(now, request));
                 receives.insert(((node, index), self.nodes[node].with_engine(post_receive)), message);
             }
         }

@@ -1,6 +1,7 @@
 //! The rank engines of one node and its forwarder, as one engine. Their connections to each other are in memory.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use farlink_proto::{
     Action, CloseReason, ConnectionId, Engine, ForwarderEngine, Frame, Network, RankEngine, RankEvent, SendRequest,
@@ -14,9 +15,11 @@ type Endpoint = (usize, ConnectionId);
 pub struct Node {
     ranks: Vec<RankEngine>,
     forwarder: ForwarderEngine,
+    /// The members' clock is this far ahead. Real nodes have clocks of their own, which set the phase of their heartbeats.
+    clock_offset: Duration,
     peers: FxHashMap<Endpoint, Endpoint>,
     actions: VecDeque<Action>,
-    /// By member, and their minimum.
+    /// By member, and their minimum, in the members' clock.
     timeouts: Vec<Time>,
     next_timeout: Time,
     /// The sends to post at the given time, each with the index of its rank.
@@ -26,10 +29,11 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(ranks: Vec<RankEngine>, forwarder: ForwarderEngine) -> Self {
+    pub fn new(ranks: Vec<RankEngine>, forwarder: ForwarderEngine, clock_offset: Duration) -> Self {
         let (peers, actions, next_timeout, scheduled_sends, events) = Default::default();
         Self {
             timeouts: vec![Time(0); ranks.len() + 1],
+            clock_offset,
             ranks,
             forwarder,
             peers,
@@ -44,8 +48,9 @@ impl Node {
         &self.ranks
     }
 
-    pub fn call_rank<T>(&mut self, now: Time, index: usize, call: impl FnOnce(&mut RankEngine) -> T) -> T {
-        let result = call(&mut self.ranks[index]);
+    pub fn call_rank<T>(&mut self, now: Time, index: usize, call: impl FnOnce(&mut RankEngine, Time) -> T) -> T {
+        let now = now + self.clock_offset;
+        let result = call(&mut self.ranks[index], now);
         self.run_until_idle(now, index);
         result
     }
@@ -62,11 +67,12 @@ impl Node {
         &mut self,
         now: Time,
         id: ConnectionId,
-        call: impl FnOnce(&mut dyn Engine, ConnectionId) -> T,
+        call: impl FnOnce(&mut dyn Engine, Time, ConnectionId) -> T,
     ) -> T {
         let member_count = self.ranks.len() as u64 + 1;
         let member = (id.0 % member_count) as usize;
-        let result = call(self.get_member(member), ConnectionId(id.0 / member_count));
+        let now = now + self.clock_offset;
+        let result = call(self.get_member(member), now, ConnectionId(id.0 / member_count));
         self.run_until_idle(now, member);
         result
     }
@@ -78,7 +84,11 @@ impl Node {
                 pending.extend(self.execute_action(now, member, action));
             }
             while let Some(event) = self.ranks.get_mut(member).and_then(RankEngine::poll_event) {
-                self.events.extend((!matches!(event, RankEvent::ProbeChanged)).then_some((now, member, event)));
+                self.events.extend((!matches!(event, RankEvent::ProbeChanged)).then_some((
+                    now - self.clock_offset,
+                    member,
+                    event,
+                )));
             }
             self.timeouts[member] = self.get_member(member).poll_timeout().unwrap_or(Time(u64::MAX));
             self.next_timeout = self.next_timeout.min(self.timeouts[member]);
@@ -119,11 +129,11 @@ impl Node {
 
 impl Engine for Node {
     fn handle_handshake_started(&mut self, now: Time, id: ConnectionId) {
-        self.call_member(now, id, |member, id| member.handle_handshake_started(now, id));
+        self.call_member(now, id, |member, now, id| member.handle_handshake_started(now, id));
     }
 
     fn handle_connected(&mut self, now: Time, id: ConnectionId, segment_size: Option<u32>) {
-        self.call_member(now, id, |member, id| member.handle_connected(now, id, segment_size));
+        self.call_member(now, id, |member, now, id| member.handle_connected(now, id, segment_size));
     }
 
     fn handle_accepted(&mut self, _: Time, _: Network, _: Option<u32>) -> ConnectionId {
@@ -131,15 +141,17 @@ impl Engine for Node {
     }
 
     fn handle_input(&mut self, now: Time, id: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
-        self.call_member(now, id, |member, id| member.handle_input(now, id, byte_count, frames));
+        self.call_member(now, id, |member, now, id| member.handle_input(now, id, byte_count, frames));
     }
 
     fn handle_closed(&mut self, now: Time, id: ConnectionId, reason: CloseReason) {
-        self.call_member(now, id, |member, id| member.handle_closed(now, id, reason));
+        self.call_member(now, id, |member, now, id| member.handle_closed(now, id, reason));
     }
 
     fn handle_timeout(&mut self, now: Time) {
-        for (index, send) in self.scheduled_sends.take_if(|(time, _)| *time <= now).into_iter().flat_map(|due| due.1) {
+        let due_sends = self.scheduled_sends.take_if(|(time, _)| *time <= now);
+        let now = now + self.clock_offset;
+        for (index, send) in due_sends.into_iter().flat_map(|(_, sends)| sends) {
             self.ranks[index].post_send(now, send);
             self.timeouts[index] = now;
         }
@@ -154,7 +166,7 @@ impl Engine for Node {
     }
 
     fn poll_frame(&mut self, now: Time, id: ConnectionId) -> Option<Frame> {
-        self.call_member(now, id, |member, id| member.poll_frame(now, id))
+        self.call_member(now, id, |member, now, id| member.poll_frame(now, id))
     }
 
     fn poll_action(&mut self) -> Option<Action> {
@@ -162,6 +174,7 @@ impl Engine for Node {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        Some(self.scheduled_sends.as_ref().map_or(self.next_timeout, |(time, _)| self.next_timeout.min(*time)))
+        let timeout = self.next_timeout - self.clock_offset;
+        Some(self.scheduled_sends.as_ref().map_or(timeout, |(time, _)| timeout.min(*time)))
     }
 }

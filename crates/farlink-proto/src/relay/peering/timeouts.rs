@@ -22,7 +22,8 @@ impl RelayEngine {
     pub(super) fn estimate_response_time(&self, relay: usize) -> Duration {
         let peer = &self.peers[relay];
         let period = peer.session.heartbeat.as_ref().map_or(Duration::ZERO, |heartbeat| heartbeat.heartbeat_period);
-        peer.get_round_trip_time() + 2 * period.max(self.links[peer.site].get_heartbeat_period())
+        let link = &self.links[peer.site];
+        peer.get_round_trip_time() + 2 * period.max(link.get_heartbeat_period()).max(link.get_heartbeat_excess())
     }
 
     pub(in crate::relay) fn run_peer_timers(&mut self, now: Time, relay: usize) {

@@ -37,6 +37,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Heartbeats are this far apart in bytes of the link's capacity for each pair of relays, within the following limits.
 const HEARTBEAT_SPACING: f64 = 4e4;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
+/// The mean time between any two heartbeats of a site. They then take under 0.1% of 10 Gbps.
+const MIN_SITE_HEARTBEAT_SPACING: Duration = Duration::from_micros(625);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// On a slow link, the heartbeats of one pair of relays are this far apart in bytes of the capacity, and probes that far.
@@ -163,11 +165,21 @@ impl SiteLink {
         self.progress_time.is_none_or(|time| now - time > max_age)
     }
 
+    /// Every pair of relays has its own heartbeats, so many relays send them less often.
+    fn get_min_heartbeat_interval(&self) -> Duration {
+        (MIN_SITE_HEARTBEAT_SPACING * self.pair_count as u32).clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+    }
+
+    /// Returns by how much many relays lengthen the interval.
+    pub fn get_heartbeat_excess(&self) -> Duration {
+        self.get_min_heartbeat_interval() - MIN_HEARTBEAT_INTERVAL
+    }
+
     fn get_active_heartbeat_interval(&self) -> Duration {
         let interval = Duration::from_secs_f64(
             HEARTBEAT_SPACING * self.pair_count as f64 / self.controller.estimate_capacity().max(self.delivery_rate),
         );
-        interval.clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL).max(self.get_heartbeat_period())
+        interval.clamp(self.get_min_heartbeat_interval(), MAX_HEARTBEAT_INTERVAL).max(self.get_heartbeat_period())
     }
 
     pub fn get_heartbeat_interval(&self, now: Time) -> Duration {
