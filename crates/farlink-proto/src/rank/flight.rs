@@ -273,7 +273,8 @@ impl Flight {
                 transmission.deadline = transmission.deadline.min(now);
             }
         }
-        for state in &mut self.lanes {
+        // A route that returns several times within one timeout must not keep that timeout from counting.
+        for state in self.lanes.iter_mut().filter(|state| state.timeout_count > 0) {
             (state.timeout_count, state.last_timeout_time) = (0, now);
         }
     }
