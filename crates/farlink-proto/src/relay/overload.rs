@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::RelayEngine;
 use super::peering::PROBE_LENGTH;
-use super::site_link::MIN_WINDOW;
+use super::site_link::{MIN_WINDOW, SiteLink};
 use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectError, Time};
 
@@ -19,6 +19,12 @@ const STABLE_PERIOD_COUNT: u32 = 8;
 /// So does a peer that was heard without a silence for this long, while full-size packets were confirmed. In a
 /// collapse the heartbeats stop as soon as the streams start.
 const CONFIRMED_DURATION: Duration = Duration::from_millis(300);
+/// A link counts as congested for this long after such a queue or a silence, at a lower rate than that in bytes per second.
+const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
+const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(10);
+const MAX_CONGESTED_RATE: f64 = 1e6;
+/// A link is critical while the age of its progress is within this of `failure_timeout`. The verdict has come by then.
+const VERDICT_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Overload {
@@ -27,6 +33,8 @@ pub(super) struct Overload {
     /// How often the rate has been reduced in this overflow.
     reduction_count: u32,
     collapse_time: Time,
+    /// When heartbeats were last late while the link delivered little.
+    congestion_time: Option<Time>,
     /// When a peer last became silent after the link had carried its load. An outage explains that silence.
     outage_time: Time,
     /// When this relay last discarded or delayed frames because the link is slow.
@@ -34,6 +42,20 @@ pub(super) struct Overload {
 }
 
 impl RelayEngine {
+    /// Returns whether payload and padding must wait in both directions: for this link's evidence, or because it is
+    /// congested while another link is about to get a verdict. Their common gateway may be the bottleneck.
+    pub(super) fn carries_only_probes(&self, now: Time, site: usize) -> bool {
+        let timeout = self.job.failure_timeout;
+        let critical_ages = timeout.saturating_sub(VERDICT_MARGIN)..timeout + VERDICT_MARGIN;
+        let is_critical = |link: &SiteLink| {
+            link.needs_evidence(now) && link.progress_time.is_some_and(|time| critical_ages.contains(&(now - time)))
+        };
+        let link = &self.links[site];
+        link.needs_evidence(now)
+            || (link.overload.congestion_time.is_some_and(|time| now - time < CONGESTION_LIFETIME)
+                && self.links.iter().any(is_critical))
+    }
+
     /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
     pub(super) fn detect_overflow(&mut self, now: Time, site: usize) {
         let own_index = self.relay - self.job.sites[self.site].relays.start;
@@ -48,8 +70,13 @@ impl RelayEngine {
                     false => is_recent(peer.bulk_input_time),
                 }
         });
+        let has_late_heartbeats = self.links[site].queue_delay > MIN_CONGESTION_DELAY
+            || self.get_site_peers(site).iter().any(|peer| !peer.is_live() && !peer.controls.is_empty());
         let link = &mut self.links[site];
         let overload = &mut link.overload;
+        if has_late_heartbeats && link.delivery_rate < MAX_CONGESTED_RATE {
+            overload.congestion_time = Some(now);
+        }
         overload.overflow_since = is_overflowing.then(|| overload.overflow_since.unwrap_or(now));
         overload.reduction_count *= u32::from(is_overflowing);
         // The wait exceeds `is_recent`, so the last bytes before a cut or a pause are not taken for an overflow.

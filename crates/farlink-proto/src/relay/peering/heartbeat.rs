@@ -125,7 +125,7 @@ impl RelayEngine {
             self.budget.inbound.saturating_sub(self.delivery_bytes) / self.list_remote_sites().count() as u64;
         let window = self.budget.wide_area_window.min(free_bytes)
             / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
-        let window = if self.links[site].needs_evidence(now) { 0 } else { window };
+        let window = if self.carries_only_probes(now, site) { 0 } else { window };
         for relay in relays {
             let peer = &mut self.peers[relay];
             let mut stream_counts = Vec::new();

@@ -53,7 +53,9 @@ impl RelayEngine {
         let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
         let link = &self.links[site];
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
-        if link.needs_evidence(now) || self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window) {
+        if self.carries_only_probes(now, site)
+            || self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window)
+        {
             return Err(Blockage::NoStream);
         }
         let has_window = |peer: &&Peer| {

@@ -39,6 +39,7 @@ const HEARTBEAT_SPACING: f64 = 4e4;
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
 /// The mean time between any two heartbeats of a site. They then take under 0.1% of 10 Gbps.
 const MIN_SITE_HEARTBEAT_SPACING: Duration = Duration::from_micros(625);
+/// Twice as long if the heartbeats of several links share a gateway.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// On a slow link, the heartbeats of one pair of relays are this far apart in bytes of the capacity, and probes that far.
@@ -72,6 +73,7 @@ pub(super) struct SiteLink {
     pair_count: usize,
     /// The number of relays of this site, each of which sends probes.
     source_count: usize,
+    idle_heartbeat_interval: Duration,
     failure_timeout: Duration,
     pub bulk_transport: BulkTransport,
     /// The configured cap in bytes per second, packet headers included.
@@ -103,6 +105,7 @@ impl SiteLink {
             max_rate: job.get_max_rate(own_site, site).map(|rate| rate.get_bits_per_second() as f64 / 8.0),
             source_count: job.sites[own_site].relays.len(),
             pair_count: job.sites[own_site].relays.len() * job.sites[site].relays.len(),
+            idle_heartbeat_interval: IDLE_HEARTBEAT_INTERVAL * (job.sites.len() as u32 - 1).min(2),
             failure_timeout: job.failure_timeout,
             bulk_transport: job.bulk_transport,
             ..Self::default()
@@ -184,7 +187,7 @@ impl SiteLink {
 
     pub fn get_heartbeat_interval(&self, now: Time) -> Duration {
         let is_active = now - self.activity_time < PROBE_INTERVAL;
-        self.get_active_heartbeat_interval().max(if is_active { Duration::ZERO } else { IDLE_HEARTBEAT_INTERVAL })
+        self.get_active_heartbeat_interval().max(if is_active { Duration::ZERO } else { self.idle_heartbeat_interval })
     }
 
     pub fn get_round_duration(&self) -> Duration {
