@@ -123,8 +123,9 @@ N contacts every 100 ms. On real machines such a rank also kept its probes' conn
 | The peer is asked through the relays after 400 ms | More contacts for each rank | If any two survivors must find each other without help, one of each pair must know the other |
 
 In a model of 61,440 `Membership`s that settle in random order over 30 steps, all finish within 32 further steps. A rank
-sends at most 130 summaries instead of 122,880 notices, and holds at most about 110 ranges. No real run has had a local path
-of that size.
+sends at most 130 summaries instead of 122,880 notices, and holds at most about 110 ranges. The largest real site in which these
+changes were tested had 192 ranks on six nodes. It survived a node's pause of 7.8 s with a timeout of 8 s, and reported a
+node's loss in time (one run each).
 
 The first test of closing the probes' sockets failed: a search that had been cancelled could still deliver its contact,
 and the socket that followed belonged to nobody. A dialer now drops a socket that it no longer needs.

@@ -396,9 +396,10 @@ fn receives_from_finalized_ranks_fail_although_no_summary_lists_them() {
     site.set_failure_timeout(TEST_TIMEOUT);
     let endpoints = site.start_with_contacts(0);
     endpoints.iter().skip(1).step_by(2).for_each(LocalEndpoint::begin_finalize);
-    for (rank, source) in (0..100).step_by(2).map(|rank| (rank, (rank + 37) % 100)) {
-        let result = wait_result(&endpoints[rank as usize], &post_receive(&endpoints[rank as usize], source));
-        assert_eq!(result, Err(Error::PeerFinalized { rank: source }));
+    let pairs = (0..100).step_by(2).map(|rank| (&endpoints[rank], (rank as u32 + 37) % 100));
+    let receives = Vec::from_iter(pairs.map(|(endpoint, source)| (endpoint, source, post_receive(endpoint, source))));
+    for (endpoint, source, receive) in receives {
+        assert_eq!(wait_result(endpoint, &receive), Err(Error::PeerFinalized { rank: source }));
     }
     let pattern = Pattern { source: Some(77), context: 0, tag: None };
     wait_until(|| endpoints[4].probe_message(&pattern, None, false) == Err(Error::PeerFinalized { rank: 77 }));
