@@ -33,12 +33,23 @@ pub(super) struct Overload {
     /// How often the rate has been reduced in this overflow.
     reduction_count: u32,
     collapse_time: Time,
-    /// When heartbeats were last late while the link delivered little.
-    congestion_time: Option<Time>,
+    /// When heartbeats last showed a queue, and when a connected peer was last silent, while the link delivered little.
+    queue_time: Option<Time>,
+    silence_time: Option<Time>,
     /// When a peer last became silent after the link had carried its load. An outage explains that silence.
     outage_time: Time,
     /// When this relay last discarded or delayed frames because the link is slow.
     pub time: Option<Time>,
+}
+
+impl Overload {
+    pub fn has_recent_queue(&self, now: Time) -> bool {
+        self.queue_time.is_some_and(|time| now - time < CONGESTION_LIFETIME)
+    }
+
+    fn is_congested(&self, now: Time) -> bool {
+        self.queue_time.max(self.silence_time).is_some_and(|time| now - time < CONGESTION_LIFETIME)
+    }
 }
 
 impl RelayEngine {
@@ -51,9 +62,7 @@ impl RelayEngine {
             link.needs_evidence(now) && link.progress_time.is_some_and(|time| critical_ages.contains(&(now - time)))
         };
         let link = &self.links[site];
-        link.needs_evidence(now)
-            || (link.overload.congestion_time.is_some_and(|time| now - time < CONGESTION_LIFETIME)
-                && self.links.iter().any(is_critical))
+        link.needs_evidence(now) || (link.overload.is_congested(now) && self.links.iter().any(is_critical))
     }
 
     /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
@@ -70,12 +79,13 @@ impl RelayEngine {
                     false => is_recent(peer.bulk_input_time),
                 }
         });
-        let has_late_heartbeats = self.links[site].queue_delay > MIN_CONGESTION_DELAY
-            || self.get_site_peers(site).iter().any(|peer| !peer.is_live() && !peer.controls.is_empty());
+        let is_overflowing = is_overflowing || self.has_outdated_capacity(now, site);
+        let has_silence = self.get_site_peers(site).iter().any(|peer| !peer.is_live() && !peer.controls.is_empty());
         let link = &mut self.links[site];
         let overload = &mut link.overload;
-        if has_late_heartbeats && link.delivery_rate < MAX_CONGESTED_RATE {
-            overload.congestion_time = Some(now);
+        if link.delivery_rate < MAX_CONGESTED_RATE {
+            overload.queue_time = overload.queue_time.max((link.queue_delay > MIN_CONGESTION_DELAY).then_some(now));
+            overload.silence_time = overload.silence_time.max(has_silence.then_some(now));
         }
         overload.overflow_since = is_overflowing.then(|| overload.overflow_since.unwrap_or(now));
         overload.reduction_count *= u32::from(is_overflowing);
@@ -89,6 +99,15 @@ impl RelayEngine {
                 self.discard_stream_backlog(now, site);
             }
         }
+    }
+
+    /// Returns whether only probes flow, which measure nothing, while another relay of this site has measured far less.
+    /// Heartbeats and probes at the pace of the old estimate could fill the link for good.
+    fn has_outdated_capacity(&self, now: Time, site: usize) -> bool {
+        let (link, peers) = (&self.links[site], self.get_site_peers(site).iter().filter(|peer| peer.is_live()));
+        let sources = peers.filter_map(|peer| peer.session.heartbeat.as_ref()).flat_map(|heartbeat| &heartbeat.sources);
+        let mut capacities = sources.map(|source| source.capacity as f64).filter(|capacity| *capacity > 0.0);
+        link.needs_evidence(now) && capacities.any(|capacity| 2.0 * capacity < link.controller.get_capacity())
     }
 
     /// Handles the silence of a peer that had been heard since `live_since`.

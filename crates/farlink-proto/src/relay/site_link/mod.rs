@@ -49,9 +49,8 @@ const PROBE_SPACING: f64 = 7e4;
 /// However slow the link is, `failure_timeout` spans this many heartbeats, and that many probes.
 const MIN_HEARTBEAT_COUNT: u32 = 20;
 const MIN_PROBE_COUNT: u32 = 6;
-/// It spans this many probes while none is confirmed, unless a longer queue than that shows a slow link.
+/// It spans this many probes while none is confirmed, unless a queue shows a slow link.
 const RECOVERY_PROBE_COUNT: u32 = 16;
-const MAX_RECOVERY_QUEUE_DELAY: Duration = Duration::from_millis(10);
 /// A shorter timeout counts as this long, because the slack of a verdict adds to it.
 const MIN_EVIDENCE_PERIOD: Duration = Duration::from_secs(4);
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
@@ -153,12 +152,12 @@ impl SiteLink {
     }
 
     /// Returns a short interval for probes and the replacement of their streams, if progress is overdue and the link has
-    /// no queue. The streams are then in TCP's backoff, and their stall has lowered the capacity estimate for no reason.
+    /// had no queue. The streams are then in TCP's backoff, and their stall has lowered the capacity estimate for no reason.
     pub fn find_recovery_interval(&self, now: Time) -> Option<Duration> {
         let interval =
             (self.failure_timeout.max(MIN_EVIDENCE_PERIOD) / RECOVERY_PROBE_COUNT).min(self.get_probe_interval());
         let is_overdue = self.progress_time.is_none_or(|time| now - time > 4 * interval);
-        (is_overdue && self.queue_delay < MAX_RECOVERY_QUEUE_DELAY).then_some(interval)
+        (is_overdue && !self.overload.has_recent_queue(now)).then_some(interval)
     }
 
     /// Returns whether a verdict may be near. Both directions then carry only probes until one is confirmed, because the
