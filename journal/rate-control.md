@@ -80,3 +80,49 @@ warm-up, it ended far too low, and the first exchange took 1.7–2.6 times the f
 
 A startup gain of 2.1 overflowed a 45 ms queue by 600–700 packets at 400 Mbps and dropped heartbeats; 1.6 usually
 overflows it by none, and takes about 0.5 s longer.
+
+## Recovery after faults
+
+**Problem.** Rare exchanges took 4 to 18 s after a short fault or a slow period, and an estimate once stayed at 0.2 Mbps.
+
+**Method.** 400 simulated scenarios (4 + 4 ranks, 1 to 3 relays a site, 0.1 to 1 Gbps, four exchanges of about 2 s), each
+with one kind of fault for 0.05 to 5 s, up to three times. The measure is the time beyond the floors and the faults' duration.
+
+| Version | Mean (s) | Scenarios above 4 s | Worst (s) |
+| --- | --- | --- | --- |
+| Before | 0.90 | 31 | 31.5 |
+| Causes 1 and 2, timed together | 0.43 | 8 | 8.9 |
+| All four, with other changes to dialing and probing | 0.48 | 11 | 9.0 |
+
+1. **A low estimate kept itself low.** Heartbeats stretch with the estimate, so a round lasted up to 3 s, and 35% a round
+   took 20 s from 20 kB/s. Three outages 300 ms apart were enough to get there. A heartbeat now dates the last bulk
+   input, which gives the time that one frame took to cross. Below 4 ms for 8 KiB, the relay repeats its startup. It also
+   does when probing reaches its largest step at less than half of the highest sustained rate.
+2. **Streams in TCP's backoff counted as a queue**, and their bytes lowered the rate by up to three quarters in each round.
+3. **The pacer stored a deadline.** A frame that was granted at the full rate and sent at a collapsed one set that deadline
+   seconds ahead, and the recovered link stayed idle: 2.5 s in one trace, 20 s for 512 KiB at 25 kB/s. It now stores bytes.
+4. **The relay that recovered first kept 96% of the link**, and its processor limited the next exchange (1.18). The
+   relays now take equal shares at the first standing queue after the capacity has tripled.
+
+On real processes, a drop from 10 Gbps to 50 Mbps for 3 s (2.2 times the floor at best) took 4.1 before, 3.2 with 1 and 2,
+and 2.9 with all four; the last on a slower machine.
+
+The suspected resend timer was in none of the traces. It is bounded all the same: see `resend-timer.md`.
+
+**What remains.** With one relay a site and MTU 1500, the simulator's loss-based TCP regains its windows slowly. With three
+relays a site and a timeout of 10 min, a false collapse stretches the connection timeouts, and reconnection takes 7 s.
+
+## A shallow queue and a long round trip
+
+One run each, 48 + 48 ranks, the second exchange ÷ floor. Commit `4ef8789` has a switch for each attempt.
+
+| Link | Attempt | Result | Decision |
+| --- | --- | --- | --- |
+| 5 ms queue | None: 6% of packets overflow, and the retransmissions keep the queue oscillating | 1.22–1.26 | |
+| | Lower the rate when a short queue coincides with bytes that pile up in TCP (`OVF`) | 1.21–1.26, against 1.25; at 0.1% loss 1.25, against 1.14 | Removed |
+| | That, and charge the pacer when a thread takes the frame (`PULL`) | 1.03, control p99 32 ms instead of 78 | Removed: see `control-latency.md` |
+| | UDP, with the same two changes | 1.07 | |
+| 150 ms | None: two windows of 80 MiB carry 1.0 GB/s | 1.25–1.26 | |
+| | Lend the grants' memory to the window (`WIN`) | 1.13, and 18 MiB more | Removed: with UDP and loss, 293 MiB broke the bound |
+| | `relay_memory = "512 MiB"` | See `docs/performance.md` | The remedy |
+| | Average the delivery rate over 50 ms, not a round trip | First exchange 1.37 instead of 1.54–1.84 | Kept |

@@ -17,3 +17,6 @@ just when nothing could have been lost.
 
 **Chunk boundaries** are not fixed after the first transmission. The receiver deduplicates by byte range, so a resend
 can be cut to the grant that a slower link gives.
+
+**After a slow period** the decaying maximum of the delay could still be many seconds, and a loss would have waited 1.5
+times that. For bulk frames it now counts up to four times the grant's expected delay, plus 800 ms. No run has shown a gain.

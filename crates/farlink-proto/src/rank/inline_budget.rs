@@ -12,7 +12,9 @@ const CAPACITY_DIVISOR: u64 = 200;
 /// A rank may have up to this rate in bytes per second, as long as that is at most one part in that many.
 const USEFUL_RANK_RATE: u64 = 16 << 10;
 const MIN_CAPACITY_DIVISOR: u64 = 20;
-const RANK_BURST_DURATION: Duration = Duration::from_secs(1);
+/// A rank's burst is what its rate permits in a second, up to this length. The control connections have small congestion
+/// windows, so a longer burst of all ranks would delay every control frame by several round trips.
+const MAX_BURST_LENGTH: u64 = 32 << 10;
 const CHANNEL_BUCKET_COUNT: usize = 61;
 
 /// Token buckets for a rank and for its channels, each stored as the time at which it will be full.
@@ -37,11 +39,12 @@ impl InlineBudget {
         }
         let rate =
             (rank_capacity / CAPACITY_DIVISOR).max(USEFUL_RANK_RATE.min(rank_capacity / MIN_CAPACITY_DIVISOR)).max(1);
-        let cost = Duration::from_secs_f64(length as f64 / rate as f64);
+        let convert_to_duration = |length: u64| Duration::from_secs_f64(length as f64 / rate as f64);
+        let (cost, burst_duration) = (convert_to_duration(length), convert_to_duration(rate.min(MAX_BURST_LENGTH)));
         let index = context.wrapping_mul(31).wrapping_add(tag.into()) % CHANNEL_BUCKET_COUNT as u64;
         let channel_bucket = &mut self.channel_buckets[index as usize];
         let charged = (self.rank_bucket.max(now) + cost, (*channel_bucket).max(now) + 2 * cost);
-        let is_inline = charged.0.max(charged.1) <= now + RANK_BURST_DURATION;
+        let is_inline = charged.0.max(charged.1) <= now + burst_duration;
         if is_inline {
             (self.rank_bucket, *channel_bucket) = charged;
         }
@@ -59,6 +62,13 @@ mod tests {
         let inline_count = (0..100).filter(|_| budget.try_consume(Time(0), (0, 1), 1024, 1 << 20)).count();
         assert_eq!(inline_count, 8);
         assert!(budget.try_consume(Time(0), (0, 2), 1024, 1 << 20));
-        assert!(budget.try_consume(Time(0) + RANK_BURST_DURATION, (0, 1), 1024, 1 << 20));
+        assert!(budget.try_consume(Time(0) + Duration::from_secs(1), (0, 1), 1024, 1 << 20));
+    }
+
+    #[test]
+    fn burst_does_not_grow_with_the_capacity() {
+        let mut budget = InlineBudget::default();
+        let inline_count = (0..1000).filter(|_| budget.try_consume(Time(0), (0, 1), 1000, 1 << 30)).count();
+        assert_eq!(inline_count, 16);
     }
 }
