@@ -9,6 +9,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::time::Duration;
 
 use farlink_config::Job;
 
@@ -19,6 +20,8 @@ use crate::{RankSet, Time};
 const AUDITOR_COUNT: u32 = 32;
 /// Evidence is exact up to this many ranges, whatever `max_status_range_count` is.
 const EXACT_EVIDENCE_RANGE_COUNT: usize = 16;
+/// A summary may date a subscribed rank too late by this much. The auditors and deputies make its verdict in time.
+const MAX_UNCORRECTED_AGE: Duration = Duration::from_secs(1);
 /// The ranks with the same first relay have at most this many different second relays.
 pub(crate) const MAX_SUBSETS_PER_RELAY: usize = 4;
 
@@ -76,6 +79,25 @@ pub(crate) struct Summarizer<'a> {
 }
 
 impl Summarizer<'_> {
+    /// Returns whether the subscription may change a summary of these sets, or of `heard` by more than a healthy age.
+    pub fn needs_correction(
+        &self,
+        now: Time,
+        (supersets, subsets): ([&RankSet; 2], [&RankSet; 3]),
+        heard: Option<&HeardTimes>,
+    ) -> bool {
+        let Subscription { ranks, groups, .. } = self.subscription;
+        let is_summarized = |set: &&RankSet| set.iter_ranges().len() > self.job.max_status_range_count;
+        let has_member = |set: &RankSet| set.overlaps(ranks) || groups.iter().any(|group| set.contains_all(group));
+        let has_silent_rank = |heard: &HeardTimes| {
+            let mut entries = ranks.iter_ranges().flat_map(|ranks| heard.exact.iter_overlapping(ranks));
+            heard.has_summary() && entries.any(|(_, time)| now - time > MAX_UNCORRECTED_AGE)
+        };
+        supersets.into_iter().filter(is_summarized).any(|set| !set.contains_all(ranks))
+            || subsets.into_iter().filter(is_summarized).any(has_member)
+            || heard.is_some_and(has_silent_rank)
+    }
+
     /// Returns a short set that includes `set`.
     pub fn compute_superset(&mut self, set: &RankSet) -> RankSet {
         self.summarize_set(set, true, self.job.max_status_range_count)

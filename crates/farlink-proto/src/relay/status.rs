@@ -7,9 +7,9 @@ use super::RelayEngine;
 use super::peer::Peer;
 use crate::summary::Summarizer;
 use crate::wire::hop::{
-    JoinReport, LinkReport, RelayMessage, Routes, RunReport, Status, Subscription, encode_hop_message,
+    JoinReport, LinkReport, RelayMessage, Routes, RunReport, Status, Subscription, encode_hop_message, readdress_status,
 };
-use crate::{Cause, ConnectError, Lane, Ledger, RankSet, Time, Verdict};
+use crate::{Cause, ConnectError, Frame, Lane, Ledger, RankSet, Time, Verdict};
 
 /// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
 const PUSH_BATCH_LENGTH: usize = 512;
@@ -57,12 +57,18 @@ pub(super) struct Views {
     /// The summaries of the views that were last pushed, and when the next change of their routes may be.
     pushed: BTreeMap<Option<u64>, View>,
     next_route_push_time: Time,
+    /// The last status that no subscription has changed. It serves the other ranks of a push, or of a forwarder's write.
+    common_status: Option<(StatusKey, Frame)>,
 }
+
+/// The time, the run and the index of the first verdict.
+type StatusKey = (Time, Option<u64>, usize);
 
 impl RelayEngine {
     /// Recomputes the views, and queues a status for each rank whose view has another summary than before.
     pub(super) fn update_views(&mut self, now: Time) {
         self.appoint_deputies(now);
+        self.views.common_status = None;
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
         self.views.by_run = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
         let Views { by_run, pushed, next_route_push_time, push_queue, .. } = &mut self.views;
@@ -149,11 +155,23 @@ impl RelayEngine {
         let needs_history = is_deputy || subscription.is_deputy || exact.is_exact;
         let is_exact = subscription.is_exact || needs_history;
         let mut summarizer = Summarizer { job: &self.job, subscription, is_exact, is_summary: false };
+        let heard_times = run_id.and_then(|run_id| self.membership.runs.get(&run_id)?.heard_times.as_ref());
+        let timestamp = attachment.clock.create_timestamp(now);
+        let bulk_counts = self.table.get_counts(attachment.get_connection(Lane::Bulk));
+        let is_leader = rank == self.job.sites[self.site].ranks.start;
+        let sets = ([&exact.routes.reachable, &exact.routes.preferred], exact.ledger.list_sets());
+        let is_common = !is_exact && !is_leader && !summarizer.needs_correction(now, sets, heard_times);
+        let (key, no_subscription) = ((now, run_id, first_verdict_index), &Subscription::default());
+        if is_common {
+            if let Some((_, frame)) = self.views.common_status.as_ref().filter(|(known, _)| *known == key) {
+                return self.send_rank_control(connection, readdress_status(frame, timestamp, bulk_counts));
+            }
+            summarizer.subscription = no_subscription;
+        }
         let view = exact.summarize_view(&mut summarizer, first_verdict_index);
         // A confirmed rank may exit, so a rank that is not told of it must not find it silent.
         let confirmed = &exact.ledger.confirmed;
         let also_heard = if view.ledger.confirmed == *confirmed { &RankSet::default() } else { confirmed };
-        let heard_times = run_id.and_then(|run_id| self.membership.runs.get(&run_id)?.heard_times.as_ref());
         let heard = heard_times.map(|times| summarizer.summarize_times(now, times, also_heard)).unwrap_or_default();
         let describe_link = |link: &super::SiteLink| LinkReport {
             round_trip_time: link.round_trip_time + link.queue_delay,
@@ -162,7 +180,7 @@ impl RelayEngine {
             overload_age: link.overload.time.map(|time| now - time),
         };
         let status = Status {
-            timestamp: attachment.clock.create_timestamp(now),
+            timestamp,
             run_id,
             routes: view.routes,
             disruption_count: view.disruption_count,
@@ -174,13 +192,17 @@ impl RelayEngine {
             is_summary: summarizer.is_summary,
             is_impaired: view.is_impaired,
             links: self.links.iter().map(describe_link).collect(),
-            bulk_counts: self.table.get_counts(attachment.get_connection(Lane::Bulk)),
-            join_report: view.join_report.map(|report| match rank == self.job.sites[self.site].ranks.start {
+            bulk_counts,
+            join_report: view.join_report.map(|report| match is_leader {
                 true => JoinReport { startup: self.describe_startup(now), ..report },
                 false => report,
             }),
         };
-        self.send_rank_control(connection, encode_hop_message(&RelayMessage::Status(Box::new(status))));
+        let frame = encode_hop_message(&RelayMessage::Status(Box::new(status)));
+        if is_common {
+            self.views.common_status = Some((key, frame.clone()));
+        }
+        self.send_rank_control(connection, frame);
     }
 }
 

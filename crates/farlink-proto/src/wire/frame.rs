@@ -58,13 +58,22 @@ pub struct Frame {
 
 impl Frame {
     pub(crate) fn encode_message(is_routed: bool, message: &impl Serialize) -> Frame {
+        Self::encode_parts(is_routed, message, &[])
+    }
+
+    /// Returns this frame with other values of the first fields of its message.
+    pub(crate) fn replace_prefix<T: Serialize + DeserializeOwned>(&self, prefix: &T) -> Frame {
+        let content = &self.metadata[..self.metadata.len() - CRC_LENGTH];
+        let (_, suffix) = postcard::take_from_bytes::<T>(content).expect("the message starts with such fields");
+        Self::encode_parts(self.is_routed, prefix, suffix)
+    }
+
+    fn encode_parts(is_routed: bool, prefix: &impl Serialize, suffix: &[u8]) -> Frame {
+        let join_parts = |prefix: &[u8]| [prefix, suffix, &[0; CRC_LENGTH]].concat();
         // Nearly every message is short, and then takes one allocation of the exact length.
-        let mut buffer = [0; SHORT_METADATA_LENGTH];
-        let mut metadata = match postcard::to_slice(message, &mut buffer) {
-            Ok(content) => [content, &[0; CRC_LENGTH][..]].concat(),
-            Err(_) => {
-                [postcard::to_stdvec(message).expect("serialization is infallible"), vec![0; CRC_LENGTH]].concat()
-            }
+        let mut metadata = match postcard::to_slice(prefix, &mut [0; SHORT_METADATA_LENGTH]) {
+            Ok(prefix) => join_parts(prefix),
+            Err(_) => join_parts(&postcard::to_stdvec(prefix).expect("serialization is infallible")),
         };
         let (content, crc) = metadata.split_last_chunk_mut().expect("the metadata has room for its CRC");
         *crc = compute_crc(content).to_le_bytes();

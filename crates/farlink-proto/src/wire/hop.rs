@@ -95,10 +95,18 @@ impl Default for ByteCounts {
     }
 }
 
+/// Returns the [`RelayMessage::Status`] in `frame` for another rank, without encoding the common fields again.
+pub(crate) fn readdress_status(frame: &Frame, timestamp: Timestamp, bulk_counts: ByteCounts) -> Frame {
+    let variant_index = 0u32;
+    frame.replace_prefix(&(variant_index, timestamp, bulk_counts))
+}
+
 /// What a relay tells a rank. Ages are relative to `timestamp`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Status {
     pub timestamp: Timestamp,
+    /// The relay's end of the rank's bulk connection. [`readdress_status`] depends on the order of the fields up to here.
+    pub bulk_counts: ByteCounts,
     /// The run of the rank's last heartbeat, to which `routes`, `heard` and `ledger` refer.
     pub run_id: Option<u64>,
     pub routes: Routes,
@@ -119,8 +127,6 @@ pub(crate) struct Status {
     pub is_impaired: bool,
     /// Indexed by site.
     pub links: Vec<LinkReport>,
-    /// The relay's end of the rank's bulk connection.
-    pub bulk_counts: ByteCounts,
     /// Only before the rank has joined.
     pub join_report: Option<JoinReport>,
 }
