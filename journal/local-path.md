@@ -108,6 +108,15 @@ The verdict falls 1.5 s after the timeout, counted from the first missing answer
 verdict is 1.5 to 2.5 s late, and the recovery needs at most 1.1 s. To make room for that slack, the number of probed
 successors grows fourfold every 100 ms instead of twofold every 120 ms.
 
+A review found four faults in the first version:
+
+| Fault | Fix |
+| --- | --- |
+| A firewall's ICMP rejection gives `ECONNREFUSED`, so a redial during such a cut reported an exit | A refusal counts only if `tcpi_segs_in` shows a segment. `IP_RECVERR` needs a newer kernel for that. With 5 s of an `nft` reject rule, a pair failed before and continued afterwards |
+| A closed socket stayed open in a forked child, whose kernel acknowledged bytes that nobody read | `shutdown` on drop |
+| Another user could proxy a dial to a bridge address that every host has | The proof covers the acceptor's address, and an address of the own host is not dialed |
+| A rank's own attempts counted toward the limit of accepted handshakes, and evicted them | Only accepted ones count |
+
 ## Large sites
 
 Four things grew with the number of pairs: a table of 8 bytes for each rank in every rank; two finalize notices from each

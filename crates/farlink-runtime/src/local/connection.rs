@@ -12,6 +12,7 @@ use super::handshake::Handshake;
 use super::record::{HEADER_LENGTH, RecordWriter};
 use super::ring::{Consumer, Producer, get_max_record_length};
 use super::segment::{SharedMemory, map_segment};
+use super::socket::PeerSocket;
 use super::stream::{MAX_RECORD_LENGTH, RecordStream};
 
 /// The payload of one shared-memory record. The receiver copies one out while the sender copies the next one in.
@@ -20,7 +21,7 @@ const SHARED_FRAGMENT_LENGTH: usize = 16 * 1024;
 enum Transport {
     /// The Unix socket carries only wake-ups, and closes when the peer exits.
     Shared {
-        socket: Socket,
+        socket: PeerSocket,
         producer: Producer<SharedMemory>,
         consumer: Consumer<SharedMemory>,
         fragment_length: usize,
@@ -56,7 +57,7 @@ impl Connection {
     }
 
     /// Continues a TCP connection on another socket.
-    pub(super) fn add_tcp_socket(&mut self, socket: Socket, registry: &Registry, token: Token) -> io::Result<()> {
+    pub(super) fn add_tcp_socket(&mut self, socket: PeerSocket, registry: &Registry, token: Token) -> io::Result<()> {
         let Transport::Tcp(stream) = &mut self.transport else { return Err(ErrorKind::InvalidInput.into()) };
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE | Interest::WRITABLE)?;
         stream.add_socket(socket);
@@ -106,7 +107,7 @@ impl Connection {
                 self.flush_output();
             }
             Transport::Shared { socket, .. } => loop {
-                match socket.read(&mut [0; 64]) {
+                match (&**socket).read(&mut [0; 64]) {
                     Ok(0) => return self.set_error(ErrorKind::UnexpectedEof.into()),
                     Ok(_) => {}
                     Err(error) if error.kind() == ErrorKind::WouldBlock => return,

@@ -13,14 +13,14 @@ use socket2::{SockAddr, Socket, Type};
 use super::contact::Listeners;
 use super::directory::Directory;
 use super::handshake::{Handshake, Progress};
-use super::keepalive::configure_socket;
+use super::socket::{configure_socket, has_received_reset, to_canonical_address};
 use crate::print_diagnostic;
 
 /// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
 pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
 /// The delay before a failed `accept` or connection attempt is repeated, and between overlapping attempts.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// The number of handshakes, beyond one for each rank of the site, above which the oldest accepted one is closed.
+/// The number of accepted handshakes, beyond one for each rank of the site, above which the oldest is closed.
 pub(super) const SPARE_HANDSHAKE_COUNT: usize = 64;
 /// The most unanswered queries that all searches together start in one `RETRY_INTERVAL`.
 const QUERY_BUDGET: usize = 128;
@@ -55,7 +55,7 @@ pub(super) struct Connector {
     dials: BTreeMap<u32, Vec<Target>>,
     query_budget: usize,
     /// The ranks that had an unanswered query at the last retry. They get no other.
-    silent_informants: FxHashSet<u32>,
+    silent_ranks: FxHashSet<u32>,
     relay_lookup: RelayLookup,
     /// Whether a search in progress has asked through the relays.
     awaits_relays: bool,
@@ -87,7 +87,7 @@ impl Connector {
             last_token: LISTENER_TOKEN,
             dials: BTreeMap::new(),
             query_budget: QUERY_BUDGET,
-            silent_informants: FxHashSet::default(),
+            silent_ranks: FxHashSet::default(),
             relay_lookup,
             awaits_relays: false,
             retry_time: None,
@@ -136,9 +136,9 @@ impl Connector {
             }
             self.query_budget -= 1;
             self.start_retry_timer();
-            let Some(informant) = self.directory.select_informant(target, &self.silent_informants) else { continue };
-            for address in self.directory.list_addresses(informant) {
-                if let Err(error) = self.connect_socket(&address, informant, Some(target)) {
+            let Some(queried_rank) = self.directory.select_queried_rank(target, &self.silent_ranks) else { continue };
+            for address in self.directory.list_addresses(queried_rank) {
+                if let Err(error) = self.connect_socket(&address, queried_rank, Some(target)) {
                     self.schedule_retry(&error);
                 }
             }
@@ -164,7 +164,7 @@ impl Connector {
                 self.start_attempts(peer);
             }
             self.directory.retry_searches(is_needed);
-            // Each informant keeps only its oldest query, at all of its addresses.
+            // Each queried rank keeps only its oldest query, at all of its addresses.
             let mut oldest_queries = FxHashMap::default();
             self.handshakes.retain(|_, handshake| match handshake.get_query() {
                 _ if !handshake.is_dialer => true,
@@ -174,7 +174,7 @@ impl Connector {
                 }
                 None => handshake.is_committed() || self.dials.contains_key(&handshake.peer),
             });
-            (self.query_budget, self.silent_informants) = (QUERY_BUDGET, oldest_queries.into_keys().collect());
+            (self.query_budget, self.silent_ranks) = (QUERY_BUDGET, oldest_queries.into_keys().collect());
             self.run_searches();
         }
         self.retry_time
@@ -204,7 +204,7 @@ impl Connector {
             }
             match self.connect_socket(&target.address, peer, None) {
                 Ok(token) => target.attempts.push(token),
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused => return false,
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused && target.address.is_unix() => return false,
                 Err(error) => self.schedule_retry(&error),
             }
             true
@@ -241,7 +241,9 @@ impl Connector {
                     }
                     break;
                 }
-                if self.handshakes.len() > self.directory.site_ranks.len() + SPARE_HANDSHAKE_COUNT {
+                let limit = self.directory.site_ranks.len() + SPARE_HANDSHAKE_COUNT;
+                let count_accepted = || self.handshakes.values().filter(|handshake| !handshake.is_dialer).count();
+                if self.handshakes.len() > limit && count_accepted() > limit {
                     self.handshakes.extract_if(.., |_, handshake| !handshake.is_dialer).next();
                 }
             }
@@ -269,9 +271,8 @@ impl Connector {
                     let result = self.registry.deregister(&mut SourceFd(&handshake.socket.as_raw_fd()));
                     result.expect("the socket is registered");
                     let contact = handshake.decode_dialer_contact().filter(|_| !handshake.is_dialer);
-                    let address = handshake.socket.peer_addr().ok().and_then(|address| address.as_socket());
-                    let address = address.map(|address| address.ip().to_canonical());
-                    self.directory.record_connection(handshake.peer, contact, address);
+                    let address = handshake.socket.peer_addr().ok().and_then(|address| to_canonical_address(&address));
+                    self.directory.record_connection(handshake.peer, contact, address.map(|address| address.ip()));
                     return self.outcomes.push(Outcome::Established(handshake));
                 }
                 Ok(Progress::Verified) => {
@@ -290,7 +291,7 @@ impl Connector {
                     // The same query may be pending at other addresses.
                     let is_copy = |other: &Handshake| other.peer == handshake.peer && other.get_query() == Some(target);
                     self.handshakes.retain(|_, other| !(other.is_dialer && is_copy(other)));
-                    self.silent_informants.remove(&handshake.peer);
+                    self.silent_ranks.remove(&handshake.peer);
                     self.query_budget = QUERY_BUDGET.min(self.query_budget + 1);
                     if self.directory.is_searching(target) {
                         self.directory.queue_search(target);
@@ -298,8 +299,14 @@ impl Connector {
                     return self.run_searches();
                 }
                 _ if handshake.get_query().is_some() || !handshake.is_dialer => return,
-                Err(error) if error.kind() != ErrorKind::ConnectionRefused => return self.schedule_retry(&error),
-                Ok(Progress::WrongIdentity) | Err(_) => break,
+                Ok(Progress::WrongIdentity) => break,
+                Err(error) => {
+                    let is_refused = error.kind() == ErrorKind::ConnectionRefused && handshake.is_connecting();
+                    if is_refused && has_received_reset(&handshake.socket) {
+                        break;
+                    }
+                    return self.schedule_retry(&error);
+                }
             }
         }
         if let Some(mut targets) = self.dials.remove(&handshake.peer) {

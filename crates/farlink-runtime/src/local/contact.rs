@@ -32,7 +32,11 @@ impl Contact {
         if self.host_id == own.host_id {
             vec![self.get_unix_address()]
         } else {
-            self.addresses.iter().map(|address| SocketAddr::new(*address, self.port).into()).collect()
+            // An address that both hosts have leads to this host, where another user may listen at the port.
+            let has_distinct_address = self.addresses.iter().any(|address| !own.addresses.contains(address));
+            let addresses =
+                self.addresses.iter().filter(|address| !(has_distinct_address && own.addresses.contains(address)));
+            addresses.map(|address| SocketAddr::new(*address, self.port).into()).collect()
         }
     }
 

@@ -18,7 +18,7 @@ use socket2::SockAddr;
 use super::contact::Contact;
 
 /// The number of contacts in the answer to a query.
-const ANSWER_LENGTH: usize = 4;
+const ANSWER_CONTACT_COUNT: usize = 4;
 
 /// The number of retries of a search for each question through the relays.
 const RETRIES_PER_RELAY_QUERY: u32 = 4;
@@ -105,7 +105,7 @@ impl Directory {
     pub(super) fn encode_answer(&self, target: u32) -> Vec<u8> {
         let mut entries: Vec<_> = self.contacts.iter().collect();
         entries.sort_unstable_by_key(|(rank, _)| self.measure_distance(**rank, target));
-        entries.truncate(ANSWER_LENGTH);
+        entries.truncate(ANSWER_CONTACT_COUNT);
         postcard::to_stdvec(&entries).expect("a contact is serializable")
     }
 
@@ -147,18 +147,18 @@ impl Directory {
     }
 
     /// Returns the rank to ask next for the contact of `target`. After all have been asked, the search starts again.
-    pub(super) fn select_informant(&mut self, target: u32, silent_ranks: &FxHashSet<u32>) -> Option<u32> {
+    pub(super) fn select_queried_rank(&mut self, target: u32, silent_ranks: &FxHashSet<u32>) -> Option<u32> {
         let asked_ranks = &self.searches[&target].asked_ranks;
         let is_candidate =
             |rank: &u32| *rank != self.rank && !asked_ranks.contains(rank) && !silent_ranks.contains(rank);
         let candidates = self.contacts.keys().copied().filter(is_candidate);
-        let informant = candidates.min_by_key(|rank| (self.measure_distance(*rank, target), *rank));
+        let queried_rank = candidates.min_by_key(|rank| (self.measure_distance(*rank, target), *rank));
         let asked_ranks = &mut self.searches.get_mut(&target)?.asked_ranks;
-        match informant {
+        match queried_rank {
             Some(rank) => _ = asked_ranks.insert(rank),
             None => asked_ranks.clear(),
         }
-        informant
+        queried_rank
     }
 
     pub(super) fn is_searching(&self, target: u32) -> bool {

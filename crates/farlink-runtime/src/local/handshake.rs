@@ -7,8 +7,9 @@
 //! | dialer | Its proof; on a Unix socket and without a query, also the shared memory |
 //! | acceptor | One byte of confirmation, or the answer to the query, which ends the connection |
 //!
-//! A proof is an HMAC, keyed with the job's secret, of the role, the dialer's message, and the acceptor's process id and
-//! nonce. Process ids are random and come from the join, so a proof identifies one process of one run. Until the
+//! A proof is an HMAC, keyed with the job's secret, of the role, the dialer's message, and the acceptor's process id,
+//! nonce, IP address and port. Process ids are random and come from the join, so a proof identifies one process of one run,
+//! and the address excludes a proxy. Until the
 //! confirmation, either side may close the socket without consequence; after it, a closed Unix socket means that the
 //! process has exited.
 
@@ -29,11 +30,12 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use super::contact::Contact;
 use super::directory::Directory;
 use super::segment::create_segment;
+use super::socket::{PeerSocket, to_canonical_address};
 
 const NONCE_LENGTH: usize = 16;
 const PROOF_LENGTH: usize = 32;
 /// Fits the contacts of an answer, each with the most addresses.
-const ANSWER_LENGTH: usize = 1024;
+const ANSWER_SIZE: usize = 1024;
 /// Fits a contact with the most addresses.
 const CONTACT_LENGTH: usize = 160;
 
@@ -74,7 +76,7 @@ pub(super) enum Progress {
 
 /// One side of a handshake.
 pub(super) struct Handshake {
-    pub socket: Socket,
+    pub socket: PeerSocket,
     pub is_dialer: bool,
     pub is_unix: bool,
     /// The other rank. An acceptor learns it from the first message.
@@ -93,7 +95,18 @@ impl Handshake {
     pub(super) fn start_acceptor(socket: Socket, is_unix: bool) -> Self {
         let (is_dialer, peer, segment, is_swapped, input) = Default::default();
         let (step, hello, acceptor_nonce) = (Step::ReceiveHello, Box::new(Hello::new_zeroed()), rand::random());
-        Self { socket, is_dialer, is_unix, peer, segment, is_swapped, step, hello, acceptor_nonce, input }
+        Self {
+            socket: PeerSocket(socket),
+            is_dialer,
+            is_unix,
+            peer,
+            segment,
+            is_swapped,
+            step,
+            hello,
+            acceptor_nonce,
+            input,
+        }
     }
 
     /// Starts a connection to `peer`, or with `query` asks `peer` for the contacts near that rank.
@@ -168,7 +181,7 @@ impl Handshake {
                 self.peer = self.hello.rank.get();
                 let contact = self.decode_dialer_contact().ok_or(ErrorKind::InvalidData)?;
                 self.is_swapped = contact.is_big_endian != directory.get_own_contact().is_big_endian;
-                let proof = self.compute_proof(directory, false).finalize().into_bytes();
+                let proof = self.compute_proof(directory, false)?.finalize().into_bytes();
                 self.send_message(&[&self.acceptor_nonce[..], &proof].concat(), None)?;
                 self.step = Step::ReceiveProof;
             }
@@ -176,7 +189,7 @@ impl Handshake {
                 let message = self.receive_message(NONCE_LENGTH + PROOF_LENGTH)?;
                 let (nonce, proof) = message.split_at(NONCE_LENGTH);
                 self.acceptor_nonce.copy_from_slice(nonce);
-                if self.compute_proof(directory, false).verify_slice(proof).is_err() {
+                if self.compute_proof(directory, false)?.verify_slice(proof).is_err() {
                     return Ok(Some(Progress::WrongIdentity));
                 }
                 self.step = Step::SendProof;
@@ -185,18 +198,21 @@ impl Handshake {
             Step::SendProof => {
                 let needs_segment = self.is_unix && self.get_query().is_none();
                 self.segment = needs_segment.then(|| create_segment(directory.get_ring_capacity())).transpose()?;
-                self.send_message(&self.compute_proof(directory, true).finalize().into_bytes(), self.segment.as_ref())?;
+                self.send_message(
+                    &self.compute_proof(directory, true)?.finalize().into_bytes(),
+                    self.segment.as_ref(),
+                )?;
                 self.step = Step::ReceiveConfirmation;
             }
             Step::ReceiveProof => {
                 let proof = self.receive_message(PROOF_LENGTH)?;
                 let is_member = directory.site_ranks.contains(&self.peer);
-                if !is_member || self.compute_proof(directory, true).verify_slice(&proof).is_err() {
+                if !is_member || self.compute_proof(directory, true)?.verify_slice(&proof).is_err() {
                     return Ok(Some(Progress::WrongIdentity));
                 }
                 if let Some(target) = self.get_query() {
                     let mut answer = directory.encode_answer(target);
-                    answer.resize(ANSWER_LENGTH, 0);
+                    answer.resize(ANSWER_SIZE, 0);
                     self.send_message(&answer, None)?;
                     return Ok(Some(Progress::Answered(Vec::new())));
                 }
@@ -207,7 +223,7 @@ impl Handshake {
                 return Ok(Some(Progress::Established));
             }
             Step::ReceiveConfirmation if self.get_query().is_some() => {
-                return Ok(Some(Progress::Answered(self.receive_message(ANSWER_LENGTH)?)));
+                return Ok(Some(Progress::Answered(self.receive_message(ANSWER_SIZE)?)));
             }
             Step::ReceiveConfirmation => {
                 self.receive_message(1)?;
@@ -217,7 +233,7 @@ impl Handshake {
         Ok(None)
     }
 
-    fn compute_proof(&self, directory: &Directory, is_dialer_proof: bool) -> Hmac<Sha256> {
+    fn compute_proof(&self, directory: &Directory, is_dialer_proof: bool) -> io::Result<Hmac<Sha256>> {
         let mut proof = Hmac::new_from_slice(directory.secret.as_bytes()).expect("HMAC accepts any key length");
         proof.update(b"farlink local path 2");
         proof.update(&[u8::from(is_dialer_proof)]);
@@ -225,7 +241,9 @@ impl Handshake {
         let acceptor = directory.find_contact(if self.is_dialer { self.peer } else { directory.rank });
         proof.update(&acceptor.expect("a dialed rank has a contact").process_id);
         proof.update(&self.acceptor_nonce);
-        proof
+        let address = if self.is_dialer { self.socket.peer_addr() } else { self.socket.local_addr() }?;
+        proof.update(to_canonical_address(&address).map_or(String::new(), |address| address.to_string()).as_bytes());
+        Ok(proof)
     }
 
     /// Sends a whole message. The socket's buffer is empty at each step, so it takes all of it or nothing.
@@ -236,7 +254,7 @@ impl Handshake {
         if let Some(descriptors) = &descriptors {
             ancillary.push(SendAncillaryMessage::ScmRights(descriptors));
         }
-        let length = sendmsg(&self.socket, &[IoSlice::new(message)], &mut ancillary, SendFlags::NOSIGNAL)?;
+        let length = sendmsg(&*self.socket, &[IoSlice::new(message)], &mut ancillary, SendFlags::NOSIGNAL)?;
         if length == message.len() { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
     }
 
@@ -247,7 +265,7 @@ impl Handshake {
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
             let mut ancillary = RecvAncillaryBuffer::new(&mut space);
             let slices = &mut [IoSliceMut::new(&mut bytes)];
-            match recvmsg(&self.socket, slices, &mut ancillary, RecvFlags::CMSG_CLOEXEC)?.bytes {
+            match recvmsg(&*self.socket, slices, &mut ancillary, RecvFlags::CMSG_CLOEXEC)?.bytes {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),
                 count => self.input.extend_from_slice(&bytes[..count]),
             }

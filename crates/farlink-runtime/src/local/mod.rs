@@ -10,7 +10,6 @@ mod direct;
 mod directory;
 mod handshake;
 mod inbox;
-mod keepalive;
 mod membership;
 mod monitor;
 mod outbox;
@@ -20,6 +19,7 @@ mod record;
 mod ring;
 #[allow(unsafe_code)]
 mod segment;
+mod socket;
 mod state;
 mod stream;
 #[cfg(test)]
@@ -121,7 +121,10 @@ impl LocalEndpoint {
     ) -> io::Result<Self> {
         let (job, rank) = (&options.job, options.rank);
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
-        farlink_net::raise_descriptor_limit((2 * site_ranks.len() + SPARE_HANDSHAKE_COUNT) as u64);
+        // Each peer may have two sockets, and two connection attempts at each address.
+        farlink_net::raise_descriptor_limit(
+            ((2 + 2 * listeners.contact.addresses.len()) * site_ranks.len() + SPARE_HANDSHAKE_COUNT) as u64,
+        );
         let directory = Directory::new(options.secret.clone(), rank, site_ranks, contacts)?;
         let (host_rank_count, ring_capacity) = (directory.host_rank_count, directory.get_ring_capacity());
 

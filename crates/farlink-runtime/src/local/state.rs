@@ -14,6 +14,7 @@ use super::protocol::Protocol;
 
 /// A system call in every pass would delay shared-memory messages.
 const PASSES_PER_TCP_POLL: u8 = 8;
+/// The most records that a pass reads from one connection, so that it delays neither the others nor its caller.
 const RECORDS_PER_PASS: usize = 16;
 
 /// Everything behind the local path's lock.
@@ -166,7 +167,7 @@ impl State {
         registry: &Registry,
     ) -> io::Result<()> {
         let (peer, is_swapped, is_tcp) = (handshake.peer, handshake.is_swapped, !handshake.is_unix);
-        if is_tcp && handshake.is_dialer && !self.protocol.depends_on(peer) {
+        if is_tcp && handshake.is_dialer && !self.protocol.needs_socket(peer) {
             // The probe that started the dial has ended meanwhile.
             return Ok(());
         }

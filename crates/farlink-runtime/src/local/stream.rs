@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use socket2::Socket;
 
-use super::keepalive::estimate_outage_start;
+use super::socket::{PeerSocket, estimate_outage_start};
 
 /// The largest record length on a TCP connection.
 pub(super) const MAX_RECORD_LENGTH: usize = 64 * 1024 + 64;
@@ -110,7 +110,7 @@ impl Input {
 
 /// One socket of a stream.
 struct StreamSocket {
-    socket: Socket,
+    socket: PeerSocket,
     /// The first bytes from the peer, which are the stream offset of those that follow.
     header: Vec<u8>,
     read_offset: u64,
@@ -120,7 +120,7 @@ struct StreamSocket {
 impl StreamSocket {
     /// Reads once, and appends the bytes that `input` lacks. The end of the socket's data is an error.
     fn read_bytes(&mut self, input: &mut Input) -> io::Result<()> {
-        let read = |buffer: &mut [u8]| match (&self.socket).read(buffer)? {
+        let read = |buffer: &mut [u8]| match (&*self.socket).read(buffer)? {
             0 => Err(io::Error::from(ErrorKind::UnexpectedEof)),
             length => Ok(length),
         };
@@ -165,7 +165,7 @@ pub(super) struct RecordStream {
 
 impl RecordStream {
     /// Continues the output on `socket`, which has completed its handshake.
-    pub(super) fn add_socket(&mut self, socket: Socket) {
+    pub(super) fn add_socket(&mut self, socket: PeerSocket) {
         self.write_offset = self.output.start_offset;
         // The socket's buffer has room, so only a failed socket refuses the header, and reading will report that.
         socket.send_with_flags(&self.write_offset.to_le_bytes(), libc::MSG_NOSIGNAL).ok();
@@ -185,7 +185,7 @@ impl RecordStream {
 
     #[cfg(test)]
     pub(super) fn iter_sockets(&self) -> impl Iterator<Item = &Socket> {
-        self.sockets.iter().map(|entry| &entry.socket)
+        self.sockets.iter().map(|entry| &*entry.socket)
     }
 
     /// Records a readiness event. Each direction then uses the sockets until they would block.

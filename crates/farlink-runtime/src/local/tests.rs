@@ -1,7 +1,7 @@
 //! Tests that need altered contacts, a paused rank or a failing socket. `tests/endpoint.rs` covers the public interface.
 
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Shutdown, TcpStream};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc;
 
 use farlink_codec::Layout;
@@ -14,6 +14,7 @@ use super::*;
 use crate::Completion;
 
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
+const HELLO_SIZE: usize = 185;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The ranks of one site, before they start.
@@ -175,7 +176,7 @@ fn acceptor_closes_connections_without_a_valid_proof() {
     };
     // Zeros are a hello from rank 0 and an invalid proof. The answer is the challenge, without a confirmation.
     let (mut stream, mut answer) = (connect(), Vec::new());
-    stream.write_all(&[0; 185 + 32]).unwrap();
+    stream.write_all(&[0; HELLO_SIZE + 32]).unwrap();
     assert_eq!(stream.read_to_end(&mut answer).unwrap(), 48);
     let idle_streams: Vec<_> = (0..2 * SPARE_HANDSHAKE_COUNT).map(|_| connect()).collect();
     assert_eq!((&idle_streams[0]).read(&mut [0]).unwrap(), 0);
@@ -413,6 +414,92 @@ fn receives_from_finalized_ranks_fail_although_no_summary_lists_them() {
     wait_until(|| {
         endpoints.iter().all(|endpoint| endpoint.get_finalize_report().is_some_and(|report| report.error.is_none()))
     });
+}
+
+#[test]
+fn proxy_between_two_ranks_gets_no_proof_and_no_message() {
+    let site = Site::bind_ranks(&[0, 1]);
+    let (port, proxy_address) = (site.listeners[1].contact.port, Ipv4Addr::new(127, 0, 0, 2));
+    let [proxy, silent_listener] = [(); 2].map(|()| TcpListener::bind((proxy_address, 0)).unwrap());
+    let _endpoints = site.start_with_edited_contacts(usize::MAX, |rank, other, contact| {
+        if rank != other {
+            // Rank 1 gets no answer either, or its own connection would end the dial of rank 0.
+            let listener = if rank == 0 { &proxy } else { &silent_listener };
+            (contact.addresses, contact.port) = (vec![proxy_address.into()], listener.local_addr().unwrap().port());
+        }
+    });
+    let mut hello = [0; HELLO_SIZE];
+    let mut dialer = proxy.accept().unwrap().0;
+    dialer.read_exact(&mut hello).unwrap();
+    let (mut acceptor, mut challenge) = (TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap(), [0; 48]);
+    acceptor.write_all(&hello).unwrap();
+    acceptor.read_exact(&mut challenge).unwrap();
+    dialer.write_all(&challenge).unwrap();
+    assert_eq!(dialer.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn address_that_both_hosts_have_is_not_dialed() {
+    let site = Site::bind_ranks(&[0, 1]);
+    let [own, other] = [0, 1].map(|rank| {
+        let addresses = vec![[172, 17, 0, 1].into(), [10, 0, 0, rank as u8].into()];
+        Contact { addresses, ..site.listeners[rank].contact.clone() }
+    });
+    assert_eq!(other.list_addresses(&own), [SocketAddr::from(([10, 0, 0, 1], other.port)).into()]);
+}
+
+#[test]
+fn own_connection_attempts_do_not_evict_accepted_ones() {
+    let mut site = Site::bind_ranks(&Vec::from_iter(0..16));
+    site.set_failure_timeout(TEST_TIMEOUT);
+    let silent_listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    // Rank 0 starts 80 attempts that are never answered, which is the limit of accepted ones.
+    let endpoints = site.start_with_edited_contacts(usize::MAX, |rank, other, contact| {
+        if rank == 0 && other != 0 {
+            contact.addresses = vec![Ipv4Addr::LOCALHOST.into(); 8];
+            contact.port = silent_listener.local_addr().unwrap().port();
+        }
+    });
+    let ranks = [3, 5, 6, 7, 9, 10, 11, 12, 13, 14];
+    ranks.into_iter().for_each(|rank| _ = post_send(&endpoints[0], rank, Layout::BYTES, vec![1]));
+    let _attempts = Vec::from_iter(silent_listener.incoming().take(8 * ranks.len()));
+    let send = post_send(&endpoints[7], 0, Layout::BYTES, vec![1]);
+    assert_eq!(wait_result(&endpoints[7], &send), Ok(vec![1]));
+}
+
+#[test]
+fn only_a_reset_proves_that_nothing_listens() {
+    let listener = bind_shared_port(Ipv4Addr::LOCALHOST, 0);
+    let address = listener.local_addr().unwrap();
+    let start_attempt = || {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+        assert_eq!(socket.connect(&address).unwrap_err().raw_os_error(), Some(libc::EINPROGRESS));
+        socket
+    };
+    // Like an ICMP rejection, a dropped SYN brings no segment.
+    listener.attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+    assert!(!socket::has_received_reset(&start_attempt()));
+    drop(listener);
+    let refused = start_attempt();
+    wait_until(|| refused.take_error().unwrap().is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused));
+    assert!(socket::has_received_reset(&refused));
+}
+
+#[test]
+fn closed_socket_ends_although_a_child_process_has_its_descriptor() {
+    let endpoints = Site::bind_ranks(&[0, 1, 2, 3, 4, 5]).start_ranks();
+    assert_delivery(&endpoints, 1, 3);
+    let mut state = endpoints[3].shared.lock_state();
+    let key = state.routes[&1];
+    let sockets = state.connections[key].list_tcp_sockets();
+    let _duplicates = Vec::from_iter(sockets.iter().map(|socket| socket.try_clone().unwrap()));
+    state.connections[key].close_tcp_sockets();
+    drop(state);
+    let send = post_send(&endpoints[1], 3, Layout::BYTES, vec![1]);
+    wait_result(&endpoints[1], &send).unwrap();
+    // Rank 3 posts nothing, so that only rank 1 can redial.
+    wait_until(|| visit_sockets(&endpoints[3], 1, |_| {}) > 0);
+    assert_eq!(wait_result(&endpoints[3], &post_receive(&endpoints[3], 1)), Ok(vec![1]));
 }
 
 #[test]

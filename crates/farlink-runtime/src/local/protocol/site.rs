@@ -23,7 +23,7 @@ impl Protocol {
 
     /// Returns whether `rank`, which has output but no socket, must be dialed.
     pub(in crate::local) fn needs_dial(&self, rank: u32) -> bool {
-        !self.is_connecting(rank) && self.depends_on(rank)
+        !self.is_connecting(rank) && self.needs_socket(rank)
     }
 
     /// Reports a new socket to `rank`.
@@ -45,7 +45,7 @@ impl Protocol {
     /// Reports that nothing has passed to or from `rank` since `start`. Only the answer to a probe ends the outage: a
     /// new socket does not, because a network may pass a handshake and drop full-size packets.
     pub(in crate::local) fn handle_outage(&mut self, rank: u32, start: Instant) {
-        if self.depends_on(rank) {
+        if self.needs_socket(rank) {
             self.monitor.record_outage(rank, start);
             self.schedule_peer(rank).outbox.push_control(Control::Probe);
         }
@@ -59,7 +59,7 @@ impl Protocol {
     /// Ends the probes that have served their purpose, and returns the ranks whose sockets may be closed.
     pub(in crate::local) fn release_probed_ranks(&mut self, has_contact: impl Fn(u32) -> bool) -> Vec<u32> {
         let mut ranks = self.monitor.take_released_ranks(has_contact);
-        ranks.retain(|rank| !self.depends_on(*rank) && !self.membership.has_failed(*rank));
+        ranks.retain(|rank| !self.needs_socket(*rank) && !self.membership.has_failed(*rank));
         for rank in &ranks {
             self.monitor.forget_rank(*rank);
             let peer = self.get_peer(*rank);
@@ -167,7 +167,7 @@ impl Protocol {
     }
 
     /// Returns whether this rank must keep a socket to `rank`, and must notice an outage. Otherwise that is up to `rank`.
-    pub(in crate::local) fn depends_on(&self, rank: u32) -> bool {
+    pub(in crate::local) fn needs_socket(&self, rank: u32) -> bool {
         let is_used = |peer: &Peer| peer.is_watched || peer.has_messages();
         let find_successor = || self.monitor.iter_successors().find(|rank| !self.membership.has_failed(*rank));
         !self.membership.has_failed(rank)

@@ -1,0 +1,76 @@
+//! The socket to another rank, and what the kernel knows about it.
+//!
+//! The kernel watches a TCP socket, so that an idle connection costs the process nothing. It aborts a socket that has
+//! been silent for about 2 s, long before its retransmission backoff matters. That is no failure:
+//! the [stream](super::stream) continues on a new socket.
+
+use std::io;
+use std::net::{Shutdown, SocketAddr};
+use std::ops::Deref;
+use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
+
+use socket2::{SockAddr, Socket, TcpKeepalive};
+
+/// The least interval that the kernel accepts.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for which a SYN or data may stay unacknowledged. Retransmissions within it are at most 1 s apart.
+const USER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A socket whose drop ends the connection, also if a forked child of the application still has the descriptor.
+pub(super) struct PeerSocket(pub Socket);
+
+impl Deref for PeerSocket {
+    type Target = Socket;
+
+    fn deref(&self) -> &Socket {
+        &self.0
+    }
+}
+
+impl Drop for PeerSocket {
+    fn drop(&mut self) {
+        // An error means that the socket is not connected.
+        self.0.shutdown(Shutdown::Both).ok();
+    }
+}
+
+/// Returns an IP address and port in the form that both ends see, or `None` for a Unix socket.
+pub(super) fn to_canonical_address(address: &SockAddr) -> Option<SocketAddr> {
+    address.as_socket().map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()))
+}
+
+pub(super) fn configure_socket(socket: &Socket) -> io::Result<()> {
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL))?;
+    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    socket.set_tcp_nodelay(true)
+}
+
+/// Returns the latest time at which the outage that ended `socket` can have begun: that of the first missing answer.
+pub(super) fn estimate_outage_start(socket: &Socket) -> Instant {
+    let get_silence = |info: TcpInfo| info[LAST_DATA_RECV_INDEX].min(info[LAST_ACK_RECV_INDEX]);
+    let silence = Duration::from_millis(read_tcp_info(socket).map_or(0, get_silence).into());
+    Instant::now() - silence.saturating_sub(KEEPALIVE_INTERVAL)
+}
+
+/// Returns whether a refused connection attempt got a reset. A firewall's ICMP rejection has the same error code, but
+/// says nothing about the process. A Unix socket has no such ambiguity.
+pub(super) fn has_received_reset(socket: &Socket) -> bool {
+    read_tcp_info(socket).is_none_or(|info| info[SEGS_IN_INDEX] > 0)
+}
+
+/// The start of `struct tcp_info` in `linux/tcp.h`, as of Linux 4.2. The C library's definition lacks `tcpi_segs_in`.
+type TcpInfo = [u32; SEGS_IN_INDEX + 1];
+const LAST_DATA_RECV_INDEX: usize = 13;
+const LAST_ACK_RECV_INDEX: usize = 14;
+const SEGS_IN_INDEX: usize = 35;
+
+#[allow(unsafe_code)]
+fn read_tcp_info(socket: &Socket) -> Option<TcpInfo> {
+    let (mut info, mut size) = ([0u32; SEGS_IN_INDEX + 1], size_of::<TcpInfo>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes to `info`, for which any value is valid.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    (result == 0 && size as usize == size_of::<TcpInfo>()).then_some(info)
+}
