@@ -17,6 +17,8 @@ use crate::{ConnectionId, Frame, Time};
 const BURST_DURATION: Duration = Duration::from_millis(2);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
 const WINDOW_GAIN: f64 = 3.0;
+/// A peer may use this multiple of its relative weight, as a fraction of the window that it advertises.
+const WINDOW_WEIGHT_GAIN: f64 = 1.5;
 /// The longest padding that an operator can request.
 const MAX_PADDING_DURATION: Duration = Duration::from_secs(10);
 
@@ -58,11 +60,15 @@ impl RelayEngine {
         {
             return Err(Blockage::NoStream);
         }
-        let has_window = |peer: &&Peer| {
-            peer.session.heartbeat.as_ref().is_some_and(|heartbeat| peer.unconfirmed_bytes < heartbeat.window)
-        };
         let peers =
             self.get_site_peers(site).iter().filter(|peer| peer.is_live() && rate_peer(peer) == Some(best_rating));
+        let max_weight = peers.clone().map(|peer| peer.session.weight.get_value()).fold(0.0, f64::max);
+        // Whenever the other windows are full, a slow gateway would otherwise get frames that take it a second to carry.
+        let has_window = |peer: &&Peer| {
+            let fraction = (WINDOW_WEIGHT_GAIN * peer.session.weight.get_value() / max_weight).min(1.0);
+            let window = peer.session.heartbeat.as_ref().map_or(0, |heartbeat| heartbeat.window);
+            (peer.unconfirmed_bytes as f64) < fraction * window as f64
+        };
         let streams = peers.filter(has_window).flat_map(|peer| {
             let idle = peer
                 .streams
