@@ -157,6 +157,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | *many* 117666 | Late finalize | A dead, settled rank kept the summary from showing that all others were confirmed | Subscribe also to the ranks that are still heard | 1/100 to 0/400 |
 | *many* 348803 | **Hang** | Neighbors had entered a paused rank as confirmed, so it made no verdict when it resumed | A rank goes by its own phase | 5/100 to 0 |
 | 2416811 | **Hang** | After two timeouts a rank preferred a relay that passed no large packet, and waited for its grant | After 1 s any relay may grant | 18/100 to 0/300 |
+| *many* 725772 | **Hang** | Behind total corruption a route returned several times within each resend timeout, and each return kept that timeout from counting | Only the first return after a timeout does | 3/100 to 0/200 |
 | 2102393, 2104641 | Join beyond `join_timeout` | A rank with its welcome waited for a relay without a limit | The program starts at `join_timeout` | 100/100 to 0/10 |
 | *many* 318653 | Join failure | Both relays of a subset corrupted the welcome | Add relays while it is overdue | 4/100 to 0/300 |
 | *many* 324468 | Unreachable peer | With three and two relays, resends cycled through three of the six paths | Each source relay takes the next peer in each round | |
@@ -172,7 +173,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 
 **A slow gateway with several links** (27228) is rarer, and not solved. Relays of other sites keep their estimates, and
 their probes, heartbeats and retransmissions fill the gateway. Failures of 3,000 *gateway* seeds with a timeout 0.5 s
-shorter than the checker's, each change alone; none was kept:
+shorter than the checker's, each change alone:
 
 | Change | Failures |
 | --- | --- |
@@ -186,6 +187,24 @@ shorter than the checker's, each change alone; none was kept:
 | Divide the budget for heartbeats and probes by the number of links | 47 instead of 38, of 4,000 at the full timeout |
 
 Counting late heartbeats as progress would halve the failures too, but delays the verdict on dropped large packets.
+
+With every gateway slowed, 28 of 800 such seeds failed at the full timeout, which separates the changes better:
+
+| Change | Failures of 800 |
+| --- | --- |
+| Other links carry only probes while one is within 3 s of the timeout | 11 |
+| Idle heartbeats up to 60 ms apart instead of 25 ms | 18 |
+| No probe while the progress is younger than 0.5 s; not kept, because it takes that much of the slack | 18 |
+| 60 ms between the probes of different links; not kept | 26 |
+| As kept: the first, only for links that are congested themselves, and the second with 50 ms | 20 of 1,600 |
+
+**Below the least rate** (*many* 320739, 739065; 500 kbps) probes and heartbeats fill the link, and a job crawls until the
+runner ends it as a hang. A relay that only probes measures nothing, and kept the pace of a fast link. It now halves its
+estimate while a sibling's is far lower, and probes quickly only after 2 s without a queue: 15/150 to 1/100, and 6/150 to
+3/150. Half as many probes gained little more. Treating a delay of 200 ms as an overflow gained nothing.
+
+**Still open** besides those two: a gap between two outages at 1 Mbps (2005406, 8/200), whose handshakes and probes take
+most of the 0.5 s; and a gap in which a relay corrupts a tenth of the frames (2001382).
 
 ## Tests that count resent bytes
 
