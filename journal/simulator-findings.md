@@ -213,7 +213,10 @@ resent 6.4 MB, all of it duplicates: a process that stalls for a second is a pau
 real-process tests now count only resent bytes that had not arrived. The exact counts are required in virtual time, and of
 real processes on an idle machine. That was weaker, so the real-process tests count every resent byte again, and run alone.
 
-`long-transfer` also resends 0.7 to 2.7 MB in virtual time. Its queue holds six packets, and a probe of the rate overflows it.
+`long-transfer` also resends in virtual time, 0.2 to 2.8 MB of 50 under twelve seeds. Its queue holds six packets, a probe of
+the rate overflows it, and the lost heartbeats looked like a failed relay. On a link below 20 Mbps that has just had a
+queue, only a lost connection now shortens the resend timers: 0 to 0.6 MB. Discarding the streams' backlog two rounds later
+halved the mean again, and was not kept, because slower links depend on that.
 
 ## The cost of a seed
 

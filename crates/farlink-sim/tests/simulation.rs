@@ -123,7 +123,7 @@ fn drains_resend_nothing_and_a_slow_link_almost_nothing() {
         let report = assert_passes(&Scenario { seed, ..scenario.clone() });
         let (counters, name) = (&report.measurements.counters, &scenario.name);
         // At 10 Mbps the queue holds six packets, so a probe of the rate can overflow it.
-        let limit = if name == "long-transfer" { report.check.verified_bytes / 20 } else { 0 };
+        let limit = if name == "long-transfer" { report.check.verified_bytes / 50 } else { 0 };
         assert!(counters["rank.resent_bytes"] <= limit, "{name} with seed {seed}: {counters:?}");
         // Under other seeds, the late receives may be those of the shortest messages.
         assert!(counters["rank.deferred_messages"] > 0 || (&*scenario.name, seed) != ("slow-receiver", scenario.seed));

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::RelayEngine;
+use super::peer::Peer;
 use super::peering::PROBE_LENGTH;
 use super::site_link::{MIN_WINDOW, SiteLink};
 use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
@@ -22,7 +23,7 @@ const CONFIRMED_DURATION: Duration = Duration::from_millis(300);
 /// A link counts as congested for this long after such a queue or a silence, at a lower rate than that in bytes per second.
 const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
 const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(10);
-const MAX_CONGESTED_RATE: f64 = 1e6;
+const MAX_CONGESTED_RATE: f64 = 2.5e6;
 /// A link is critical while the age of its progress is within this of `failure_timeout`. The verdict has come by then.
 const VERDICT_MARGIN: Duration = Duration::from_secs(3);
 
@@ -165,7 +166,12 @@ impl RelayEngine {
     /// Handles a bulk frame from a rank. If its pair keeps timing out although this relay still holds an earlier frame of
     /// it, the link is slow and the peer is not at fault.
     pub(super) fn detect_early_resend(&mut self, now: Time, site: usize, route: Route) {
-        if route.failure_count < PROBING_FAILURE_COUNT {
+        // Frames also wait during an outage and its recovery, which the verdicts allow for already.
+        let is_settled = |peer: &Peer| peer.live_since.is_some_and(|since| now - since > MAX_BACKLOG);
+        if route.failure_count < PROBING_FAILURE_COUNT
+            || self.links[site].needs_evidence(now)
+            || !self.get_site_peers(site).iter().any(is_settled)
+        {
             return;
         }
         let streams = self.get_site_peers(site).iter().flat_map(|peer| peer.streams.values());

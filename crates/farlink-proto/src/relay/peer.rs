@@ -158,9 +158,10 @@ impl Peer {
     }
 
     /// Returns whether the peer seems to have failed. A draining relay holds little or nothing, and one whose bulk bytes
-    /// still arrive has only lost heartbeats in a full queue.
-    pub fn may_have_lost_frames(&self, now: Time) -> bool {
-        let is_sending = !self.controls.is_empty() && now - self.bulk_input_time < BULK_SILENCE;
+    /// still arrive, or whose slow `link` has just had a queue, has only lost heartbeats in a full queue.
+    pub fn may_have_lost_frames(&self, now: Time, link: &SiteLink) -> bool {
+        let is_sending = !self.controls.is_empty()
+            && (now - self.bulk_input_time < BULK_SILENCE || link.overload.has_recent_queue(now));
         self.round_trip_time.is_some() && !self.is_live() && !self.is_draining() && !is_sending
     }
 

@@ -114,7 +114,7 @@ impl RelayEngine {
             let capacity =
                 peer.session.heartbeat.as_ref().filter(|_| peer.is_live()).map_or(0, |heartbeat| heartbeat.capacity);
             SourceReport {
-                may_have_lost_frames: peer.may_have_lost_frames(now),
+                may_have_lost_frames: peer.may_have_lost_frames(now, &self.links[site]),
                 is_serving: peer.rate_peer() == Some(0),
                 read_bytes: peer.read_bytes,
                 capacity,

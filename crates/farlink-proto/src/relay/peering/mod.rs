@@ -200,7 +200,8 @@ impl RelayEngine {
             .for_each(|connection| self.close_peer_connection(now, connection, ConnectError::Timeout));
         self.suspect_peer(now, relay);
         self.links[self.peers[relay].site].suspend_warm_up();
-        self.disruption_count += u64::from(self.peers[relay].may_have_lost_frames(now));
+        self.disruption_count +=
+            u64::from(self.peers[relay].may_have_lost_frames(now, &self.links[self.peers[relay].site]));
         self.invalidate_routes(now);
     }
 }

@@ -69,7 +69,8 @@ impl RelayEngine {
         if let Some(live_since) = self.peers[relay].live_since.take() {
             self.detect_outage(now, relay, live_since);
             self.statistics.peer_suspicions += 1;
-            self.disruption_count += u64::from(self.peers[relay].may_have_lost_frames(now));
+            self.disruption_count +=
+                u64::from(self.peers[relay].may_have_lost_frames(now, &self.links[self.peers[relay].site]));
             self.push_event(RelayEvent::PeerDown { relay });
             self.links[self.peers[relay].site].next_heartbeat_time = now;
             self.invalidate_routes(now);
