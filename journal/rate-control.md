@@ -112,7 +112,7 @@ The suspected resend timer was in none of the traces. It is bounded all the same
 **What remains.** With one relay a site and MTU 1500, the simulator's loss-based TCP regains its windows slowly. With three
 relays a site and a timeout of 10 min, a false collapse stretches the connection timeouts, and reconnection takes 7 s.
 
-## A shallow queue and a long round trip
+## A shallow queue, a long round trip and a slow gateway
 
 One run each, 48 + 48 ranks, the second exchange ÷ floor. Commit `4ef8789` has a switch for each attempt.
 
@@ -126,3 +126,4 @@ One run each, 48 + 48 ranks, the second exchange ÷ floor. Commit `4ef8789` has 
 | | Lend the grants' memory to the window (`WIN`) | 1.13, and 18 MiB more | Removed: with UDP and loss, 293 MiB broke the bound |
 | | `relay_memory = "512 MiB"` | See `docs/performance.md` | The remedy |
 | | Average the delivery rate over 50 ms, not a round trip | First exchange 1.37 instead of 1.54–1.84 | Kept |
+| One gateway at 1 Gbps | Scale each peer's window by its weight: frames spilled to the slow one whenever the other's window was full | 1.32 instead of 1.49, control p99 39 ms instead of 110, on a busy machine; simulated, 1.02 either way | Kept |

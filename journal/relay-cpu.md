@@ -101,3 +101,40 @@ from CPU jitter by default: 49 ms in each of 960 ranks, and before a restarted r
 | `AWS_LC_SYS_NO_JITTER_ENTROPY=1` in `.cargo/config.toml` | 5.4 ms, but Cargo reads that file only in a checkout: `cargo install --git` and users of the library kept the 52 ms |
 | `ring` instead of AWS-LC | No jitter source, but AES-128-GCM on 16 KiB records runs at 4.8 GB/s instead of 8.6 GB/s |
 | **The kernel's generator for the two things that rustls draws: handshake randoms and X25519 keys** | Chosen: AWS-LC's generator is never seeded, however the crate is built |
+
+## What the rest costs
+
+A later profile of 48 + 48 ranks at 10 Gbps with two relays a site, 1.9 s per GB. The target of two cores for 10 Gbps each
+way is 0.8 s per GB.
+
+| Share | s per GB | Where |
+| --- | --- | --- |
+| 22% | 0.43 | Sleeping and waking threads, which is slow on a virtual machine |
+| 17% | 0.33 | Soft interrupts, two thirds of them the emulated LAN's receive path, which a real gateway does not run |
+| 12% | 0.23 | `memmove` in rustls and the frame decoder |
+| 11% | 0.20 | AES-GCM |
+| 8% | 0.16 | The kernel's two copies |
+| 30% | 0.58 | TCP, allocation and the engine; no function reaches 3% |
+
+The first two overlap by the wake-ups of local receivers. Encryption, copies and TCP alone exceed the target, so it needs
+kernel TLS, which this kernel lacks, or zero-copy sockets. Further attempts, on a slower machine (2.7 s per GB):
+
+| Attempt | Result | Decision |
+| --- | --- | --- |
+| Bulk threads wait 0.4 or 1 ms between wake-ups | 2.74 and 2.73 s per GB, against 2.75 | Removed |
+| 2 bulk threads | 2.43 s per GB, but 1.45 times the floor instead of 1.11 | |
+| 40% fewer streams | 2.68 s per GB, against 2.69 | Removed |
+
+**A drain** costs what the remaining relay lacks in processor time, since it then carries the whole link. On that machine,
+an exchange with a drain of 1.5 s took 0.03 to 0.17 floors longer than the one before with 4 bulk threads, and −0.04 to 0.05
+with 8 (three alternating runs). But 8 threads take cores from the ranks here: control p99 rose from 36–39 ms to 78–98. The
+default stays at 4; `--threads 8` suits a gateway that has the cores.
+
+## Rooflines
+
+| Resource | Limit | Measured |
+| --- | --- | --- |
+| Link | 2.447 s for 3 GB at MTU 9000, 2.572 s at MTU 1500 | `docs/performance.md` |
+| A gateway core | 0.43 s per GB, above | 1.5 to 2.0 |
+| A rank core | One AES-GCM pass (0.09), one CRC (0.02), one copy in the library and one in the kernel (0.25): 0.36 s per GB | 0.5 |
+| Message rate | 8 KB fields fill the link with 150,000 messages a second each way; a frame holds up to 512 | The link limits it |

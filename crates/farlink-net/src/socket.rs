@@ -15,7 +15,9 @@ use crate::quic::QuicListener;
 /// most one chunk and a half.
 const BULK_UNSENT_LIMIT: u32 = 512 << 10;
 
-/// The environment variable that names a congestion control for wide-area connections to prefer to BBR.
+/// The environment variable that names a congestion control for wide-area connections to prefer to BBR. Unset by
+/// default: Reno costs a relay 5% less processor time, but is far slower under loss. Set it to measure a gateway that
+/// cannot select BBR, or where a site's policy forbids BBR (journal/bulk-transport.md).
 pub const CONGESTION_CONTROL_VARIABLE: &str = "FARLINK_CONGESTION_CONTROL";
 
 /// Every rank of a site may dial a restarted relay at once. The kernel caps this at `net.core.somaxconn`.
