@@ -153,6 +153,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | *chain* 8273 | Link verdict | Dropped large packets lowered the capacity estimate, which stretched the replacement of streams to seconds | A short interval while progress is overdue and the link has no queue | 4/200 to 0/200 |
 | 1041254 | Rank verdict | A rank was heard between two outages, but the summary did not change, so no status was pushed | Push, at a bounded rate, whenever more ranks are heard | 6/200 to 0/600 |
 | *ranks* 4752 | A rank excluded itself | Between its pause and one of its relay, its statuses were too far apart to show 0.4 s of contact | A resumed rank asks again after 0.4 s | 3/100 to 0/400 |
+| *many* 1050572 | Rank verdict | One frame from the relay ended the suspicion of a trunk whose other direction was in TCP's backoff | The silence restarts while a channel waits | 78/100 to 0/200 |
 | A regression scenario | Late finalize | After a verdict, two steps each waited 500 ms for a heartbeat, for the same reason | The same for the ledger; a finalizing rank renews its subscription at once | 6/600 to 0/400 |
 | *many* 117666 | Late finalize | A dead, settled rank kept the summary from showing that all others were confirmed | Subscribe also to the ranks that are still heard | 1/100 to 0/400 |
 | *many* 348803 | **Hang** | Neighbors had entered a paused rank as confirmed, so it made no verdict when it resumed | A rank goes by its own phase | 5/100 to 0 |
@@ -204,7 +205,9 @@ estimate while a sibling's is far lower, and probes quickly only after 2 s witho
 3/150. Half as many probes gained little more. Treating a delay of 200 ms as an overflow gained nothing.
 
 **Still open** besides those two: a gap between two outages at 1 Mbps (2005406, 8/200), whose handshakes and probes take
-most of the 0.5 s; and a gap in which a relay corrupts a tenth of the frames (2001382).
+most of the 0.5 s; and a gap in which a relay corrupts a tenth of the frames (2001382). Under total corruption, timeouts
+that a relay excuses just after a pause can make a finalize 0.2 s late (*many* 1020900: 4/200 before the excuse for held
+frames, and 12/200 with it).
 
 ## Tests that count resent bytes
 

@@ -50,7 +50,7 @@ struct Trunk {
     dialer: Dialer,
     /// By the rank's connection, whose number is the channel's id.
     channels: BTreeMap<ConnectionId, Channel>,
-    /// When a frame that needs an answer was first written after the last input.
+    /// Since when an answer has been owed without any input.
     silent_since: Option<Time>,
     batch: Vec<Frame>,
 }
@@ -255,10 +255,6 @@ impl Engine for ForwarderEngine {
     }
 
     fn handle_input(&mut self, now: Time, connection: ConnectionId, _byte_count: usize, frames: Vec<Frame>) {
-        if let Some(Role::Trunk(index)) = self.get_role(connection) {
-            self.trunks[index].silent_since = None;
-            self.trunks[index].dialer.set_suspected(&mut self.table, false);
-        }
         for frame in frames {
             match self.get_role(connection) {
                 Some(Role::Accepted) => self.handle_hello(now, connection, frame),
@@ -266,6 +262,12 @@ impl Engine for ForwarderEngine {
                 Some(Role::Trunk(index)) => self.forward_to_rank(now, index, frame),
                 Some(Role::Answered) | None => {}
             }
+        }
+        if let Some(Role::Trunk(index)) = self.get_role(connection) {
+            // The other direction may still be in TCP's backoff, and a channel that waits sends no further heartbeat.
+            let trunk = &mut self.trunks[index];
+            trunk.silent_since = trunk.channels.values().any(|channel| channel.is_waiting).then_some(now);
+            trunk.dialer.set_suspected(&mut self.table, false);
         }
     }
 
