@@ -4,8 +4,8 @@
 //! rank would cost the square of the rank count. A summary replaces such a site by all of its ranks or by none,
 //! whichever can only delay a decision: too many ranks are reachable and heard, and too few have finalized. It stays
 //! exact about the ranks that the receiver deals with. A few ranks of each site, the auditors, get exact sets, and their
-//! verdicts reach all others. While evidence is summarized, each relay also appoints deputies among the ranks that it
-//! hears. A deputy replaces what summaries have told it by the times at which its relays last heard of each rank.
+//! verdicts reach all others. While evidence is summarized, each relay appoints more among the ranks that it
+//! hears. Such a rank replaces what summaries have told it by the times at which its relays last heard of each rank.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -20,7 +20,7 @@ use crate::{RankSet, Time};
 const AUDITOR_COUNT: u32 = 32;
 /// Evidence is exact up to this many ranges, whatever `max_status_range_count` is.
 const EXACT_EVIDENCE_RANGE_COUNT: usize = 16;
-/// A summary may date a subscribed rank too late by this much. The auditors and deputies make its verdict in time.
+/// A summary may date a subscribed rank too late by this much. The auditors make its verdict in time.
 const MAX_UNCORRECTED_AGE: Duration = Duration::from_secs(1);
 /// The ranks with the same first relay have at most this many different second relays.
 pub(crate) const MAX_SUBSETS_PER_RELAY: usize = 4;

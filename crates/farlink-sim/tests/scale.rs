@@ -92,7 +92,7 @@ fn simulate_two_failures(attachment: &str, stops_later: fn(u32) -> bool, further
 }
 
 #[test]
-fn scattered_silent_ranks_fail_in_time_although_auditors_and_deputies_stop_later() {
+fn scattered_silent_ranks_fail_in_time_although_all_auditors_stop_later() {
     for attachment in ["direct", "subset"] {
         simulate_two_failures(attachment, |rank| rank % 8 != 0, "");
     }

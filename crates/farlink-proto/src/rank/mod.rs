@@ -1,14 +1,14 @@
 //! The engine of a rank.
 //!
 //! The submodules `operations`, `transmit`, `receive`, `links`, `attachment`, `contact_query`,
-//! `subscription`, `deputy` and `lifecycle` each
+//! `subscription`, `correction` and `lifecycle` each
 //! implement one part of [`RankEngine`]. The others are data structures that do not know the engine.
 
 pub(crate) mod api;
 mod attachment;
 mod compression;
 mod contact_query;
-mod deputy;
+mod correction;
 mod evidence;
 mod flight;
 mod inbound;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::attachment::{Forwarding, Selection};
-use super::deputy::Reporter;
+use super::correction::Reporter;
 use crate::connection::{ConnectionTable, Dialer};
 use crate::time::PeerClock;
 use crate::wire::hop::{ByteCounts, Grant, RANK_HEARTBEAT_INTERVAL, Status};

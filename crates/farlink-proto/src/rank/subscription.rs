@@ -21,9 +21,9 @@ impl RankEngine {
             Some(_) => self.is_auditor || self.pairs.len() > MAX_RANGE_COUNT,
             None => self.join.is_leader(),
         };
-        let is_deputy = self.is_deputy();
-        let minimal = Subscription { known_verdict_count, is_exact, is_deputy, ..Subscription::default() };
-        if is_exact || is_deputy || !self.has_summary() {
+        let is_appointed = self.is_appointed();
+        let minimal = Subscription { known_verdict_count, is_exact, is_appointed, ..Subscription::default() };
+        if is_exact || is_appointed || !self.has_summary() {
             return minimal;
         }
         let receives = || self.matching.iter_receives().map(|(_, request)| request);

@@ -78,8 +78,8 @@ pub(super) struct Attachment {
     pub subscription: Subscription,
     /// Whether its view has changed since its last status.
     pub needs_status: bool,
-    /// Absent before its first heartbeat, which restores the deputies of a restarted relay.
-    pub is_deputy: Option<bool>,
+    /// Whether it is an appointed auditor. Absent before its first heartbeat, which tells a restarted relay.
+    pub is_appointed: Option<bool>,
 }
 
 impl Attachment {
@@ -120,7 +120,7 @@ impl RelayEngine {
                     input_time: now,
                     subscription: Subscription::default(),
                     needs_status: false,
-                    is_deputy: None,
+                    is_appointed: None,
                 };
                 self.attachments.insert(rank, attachment);
             }
@@ -166,7 +166,7 @@ impl RelayEngine {
         let attachment = self.attachments.get_mut(&rank).expect("a rank's connection has an attachment");
         match frame.decode_message()? {
             RankMessage::Heartbeat { timestamp, run_id, ledger, totals, subscription } => {
-                attachment.is_deputy.get_or_insert(subscription.is_deputy);
+                attachment.is_appointed.get_or_insert(subscription.is_appointed);
                 attachment.subscription = *subscription;
                 attachment.subscription.ranks.insert(rank);
                 let previous = (attachment.run_id, attachment.is_heard(now));

@@ -1,13 +1,13 @@
 //! The engine of a relay.
 //!
 //! The submodules `listener`, `attachment`, `peering`, `forward`, `site_link`, `control_lane`, `overload`, `membership`,
-//! `status`, `deputies`, `siblings` and `drain` each implement one part of [`RelayEngine`]. The others are data structures that
+//! `status`, `appointment`, `siblings` and `drain` each implement one part of [`RelayEngine`]. The others are data structures that
 //! do not know the engine.
 
 pub(crate) mod api;
+mod appointment;
 mod attachment;
 mod control_lane;
-mod deputies;
 mod drain;
 mod forward;
 mod grants;

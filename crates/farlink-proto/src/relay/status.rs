@@ -25,7 +25,7 @@ struct View {
     disruption_count: u64,
     ledger: Ledger,
     is_impaired: bool,
-    /// Whether every rank must get exact sets, because the auditors and deputies have judged only for themselves.
+    /// Whether every rank must get exact sets, because the auditors have judged only for themselves.
     is_exact: bool,
     join_report: Option<JoinReport>,
 }
@@ -67,7 +67,7 @@ type StatusKey = (Time, Option<u64>, usize);
 impl RelayEngine {
     /// Recomputes the views, and queues a status for each rank whose view has another summary than before.
     pub(super) fn update_views(&mut self, now: Time) {
-        self.appoint_deputies(now);
+        self.appoint_auditors(now);
         self.views.common_status = None;
         let run_ids = self.membership.reports.iter().map(|report| report.run_id);
         self.views.by_run = run_ids.map(|run_id| (run_id, self.create_view(now, run_id))).collect();
@@ -151,8 +151,8 @@ impl RelayEngine {
         // The view of a new run follows with the next refresh, which also sends the status.
         let Some(exact) = self.views.by_run.get(&run_id) else { return };
         let first_verdict_index = subscription.known_verdict_count.min(exact.ledger.verdicts.len());
-        let is_deputy = attachment.is_deputy == Some(true);
-        let needs_history = is_deputy || subscription.is_deputy || exact.is_exact;
+        let is_appointed = attachment.is_appointed == Some(true);
+        let needs_history = is_appointed || subscription.is_appointed || exact.is_exact;
         let is_exact = subscription.is_exact || needs_history;
         let mut summarizer = Summarizer { job: &self.job, subscription, is_exact, is_summary: false };
         let heard_times = run_id.and_then(|run_id| self.membership.runs.get(&run_id)?.heard_times.as_ref());
@@ -186,7 +186,7 @@ impl RelayEngine {
             disruption_count: view.disruption_count,
             heard,
             run_age: heard_times.filter(|_| needs_history).map(|times| now - times.start_time),
-            is_deputy,
+            is_appointed,
             ledger: view.ledger,
             first_verdict_index,
             is_summary: summarizer.is_summary,

@@ -57,8 +57,8 @@ pub(crate) struct Subscription {
     pub known_verdict_count: usize,
     /// Whether the rank needs exact sets.
     pub is_exact: bool,
-    /// Whether any relay has made the rank its deputy, so that it needs exact sets and `Status::run_age` from each.
-    pub is_deputy: bool,
+    /// Whether any relay has appointed the rank as an auditor, so that it needs exact sets and `Status::run_age` from each.
+    pub is_appointed: bool,
     /// The ranks about which a summary is exact.
     pub ranks: RankSet,
     /// A summary of a set includes each of these that the set includes entirely.
@@ -114,10 +114,10 @@ pub(crate) struct Status {
     pub disruption_count: u64,
     /// The age of the last report that heard each rank.
     pub heard: RankAges,
-    /// For a deputy: the time since the relay learned of the run. `heard` has every report of that time.
+    /// For an appointed auditor: the time since the relay learned of the run. `heard` has every report of that time.
     pub run_age: Option<Duration>,
-    /// Whether this relay makes the rank its deputy.
-    pub is_deputy: bool,
+    /// Whether this relay appoints the rank as an auditor.
+    pub is_appointed: bool,
     pub ledger: Ledger,
     /// The index in the relay's ledger of the first verdict of `ledger`.
     pub first_verdict_index: usize,

@@ -17,7 +17,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, bail, ensure};
 use farlink_codec::{ByteOrder, Layout};
 use farlink_config::{Job, Secret};
-use farlink_net::{Driver, DriverOptions, read_clock};
+use farlink_net::{Driver, DriverOptions, raise_descriptor_limit, read_clock};
 use farlink_proto::{
     ForwarderEngine, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankStatistics, ReceiveRequest,
     SendMode, SendRequest, Time,
@@ -25,7 +25,6 @@ use farlink_proto::{
 use farlink_scenario::Scenario;
 use farlink_scenario::workload::{Message, MessageKind, Plan};
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zerocopy::IntoBytes;
 
 use crate::node::Node;
@@ -63,8 +62,7 @@ fn main() -> anyhow::Result<()> {
     let plan = scenario.create_plan()?;
     let site_name: String = parse_option("--site")?;
     let site_index = job.require_site(&site_name)?;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    raise_descriptor_limit(u64::MAX);
 
     let (site_ranks, ranks_per_node) = (&job.sites[site_index].ranks, scenario.sites[site_index].ranks_per_node);
     let (process_index, process_count): (u32, u32) =

@@ -1,4 +1,4 @@
-//! Withdraws the evidence of summaries, which call silent ranks heard, once a relay has made this rank its deputy.
+//! Withdraws the evidence of summaries, which call silent ranks heard, once a relay has appointed this rank as an auditor.
 //! See [`crate::summary`].
 
 use super::RankEngine;
@@ -8,8 +8,8 @@ use crate::rank_times::RankTimes;
 /// What one relay has reported in this run. It outlives the connections, and therefore the relay.
 #[derive(Default)]
 pub(super) struct Reporter {
-    /// Whether the relay's last status made this rank its deputy.
-    is_deputy: bool,
+    /// Whether the relay's last status appointed this rank as an auditor.
+    is_appointed: bool,
     /// No status of the relay has dated any rank later than this.
     status_time: Time,
     /// A tighter bound for each rank, if the last status had one.
@@ -17,8 +17,8 @@ pub(super) struct Reporter {
 }
 
 impl RankEngine {
-    pub(super) fn is_deputy(&self) -> bool {
-        self.links.iter().any(|link| link.reporter.is_deputy)
+    pub(super) fn is_appointed(&self) -> bool {
+        self.links.iter().any(|link| link.reporter.is_appointed)
     }
 
     /// Follows `Evidence::record_status` for the status that the link has stored.
@@ -32,7 +32,7 @@ impl RankEngine {
             times
         });
         let status_time = link.reporter.status_time.max(send_time);
-        link.reporter = Reporter { is_deputy: status.is_deputy, status_time, heard_times };
+        link.reporter = Reporter { is_appointed: status.is_appointed, status_time, heard_times };
         if link.reporter.heard_times.is_none() {
             return;
         }

@@ -1,6 +1,6 @@
-//! Ranks that a relay appoints to time silent ranks beside the auditors. See [`crate::summary`].
+//! Auditors that a relay appoints beside the fixed ones. See [`crate::summary`].
 //!
-//! A deputy that falls silent is replaced. Its successor gets the time at which this relay last heard of each rank, so
+//! One that falls silent is replaced. Its successor gets the time at which this relay last heard of each rank, so
 //! it makes the verdict when its predecessor would have.
 
 use super::RelayEngine;
@@ -9,10 +9,10 @@ use crate::Time;
 use crate::summary::{HeardTimes, is_fragmented};
 use crate::wire::hop::RunReport;
 
-const MIN_DEPUTY_COUNT: usize = 16;
-/// Deputies that were replaced can return. Their number is bounded, because an overloaded relay would otherwise appoint
+const MIN_APPOINTED_COUNT: usize = 16;
+/// Auditors that were replaced can return. Their number is bounded, because an overloaded relay would otherwise appoint
 /// more and more of them.
-const MAX_DEPUTY_COUNT: usize = 64;
+const MAX_APPOINTED_COUNT: usize = 64;
 
 impl RelayEngine {
     /// Records the ranks that a relay heard at `time`.
@@ -24,23 +24,28 @@ impl RelayEngine {
         }
     }
 
-    pub(super) fn appoint_deputies(&mut self, now: Time) {
+    pub(super) fn appoint_auditors(&mut self, now: Time) {
         for (run_id, run) in &self.membership.runs {
             if !run.heard_times.as_ref().is_some_and(HeardTimes::has_summary) && !is_fragmented(&run.ledger.confirmed) {
                 continue;
             }
             let is_heard =
                 |attachment: &&mut Attachment| attachment.run_id == Some(*run_id) && attachment.is_heard(now);
-            let (deputies, mut others): (Vec<_>, Vec<_>) = self
+            let (appointed, mut others): (Vec<_>, Vec<_>) = self
                 .attachments
                 .values_mut()
                 .filter(is_heard)
-                .partition(|attachment| attachment.is_deputy == Some(true));
+                .partition(|attachment| attachment.is_appointed == Some(true));
             // Evenly spaced ranks are on different nodes.
-            let missing_count = MIN_DEPUTY_COUNT.saturating_sub(deputies.len());
+            let missing_count = MIN_APPOINTED_COUNT.saturating_sub(appointed.len());
             let stride = (others.len() / missing_count.max(1)).max(1);
-            others.iter_mut().rev().step_by(stride).take(missing_count).for_each(|other| other.is_deputy = Some(true));
-            deputies.into_iter().skip(MAX_DEPUTY_COUNT).for_each(|deputy| deputy.is_deputy = Some(false));
+            others
+                .iter_mut()
+                .rev()
+                .step_by(stride)
+                .take(missing_count)
+                .for_each(|other| other.is_appointed = Some(true));
+            appointed.into_iter().skip(MAX_APPOINTED_COUNT).for_each(|auditor| auditor.is_appointed = Some(false));
         }
     }
 }
