@@ -450,19 +450,20 @@ fn address_that_both_hosts_have_is_not_dialed() {
 
 #[test]
 fn own_connection_attempts_do_not_evict_accepted_ones() {
-    let mut site = Site::bind_ranks(&Vec::from_iter(0..16));
+    let mut site = Site::bind_ranks(&Vec::from_iter(0..32));
     site.set_failure_timeout(TEST_TIMEOUT);
     let silent_listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-    // Rank 0 starts 80 attempts that are never answered, which is the limit of accepted ones.
+    // Rank 0 starts 184 attempts that are never answered. The limit of accepted ones is 96.
     let endpoints = site.start_with_edited_contacts(usize::MAX, |rank, other, contact| {
         if rank == 0 && other != 0 {
             contact.addresses = vec![Ipv4Addr::LOCALHOST.into(); 8];
             contact.port = silent_listener.local_addr().unwrap().port();
         }
     });
-    let ranks = [3, 5, 6, 7, 9, 10, 11, 12, 13, 14];
-    ranks.into_iter().for_each(|rank| _ = post_send(&endpoints[0], rank, Layout::BYTES, vec![1]));
-    let _attempts = Vec::from_iter(silent_listener.incoming().take(8 * ranks.len()));
+    // The children of rank 0 in the tree connect by themselves.
+    let ranks = (3..29u32).filter(|rank| !rank.is_power_of_two());
+    ranks.for_each(|rank| _ = post_send(&endpoints[0], rank, Layout::BYTES, vec![1]));
+    let _attempts = Vec::from_iter(silent_listener.incoming().take(120));
     let send = post_send(&endpoints[7], 0, Layout::BYTES, vec![1]);
     assert_eq!(wait_result(&endpoints[7], &send), Ok(vec![1]));
 }
