@@ -202,7 +202,8 @@ With every gateway slowed, 28 of 800 such seeds failed at the full timeout, whic
 **Below the least rate** (*many* 320739, 739065; 500 kbps) probes and heartbeats fill the link, and a job crawls until the
 runner ends it as a hang. A relay that only probes measures nothing, and kept the pace of a fast link. It now halves its
 estimate while a sibling's is far lower, and probes quickly only after 2 s without a queue: 15/150 to 1/100, and 6/150 to
-3/150. Half as many probes gained little more. Treating a delay of 200 ms as an overflow gained nothing.
+3/150. Half as many probes gained little more. Doing the same at a delay of 200 ms gained nothing there, but took seed
+18599, whose relay has no sibling left, from 13/100 to 7/100.
 
 **Still open** besides those two: a gap between two outages at 1 Mbps (2005406, 8/200), whose handshakes and probes take
 most of the 0.5 s; and a gap in which a relay corrupts a tenth of the frames (2001382). Under total corruption, timeouts

@@ -14,6 +14,9 @@ use crate::{ConnectError, Time};
 
 /// Streams and queues that hold more than this much transmission time during a lasting overflow are discarded.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
+/// Heartbeats that are this late beside nothing but probes show that an estimate above that capacity is far too high.
+const MAX_PROBING_DELAY: Duration = Duration::from_millis(200);
+const MIN_OUTDATED_CAPACITY: f64 = 5e4;
 /// A connection that has lasted this long, and this many heartbeat periods, shows that the link carries its load.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 const STABLE_PERIOD_COUNT: u32 = 8;
@@ -102,13 +105,17 @@ impl RelayEngine {
         }
     }
 
-    /// Returns whether only probes flow, which measure nothing, while another relay of this site has measured far less.
-    /// Heartbeats and probes at the pace of the old estimate could fill the link for good.
+    /// Returns whether only probes flow, which measure nothing, while another relay of this site has measured far less
+    /// or the heartbeats are late. Heartbeats and probes at the pace of the old estimate could fill the link for good.
     fn has_outdated_capacity(&self, now: Time, site: usize) -> bool {
         let (link, peers) = (&self.links[site], self.get_site_peers(site).iter().filter(|peer| peer.is_live()));
         let sources = peers.filter_map(|peer| peer.session.heartbeat.as_ref()).flat_map(|heartbeat| &heartbeat.sources);
         let mut capacities = sources.map(|source| source.capacity as f64).filter(|capacity| *capacity > 0.0);
-        link.needs_evidence(now) && capacities.any(|capacity| 2.0 * capacity < link.controller.get_capacity())
+        let capacity = link.controller.get_capacity();
+        let is_overloaded = link.queue_delay > MAX_PROBING_DELAY
+            && 2.0 * link.delivery_rate < capacity
+            && capacity > MIN_OUTDATED_CAPACITY;
+        link.needs_evidence(now) && (is_overloaded || capacities.any(|other| 2.0 * other < capacity))
     }
 
     /// Handles the silence of a peer that had been heard since `live_since`.
