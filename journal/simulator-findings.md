@@ -208,7 +208,11 @@ estimate while a sibling's is far lower, and probes quickly only after 2 s witho
 **Still open** besides those two: a gap between two outages at 1 Mbps (2005406, 8/200), whose handshakes and probes take
 most of the 0.5 s; and a gap in which a relay corrupts a tenth of the frames (2001382). Under total corruption, timeouts
 that a relay excuses just after a pause can make a finalize 0.2 s late (*many* 1020900: 4/200 before the excuse for held
-frames, and 12/200 with it).
+frames, and 12/200 with it). Not analyzed: connections forgotten every 833 ms (*many* 1452822, 10/100), and a gap behind a
+gateway that drops large packets (*many* 1438024, 4/100).
+
+The crawling jobs are no permanent hangs. With the runner's margin raised from 10 s to 120 s for a trial, all of 300 runs of
+44701, 18599 and 320739 ended, and the violations fell from 29, 7 and 3 of 100 to 3, 6 and 0.
 
 ## Tests that count resent bytes
 
