@@ -46,3 +46,4 @@ Three tests had left the default suite because they failed on a busy machine. On
 
 Only the third failed. One thread of the relay makes all 960 handshakes, and competed with 480 rank threads and the
 spinning processes, none of which run on a real gateway. At normal priority without the spinning processes it took 0.75 and 0.84 s.
+So the test keeps the normal priority, and runs while no other test does.

@@ -105,9 +105,7 @@ fn replace_relay(run_replacement: impl FnOnce(&Deployment)) {
     run_replacement(&deployment);
     first_rank.transfer_message(remote_rank);
 
-    // A relay has a gateway of its own. Here its 960 handshakes would wait for the threads of all ranks and of other
-    // tests. Without the privilege, `nice` runs it at normal priority.
-    let _relay = deployment.start_wrapped_relay(&["nice", "-n", "-15"], &deployment.job, 0, &[]);
+    let _relay = deployment.start_relay(0);
     let start_time = Instant::now();
     wait_until(|| deployment.get_status(0).reachable.count_ranks() == ranks.len());
     let reconnection_time = start_time.elapsed();

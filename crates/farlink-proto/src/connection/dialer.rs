@@ -258,15 +258,17 @@ mod tests {
 
     #[test]
     fn timeout_of_an_older_attempt_keeps_the_newer_error() {
-        let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, Network::Lan, Lane::Control));
-        let interval = HANDSHAKE_TIMEOUT / 2;
-        dialer.run_timers(Time(0), &mut table, (), interval);
-        dialer.run_timers(Time(0) + interval, &mut table, (), interval);
-        let refusal = ConnectError::Closed(CloseReason::Transport("refused".to_owned()));
-        dialer.handle_failure(Time(0) + interval, &mut table, dialer.attempts[1].id, refusal.clone());
-        dialer.run_timers(Time(0) + HANDSHAKE_TIMEOUT, &mut table, (), interval);
-        assert_eq!(dialer.last_error, Some(refusal));
-        dialer.run_timers(Time(0) + 2 * HANDSHAKE_TIMEOUT, &mut table, (), interval);
-        assert_eq!(dialer.last_error, Some(ConnectError::Timeout));
+        for (network, timeout) in [(Network::Lan, HANDSHAKE_TIMEOUT), (Network::Wan, LONG_SYN_TIMEOUT)] {
+            let (mut table, mut dialer) = (ConnectionTable::default(), Dialer::new(0, network, Lane::Control));
+            let interval = timeout / 2;
+            dialer.run_timers(Time(0), &mut table, (), interval);
+            dialer.run_timers(Time(0) + interval, &mut table, (), interval);
+            let refusal = ConnectError::Closed(CloseReason::Transport("refused".to_owned()));
+            dialer.handle_failure(Time(0) + interval, &mut table, dialer.attempts[1].id, refusal.clone());
+            dialer.run_timers(Time(0) + timeout, &mut table, (), interval);
+            assert_eq!(dialer.last_error, Some(refusal));
+            dialer.run_timers(Time(0) + 2 * timeout, &mut table, (), interval);
+            assert_eq!(dialer.last_error, Some(ConnectError::Timeout));
+        }
     }
 }

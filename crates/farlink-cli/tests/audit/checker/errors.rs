@@ -49,6 +49,13 @@ fn check_site_exit(run: &Run, violations: &mut Violations) {
     let (Expectation::RankExcluded(excluded), Client::Mpi) = (&run.case.expectation, run.case.client) else { return };
     let expiry = run.get_failure_time() + run.case.timeout;
     let mut others = (0..).zip(&run.ranks).filter(|(rank, _)| rank != excluded && run.is_killed(*rank));
+    for (rank, record) in others.clone() {
+        let failures = record.operations.iter().filter(|operation| operation.has_failed());
+        let end_time = failures.map(|operation| operation.end_time).fold(record.ticks.last().unwrap().time, f64::min);
+        violations.require(Rule::NoSpuriousError, end_time >= expiry, || {
+            format!("rank {rank} failed or exited at {end_time}; expected no earlier than {expiry}")
+        });
+    }
     let is_timely = others.any(|(_, record)| {
         let exit_time = record.ticks.last().unwrap().time;
         (expiry..=expiry + ERROR_DELAY + RECORDING_DELAY + record.measure_stall(expiry, exit_time)).contains(&exit_time)
