@@ -88,16 +88,19 @@ impl Checker<'_> {
     }
 
     /// A join may time out only if something kept the ranks apart for nearly all of `join_timeout`, or broke the run
-    /// that the other ranks had joined. A restarted rank may be refused. Like any operation, a join may name a rank
-    /// from which an outage has separated it. A failed join counts as a death, which cannot justify that same failure.
+    /// that the other ranks had joined. A restarted rank may be refused. A join may name its site's first rank if an
+    /// outage has separated the two. A failed join counts as a death, which cannot justify that same failure.
     fn is_join_failure_justified(&self, record: &Record, cause: FailureCause) -> bool {
         let (outages, time) = (self.outages, record.get_end());
         let has_broken_run = outages
             .iter_representatives()
             .any(|rank| outages.get_rank_faults(rank).first_kill.is_some_and(|kill| kill <= time));
+        let first_rank = self.scenario.list_site_ranks()[outages.get_site(record.rank)].start;
         match cause {
             FailureCause::JoinTimeout => {}
-            FailureCause::Rank(peer) if outages.get_pair(record.rank, peer).first_justified_error < time => {
+            FailureCause::Rank(peer)
+                if peer == first_rank && outages.get_pair(record.rank, peer).first_justified_error < time =>
+            {
                 return true;
             }
             _ => return has_broken_run,
