@@ -125,6 +125,20 @@ fn fails_a_program_that_never_joins_and_leaves_no_marker() {
 }
 
 #[test]
+fn blames_the_preload_only_if_a_program_succeeds_without_calling_the_library() {
+    let fixture = Fixture::new();
+    let mentions_preload = |arguments: &[&str]| {
+        let output = fixture.build_command(arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains("without joining the job"), "{text}");
+        text.contains("statically") || text.contains("LD_PRELOAD")
+    };
+    let scripts = ["exit 0", "exit 3", "echo > $FARLINK_JOIN_MARKER"];
+    assert_eq!(scripts.map(|script| mentions_preload(&["-n", "3", "sh", "-c", script])), [true, false, false]);
+    assert!(mentions_preload(&["--help"]));
+}
+
+#[test]
 fn forwards_signals_without_a_launcher() {
     let fixture = Fixture::new();
     let mut child = start_ranks(&mut fixture.build_command(&["-n", "3", "sh", "-c", "echo; exec sleep 60"]), 3);

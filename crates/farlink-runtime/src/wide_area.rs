@@ -134,8 +134,9 @@ impl WideAreaEndpoint {
             drop(outcomes);
             if let Some(obstacle) = obstacle.filter(|_| rank == site.ranks.start) {
                 print_diagnostic(&format!(
-                    "site {:?} is waiting to join: {obstacle}. It waits up to join_timeout ({}), so the cause can be \
-                     corrected without a restart of this site; `farlink status` has details",
+                    "site {:?} is waiting to join: {obstacle}. It waits up to join_timeout ({}); `farlink status` has \
+                     details. These ranks can keep waiting unless this site's secret file or job file is changed: \
+                     then restart its relays and its ranks",
                     site.name,
                     farlink_config::format_duration(job.join_timeout)
                 ));

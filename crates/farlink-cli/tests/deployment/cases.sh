@@ -149,9 +149,27 @@ test_wrong_secret() {
   reject_output 'no answer|firewall'
   start_site atmosphere
   wait_for_output 'waiting to join: .*which has another secret' cat atmosphere.log
+  expect_output 'secret file or job file is changed: then restart its relays and its ranks'
   touch stop
   start_site ocean
   wait_for_output 'authentication failed' cat ocean.log
+
+  # The advice suffices to complete a job.
+  wait "${site_pids[ocean]}" || true
+  cp ocean/job.secret atmosphere/job.secret
+  expect_status 1 run_farlink atmosphere-compute1 check --site atmosphere
+  expect_output 'atmosphere-1 gives no status: .*authentication failed.*restart the relays and the ranks'
+  kill "${site_pids[atmosphere]}"
+  wait "${site_pids[atmosphere]}" || true
+  local relay
+  for relay in atmosphere-1 atmosphere-2; do
+    stop_relay $relay KILL
+    start_relay $relay
+  done
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
+  rm stop
+  start_job
+  finish_job
 }
 
 test_blocked_port() {
@@ -161,6 +179,7 @@ test_blocked_port() {
   wait_for_output 'cannot reach relay atmosphere-1: wan_address 10.2.0.1:7401: no answer .*firewall' \
     run_farlink ocean-compute1 check --site ocean
   expect_output 'One direction suffices: open 10.1.0.1:7401 or 10.2.0.1:7401'
+  reject_output 'was connected'
   expect_status 1 run_farlink ocean-compute1 status --site ocean
   nft add rule inet firewall forward iifname ocean oifname atmosphere tcp dport 7400 drop
   expect_status 1 run_farlink ocean-compute1 status
@@ -209,13 +228,16 @@ test_dead_relay_and_missing_ranks() {
   create_ipv4_job
   start_relays
   start_site ocean
-  wait_for_output '^HEALTHY: joining, waiting for ranks 2-3 of site atmosphere' run_farlink ocean-compute1 status
+  wait_for_output '^HEALTHY: joining for [0-9ms ]+, waiting for ranks 2-3 of site atmosphere' run_farlink ocean-compute1 status
   wait_for_output 'waiting to join: .*atmosphere.*farlink status' cat ocean.log
   start_site atmosphere
   wait_for_progress
   stop_relay ocean-2 KILL
   wait_for_output '^DEGRADED: relay ocean-2 gives no status: .*is the relay running' run_farlink ocean-compute1 status
   wait_for_output '^DEGRADED: .*relay ocean-2' run_farlink atmosphere-compute1 status
+  expect_status 1 run_farlink atmosphere-compute1 check --site atmosphere
+  expect_output 'cannot reach relay ocean-2.*it was connected until [1-9][0-9ms ]+ ago'
+  reject_output 'One direction suffices'
   ip -netns atmosphere-compute2 link set eth0 down
   wait_for_output '^STALLED: no relay hears rank 3 of site atmosphere' run_farlink ocean-compute1 status
   ip -netns atmosphere-compute2 link set eth0 up
@@ -237,7 +259,9 @@ test_rank_missing_from_native_initialization() {
   local site rank='rank 3 of site atmosphere \(its rank 1\)'
   for site in ocean atmosphere; do
     wait_for_output "waiting to join: no call of MPI_Init from $rank" cat $site.log
-    wait_for_output "^HEALTHY: joining, waiting for $rank$" run_farlink $site-compute1 status --site $site
+    wait_for_output "^HEALTHY: joining for [1-9][0-9ms ]+, waiting for $rank$" run_farlink $site-compute1 status --site $site
+    expect_output "^$site-1 +serving .* 0$"
+    expect_output "^$site-2 +serving .* 0$"
     expect_output "own MPI_Init: rank 2 of site atmosphere"
   done
   touch go

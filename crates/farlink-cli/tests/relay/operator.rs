@@ -18,7 +18,7 @@ fn status_names_missing_ranks_dead_relays_silent_ranks_and_outages() {
     assert_contains(&deployment.run_command(&["status"], 1), "UNKNOWN: no relay answers");
     let mut relays = deployment.start_relays();
     let mut ranks: Vec<_> = (0..3).map(|index| Rank::start(&deployment, index)).collect();
-    deployment.wait_for_report("HEALTHY: joining, waiting for rank 3 of site atmosphere");
+    assert_contains(&deployment.wait_for_report(", waiting for rank 3 of site atmosphere"), "HEALTHY: joining for ");
     let mut waiter = deployment.create_command(&[], &deployment.job, &["check", "--wait-for", "atmosphere"]);
     let mut waiter = waiter.stdout(Stdio::piped()).spawn().unwrap();
     deployment.run_command(&["check", "--wait-for", "ocean"], 0);

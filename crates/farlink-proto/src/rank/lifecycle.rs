@@ -9,7 +9,7 @@ use super::api::{Error, FinalizeReport, JoinError, RankEvent};
 use super::evidence::{Evidence, VERDICT_SLACK};
 use super::join::{JoinOutcome, JoinOutput, JoinPath};
 use crate::defect::Defect;
-use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
+use crate::wire::routed::{Body, JOIN_RUN_ID, JoinMessage, Route, encode_routed_frame};
 use crate::{Cause, ConnectError, Contacts, Lane, RankSet, Refusal, Time, Verdict};
 
 const JOIN_QUEUE_LIMIT: u64 = 1 << 20;
@@ -140,7 +140,7 @@ impl RankEngine {
         for (destination, path, message) in output {
             let source = self.options.rank;
             let route = Route {
-                run_id: 0,
+                run_id: JOIN_RUN_ID,
                 source,
                 destination,
                 transmission: None,

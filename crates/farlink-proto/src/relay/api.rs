@@ -136,7 +136,7 @@ pub struct RelayStatistics {
     pub control_frames: u64,
     /// Payload bytes whose byte order was converted.
     pub converted_bytes: u64,
-    /// Frames dropped for lack of a route or of memory.
+    /// Frames dropped for lack of a route or of memory, except join frames for a rank that has not connected.
     pub dropped_frames: u64,
     /// Frames that failed a checksum or were malformed.
     pub corrupt_frames: u64,
@@ -159,6 +159,8 @@ pub struct PeerStatus {
     pub relay: usize,
     /// Whether it is heard now.
     pub is_live: bool,
+    /// The time since its last heartbeat, if there was any.
+    pub heartbeat_age: Option<Duration>,
     /// Whether it is draining or drained.
     pub is_draining: bool,
     /// The smoothed round-trip time, once measured.
@@ -222,6 +224,8 @@ pub struct RelayStatus {
     pub reachable: RankSet,
     /// The ranks that have not yet joined a run.
     pub startup: Startup,
+    /// For how long this relay has known, without a gap, of ranks that wait to join.
+    pub join_wait_time: Option<Duration>,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,
     /// The relays of the other sites.

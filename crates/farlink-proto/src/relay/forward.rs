@@ -6,7 +6,9 @@ use farlink_codec::ByteOrder;
 use super::RelayEngine;
 use crate::defect::Defect;
 use crate::wire::pool::PooledBuffer;
-use crate::wire::routed::{Body, PROBING_FAILURE_COUNT, Receipt, Route, Transfer, encode_routed_frame, locate_chunks};
+use crate::wire::routed::{
+    Body, JOIN_RUN_ID, PROBING_FAILURE_COUNT, Receipt, Route, Transfer, encode_routed_frame, locate_chunks,
+};
 use crate::{Frame, Lane, Time, WireError};
 
 /// Control frames for a rank that has this many bytes unwritten are dropped.
@@ -72,7 +74,7 @@ impl RelayEngine {
         let rotated = peers.iter().cycle().skip(own_index % peers.len()).take(peers.len());
         let rated = rotated.filter_map(|peer| Some((peer.rate_route(route.destination)?, peer.relay)));
         let best = rated.clone().min_by_key(|(rating, _)| *rating).map(|(_, relay)| relay);
-        let Some(best) = best else { return self.statistics.dropped_frames += 1 };
+        let Some(best) = best else { return self.count_dropped_frame(route) };
         let mut others = rated.filter(|(_, relay)| *relay != best);
         let second = if route.failure_count >= PROBING_FAILURE_COUNT {
             (route.failure_count as usize).checked_rem(others.clone().count()).and_then(|index| others.nth(index))
@@ -124,8 +126,13 @@ impl RelayEngine {
     }
 
     pub(super) fn drop_frame(&mut self, now: Time, route: Route, is_overflow: bool) {
-        self.statistics.dropped_frames += 1;
+        self.count_dropped_frame(route);
         self.report_drop(now, route, is_overflow);
+    }
+
+    /// Join frames are repeated until their destination connects, so their lack of a route is no fault.
+    fn count_dropped_frame(&mut self, route: Route) {
+        self.statistics.dropped_frames += u64::from(route.run_id != JOIN_RUN_ID);
     }
 
     /// Tells the source of a bulk frame that it need not wait for its timer.

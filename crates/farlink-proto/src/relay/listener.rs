@@ -149,6 +149,7 @@ impl RelayEngine {
             PeerStatus {
                 relay: peer.relay,
                 is_live: peer.is_live(),
+                heartbeat_age: peer.session.heartbeat.as_ref().map(|_| now - peer.session.heartbeat_time),
                 is_draining: peer.is_draining(),
                 round_trip_time: peer.round_trip_time,
                 outbound_connections: directions().filter(|is_inbound| !is_inbound).count(),
@@ -178,6 +179,7 @@ impl RelayEngine {
             drain_reasons: self.drain.list_reasons(),
             reachable: RankSet::default(),
             startup: Startup::default(),
+            join_wait_time: self.membership.startup.wait_start_time.map(|time| now - time),
             runs: Vec::new(),
             peers: self.peers.iter().filter(|peer| peer.site != self.site).map(describe_peer).collect(),
             links: self.list_remote_sites().map(describe_link).collect(),

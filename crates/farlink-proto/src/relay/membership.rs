@@ -162,6 +162,7 @@ impl RelayEngine {
             self.send_peer_reports(now);
             self.send_sibling_reports(now);
         }
+        self.update_join_wait(now);
         self.announce_news(now);
         self.update_views(now);
     }

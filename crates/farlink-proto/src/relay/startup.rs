@@ -68,6 +68,8 @@ pub(super) struct StartupReports {
     /// The time of the last report for each rank.
     initializing: BTreeMap<u32, Time>,
     early_exit: Option<(Time, u32, String)>,
+    /// Since when ranks of any site have waited to join.
+    pub wait_start_time: Option<Time>,
 }
 
 impl RelayEngine {
@@ -106,6 +108,13 @@ impl RelayEngine {
         let (heard, ledger) =
             (reports.initializing.keys().copied().collect(), Ledger { verdicts, ..Ledger::default() });
         RunReport { heard, ledger, ..RunReport::default() }
+    }
+
+    pub(super) fn update_join_wait(&mut self, now: Time) {
+        let is_waiting =
+            self.list_heard_ranks(None).any(|(time, ranks)| now - time < REPORT_LIFETIME && !ranks.is_empty());
+        let start_time = &mut self.membership.startup.wait_start_time;
+        *start_time = is_waiting.then(|| start_time.unwrap_or(now));
     }
 
     /// Combines the recent reports of all relays.

@@ -14,6 +14,9 @@ pub(crate) const MAX_DECODED_LENGTH: u64 = 4 << 20;
 /// From this [`Route::failure_count`] on, a pair has one frame in flight on the lane, and searches for a working path.
 pub(crate) const PROBING_FAILURE_COUNT: u32 = 2;
 
+/// The `run_id` of join frames, which belong to no run.
+pub(crate) const JOIN_RUN_ID: u64 = 0;
+
 /// The prefix of a routed frame's metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Route {

@@ -99,6 +99,8 @@ pub struct RankHealth {
     pub initializing: RankSet,
     /// Ranks for which the others wait to join.
     pub missing: RankSet,
+    /// In the phase `joining`, the time since the first rank began to wait, at most the relays' uptime.
+    pub join_wait_seconds: Option<u64>,
     /// Ranks that joined and have not finished, and that no relay hears.
     pub silent: RankSet,
     /// Ranks that have called finalize.
@@ -162,7 +164,13 @@ impl JobHealth {
                 let counts = format!("{} of {} ranks connected", ranks.connected.count_ranks(), job.get_world_size());
                 (Condition::Healthy, format!("{}, {counts}, all {} relays up", ranks.phase, job.relays.len()))
             }
-            None => (Condition::Healthy, format!("joining, waiting for {}", ranks.missing.describe_by_site(job))),
+            None => {
+                let wait_time = format_seconds(ranks.join_wait_seconds.unwrap_or(0));
+                (
+                    Condition::Healthy,
+                    format!("joining for {wait_time}, waiting for {}", ranks.missing.describe_by_site(job)),
+                )
+            }
         };
         Self { condition, summary, findings, ranks, relays, links, totals }
     }
@@ -174,6 +182,10 @@ pub(crate) fn find_silent_ranks(job: &Job, run: &RunStatus) -> RankSet {
     ranks.remove_all(&run.heard);
     ranks.remove_all(&run.ledger.settled);
     ranks
+}
+
+fn format_seconds(seconds: u64) -> String {
+    format_duration(Duration::from_secs(seconds))
 }
 
 /// Heartbeats use TCP, so a peer that is heard and has no QUIC stream is unreachable by UDP.
@@ -246,7 +258,6 @@ impl<'a> Evaluator<'a> {
         if is_stalled {
             let mut message = format!("the link from {} to {} has made no progress", sites[0], sites[1]);
             if let Some(age) = progress_age {
-                let format_seconds = |seconds| format_duration(Duration::from_secs(seconds));
                 message += &format!(" for {}", format_seconds(age.as_secs()));
                 let is_running = self.find_run().is_some_and(|run| !run.heard.is_empty());
                 seconds_left = is_running.then(|| job.failure_timeout.saturating_sub(age).as_secs());
@@ -307,7 +318,12 @@ impl<'a> Evaluator<'a> {
             message.extend(
                 view.error.iter().map(|error| format!(": {}", describe_dial_error(job, relay, Network::Wan, error))),
             );
-            if view.error == Some(ConnectError::Timeout) {
+            if let Some(age) = view.heartbeat_age.filter(|_| describe_mismatch(job, view).is_none()) {
+                message += &format!(
+                    "; it was connected until {} ago, so unless the network has changed, that relay or its gateway is down",
+                    format_seconds(age.as_secs())
+                );
+            } else if view.error == Some(ConnectError::Timeout) {
                 let (own_address, other_address) = (&observer.wan_address, &job.relays[relay].wan_address);
                 message += &format!(
                     "; no connection arrives from it either. One direction suffices: open {own_address} or {other_address}"
@@ -352,6 +368,8 @@ impl<'a> Evaluator<'a> {
                 ranks.missing.remove_all(&ranks.connected);
                 ranks.missing.remove_all(&joining);
                 ranks.initializing = joining;
+                let wait_times = self.statuses.iter().filter_map(|status| status.join_wait_time);
+                ranks.join_wait_seconds = wait_times.max().map(|time| time.as_secs());
             }
             return ranks;
         };

@@ -97,10 +97,24 @@ fn select_answer(
             Err(error) => error,
         };
         is_misconfiguration |= error.is_misconfiguration();
-        descriptions.push(describe_dial_error(job, relay, network, &error));
+        descriptions.push(describe_request_error(job, relay, network, &error));
     }
     descriptions.sort();
     Err(RequestError { description: descriptions.join("; "), is_misconfiguration })
+}
+
+/// Like `describe_dial_error`, for a machine that may be no gateway, and so need not reach any `wan_address`.
+pub(super) fn describe_request_error(job: &Job, relay: usize, network: Network, error: &ConnectError) -> String {
+    let is_unreachable = match error {
+        ConnectError::Closed(CloseReason::Transport(cause)) => !cause.contains("refused"),
+        error => *error == ConnectError::Timeout,
+    };
+    match network {
+        Network::Wan if is_unreachable => {
+            format!("wan_address {}: {error} (only gateways need this address)", job.relays[relay].wan_address)
+        }
+        _ => describe_dial_error(job, relay, network, error),
+    }
 }
 
 /// Names the address and the cause, and what to change.
@@ -110,13 +124,19 @@ pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, err
         Network::Wan => ("wan_address", &job.relays[relay].wan_address),
     };
     let advice = match error {
-        ConnectError::Closed(CloseReason::Authentication) => "copy one secret file to every site",
+        ConnectError::Closed(CloseReason::Authentication) => {
+            "copy one secret file to every site; where it was replaced, restart the relays and the ranks, which read it \
+             only at their start"
+        }
         ConnectError::Closed(CloseReason::Transport(cause)) if cause.contains("refused") => {
             "is the relay running? Start `farlink relay` on its gateway, or correct this address in the job file"
         }
         // The address that this relay cannot dial is not the cause.
         ConnectError::InboundRefused(_) => {
-            return format!("{error} (give every site the same secret file, job file and release)");
+            return format!(
+                "{error} (give every site the same secret file, job file and release; after a change, restart that site's \
+                 relays and ranks)"
+            );
         }
         ConnectError::Timeout if network == Network::Lan => {
             "only the relay's own site needs this port; there, does a firewall drop it, or is the relay or its gateway down?"
@@ -124,9 +144,12 @@ pub(super) fn describe_dial_error(job: &Job, relay: usize, network: Network, err
         ConnectError::Timeout => "does a firewall drop this port, or is the relay or its gateway down?",
         ConnectError::Refused(Refusal::VersionMismatch { .. }) => "install the same release at every site",
         ConnectError::Refused(Refusal::JobMismatch) => {
-            "compare the output of `farlink check --offline` at the sites, and restart the relays after a change"
+            "compare the output of `farlink check --offline` at the sites, and restart the relays and the ranks after a change"
         }
         ConnectError::Refused(_) => "correct this address in the job file",
+        ConnectError::Closed(_) if network == Network::Lan => {
+            "expected on a host of another site; only at the relay's own site, check this address and its gateway"
+        }
         ConnectError::Closed(_) => "check this address in the job file, the route to it, and that its gateway is up",
     };
     format!("{key} {address}: {error} ({advice})")

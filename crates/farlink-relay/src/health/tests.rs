@@ -1,4 +1,4 @@
-use farlink_proto::{Cause, ConnectError, Ledger, LinkStatus, Verdict};
+use farlink_proto::{Cause, CloseReason, ConnectError, Ledger, LinkStatus, Verdict};
 
 use super::*;
 
@@ -19,6 +19,7 @@ fn create_status(relay: usize) -> RelayStatus {
     let create_peer = |relay| PeerStatus {
         relay,
         is_live: true,
+        heartbeat_age: Some(Duration::ZERO),
         is_draining: false,
         round_trip_time: Some(Duration::from_millis(45)),
         outbound_connections: 9,
@@ -43,6 +44,7 @@ fn create_status(relay: usize) -> RelayStatus {
         drain_reasons: Vec::new(),
         reachable: (0..8).into(),
         startup: Startup::default(),
+        join_wait_time: None,
         runs: vec![RunStatus { run_id: 1, heard: (0..8).into(), ledger: Ledger::default(), totals: None }],
         peers: vec![create_peer(2), create_peer(3)],
         links: vec![link],
@@ -98,6 +100,33 @@ fn site_that_cannot_dial_names_another_secret_in_the_verdict_and_blames_no_firew
 }
 
 #[test]
+fn peer_that_was_connected_is_distinguished_from_a_blocked_port() {
+    let describe_peer = |heartbeat_age, error: ConnectError| {
+        let health = evaluate_view(|RelayStatus { peers, .. }| {
+            (peers[0].is_live, peers[0].heartbeat_age, peers[0].error) = (false, heartbeat_age, Some(error.clone()));
+        });
+        ["it was connected until 12s ago", "One direction suffices"].map(|text| health.summary.contains(text))
+    };
+    let age = Some(Duration::from_secs(12));
+    assert_eq!(describe_peer(age, ConnectError::Timeout), [true, false]);
+    assert_eq!(describe_peer(None, ConnectError::Timeout), [false, true]);
+    assert_eq!(describe_peer(age, ConnectError::Closed(CloseReason::Authentication)), [false, false]);
+}
+
+#[test]
+fn only_a_relay_is_advised_to_check_its_route_to_another_site() {
+    let job = create_job();
+    let error = ConnectError::Closed(CloseReason::Transport("Network is unreachable (os error 101)".into()));
+    assert!(describe_dial_error(&job, 2, Network::Wan, &error).contains("the route to it"));
+    for (network, expected) in
+        [(Network::Lan, "expected on a host of another site"), (Network::Wan, "only gateways need")]
+    {
+        let description = survey::describe_request_error(&job, 2, network, &error);
+        assert!(description.contains(expected) && !description.contains("route"), "{description}");
+    }
+}
+
+#[test]
 fn backlog_is_counted_once_whichever_relays_it_is_offered_to() {
     let mut job = create_job();
     let combine = |job: &Job, backlogs: &[u64]| {
@@ -117,8 +146,13 @@ fn backlog_is_counted_once_whichever_relays_it_is_offered_to() {
 fn ranks_in_the_native_initialization_are_not_missing() {
     let health = evaluate_view(|status| {
         (status.runs, status.reachable, status.startup.started) = (Vec::new(), (0..4).into(), (0..7).into());
+        status.join_wait_time = Some(Duration::from_secs([5, 90][status.relay]));
     });
-    assert_verdict(&health, Condition::Healthy, "joining, waiting for rank 7 of site atmosphere (its rank 3)");
+    assert_verdict(
+        &health,
+        Condition::Healthy,
+        "joining for 1m 30s, waiting for rank 7 of site atmosphere (its rank 3)",
+    );
     assert_eq!(health.ranks.initializing, (4..7).into());
 }
 
@@ -141,7 +175,11 @@ fn verdict_outranks_other_findings_until_a_new_run_joins() {
         fail_run(status);
         (status.reachable, status.startup.started) = ((0..5).into(), (0..5).into());
     });
-    assert_verdict(&health, Condition::Healthy, "joining, waiting for ranks 5-7 of site atmosphere (its ranks 1-3)");
+    assert_verdict(
+        &health,
+        Condition::Healthy,
+        "joining for 0s, waiting for ranks 5-7 of site atmosphere (its ranks 1-3)",
+    );
 }
 
 #[test]

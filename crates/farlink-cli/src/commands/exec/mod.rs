@@ -14,7 +14,7 @@ use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 use std::{env, io, thread};
 
-use farlink_config::preload::{JOIN_MARKER_VARIABLE, list_guarded_variables};
+use farlink_config::preload::{JOIN_MARKER_VARIABLE, JoinStage, list_guarded_variables, read_join_marker};
 use farlink_config::{Job, RankEnvironment, Secret};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest};
@@ -28,17 +28,16 @@ Examples:
   farlink exec --config job.toml --site ocean -n 4 -- ./rust_program
 
 Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.
-A program that ends without joining the job has failed, also with status 0.";
+A program that ends without joining the job has failed, also with status 0.
+
+MPI_Init fails on purpose, with an error about farlink_preload_has_no_effect or MPIR_CVAR_DEBUG_HOLD, if the program
+links its MPI statically, loads it with dlsym or is set-user-ID, or if a wrapper replaced LD_PRELOAD.";
 
 /// How long a relay that does not answer delays the exit. The launcher learns of a failure only after it.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The time that the other ranks of a site give its first rank to explain a failure that they share.
 const STAGGER_DELAY: Duration = Duration::from_secs(1);
-
-const EARLY_EXIT_ADVICE: &str = "The other sites keep waiting for this one. If the program's own output gives no cause and \
-    it called MPI_Init, the preloaded library had no effect: the program links its MPI statically, loads it with dlsym or \
-    is set-user-ID, or a wrapper replaced LD_PRELOAD";
 
 /// Run one rank under mpirun or srun, or start all ranks of a site on this machine
 #[derive(clap::Args)]
@@ -107,7 +106,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if status.signal().is_some() {
                 eprintln!("farlink: rank {rank} of site {} ended with {status}", arguments.site);
             }
-            let is_early = join_markers[&rank].exists();
+            let stage = read_join_marker(&join_markers[&rank]);
+            let is_early = stage != JoinStage::Joining;
             let is_outside_job = is_early && status.code().is_some();
             // SIGTERM cancels a start, often because another rank has ended, and must not replace that cause.
             let is_cancelled = is_early && status.signal() == Some(libc::SIGTERM);
@@ -130,9 +130,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             if is_outside_job && !std::mem::replace(&mut has_reported_preload, true) {
                 // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.
                 if !(launch.has_launcher && launch.ranks.start > 0 && supervisor.wait_for_signal(STAGGER_DELAY)) {
-                    let site = &arguments.site;
+                    let (site, advice) = (&arguments.site, get_early_exit_advice(stage, status));
                     eprintln!(
-                        "farlink: rank {rank} of site {site} ended ({status}) without joining the job. {EARLY_EXIT_ADVICE}"
+                        "farlink: rank {rank} of site {site} ended ({status}) without joining the job. The other sites \
+                         keep waiting for this one. {advice}"
                     );
                 }
             }
@@ -142,6 +143,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Ok(ExitCode::from(exit_code))
     })
+}
+
+fn get_early_exit_advice(stage: JoinStage, status: ExitStatus) -> &'static str {
+    match (stage, status.success()) {
+        (JoinStage::Started, true) => {
+            "If it called MPI_Init, the preloaded library had no effect: the program links its MPI statically, loads it \
+             with dlsym or is set-user-ID, or a wrapper replaced LD_PRELOAD"
+        }
+        // Only the native MPI's message distinguishes a failure at the guard variables from the program's own.
+        (JoinStage::Started, false) => {
+            "See the program's output; if that names farlink_preload_has_no_effect or MPIR_CVAR_DEBUG_HOLD, \
+             `farlink exec --help` lists the causes"
+        }
+        _ => "It had entered the site's own MPI_Init; see the program's output",
+    }
 }
 
 /// Returns the status that a shell would report.

@@ -73,7 +73,9 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
     }
     if !ranks.missing.is_empty() {
         let advice = match ranks.initializing.is_empty() {
-            true => "Missing ranks are still queued, or reach no relay: see their site's queue and output.",
+            true => {
+                "Missing ranks are still queued, have failed in MPI_Init, or reach no relay: see their site's queue and output."
+            }
             false => "Missing ranks of a site in MPI_Init have not called it: see their nodes and output.",
         };
         lines.push(format!("  {advice}"));
