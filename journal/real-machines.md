@@ -25,7 +25,9 @@ wall clock only at its launch, so a clock step cannot distort the history.
 | The testbed reported a crashed relay | A gateway loses its interfaces just before its relay dies, and a relay that was starting could not listen | An exit on a dead machine is no crash | None: the window is a few milliseconds |
 
 On 328 machines, before that change of the rate control, exchanges took 1.5 × the floor, and 2.2–2.9 × after the loss of
-a gateway, with the gateways at 80% of their processors. That run was not repeated.
+a gateway, with the gateways at 80% of their processors. That run also had a partition of 13 s, and the checker passed it. With
+the new rate control, 328 machines took 12.16–12.26 s at 2 Gbps, and 12.35 s with the loss of a gateway. The gateways
+were as busy as before. The job ended before that run's partition was due.
 
 ### Keepalive
 
