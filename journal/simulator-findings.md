@@ -145,6 +145,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | Seeds | Symptom | Cause | Fix | Rate |
 | --- | --- | --- | --- | --- |
 | 22556 | Join failure | The first rank revoked the job, finalized and exited while a welcome was lost | It lingers until each rank of its site has been heard in the run. An overdue request is repeated every 100 ms | |
+| 90895 | Join timeout | The same during an outage, while another site's first rank had not learned of the commit. The checker had hidden it | It lingers for those ranks too | 51/100 to 0/300 |
 | 300763, 1019213 | Late error | Bytes from a paused relay's socket were confirmed during a one-way cut. The earlier attempt had probably failed because the resumed relay can send a heartbeat before it reads | A heartbeat echoes the last one from the other side, and progress is dated no later than the echo | 194/300 to 0 |
 | 1043189 | Late error | The echoed heartbeat had waited in that socket too | An echo from before the end of a silence counts up to its beginning | 143/200 to 0/600 |
 | *chain* 4114; *gateway* | Link verdict | **The last two fixes:** they discarded a confirmation whose echo was old | A later echo dates it | 28/100 to 0/200; 27 to 9 of 3,000 |

@@ -76,7 +76,7 @@ pub(super) struct Join {
     /// even if a rank has restarted since. After the commit, only that run remains.
     echoes: VecDeque<(u64, BTreeMap<u32, Member>)>,
     contact_table: Option<ContactTable>,
-    /// The members that no relay has yet reported in the committed run. Their welcome may have been lost.
+    /// The members and other leaders that no relay has yet reported in the committed run. They may not know of it.
     pub unadmitted: RankSet,
     is_committed: bool,
 }
@@ -255,6 +255,7 @@ impl Join {
         self.contact_table = Some(contact_table);
         let followers = table.iter().filter(|(rank, _)| **rank != self.rank);
         self.unadmitted = followers.clone().map(|(rank, _)| *rank).collect();
+        self.unadmitted.insert_all(&leaders);
         output.extend(
             followers
                 .filter_map(|(rank, member)| self.answer_request(*rank, members.get(rank)?.link, member.incarnation)),

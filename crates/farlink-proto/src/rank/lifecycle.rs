@@ -460,7 +460,7 @@ impl RankEngine {
             linger_end.map(|end| if has_job_failed { end.min(linger_start + FAILED_LINGER_TIMEOUT) } else { end });
         // Without the confirmation, a relay would take the exit of this process for a failure.
         let publication_end = (!self.is_ledger_published()).then_some(linger_start + PUBLICATION_TIMEOUT);
-        // Only the leader can admit the ranks of its site, which must then learn the verdicts too.
+        // Without this leader, its members and the other leaders could miss the commit. They must then learn the verdicts too.
         self.join.unadmitted.remove_all(&self.ledger.confirmed);
         let commit_time = self.run.as_ref().map(|run| run.commit_time).filter(|_| !self.join.unadmitted.is_empty());
         let admission_end = commit_time.map(|time| time + self.job.failure_timeout + VERDICT_SLACK);
