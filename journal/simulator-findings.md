@@ -213,8 +213,8 @@ frames, and 12/200 with it). Not analyzed: connections forgotten every 833 ms (*
 gateway that drops large packets (*many* 1438024, 4/100).
 
 The crawling jobs are no permanent hangs. With the runner's margin raised from 10 s to 120 s for a trial, all of 300 runs of
-44701, 18599 and 320739 ended, and the violations fell from 29, 7 and 3 of 100 to 3, 6 and 0. The runner now counts the
-arrival of duplicate payload as progress, for at most 60 s after the last new byte. **That is more lenient than before.**
+44701, 18599 and 320739 ended, and the violations fell from 29, 7 and 3 of 100 to 3, 6 and 0. Counting the
+arrival of duplicates as progress (1935d0d) did nearly the same, and was reverted: such a stall is the system's fault.
 
 ## Tests that count resent bytes
 

@@ -19,10 +19,6 @@ pub struct Recorder {
     pub measurements: Measurements,
     /// The time of the last operation, fault, first transmission of payload or write to a receive buffer.
     pub last_activity: Duration,
-    /// When a rank last received payload that it already had.
-    pub last_duplicate: Duration,
-    /// The count of such bytes at each rank.
-    duplicate_bytes: Vec<u64>,
     /// The bytes that receive buffers have taken since the last sample.
     pub written_bytes: Arc<AtomicU64>,
     /// The bulk bytes that have been received in each exchange.
@@ -59,8 +55,6 @@ impl Recorder {
                 ..Measurements::default()
             },
             last_activity: Duration::ZERO,
-            last_duplicate: Duration::ZERO,
-            duplicate_bytes: vec![0; rank_count],
             written_bytes: Arc::default(),
             exchange_bytes: Vec::new(),
             has_exchanges: scenario.operations.is_none(),
@@ -135,13 +129,8 @@ impl Recorder {
     }
 
     /// Updates the peak memory and the byte counts of a rank.
-    pub fn observe_rank(&mut self, now: Duration, rank: u32, engine: &RankEngine) {
+    pub fn observe_rank(&mut self, rank: u32, engine: &RankEngine) {
         let statistics = engine.get_statistics();
-        if std::mem::replace(&mut self.duplicate_bytes[rank as usize], statistics.duplicate_bytes)
-            < statistics.duplicate_bytes
-        {
-            self.last_duplicate = now;
-        }
         let peak = &mut self.history.rank_memory[rank as usize];
         peak.send_buffer = peak.send_buffer.max(statistics.buffered_send_bytes);
         peak.receive_buffer = peak.receive_buffer.max(statistics.buffered_receive_bytes);

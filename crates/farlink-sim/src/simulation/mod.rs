@@ -24,8 +24,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const SAMPLE_DIVISOR: u32 = 1000;
 /// A run ends once nothing has happened for twice its timeout plus this time. Pending operations are then hangs.
 const HANG_MARGIN: Duration = Duration::from_secs(10);
-/// A very slow link first delivers the resends that wait in its queues. Their arrival is progress for at most this long.
-const MAX_DUPLICATE_PERIOD: Duration = Duration::from_secs(60);
 
 /// Runs `scenario` in virtual time and checks its history. A panic in an engine is reported as a violation.
 pub fn simulate_scenario(scenario: &Scenario) -> Result<Report, ConfigError> {
@@ -248,10 +246,8 @@ impl<'a> Simulation<'a> {
         let is_joining = applications().any(|application| matches!(application.stage, Stage::Joining { .. }));
         let timeout =
             if is_joining { self.scenario.join_timeout } else { Duration::ZERO } + 2 * self.scenario.failure_timeout;
-        let Recorder { last_activity, last_duplicate, .. } = self.recorder;
-        let progress_time = last_duplicate.clamp(last_activity, last_activity + MAX_DUPLICATE_PERIOD);
         let is_waiting = has_future_change || applications().any(|application| application.has_future_step(now));
-        self.ranks.iter().all(is_stopped) || (!is_waiting && now > progress_time + timeout + HANG_MARGIN)
+        self.ranks.iter().all(is_stopped) || (!is_waiting && now > self.recorder.last_activity + timeout + HANG_MARGIN)
     }
 
     fn create_report(mut self) -> Report {
