@@ -28,3 +28,8 @@ Both started their ranks during the relays' warm-up. The baseline was not measur
 
 `bench` ran alternately, three times each, on a slower 32-core machine whose processors limited both commits. Mean ÷ floor:
 baseline 1.376, 1.254, 1.289; 1b0c211 1.183, 1.132, 1.160. Control p99: 39–43 ms and 43–44 ms.
+
+## Against commit a1c2a9d
+
+The same method and kind of machine. Mean ÷ floor: baseline 1.355, 1.260, 1.192; a1c2a9d 1.191, 1.132, 1.131. Control p99:
+43, 38, 40 ms and 38, 40, 36 ms. Peak relay memory: 152–156 MiB and 192–196 MiB.

@@ -29,8 +29,14 @@ Slow machine, three exchanges a run, the variants alternately. The host was busy
 On the shared machine the kept changes together took the p99 of exchanges 2 and 3 from 41 and 40 ms to 34 and 33, and
 their times from 1.04 and 1.05 to 1.03 and 1.04 (one run each).
 
-**The limit.** The benchmark's own threads post their sends 2 to 4 ms late at p99, before Farlink has the message, and the
-receiving threads wait for a core as long. With propagation that is 27 to 30 ms.
+On that machine when idle, three runs gave 29.3 to 30.2 ms, against 37 and 39 in earlier runs. With 0.1% loss at MTU 1500
+and 48 + 48 ranks, the p99 fell from 38 to 29.8 ms.
+
+**The limit.** The median is 24.8 ms, and sources 2 and 3 both come from 960 ranks that share 32 cores with the relays. With
+48 + 48 ranks the p99 is 27 to 28.4 ms.
+
+**Through MPI** the p99 is 34 to 45 ms. That was not diagnosed, and had no attempt of its own. The C program's 96 ranks poll
+every 0.25 ms on the same cores.
 
 ## Small fields
 
@@ -39,6 +45,8 @@ receiving threads wait for a core as long. With propagation that is 27 to 30 ms.
 | Do not copy a small send behind a backlog of 1 MiB (`COPY`) | Slow machine: 647 to 205, and send lateness 177 to 30 | Kept |
 | Limit a rank's burst of inline payloads to 32 KiB instead of a second of its rate | Simulated, 1.5 GB: 937 to 146 | Kept |
 | No inline payload above 128 bytes | Simulated, 1.5 GB: 102 | Rejected: every message of 1 KiB would wait for bulk data |
+
+Together they took the idle machine's p99 from 273 to 173 ms.
 
 **Wrong guess.** The tail looked like the ranks' processor time, but the simulator, which has none, showed it too: 6 MB of
 inline payloads, each with up to four copies, met control connections with small congestion windows.

@@ -105,7 +105,7 @@ with one kind of fault for 0.05 to 5 s, up to three times. The measure is the ti
    relays now take equal shares at the first standing queue after the capacity has tripled.
 
 On real processes, a drop from 10 Gbps to 50 Mbps for 3 s (2.2 times the floor at best) took 4.1 before, 3.2 with 1 and 2,
-and 2.9 with all four; the last on a slower machine.
+and 3.1 with all four.
 
 The suspected resend timer was in none of the traces. It is bounded all the same: see `resend-timer.md`.
 
@@ -127,3 +127,6 @@ One run each, 48 + 48 ranks, the second exchange ÷ floor. Commit `4ef8789` has 
 | | `relay_memory = "512 MiB"` | See `docs/performance.md` | The remedy |
 | | Average the delivery rate over 50 ms, not a round trip | First exchange 1.37 instead of 1.54–1.84 | Kept |
 | One gateway at 1 Gbps | Scale each peer's window by its weight: frames spilled to the slow one whenever the other's window was full | 1.32 instead of 1.49, control p99 39 ms instead of 110, on a busy machine; simulated, 1.02 either way | Kept |
+
+On an idle machine the slow gateway then cost 1.04. The 5 ms queue took 1.33, against 1.19 before all of these changes;
+which of them costs that was not found.

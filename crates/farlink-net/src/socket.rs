@@ -16,7 +16,7 @@ use crate::quic::QuicListener;
 const BULK_UNSENT_LIMIT: u32 = 512 << 10;
 
 /// The environment variable that names a congestion control for wide-area connections to prefer to BBR. Unset by
-/// default: Reno costs a relay 5% less processor time, but is far slower under loss. Set it to measure a gateway that
+/// default: Reno costs a relay 15% less processor time, but is far slower under loss. Set it to measure a gateway that
 /// cannot select BBR, or where a site's policy forbids BBR (journal/bulk-transport.md).
 pub const CONGESTION_CONTROL_VARIABLE: &str = "FARLINK_CONGESTION_CONTROL";
 
