@@ -27,6 +27,10 @@ struct ScriptedEngine {
     expiry_time: Option<Time>,
     is_echoing: bool,
     uses_udp: bool,
+    /// If present, each input takes this long and makes the timer due.
+    input_duration: Option<Duration>,
+    inputs_since_timeout: usize,
+    max_inputs_between_timeouts: usize,
 }
 
 impl ScriptedEngine {
@@ -67,7 +71,13 @@ impl Engine for ScriptedEngine {
         connection
     }
 
-    fn handle_input(&mut self, _: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+    fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
+        if let Some(duration) = self.input_duration {
+            std::thread::sleep(duration);
+            self.deadline.get_or_insert(now);
+            self.inputs_since_timeout += 1;
+            self.max_inputs_between_timeouts = self.max_inputs_between_timeouts.max(self.inputs_since_timeout);
+        }
         self.received_byte_count += byte_count;
         if self.is_echoing {
             self.send_frames(connection, frames);
@@ -82,7 +92,7 @@ impl Engine for ScriptedEngine {
 
     fn handle_timeout(&mut self, now: Time) {
         if self.deadline.take_if(|deadline| *deadline <= now).is_some() {
-            self.expiry_time = Some(now);
+            (self.expiry_time, self.inputs_since_timeout) = (Some(now), 0);
         }
     }
 
@@ -330,6 +340,24 @@ fn handshake_start_is_reported_while_the_relay_has_not_answered() {
     wait_for_engine(&client, |engine| engine.started_handshakes.len() == 1);
     busy_relay.accept().unwrap().0.read_exact(&mut [0]).unwrap();
     client.with_engine(|engine, _| assert!(engine.established.is_empty()));
+}
+
+#[test]
+fn timers_run_within_a_long_round_of_connections() {
+    const CONNECTION_COUNT: usize = 64;
+    let listener = Listener::bind_address("127.0.0.1:0".parse().unwrap(), Network::Lan).unwrap();
+    let address = listener.get_address().unwrap();
+    let options = DriverOptions { listeners: vec![listener], ..create_options(address.into(), 1) };
+    let engine = ScriptedEngine { input_duration: Some(Duration::from_millis(5)), ..Default::default() };
+    let server = Driver::start(engine, options, |_, _| ()).unwrap();
+    let client = start_client(address, 1, Lane::Control);
+    let ids = || (0..CONNECTION_COUNT as u64).map(ConnectionId);
+    client.with_engine(|engine, _| ids().skip(1).for_each(|id| engine.dial_relay(id, Lane::Control)));
+    wait_for_engine(&server, |engine| engine.established.len() == CONNECTION_COUNT);
+    client.with_engine(|engine, _| ids().for_each(|id| engine.send_frames(id, [create_frame(Bytes::new())])));
+    wait_for_engine(&server, |engine| engine.count_received_frames() == CONNECTION_COUNT);
+    let input_count = server.with_engine(|engine, _| engine.max_inputs_between_timeouts);
+    assert!(input_count < CONNECTION_COUNT / 3, "{input_count} inputs passed while the timer was due");
 }
 
 #[test]
