@@ -163,6 +163,26 @@ impl RelayEngine {
         self.schedule_pacer(now);
     }
 
+    /// Begins a probe on a slow link with the queued frames that fit in it, and returns their length. Probes can take
+    /// most of such a link, and the frames would otherwise wait for many resend timeouts.
+    fn send_payload_as_probe(&mut self, now: Time, site: usize, stream: (usize, ConnectionId)) -> u64 {
+        let mut total_length = 0;
+        while let (link, peer) = (&mut self.links[site], &self.peers[stream.0])
+            && link.is_slow()
+            && let Some((route, frame)) = link.queue.pop_front_if(|(route, frame)| {
+                total_length + frame.get_length() as u64 <= PROBE_LENGTH
+                    && peer.rate_route(route.destination) == Some(0)
+            })
+        {
+            let length = frame.get_length() as u64;
+            link.queued_bytes -= length;
+            total_length += length;
+            self.statistics.outbound_bytes += length;
+            self.send_stream_frame(now, stream, frame, Some(route));
+        }
+        total_length
+    }
+
     /// Sends a full-size probe on the next stream of the next peer, unless other frames have served that purpose.
     ///
     /// One probe serves the whole site: a probe for each pair of relays would fill a slow link.
@@ -190,7 +210,8 @@ impl RelayEngine {
         link.probe_time = now + interval;
         if is_needed || peers.iter().any(|peer| peer.is_live() && peer.needs_probe) {
             link.probe_count += 1;
-            self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH), None);
+            let payload_length = self.send_payload_as_probe(now, site, stream);
+            self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH - payload_length), None);
         }
         self.links[site].bytes_since_probe = 0;
     }
