@@ -200,6 +200,10 @@ With every gateway slowed, 28 of 800 such seeds failed at the full timeout, whic
 | 60 ms between the probes of different links; not kept | 26 |
 | As kept: the first, only for links that are congested themselves, and the second with 50 ms | 20 of 1,600 |
 
+Later, of 2,000 such seeds, 24 failed; 14 if a restricted link also replaces its backlogged streams; 26 if a yielding link
+only spaces its heartbeats and probes as for 800 kbps; and 11 with both, which were kept. Seed *many* 723937's scenario
+went from 8 to 3, 5 and 0 of 1,000.
+
 **Below the least rate** (*many* 320739, 739065; 500 kbps) probes and heartbeats fill the link, and a job crawls until the
 runner ends it as a hang. A relay that only probes measures nothing, and kept the pace of a fast link. It now halves its
 estimate while a sibling's is far lower, and probes quickly only after 2 s without a queue: 15/150 to 1/100, and 6/150 to

@@ -261,6 +261,7 @@ impl RelayEngine {
                 self.run_peer_timers(now, relay);
             }
             self.send_probe(now, site);
+            self.relieve_congested_link(now, site);
             self.detect_overflow(now, site);
             self.discard_queue_backlog(now, site);
             let link = &mut self.links[site];

@@ -17,6 +17,8 @@ const MAX_BACKLOG: Duration = Duration::from_millis(500);
 /// Heartbeats that are this late beside nothing but probes show that an estimate above that capacity is far too high.
 const MAX_PROBING_DELAY: Duration = Duration::from_millis(200);
 const MIN_OUTDATED_CAPACITY: f64 = 5e4;
+/// More than the headers of the frames of one probe.
+const PROBE_OVERHEAD: u64 = 100;
 /// A connection that has lasted this long, and this many heartbeat periods, shows that the link carries its load.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 const STABLE_PERIOD_COUNT: u32 = 8;
@@ -67,6 +69,20 @@ impl RelayEngine {
         };
         let link = &self.links[site];
         link.needs_evidence(now) || (link.overload.is_congested(now) && self.links.iter().any(is_critical))
+    }
+
+    /// While a congested link carries only probes, drops what TCP would go on retransmitting at the earlier rate. If it
+    /// waits for another link, its heartbeats and probes make room too.
+    pub(super) fn relieve_congested_link(&mut self, now: Time, site: usize) {
+        let link = &self.links[site];
+        let is_restricted = link.overload.is_congested(now) && self.carries_only_probes(now, site);
+        self.links[site].is_yielding = is_restricted && !link.needs_evidence(now);
+        if is_restricted
+            && self.get_site_peers(site).iter().any(Peer::is_live)
+            && self.sum_unconfirmed_bytes(site) > MIN_WINDOW + 2 * PROBE_LENGTH
+        {
+            self.replace_busy_streams(now, site, PROBE_LENGTH + PROBE_OVERHEAD);
+        }
     }
 
     /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
@@ -157,14 +173,18 @@ impl RelayEngine {
 
     /// Replaces the busy streams. TCP would keep the queue full with what was written to them at the earlier rate.
     fn discard_stream_backlog(&mut self, now: Time, site: usize) {
-        if self.sum_unconfirmed_bytes(site) <= self.links[site].convert_to_bytes(MAX_BACKLOG).max(MIN_WINDOW) {
-            return;
+        if self.sum_unconfirmed_bytes(site) > self.links[site].convert_to_bytes(MAX_BACKLOG).max(MIN_WINDOW) {
+            self.replace_busy_streams(now, site, 0);
         }
-        self.links[site].overload.time = Some(now);
+    }
+
+    /// Replaces the streams that have more than `max_bytes` unconfirmed.
+    fn replace_busy_streams(&mut self, now: Time, site: usize, max_bytes: u64) {
         let streams = self.get_site_peers(site).iter().flat_map(|peer| &peer.streams);
         let busy: Vec<_> =
-            streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() > 0).map(|(id, _)| *id).collect();
+            streams.filter(|(_, stream)| stream.unconfirmed.get_bytes() > max_bytes).map(|(id, _)| *id).collect();
         for connection in busy {
+            self.links[site].overload.time = Some(now);
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }

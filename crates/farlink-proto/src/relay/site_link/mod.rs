@@ -46,6 +46,8 @@ pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// Each then takes about a tenth of it.
 const PAIR_HEARTBEAT_SPACING: f64 = 6e3;
 const PROBE_SPACING: f64 = 7e4;
+/// They are spaced for at most this capacity, in bytes per second, while the link yields to another.
+const YIELDING_CAPACITY: f64 = 1e5;
 /// However slow the link is, `failure_timeout` spans this many heartbeats, and that many probes.
 const MIN_HEARTBEAT_COUNT: u32 = 20;
 const MIN_PROBE_COUNT: u32 = 6;
@@ -69,6 +71,8 @@ pub(super) struct SiteLink {
     pub controller: RateController,
     pub control: ControlQueue,
     pub overload: Overload,
+    /// Whether the link makes room for another one that is about to get a verdict.
+    pub is_yielding: bool,
     pair_count: usize,
     /// The number of relays of this site, each of which sends probes.
     source_count: usize,
@@ -133,7 +137,8 @@ impl SiteLink {
     /// Returns the time in which the link carries `length` bytes, but at most one `count`th of the evidence period.
     fn compute_spacing(&self, length: f64, count: u32) -> Duration {
         let capacity = self.controller.get_capacity();
-        let seconds = if capacity > 0.0 { length / capacity.max(self.delivery_rate) } else { 0.0 };
+        let limit = if self.is_yielding { YIELDING_CAPACITY } else { f64::INFINITY };
+        let seconds = if capacity > 0.0 { length / capacity.max(self.delivery_rate).min(limit) } else { 0.0 };
         Duration::from_secs_f64(seconds).min(self.failure_timeout.max(MIN_EVIDENCE_PERIOD) / count)
     }
 
