@@ -219,7 +219,8 @@ gateway that drops large packets (*many* 1438024, 4/100).
 The crawling jobs are no permanent hangs. With the runner's margin raised from 10 s to 120 s for a trial, all of 300 runs of
 44701, 18599 and 320739 ended, and the violations fell from 29, 7 and 3 of 100 to 3, 6 and 0. Counting the
 arrival of duplicates as progress (1935d0d) did nearly the same, and was reverted: such a stall is the system's fault. Probes took most of the link
-while payload waited, so on a slow link a probe now begins with the queued frames that fit in it: 8, 8 and 0 of 100.
+while payload waited, so on a slow link a probe now begins with the queued frames that fit in it: 8, 8 and 0 of 100. None of
+the three is a regression test, because each still fails under some seed, 320739 with a late finalize.
 
 ## Tests that count resent bytes
 
