@@ -10,3 +10,5 @@ measurements.
 | `relay --metrics` | Alerts and history | The port has no authentication | Prometheus watches the gateways |
 | `relay --statistics-file` | `farlink verify` can check the relay's memory | The file grows by a line each interval, and a relay otherwise writes nothing to disk | To test a deployment |
 | `[[sensor]]` | A relay drains before its gateway fails, so nothing is resent | Chip names and safe thresholds differ between machines | The gateway has a sensor that predicts a shutdown |
+| `max_rate` | Other users keep the rest of the link | Relays measure the link, and a wrong cap only slows the job | The job may use only an agreed share |
+| `FARLINK_LOCAL_INTERFACE` | Site-local traffic stays on the fast network | Interface names differ between machines | Nodes also have a slow management network |

@@ -1,16 +1,15 @@
 //! The `farlink` executable. Each subcommand is a module of [`commands`].
 
 mod commands;
+mod logging;
 mod report;
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use clap::{Parser, ValueEnum};
-use farlink_config::ConfigError;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
-use tracing_subscriber::prelude::*;
+use clap::Parser;
+use farlink_config::{ConfigError, print_diagnostic};
+
+use crate::logging::{LogFormat, start_logging};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -33,32 +32,13 @@ struct Cli {
     log_format: LogFormat,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
-/// Starts no thread before the subcommand, which may fork into new namespaces.
+/// Starts no thread before a subcommand that may fork into new namespaces.
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    start_logging(cli.log_format);
+    let _log_guard = start_logging(cli.log_format, matches!(cli.command, commands::Command::Relay(_)));
     cli.command.run_command().unwrap_or_else(|error| {
-        eprintln!("farlink: {error:#}");
+        print_diagnostic(&format!("{error:#}"));
         let is_bad_input = error.chain().any(|cause| cause.is::<ConfigError>());
         ExitCode::from(if is_bad_input { 2 } else { 1 })
     })
-}
-
-fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::builder()
-        .with_env_var("FARLINK_LOG")
-        .with_default_directive(LevelFilter::INFO.into())
-        .from_env_lossy();
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_target(false);
-    let rate_limiter = farlink_relay::LogRateLimiter::default();
-    match format {
-        LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).finish().with(rate_limiter).init(),
-        LogFormat::Json => subscriber.json().flatten_event(true).finish().with(rate_limiter).init(),
-    }
 }

@@ -45,15 +45,16 @@ impl FromStr for Address {
         if let Ok(address) = text.trim().parse() {
             return Ok(Self::Ip(address));
         }
-        let reject = |cause: &str| ValueError(format!("invalid address {text:?}: {cause}"));
+        let reject_value = |cause: &str| ValueError(format!("invalid address {text:?}: {cause}"));
         let expected_form = "expected host:port, as in \"gateway:7400\", \"192.0.2.1:7400\" or \"[2001:db8::1]:7400\"";
-        let (host, port) = text.trim().rsplit_once(':').ok_or_else(|| reject(expected_form))?;
+        let (host, port) = text.trim().rsplit_once(':').ok_or_else(|| reject_value(expected_form))?;
         let is_host_name = host.chars().all(|character| character.is_ascii_alphanumeric() || "-._".contains(character))
             && host.contains(|character: char| character.is_ascii_alphabetic());
-        let port =
-            port.parse().map_err(|_| reject(&format!("the port is not a number up to 65535; {expected_form}")))?;
+        let port = port
+            .parse()
+            .map_err(|_| reject_value(&format!("the port is not a number up to 65535; {expected_form}")))?;
         if !is_host_name {
-            return Err(reject(expected_form));
+            return Err(reject_value(expected_form));
         }
         Ok(Self::Name { host: host.to_ascii_lowercase(), port })
     }

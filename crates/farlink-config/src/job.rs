@@ -47,7 +47,9 @@ pub struct Job {
     pub relays: Vec<Relay>,
     /// The settings of pairs of sites.
     pub links: Vec<Link>,
-    /// The sensors whose alarms drain relays.
+    /// The sensors whose alarms drain relays, so that a gateway's failure causes no resend. There are none by default,
+    /// because chip names and safe thresholds differ between machines. Add one that predicts a gateway's shutdown.
+    /// See `journal/operational-defaults.md`.
     pub sensors: Vec<Sensor>,
 }
 
@@ -59,7 +61,8 @@ pub enum BulkTransport {
     #[default]
     Tcp,
     /// QUIC on the UDP port of `wan_address`. Up to 7% faster where 0.1% or more of packets are lost at random; off by
-    /// default because it costs up to 70% more relay CPU and needs a firewall rule. See `journal/bulk-transport.md`.
+    /// default because it costs up to 70% more relay CPU and needs a firewall rule. Turn it on for such a link, above
+    /// all if the gateways cannot select BBR. See `journal/bulk-transport.md`.
     Udp,
 }
 
@@ -122,7 +125,9 @@ impl Relay {
 pub struct Link {
     /// The two site indexes.
     pub sites: [usize; 2],
-    /// The cap on the rate in each direction, packet headers included.
+    /// The cap on the rate in each direction, packet headers included, which leaves the rest to other users. Unset by
+    /// default, because relays measure the link. Set it where a job may use only an agreed share. See
+    /// `journal/operational-defaults.md`.
     pub max_rate: Option<BitRate>,
 }
 

@@ -16,6 +16,7 @@
 //! ```
 
 mod address;
+mod diagnostic;
 mod environment;
 mod error;
 mod job;
@@ -26,6 +27,7 @@ mod sensor;
 mod values;
 
 pub use address::Address;
+pub use diagnostic::print_diagnostic;
 pub use environment::{RankEnvironment, parse_variable};
 pub use error::{ConfigError, parse_toml, read_text};
 pub use job::{Attachment, BulkTransport, Job, Link, Relay, Site};

@@ -30,18 +30,18 @@ impl Secret {
 
     /// Reads 64 hexadecimal digits from a file to which only its owner has access.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        let reject = |cause: String| ConfigError::new(cause).with_path(&path);
+        let reject_value = |cause: String| ConfigError::new(cause).with_path(&path);
         let metadata =
-            path.as_ref().metadata().map_err(|error| reject(format!("cannot read the secret file: {error}")))?;
+            path.as_ref().metadata().map_err(|error| reject_value(format!("cannot read the secret file: {error}")))?;
         let mode = metadata.permissions().mode() & 0o777;
         if mode & 0o077 != 0 {
-            return Err(reject(format!(
+            return Err(reject_value(format!(
                 "other users can access the secret file (mode {mode:04o}); run chmod 600 on it"
             )));
         }
         let mut bytes = [0; 32];
         hex::decode_to_slice(read_text(&path)?.trim_start_matches('\u{feff}').trim(), &mut bytes)
-            .map_err(|_| reject("the secret file must contain exactly 64 hexadecimal digits".to_owned()))?;
+            .map_err(|_| reject_value("the secret file must contain exactly 64 hexadecimal digits".to_owned()))?;
         Ok(Self(bytes))
     }
 

@@ -32,14 +32,14 @@ impl FromStr for BitRate {
     type Err = ValueError;
 
     fn from_str(text: &str) -> Result<Self, ValueError> {
-        let reject = |cause: &str| ValueError(format!("invalid rate {text:?}: {cause}"));
+        let reject_value = |cause: &str| ValueError(format!("invalid rate {text:?}: {cause}"));
         let (number, unit) =
             text.split_at(text.rfind(|character: char| character.is_ascii_digit()).map_or(0, |index| index + 1));
         let number: f64 =
-            number.trim().parse().map_err(|_| reject("expected a number and a unit, as in \"2.5 Gbps\""))?;
-        let bits_per_second = number * parse_rate_unit(unit.trim()).map_err(reject)?;
+            number.trim().parse().map_err(|_| reject_value("expected a number and a unit, as in \"2.5 Gbps\""))?;
+        let bits_per_second = number * parse_rate_unit(unit.trim()).map_err(reject_value)?;
         if !(1.0..=1e15).contains(&bits_per_second) {
-            return Err(reject("out of range 1 bps to 1000 Tbps"));
+            return Err(reject_value("out of range 1 bps to 1000 Tbps"));
         }
         Ok(Self(bits_per_second.round() as u64))
     }

@@ -1,7 +1,6 @@
 //! Ends the job after `MPI_Abort`, a fatal error or a verdict, with one line of explanation at each site.
 #![allow(unsafe_code)]
 
-use std::io::Write;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -34,8 +33,7 @@ static EXIT_TIME: OnceLock<Instant> = OnceLock::new();
 pub fn print_line(text: &str) {
     let prefix =
         find_session().map(|session| format!("site {:?}: ", session.endpoint.get_job().sites[session.site].name));
-    // One write keeps the line whole. There is nowhere to report its failure.
-    let _ = std::io::stderr().write_all(format!("farlink: {}{text}\n", prefix.unwrap_or_default()).as_bytes());
+    farlink_config::print_diagnostic(&(prefix.unwrap_or_default() + text));
 }
 
 /// Returns the exit status for an abort with `code`, which is never zero.

@@ -23,12 +23,12 @@ pub enum Similarity {
 static GROUPS: HandleTable<GroupHandle, Group> = HandleTable::new();
 
 pub fn has_remote_member(handle: GroupHandle) -> bool {
-    GROUPS.find(handle).is_some()
+    GROUPS.find_value(handle).is_some()
 }
 
 /// Returns the members of any group, or `None` if one of them is outside the job, such as a spawned process.
 pub fn find_members(handle: GroupHandle) -> Result<Option<Group>> {
-    if let Some(group) = GROUPS.find(handle) {
+    if let Some(group) = GROUPS.find_value(handle) {
         return Ok(Some(group));
     }
     if handle == get_abi().group_null {
@@ -224,7 +224,5 @@ pub fn free_group(call: &Call, group: Slot<GroupHandle>) -> Result<()> {
 }
 
 pub fn create_rank_set(members: &[u32]) -> RankSet {
-    let mut set = RankSet::default();
-    members.iter().for_each(|member| set.insert(*member));
-    set
+    members.iter().copied().collect()
 }

@@ -24,7 +24,7 @@ impl<K: Eq + Hash, V: Clone> HandleTable<K, V> {
     }
 
     #[inline]
-    pub fn find(&self, handle: K) -> Option<V> {
+    pub fn find_value(&self, handle: K) -> Option<V> {
         if self.is_empty() { None } else { self.entries.lock().get(&handle).cloned() }
     }
 

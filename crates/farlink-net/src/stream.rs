@@ -42,6 +42,14 @@ pub(crate) struct Input {
     pub frames: Vec<Frame>,
 }
 
+impl Input {
+    /// Counts `bytes`, and adds the frames that they complete.
+    pub fn decode_bytes(&mut self, decoder: &mut FrameDecoder, bytes: &[u8]) -> Result<(), ConnectionError> {
+        self.byte_count += bytes.len();
+        decoder.decode_frames(bytes, &mut self.frames).map_err(|error| ConnectionError::Protocol(error.to_string()))
+    }
+}
+
 pub(crate) struct FrameStream<S> {
     pub socket: S,
     session: TlsSession,
@@ -85,9 +93,7 @@ impl<S: Read + Write> FrameStream<S> {
         scratch.output.clear();
         let result =
             self.session.read_records(&mut self.socket, &mut scratch.input, &mut scratch.output, |plaintext| {
-                input.byte_count += plaintext.len();
-                let result = self.decoder.decode_frames(plaintext, &mut input.frames);
-                result.map_err(|error| ConnectionError::Protocol(error.to_string()))
+                input.decode_bytes(&mut self.decoder, plaintext)
             });
         let write_result = self.write_records(scratch.output.get_records());
         match result {

@@ -1,38 +1,20 @@
 //! One TLS session, on buffers that the caller lends. Between calls it holds at most one incomplete record.
 
-use std::io::{self, Read};
+use std::io::Read;
 use std::net::Ipv4Addr;
 
-use farlink_proto::CloseReason;
 use rustls::AlertDescription;
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 
-use crate::Credentials;
+use crate::{ConnectionError, Credentials};
 
 /// The most plaintext in one TLS record (RFC 8446, section 5.1).
 pub(crate) const RECORD_SIZE: usize = 16 << 10;
 
 /// The most bytes that a peer may send before it has authenticated. A real handshake needs under 1 KiB.
 const MAX_HANDSHAKE_SIZE: usize = 8 << 10;
-
-/// Why a connection ended.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum ConnectionError {
-    /// The two sides hold different job secrets.
-    #[error("authentication failed: the two ends use different job secrets")]
-    Authentication,
-    /// The peer closed the connection.
-    #[error("the peer closed the connection")]
-    Closed,
-    /// The peer violated TLS or the frame format.
-    #[error("protocol error: {0}")]
-    Protocol(String),
-    /// A system call failed.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 impl From<rustls::Error> for ConnectionError {
     fn from(error: rustls::Error) -> Self {
@@ -41,15 +23,6 @@ impl From<rustls::Error> for ConnectionError {
                 Self::Authentication
             }
             error => Self::Protocol(format!("TLS: {error}")),
-        }
-    }
-}
-
-impl From<ConnectionError> for CloseReason {
-    fn from(error: ConnectionError) -> Self {
-        match error {
-            ConnectionError::Authentication => Self::Authentication,
-            error => Self::Transport(error.to_string()),
         }
     }
 }

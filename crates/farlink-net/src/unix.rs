@@ -44,7 +44,10 @@ impl UnixTransport {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.unsent = if self.unsent.is_empty() { Default::default() } else { std::mem::take(&mut self.unsent) };
+        if self.unsent.is_empty() {
+            // An empty slice still holds its allocation.
+            self.unsent = bytes::Bytes::new();
+        }
         Ok(())
     }
 }
@@ -88,9 +91,7 @@ impl Transport for UnixTransport {
             match self.socket.read(&mut scratch.input) {
                 Ok(0) => return Err(ConnectionError::Closed),
                 Ok(size) => {
-                    input.byte_count += size;
-                    let result = self.decoder.decode_frames(&scratch.input[..size], &mut input.frames);
-                    result.map_err(|error| ConnectionError::Protocol(error.to_string()))?;
+                    input.decode_bytes(&mut self.decoder, &scratch.input[..size])?;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

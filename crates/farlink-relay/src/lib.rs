@@ -6,6 +6,7 @@ mod corruption;
 mod descriptors;
 pub mod health;
 mod listeners;
+mod log_limit;
 mod logging;
 mod memory;
 mod metrics;
@@ -14,7 +15,7 @@ mod sample;
 mod sensor;
 
 pub use descriptors::{DescriptorLimit, count_required_descriptors};
-pub use logging::LogRateLimiter;
+pub use log_limit::LogRateLimiter;
 pub use relay::{Relay, RelayOptions, StartError};
 pub use sample::Sample;
 pub use sensor::read_sensor;

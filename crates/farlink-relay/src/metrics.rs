@@ -19,7 +19,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::logging::SUPPRESSED_LINE_COUNT;
+use crate::log_limit::SUPPRESSED_LINE_COUNT;
 use crate::memory;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);

@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 
 use crate::corruption::CorruptibleEngine;
 use crate::listeners::bind_listeners;
-use crate::logging::{SUPPRESSED_LINE_COUNT, SummaryLogger, log_events};
+use crate::log_limit::SUPPRESSED_LINE_COUNT;
+use crate::logging::{SummaryLogger, log_events};
 use crate::sensor::SensorState;
 use crate::{DescriptorLimit, Sample, memory, metrics};
 
 const MAX_DEFAULT_BULK_WORKER_COUNT: usize = 4;
-/// Events wait here for the log, so that a blocked standard error never blocks forwarding.
+/// Events wait here for the log, so that no line is formatted under the engine's lock.
 const EVENT_QUEUE_LENGTH: usize = 256;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -6,9 +6,11 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle, Thread};
 
 use farlink_codec::compression::Encoder;
-use farlink_net::{Driver, spawn_thread};
+use farlink_net::Driver;
 use farlink_proto::RankEngine;
 use parking_lot::Mutex;
+
+use crate::spawn_progress_thread;
 
 #[derive(Default)]
 pub(crate) struct EncoderThread {
@@ -20,7 +22,7 @@ pub(crate) struct EncoderThread {
 impl EncoderThread {
     pub fn start_thread(&self, driver: Arc<Driver<RankEngine>>) -> io::Result<()> {
         let is_stopped = self.is_stopped.clone();
-        let handle = spawn_thread("farlink-encode".into(), move || run_jobs(&driver, &is_stopped))?;
+        let handle = spawn_progress_thread("farlink-encode", move || run_jobs(&driver, &is_stopped))?;
         self.thread.get_or_init(|| handle.thread().clone());
         *self.handle.lock() = Some(handle);
         Ok(())

@@ -43,10 +43,5 @@ pub use completion_queue::CompletionQueue;
 pub use endpoint::{ClaimedMessage, Endpoint};
 pub use options::{JoinOptions, StartError};
 pub use request::{Completion, Request};
-pub use signals::spawn_with_blocked_signals;
+pub use signals::spawn_progress_thread;
 pub use wide_area::WideAreaEndpoint;
-
-/// Prints a line on stderr. One write keeps it whole among other ranks' output, and a closed stderr is no error.
-fn print_diagnostic(message: &str) {
-    std::io::Write::write_all(&mut std::io::stderr(), format!("farlink: {message}\n").as_bytes()).ok();
-}

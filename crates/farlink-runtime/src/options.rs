@@ -18,7 +18,9 @@ pub struct JoinOptions {
     pub rank: u32,
     /// The random id of the `farlink exec` that reports this process's exit, if there is one.
     pub supervisor: Option<u64>,
-    /// The network interface on which other hosts of the site reach this rank. The default is every interface.
+    /// The network interface on which other hosts of the site reach this rank. The default is every interface, because
+    /// names differ between machines, and the first that answers is used. Set it to keep traffic off a slow management
+    /// network. See `journal/operational-defaults.md`.
     pub local_interface: Option<String>,
     /// The addresses at which other hosts of the site reach this rank, instead of those of `local_interface`.
     pub local_addresses: Option<Vec<IpAddr>>,

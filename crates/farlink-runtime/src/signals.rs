@@ -1,10 +1,16 @@
 //! Keeps the application's signal handlers off the progress threads.
 
 use std::mem::MaybeUninit;
-use std::ptr;
+use std::thread::JoinHandle;
+use std::{io, ptr};
+
+/// Starts a thread that blocks every signal. Its panic aborts the process, because operations would otherwise hang.
+pub fn spawn_progress_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    spawn_with_blocked_signals(|| farlink_net::spawn_thread(name.into(), body))
+}
 
 /// Runs `spawn` with every signal blocked, so that the threads it starts inherit that mask.
-pub fn spawn_with_blocked_signals<T>(spawn: impl FnOnce() -> T) -> T {
+pub(crate) fn spawn_with_blocked_signals<T>(spawn: impl FnOnce() -> T) -> T {
     let (mut all, mut previous) = (MaybeUninit::uninit(), MaybeUninit::uninit());
     // SAFETY: `sigfillset` initializes `all` before it is read. With a valid `how`, neither call can fail.
     unsafe {

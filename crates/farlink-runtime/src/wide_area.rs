@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use farlink_codec::ByteOrder;
+use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
     ClaimedMessage, Envelope, Error, FinalizeReport, JoinError, OperationId, Pattern, RankEngine, RankEvent,
@@ -19,7 +20,7 @@ use crate::notifier::Notifier;
 use crate::request::{Path, Request};
 use crate::signals::spawn_with_blocked_signals;
 use crate::wildcard::Target;
-use crate::{JoinOptions, StartError, print_diagnostic};
+use crate::{JoinOptions, StartError};
 
 /// The longest wait for a relay to confirm an abort, and for the last frames to be written.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -145,7 +146,7 @@ impl WideAreaEndpoint {
         });
         let run = result.expect("the wait has no deadline")?;
         if job.compression {
-            spawn_with_blocked_signals(|| shared.encoder.start_thread(driver.clone()))?;
+            shared.encoder.start_thread(driver.clone())?;
         }
         Ok((Self { rank, driver, shared }, run))
     }

@@ -358,7 +358,8 @@ fn local_traffic_continues_after_the_wide_area_times_out() {
     let receives = [post_receive(&endpoints[0], 4, 1), post_wildcard_receive(&endpoints[0], 0..5)];
     drop(deployment.relays);
     for receive in &receives {
-        assert!(matches!(wait_cause(&endpoints[0], receive), Cause::Isolated { .. }));
+        let cause = wait_cause(&endpoints[0], receive);
+        assert!(matches!(cause, Cause::Isolated { .. }), "{cause}");
     }
     assert_eq!(endpoints[0].check_group(&(0..4).into()), Ok(()));
     assert_delivery(&endpoints, 0, 1);

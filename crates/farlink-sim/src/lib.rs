@@ -9,7 +9,6 @@
 
 mod application;
 mod campaign;
-mod cause;
 mod collective;
 mod encoder;
 mod event_queue;
@@ -27,7 +26,6 @@ mod traffic;
 mod transport;
 
 pub use campaign::{Campaign, SeedFailure, run_campaign};
-pub use cause::classify_cause;
 pub use generate::generate_scenario;
 pub use process::Serialization;
 pub use shrink::shrink_scenario;

@@ -2,10 +2,10 @@
 
 use std::error::Error;
 
-use farlink_testbed::{Network, NetworkOptions, StripedTcpOptions, isolate, run_striped_tcp};
+use farlink_testbed::{Network, NetworkOptions, StripedTcpOptions, isolate_process, run_striped_tcp};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    isolate()?;
+    isolate_process()?;
     let arguments = std::env::args().skip(1).map(|argument| argument.parse()).collect::<Result<Vec<f64>, _>>()?;
     let get_argument = |index: usize| arguments.get(index).copied();
     let mut options = NetworkOptions { mtu: get_argument(0).unwrap_or(9000.0) as u16, ..NetworkOptions::default() };

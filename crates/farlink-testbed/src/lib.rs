@@ -1,6 +1,6 @@
 //! Runs a Farlink job as real processes on one machine, over an emulated wide-area link.
 //!
-//! - [`isolate`] confines the calling program so that nothing that it starts outlives it.
+//! - [`isolate_process`] confines the calling program so that nothing that it starts outlives it.
 //! - [`Network`] is the emulated topology: hosts, their LANs and the links between sites.
 //! - [`run_scenario`] starts every relay and rank of a scenario on such a network, injects its faults and checks the
 //!   history.
@@ -16,6 +16,6 @@ mod verification;
 
 pub use network::{Backend, Host, LinkSettings, LinkStatistics, Network, NetworkOptions, WAN_SUBNET};
 pub use runner::{Program, Progress, RunOptions, create_network_options, run_scenario};
-pub use sandbox::{Sandbox, isolate};
+pub use sandbox::{Sandbox, isolate_process};
 pub use striped_tcp::{CompetingTraffic, StripedTcpOptions, StripedTcpResult, run_striped_tcp};
 pub use verification::verify_run;

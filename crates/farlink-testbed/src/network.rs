@@ -100,7 +100,7 @@ pub struct Network {
 
 impl Network {
     /// Starts the emulator, or the proxy if this process may not create network namespaces and TUN devices. A user
-    /// other than root gains that permission, where the machine allows it, through [`isolate`](crate::isolate).
+    /// other than root gains that permission, where the machine allows it, through [`isolate_process`](crate::isolate_process).
     pub fn start(options: &NetworkOptions) -> io::Result<Self> {
         let site_count = options.gateway_counts.len();
         let host_count = site_count + options.gateway_counts.iter().sum::<usize>() + options.node_sites.len();
@@ -169,7 +169,7 @@ impl Network {
     }
 
     /// Starts `command` on `host`. On a gateway it gets a raised scheduling priority, where that is permitted.
-    pub fn spawn(&self, host: Host, command: &mut Command) -> io::Result<Child> {
+    pub fn spawn_process(&self, host: Host, command: &mut Command) -> io::Result<Child> {
         self.run_on_host(host, || {
             if matches!(host, Host::Gateway(_)) {
                 request_relay_priority();
@@ -264,6 +264,6 @@ impl Network {
     /// Returns the counters of all links between sites together.
     pub fn get_statistics(&self) -> LinkStatistics {
         let statistics = self.topology.get_site_directions().iter().map(Direction::get_statistics);
-        statistics.fold(LinkStatistics::default(), LinkStatistics::merge)
+        statistics.fold(LinkStatistics::default(), LinkStatistics::merge_counts)
     }
 }

@@ -84,7 +84,7 @@ pub fn run_scenario(
 ) -> anyhow::Result<Report> {
     scenario.validate()?;
     check_support(scenario, options).map_err(ConfigError::new)?;
-    let deployment = Deployment::create(sandbox, scenario, options)?;
+    let deployment = Deployment::new(sandbox, scenario, options)?;
     report_progress(Progress::Started(deployment.network.get_backend()));
     let observations = run_on_thread(|| event_loop::run_job(&deployment, report_progress))?;
     report::create_report(&deployment, observations)

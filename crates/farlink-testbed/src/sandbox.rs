@@ -1,11 +1,11 @@
 //! Guarantees that no process, shared-memory file or temporary file outlives the program, however it ends.
 //!
-//! [`isolate`] turns one process into three:
+//! [`isolate_process`] turns one process into three:
 //!
 //! - the **original** process only waits, and exits with the worker's status;
 //! - the **supervisor** adopts orphans. When the worker or the original process ends, or on SIGINT, SIGTERM or
 //!   SIGHUP, it kills every descendant and removes the temporary directory;
-//! - the **worker** returns from `isolate` and runs the program.
+//! - the **worker** returns from `isolate_process` and runs the program.
 //!
 //! Where namespaces are permitted, the supervisor is process 1 of a PID namespace with a private `/dev/shm`, so the
 //! kernel does the same cleanup even if the supervisor itself is killed.
@@ -24,7 +24,7 @@ use nix::unistd::{ForkResult, Pid, fork, getegid, geteuid};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 
-/// Proof that [`isolate`] ran in this process.
+/// Proof that [`isolate_process`] ran in this process.
 #[derive(Debug)]
 pub struct Sandbox {
     directory: PathBuf,
@@ -42,10 +42,12 @@ impl Sandbox {
 /// # Errors
 ///
 /// Fails if the process already has a second thread, or if it cannot fork.
-pub fn isolate() -> io::Result<Sandbox> {
+pub fn isolate_process() -> io::Result<Sandbox> {
     let thread_count = fs::read_dir("/proc/self/task")?.count();
     if thread_count != 1 {
-        return Err(io::Error::other(format!("isolate requires a single thread, but the process has {thread_count}")));
+        return Err(io::Error::other(format!(
+            "isolate_process requires a single thread, but the process has {thread_count}"
+        )));
     }
     farlink_net::raise_descriptor_limit(u64::MAX);
 
@@ -91,7 +93,7 @@ pub fn isolate() -> io::Result<Sandbox> {
 }
 
 fn fork_single_thread() -> nix::Result<ForkResult> {
-    // SAFETY: `isolate` has checked that the process has one thread, so the child inherits no held lock.
+    // SAFETY: `isolate_process` has checked that the process has one thread, so the child inherits no held lock.
     unsafe { fork() }
 }
 

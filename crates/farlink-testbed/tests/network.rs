@@ -27,11 +27,11 @@ fn start_network(force_proxy: bool, link: LinkSettings) -> Network {
     network
 }
 
-fn connect(network: &Network, client: Host, server: Host) -> [TcpStream; 2] {
+fn connect_hosts(network: &Network, client: Host, server: Host) -> [TcpStream; 2] {
     network.connect_hosts(client, server, 1).unwrap().remove(0)
 }
 
-fn receive(mut stream: &TcpStream, length: usize, timeout: Duration) -> Result<Vec<u8>, ErrorKind> {
+fn receive_bytes(mut stream: &TcpStream, length: usize, timeout: Duration) -> Result<Vec<u8>, ErrorKind> {
     let mut bytes = vec![0; length];
     stream.set_read_timeout(Some(timeout)).unwrap();
     stream.read_exact(&mut bytes).map(|()| bytes).map_err(|error| error.kind())
@@ -42,7 +42,7 @@ fn assert_delivered([sender, receiver]: &[TcpStream; 2], length: usize) {
     let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
     let received = std::thread::scope(|scope| {
         scope.spawn(|| { sender }.write_all(&bytes).unwrap());
-        receive(receiver, length, DELIVERY_TIMEOUT)
+        receive_bytes(receiver, length, DELIVERY_TIMEOUT)
     });
     assert!(received == Ok(bytes), "received {:?} of {length} bytes", received.map(|bytes| bytes.len()));
 }
@@ -50,7 +50,7 @@ fn assert_delivered([sender, receiver]: &[TcpStream; 2], length: usize) {
 #[track_caller]
 fn assert_blocked([sender, receiver]: &[TcpStream; 2], length: usize) {
     { sender }.write_all(&vec![0; length]).unwrap();
-    assert_eq!(receive(receiver, length, SILENCE), Err(ErrorKind::WouldBlock));
+    assert_eq!(receive_bytes(receiver, length, SILENCE), Err(ErrorKind::WouldBlock));
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn exchange_is_never_faster_than_the_link() {
 #[test]
 fn stream_stays_intact_when_losses_split_offloaded_packets() {
     let network = start_network(false, LinkSettings { loss: 0.03, rate: 1_000_000_000, ..create_link() });
-    assert_delivered(&connect(&network, Host::Gateway(0), Host::Gateway(2)), 20_000_000);
+    assert_delivered(&connect_hosts(&network, Host::Gateway(0), Host::Gateway(2)), 20_000_000);
     assert!(network.get_statistics().lost_packets > 20);
 }
 
@@ -76,12 +76,12 @@ fn stream_stays_intact_when_losses_split_offloaded_packets() {
 fn cut_affects_one_site_pair_until_it_heals() {
     for force_proxy in [false, true] {
         let network = start_network(force_proxy, create_link());
-        let connection = connect(&network, Host::Site(0), Host::Site(1));
+        let connection = connect_hosts(&network, Host::Site(0), Host::Site(1));
         network.set_link(0, 1, LinkSettings { is_cut: true, ..create_link() });
         assert_blocked(&connection, 1);
-        assert_delivered(&connect(&network, Host::Site(0), Host::Site(2)), 1000);
+        assert_delivered(&connect_hosts(&network, Host::Site(0), Host::Site(2)), 1000);
         network.set_link(0, 1, create_link());
-        assert_eq!(receive(&connection[1], 1, DELIVERY_TIMEOUT), Ok(vec![0]));
+        assert_eq!(receive_bytes(&connection[1], 1, DELIVERY_TIMEOUT), Ok(vec![0]));
     }
 }
 
@@ -89,10 +89,10 @@ fn cut_affects_one_site_pair_until_it_heals() {
 fn gateway_cut_spares_the_other_gateway() {
     for force_proxy in [false, true] {
         let network = start_network(force_proxy, create_link());
-        let connection = connect(&network, Host::Gateway(0), Host::Gateway(2));
+        let connection = connect_hosts(&network, Host::Gateway(0), Host::Gateway(2));
         network.set_access_link(Host::Gateway(0), Some(&LinkSettings { is_cut: true, ..create_link() }));
         assert_blocked(&connection, 1);
-        assert_delivered(&connect(&network, Host::Gateway(1), Host::Gateway(2)), 1000);
+        assert_delivered(&connect_hosts(&network, Host::Gateway(1), Host::Gateway(2)), 1000);
     }
 }
 
@@ -102,7 +102,7 @@ fn access_link_limits_both_directions_of_its_gateway() {
         let network = start_network(force_proxy, create_link());
         network.set_access_link(Host::Gateway(0), Some(&LinkSettings { rate: 16_000_000, ..create_link() }));
         for [source, destination] in [[0, 2], [2, 0]] {
-            let connection = connect(&network, Host::Gateway(source), Host::Gateway(destination));
+            let connection = connect_hosts(&network, Host::Gateway(source), Host::Gateway(destination));
             let start = Instant::now();
             assert_delivered(&connection, 500_000);
             assert!(start.elapsed() >= Duration::from_millis(260), "{:?}", start.elapsed());
@@ -114,7 +114,7 @@ fn access_link_limits_both_directions_of_its_gateway() {
 fn size_limit_blocks_only_large_packets() {
     for force_proxy in [false, true] {
         let network = start_network(force_proxy, LinkSettings { max_packet_size: Some(1500), ..create_link() });
-        let connection = connect(&network, Host::Site(0), Host::Site(1));
+        let connection = connect_hosts(&network, Host::Site(0), Host::Site(1));
         assert_delivered(&connection, 1000);
         assert_blocked(&connection, 5000);
     }
@@ -125,7 +125,7 @@ fn forgotten_connections_stay_silent_and_new_ones_work() {
     for force_proxy in [false, true] {
         let network = start_network(force_proxy, create_link());
         for _ in 0..2 {
-            let connection = connect(&network, Host::Site(0), Host::Site(1));
+            let connection = connect_hosts(&network, Host::Site(0), Host::Site(1));
             assert_delivered(&connection, 1000);
             network.forget_connections(0, 1);
             assert_blocked(&connection, 1);
@@ -137,7 +137,7 @@ fn forgotten_connections_stay_silent_and_new_ones_work() {
 fn host_without_power_sends_no_reset_and_restarts_without_connections() {
     let network = start_network(false, create_link());
     let gateway = Host::Gateway(0);
-    let [wan_peer, wan_end] = connect(&network, Host::Gateway(2), gateway);
+    let [wan_peer, wan_end] = connect_hosts(&network, Host::Gateway(2), gateway);
     let address = (network.get_lan_address(gateway), 7400);
     let listener = network.run_on_host(gateway, || std::net::TcpListener::bind(address)).unwrap();
     let lan_peer = network.run_on_host(Host::Site(0), || TcpStream::connect(address)).unwrap();
@@ -147,11 +147,11 @@ fn host_without_power_sends_no_reset_and_restarts_without_connections() {
     drop((wan_end, lan_end, listener));
     for mut peer in [&wan_peer, &lan_peer] {
         peer.write_all(&[0]).unwrap();
-        assert_eq!(receive(peer, 1, SILENCE), Err(ErrorKind::WouldBlock));
+        assert_eq!(receive_bytes(peer, 1, SILENCE), Err(ErrorKind::WouldBlock));
     }
     network.power_on(gateway).unwrap();
     for peer in [&wan_peer, &lan_peer] {
-        assert_eq!(receive(peer, 1, DELIVERY_TIMEOUT), Err(ErrorKind::ConnectionReset));
+        assert_eq!(receive_bytes(peer, 1, DELIVERY_TIMEOUT), Err(ErrorKind::ConnectionReset));
     }
 }
 

@@ -20,7 +20,7 @@ use crate::recording::{Recording, RecordingBuilder};
 const LEAD_TIME: Duration = Duration::from_millis(30);
 const LEAD_TIME_PER_RANK: Duration = Duration::from_micros(200);
 
-/// How long [`Coordinator::finish`] waits for the last logs. Ranks verify pending payloads before they send them.
+/// How long [`Coordinator::finish_recording`] waits for the last logs. Ranks verify pending payloads before they send them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A step of the workload. Times are measured from the launch, and indexes start at 0.
@@ -54,7 +54,7 @@ struct State {
     /// Every command so far. A rank that was not awaited catches up by running the same sequence.
     commands: Vec<Command>,
     last_exchange_end: Option<Duration>,
-    /// Absent after [`Coordinator::finish`].
+    /// Absent after [`Coordinator::finish_recording`].
     builder: Option<RecordingBuilder>,
     /// Absent after [`WorkloadEvent::Finished`].
     callback: Option<Box<dyn FnMut(WorkloadEvent) + Send>>,
@@ -131,7 +131,7 @@ impl Coordinator {
     }
 
     /// Stops the ranks that still run and returns what all ranks recorded, including operations that are pending.
-    pub fn finish(self) -> Recording {
+    pub fn finish_recording(self) -> Recording {
         let mut state = self.shared.state.lock();
         state.callback = None;
         for stream in state.ranks.iter().filter_map(|rank| rank.stream.as_ref()) {

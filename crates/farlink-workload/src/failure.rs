@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use farlink::{Error, Job, StartError};
+use farlink_cause::classify_cause;
 use farlink_proto::JoinError;
 use farlink_scenario::{Event, EventKind, FailureCause, Outcome};
-use farlink_sim::classify_cause;
 
 /// Describes the failure of an operation of `rank` with `peer`.
 pub(crate) fn describe_failure(error: &Error, job: &Job, rank: u32, peer: Option<u32>) -> Outcome {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use farlink_config::BitRate;
 use farlink_scenario::{Scenario, Site};
-use farlink_testbed::{RunOptions, isolate};
+use farlink_testbed::{RunOptions, isolate_process};
 
 use super::bench::faults::{FaultKind, create_fault};
 use super::bench::{check_scenario, create_main_job, read_available_memory};
@@ -72,7 +72,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let exchange = arguments.exchanges / 2 + 1;
     scenario.faults = vec![create_fault(FaultKind::Kill, exchange, 0.4, scenario.get_link_floor())];
     check_scenario(&scenario)?;
-    let report = run_with_progress(&isolate()?, &scenario, &RunOptions::default())?;
+    let report = run_with_progress(&isolate_process()?, &scenario, &RunOptions::default())?;
     arguments.output.print_report(&report)
 }
 

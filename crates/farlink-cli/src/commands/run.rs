@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use farlink_scenario::Scenario;
-use farlink_testbed::{Program, RunOptions, isolate};
+use farlink_testbed::{Program, RunOptions, isolate_process};
 
 use crate::report::{OutputArguments, run_with_progress};
 
@@ -78,7 +78,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         log_directory: arguments.log_directory,
         timeout: arguments.timeout,
     };
-    let sandbox = isolate()?;
+    let sandbox = isolate_process()?;
     let report = run_with_progress(&sandbox, &scenario, &options)?;
     arguments.output.print_report(&report)
 }

@@ -37,6 +37,8 @@ pub struct Arguments {
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, conflicts_with_all = ["seed", "html", "print_scenario"])]
     seeds: Option<Range<u64>>,
     /// Pass intact frames by reference: twice as many seeds a second, with the same results
+    // Off by default, because it leaves the wire format untested. Turn it on for long campaigns, beside a shorter one
+    // without it. See `journal/simulator-findings.md`.
     #[arg(long, requires = "seeds")]
     no_serialize: bool,
     /// Print the scenario with every default, and exit

@@ -110,6 +110,13 @@ impl Deployment {
         process
     }
 
+    /// Starts a relay that logs to `stderr`, and does not wait for it.
+    pub fn spawn_relay_with_stderr(&self, relay: usize, stderr: File) -> RelayProcess {
+        let mut command = self.create_command(&[], &self.job, &["relay", "--name", &self.job.relays[relay].name]);
+        let log = tempfile::NamedTempFile::new_in(&self.directory).unwrap();
+        RelayProcess { child: command.stderr(stderr).spawn().unwrap(), log }
+    }
+
     pub fn start_relay(&self, relay: usize) -> RelayProcess {
         self.start_relay_with(&self.job, relay, &[])
     }

@@ -6,4 +6,5 @@ mod fixture;
 mod operator;
 mod ranks;
 mod security;
+mod unwritable_log;
 mod verify;

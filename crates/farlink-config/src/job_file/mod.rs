@@ -87,12 +87,12 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
     let table: JobTable = parse_toml(text).map_err(|error| layout::explain_error(text, error))?;
     let validator = Validator { text };
     if table.secret_file.get_ref().is_empty() {
-        return validator.reject(&table.secret_file, "secret_file is empty");
+        return validator.reject_value(&table.secret_file, "secret_file is empty");
     }
     if table.secret_file.get_ref().starts_with(['~', '$']) {
         let cause =
             "~ and variables are not expanded in secret_file; write an absolute path, or one relative to the job file";
-        return validator.reject(&table.secret_file, cause);
+        return validator.reject_value(&table.secret_file, cause);
     }
     let mut job = Job::new(validator.check_name(&table.name)?, directory.join(table.secret_file.get_ref()));
     for (key, value, setting) in [
@@ -123,7 +123,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
     job.attachment = table.attachment;
     job.abort_signal = table.abort_signal.as_ref().map(|name| validator.find_signal(name)).transpose()?;
     if let (None, Some(period)) = (job.abort_signal, &table.abort_grace_period) {
-        return validator.reject(period, "abort_grace_period has no effect without abort_signal");
+        return validator.reject_value(period, "abort_grace_period has no effect without abort_signal");
     }
     if table.site.is_empty() {
         return Err(ConfigError::new("the job has no [[site]]"));
@@ -139,7 +139,7 @@ struct Validator<'a> {
 }
 
 impl Validator<'_> {
-    fn reject<S, T>(&self, location: &Spanned<S>, cause: impl Display) -> Result<T, ConfigError> {
+    fn reject_value<S, T>(&self, location: &Spanned<S>, cause: impl Display) -> Result<T, ConfigError> {
         Err(ConfigError::from_span(self.text, location.span(), cause))
     }
 
@@ -155,7 +155,7 @@ impl Validator<'_> {
             return Ok(value);
         }
         let [value, minimum, maximum] = [value, *range.start(), *range.end()].map(format_value);
-        self.reject(location, format!("{key} = {value} is out of range {minimum} to {maximum}"))
+        self.reject_value(location, format!("{key} = {value} is out of range {minimum} to {maximum}"))
     }
 
     /// Names appear in paths, metrics and logs, so their characters are restricted.
@@ -169,14 +169,14 @@ impl Validator<'_> {
         }
         let expected =
             format!("1 to {MAX_NAME_LENGTH} letters, digits, '-', '_' or '.', starting with a letter or digit");
-        self.reject(location, format!("invalid name {name:?}: expected {expected}"))
+        self.reject_value(location, format!("invalid name {name:?}: expected {expected}"))
     }
 
     fn find_signal(&self, location: &Spanned<String>) -> Result<i32, ConfigError> {
         let name = location.get_ref().to_ascii_uppercase();
         match ABORT_SIGNALS.iter().find(|(known, _)| *known == name || known["SIG".len()..] == name) {
             Some((_, number)) => Ok(*number),
-            None => self.reject(
+            None => self.reject_value(
                 location,
                 format!("unknown signal {name:?}; expected {}", ABORT_SIGNALS.map(|(known, _)| known).join(", ")),
             ),
@@ -186,17 +186,17 @@ impl Validator<'_> {
     fn add_site(&self, job: &mut Job, site: &SiteTable) -> Result<(), ConfigError> {
         let name = self.check_name(&site.name)?;
         if job.find_site(name).is_some() {
-            return self.reject(&site.name, format!("duplicate site name {name:?}"));
+            return self.reject_value(&site.name, format!("duplicate site name {name:?}"));
         }
         if site.relay.is_empty() {
-            return self.reject(&site.name, format!("site {name:?} has no [[site.relay]]"));
+            return self.reject_value(&site.name, format!("site {name:?} has no [[site.relay]]"));
         }
         let range = 1..=i64::from(Job::MAX_WORLD_SIZE);
         let rank_count =
             self.check_range("ranks", &site.ranks, *site.ranks.get_ref(), range, |count| count.to_string())?;
         job.add_site(name, rank_count as u32);
         if job.get_world_size() > Job::MAX_WORLD_SIZE {
-            return self.reject(&site.ranks, format!("the job has more than {} ranks", Job::MAX_WORLD_SIZE));
+            return self.reject_value(&site.ranks, format!("the job has more than {} ranks", Job::MAX_WORLD_SIZE));
         }
         site.relay.iter().try_for_each(|relay| self.add_relay(job, relay))
     }
@@ -204,22 +204,24 @@ impl Validator<'_> {
     fn add_relay(&self, job: &mut Job, table: &RelayTable) -> Result<(), ConfigError> {
         let name = self.check_name(&table.name)?;
         if job.find_relay(name).is_some() {
-            return self.reject(&table.name, format!("duplicate relay name {name:?}"));
+            return self.reject_value(&table.name, format!("duplicate relay name {name:?}"));
         }
         if job.relays.len() == Job::MAX_RELAY_COUNT {
-            return self.reject(&table.name, format!("the job has more than {} relays", Job::MAX_RELAY_COUNT));
+            return self.reject_value(&table.name, format!("the job has more than {} relays", Job::MAX_RELAY_COUNT));
         }
         for (side, location) in [("lan", &table.lan_address), ("wan", &table.wan_address)] {
             let address = location.get_ref();
             if address.get_port() == 0 || matches!(address, Address::Ip(address) if address.ip().is_unspecified()) {
                 let cause = format!("{side}_address {address} cannot be dialed; a wildcard belongs in {side}_listen");
-                return self.reject(location, cause);
+                return self.reject_value(location, cause);
             }
             // Different sites may use the same private addresses.
             let mut site_relays = job.relays.iter().filter(|relay| relay.site + 1 == job.sites.len());
             if let Some(other) = site_relays.find(|relay| [&relay.lan_address, &relay.wan_address].contains(&address)) {
-                return self
-                    .reject(location, format!("{side}_address {address} is already used by relay {:?}", other.name));
+                return self.reject_value(
+                    location,
+                    format!("{side}_address {address} is already used by relay {:?}", other.name),
+                );
             }
         }
         let relay = job.add_relay(name, table.lan_address.get_ref().clone(), table.wan_address.get_ref().clone());
@@ -230,20 +232,20 @@ impl Validator<'_> {
             let cause = format!(
                 "relay {name:?} would listen twice on {address}; lan_address and wan_address need different ports"
             );
-            return self.reject(&table.wan_address, cause);
+            return self.reject_value(&table.wan_address, cause);
         }
         Ok(())
     }
 
     fn add_link(&self, job: &mut Job, link: &LinkTable) -> Result<(), ConfigError> {
-        let find_site = |name: &str| job.require_site(name).or_else(|error| self.reject(&link.sites, error));
+        let find_site = |name: &str| job.require_site(name).or_else(|error| self.reject_value(&link.sites, error));
         let mut sites = match &link.sites.get_ref()[..] {
             [first, second] if first != second => [find_site(first)?, find_site(second)?],
-            names => return self.reject(&link.sites, format!("sites = {names:?} must name two different sites")),
+            names => return self.reject_value(&link.sites, format!("sites = {names:?} must name two different sites")),
         };
         sites.sort_unstable();
         if job.links.iter().any(|other| other.sites == sites) {
-            return self.reject(&link.sites, format!("duplicate link between sites {:?}", link.sites.get_ref()));
+            return self.reject_value(&link.sites, format!("duplicate link between sites {:?}", link.sites.get_ref()));
         }
         job.links.push(Link { sites, max_rate: link.max_rate });
         Ok(())

@@ -32,7 +32,7 @@ impl Validator<'_> {
     pub(super) fn add_sensor(&self, job: &mut Job, table: &SensorTable, directory: &Path) -> Result<(), ConfigError> {
         let name = self.check_name(&table.name)?;
         for relay in &table.relays {
-            job.require_relay(relay.get_ref()).or_else(|error| self.reject(relay, error))?;
+            job.require_relay(relay.get_ref()).or_else(|error| self.reject_value(relay, error))?;
         }
         let warning = *table.warning.get_ref();
         let thresholds = Thresholds { clear: table.clear, warning, critical: table.critical.unwrap_or(warning) };
@@ -40,18 +40,19 @@ impl Validator<'_> {
             let Thresholds { clear, warning, critical } = thresholds;
             let expected = "clear < warning <= critical, or clear > warning >= critical";
             let cause = format!("clear = {clear}, warning = {warning}, critical = {critical}: expected {expected}");
-            return self.reject(&table.warning, cause);
+            return self.reject_value(&table.warning, cause);
         }
         let interval = match &table.interval {
             Some(value) => self.check_range("interval", value, value.get_ref().0, INTERVAL_RANGE, format_duration)?,
             None => DEFAULT_INTERVAL,
         };
         let relays = table.relays.iter().map(|relay| relay.get_ref().clone()).collect();
-        let source = parse_source(table, directory).or_else(|cause| self.reject(&table.name, cause))?;
+        let source = parse_source(table, directory).or_else(|cause| self.reject_value(&table.name, cause))?;
         let sensor = Sensor { name: name.to_owned(), relays, source, thresholds, interval };
         for relay in job.relays.iter().filter(|relay| sensor.applies_to_relay(&relay.name)) {
             if job.sensors.iter().any(|other| other.name == name && other.applies_to_relay(&relay.name)) {
-                return self.reject(&table.name, format!("duplicate sensor name {name:?} on relay {:?}", relay.name));
+                return self
+                    .reject_value(&table.name, format!("duplicate sensor name {name:?} on relay {:?}", relay.name));
             }
         }
         job.sensors.push(sensor);

@@ -5,6 +5,8 @@ use std::ffi::{CStr, c_void};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use farlink_config::print_diagnostic;
+
 use super::Abi;
 
 /// The most arguments of any MPI function.
@@ -18,7 +20,9 @@ static LIBRARY: LazyLock<usize> = LazyLock::new(|| {
     let open_library = |name: &CStr| unsafe { libc::dlopen(name.as_ptr(), libc::RTLD_NOLOAD | libc::RTLD_LAZY) };
     let handle = LIBRARY_NAMES.into_iter().map(open_library).find(|handle| !handle.is_null());
     handle.unwrap_or_else(|| {
-        eprintln!("farlink: the program called MPI, but has loaded none of the supported libraries {LIBRARY_NAMES:?}");
+        print_diagnostic(&format!(
+            "the program called MPI, but has loaded none of the supported libraries {LIBRARY_NAMES:?}"
+        ));
         std::process::exit(1)
     }) as usize
 });

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Once, Weak};
 
 use farlink_collective::Reducer;
-use farlink_runtime::{CollectiveCall, spawn_with_blocked_signals};
+use farlink_runtime::{CollectiveCall, spawn_progress_thread};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::kernel::Kernel;
@@ -28,9 +28,7 @@ impl SharedCall {
         let shared = Arc::new(Self { call: Mutex::new(call), kernel });
         if !shared.poll_completion() {
             THREAD.call_once(|| {
-                let builder = std::thread::Builder::new().name("farlink-coll".into());
-                spawn_with_blocked_signals(|| builder.spawn(advance_calls))
-                    .expect("cannot start the collective thread");
+                spawn_progress_thread("farlink-coll", advance_calls).expect("cannot start the collective thread");
             });
             NEW_CALLS.lock().push(Arc::downgrade(&shared));
             if !HAS_NEW_CALLS.notify_one() {

@@ -161,7 +161,7 @@ fn retain_op(handle: Op) -> Arc<RetainedOp> {
 }
 
 pub fn free_operation(call: &Call, handle: Slot<Op>) -> Result<()> {
-    let Some(retained) = RETAINED_OPS.find(handle.read()?).and_then(|retained| retained.upgrade()) else {
+    let Some(retained) = RETAINED_OPS.find_value(handle.read()?).and_then(|retained| retained.upgrade()) else {
         return call.forward_natively();
     };
     retained.is_freed.store(true, Ordering::Relaxed);

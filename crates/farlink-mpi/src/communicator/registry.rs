@@ -48,7 +48,7 @@ pub fn find_communicator(handle: Comm) -> Option<Spanning> {
         return None;
     }
     // During a free, the handle is valid in that thread's attribute callbacks. Other threads may see it reused.
-    COMMUNICATORS.find(handle).filter(|found| {
+    COMMUNICATORS.find_value(handle).filter(|found| {
         let id = found.freeing_thread.load(Ordering::Relaxed);
         id == 0 || id == get_thread_id()
     })

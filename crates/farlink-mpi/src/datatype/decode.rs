@@ -28,7 +28,7 @@ impl TypeMap {
         let child = || &children[0];
         let list_numbers = |start: usize| &numbers[start..][..numbers[0] as usize];
         let after_first_list = || 1 + numbers[0] as usize;
-        let place_blocks = |get_length: &dyn Fn(usize) -> i64, displacements: &[i64], unit: i64| {
+        let concatenate_blocks = |get_length: &dyn Fn(usize) -> i64, displacements: &[i64], unit: i64| {
             Self::concatenate(displacements.iter().enumerate().map(|(index, displacement)| {
                 let child = children.get(index).unwrap_or_else(child);
                 child.repeat(get_length(index), child.extent).shift(displacement * unit)
@@ -49,13 +49,13 @@ impl TypeMap {
             }
             Combiner::ByteVector => child().repeat(numbers[1], child().extent).repeat(numbers[0], numbers[2]),
             Combiner::Indexed => {
-                place_blocks(&|index| numbers[1 + index], list_numbers(after_first_list()), child().extent)
+                concatenate_blocks(&|index| numbers[1 + index], list_numbers(after_first_list()), child().extent)
             }
             Combiner::ByteIndexed | Combiner::Struct => {
-                place_blocks(&|index| numbers[1 + index], list_numbers(after_first_list()), 1)
+                concatenate_blocks(&|index| numbers[1 + index], list_numbers(after_first_list()), 1)
             }
-            Combiner::IndexedBlock => place_blocks(&|_| numbers[1], list_numbers(2), child().extent),
-            Combiner::ByteIndexedBlock => place_blocks(&|_| numbers[1], list_numbers(2), 1),
+            Combiner::IndexedBlock => concatenate_blocks(&|_| numbers[1], list_numbers(2), child().extent),
+            Combiner::ByteIndexedBlock => concatenate_blocks(&|_| numbers[1], list_numbers(2), 1),
             Combiner::Subarray => child().select_subarray(numbers),
             Combiner::DistributedArray => child().select_distributed_array(numbers),
         };

@@ -25,7 +25,7 @@ static TYPE_MAPS: HandleTable<Datatype, Arc<TypeMap>> = HandleTable::new();
 
 /// Returns the description of `datatype`, or an error if its values cannot cross the sites of this job.
 pub fn get_type_map(datatype: Datatype) -> Result<Arc<TypeMap>> {
-    if let Some(map) = TYPE_MAPS.find(datatype) {
+    if let Some(map) = TYPE_MAPS.find_value(datatype) {
         return Ok(map);
     }
     if datatype == get_abi().datatype_null {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Once};
 use std::thread;
 use std::time::Duration;
 
-use farlink_runtime::spawn_with_blocked_signals;
+use farlink_runtime::spawn_progress_thread;
 use parking_lot::{Condvar, Mutex};
 
 use super::wildcard::Gate;
@@ -42,8 +42,7 @@ pub fn start_arbiter() {
     static START: Once = Once::new();
     START.call_once(|| {
         if needs_thread() {
-            let builder = thread::Builder::new().name("farlink-match".into());
-            spawn_with_blocked_signals(|| builder.spawn(run_thread)).expect("cannot start the wildcard thread");
+            spawn_progress_thread("farlink-match", run_thread).expect("cannot start the wildcard thread");
         } else {
             native::register_progress_callback(handle_progress).expect("Open MPI accepts a progress callback");
         }

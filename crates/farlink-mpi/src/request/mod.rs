@@ -162,7 +162,7 @@ pub fn free_handle(handle: Request) -> Result<()> {
 }
 
 fn find_own_request(handle: Request) -> Option<Arc<OwnRequest>> {
-    match REQUESTS.find(handle)? {
+    match REQUESTS.find_value(handle)? {
         Entry::Own(request) => Some(request),
         Entry::Source(_) => None,
     }
@@ -189,11 +189,11 @@ pub fn has_registered_requests() -> bool {
 }
 
 pub fn is_registered(handle: Request) -> bool {
-    REQUESTS.find(handle).is_some()
+    REQUESTS.find_value(handle).is_some()
 }
 
 pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuses) -> Result<()> {
-    match REQUESTS.find(handle) {
+    match REQUESTS.find_value(handle) {
         None => call.forward_natively(),
         Some(Entry::Source(source)) => {
             call.forward_natively()?;

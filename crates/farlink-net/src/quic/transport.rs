@@ -103,9 +103,7 @@ impl QuicTransport {
                 Err(ReadError::Blocked) => return Ok(()),
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(ConnectionError::Closed),
             };
-            input.byte_count += bytes.len();
-            let result = self.decoder.decode_frames(&bytes, &mut input.frames);
-            result.map_err(|error| ConnectionError::Protocol(error.to_string()))?;
+            input.decode_bytes(&mut self.decoder, &bytes)?;
         }
     }
 

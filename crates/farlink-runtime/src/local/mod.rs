@@ -25,12 +25,11 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-use std::{hint, io, process, thread};
+use std::{hint, io};
 
 use farlink_proto::{
     Contacts, Envelope, Error, FinalizeReport, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendMode, SendRequest,
@@ -49,7 +48,7 @@ use self::state::State;
 use crate::JoinOptions;
 use crate::notifier::Notifier;
 use crate::request::{Path, Request};
-use crate::signals::spawn_with_blocked_signals;
+use crate::signals::spawn_progress_thread;
 use crate::wildcard::Target;
 
 /// How long a waiting thread spins without progress. It exceeds the time that a sleeping peer needs to wake up and
@@ -137,9 +136,7 @@ impl LocalEndpoint {
         });
         let connector = Connector::new(directory, listeners, relay_lookup, poll.registry().try_clone()?)?;
         let progress = ProgressThread { shared: shared.clone(), poll, connector, ring_capacity, watches_tcp: false };
-        // Without the thread, the other ranks would wait for `failure_timeout`, and this one forever.
-        let run = || catch_unwind(AssertUnwindSafe(|| progress.run_event_loop())).unwrap_or_else(|_| process::abort());
-        let thread = spawn_with_blocked_signals(|| thread::Builder::new().name("farlink-local".into()).spawn(run))?;
+        let thread = spawn_progress_thread("farlink-local", || progress.run_event_loop())?;
         let is_oversubscribed = host_rank_count > count_host_processors();
         let spin_duration = if is_oversubscribed { SHORT_SPIN_DURATION } else { SPIN_DURATION };
         Ok(Self { rank, shared, thread: Mutex::new(Some(thread)), spin_duration })

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc;
+use std::thread;
 
 use farlink_codec::Layout;
 use farlink_config::{Job, Secret};

@@ -77,7 +77,7 @@ impl Checker<'_> {
         if record.completion.is_none() && !is_stopped && !is_replaced_join {
             return self.findings.add_violation(self.classify_hang(record), self.history.end, || record.to_string());
         }
-        self.findings.check(Promise::ErrorsNeverHangs, true, record.begin, String::new);
+        self.findings.check_promise(Promise::ErrorsNeverHangs, true, record.begin, String::new);
         match (record.operation, record.get_peer()) {
             (Operation::Join, _) if !is_replaced_join => {
                 let deadline = faults.pauses.find_gap_end(record.begin + self.scenario.join_timeout, ERROR_SLACK);
@@ -146,7 +146,7 @@ impl Checker<'_> {
     fn check_verdict_is_permanent(&mut self, record: &Record, peer: u32) {
         if let Some(first) = self.first_errors.get(&(record.rank, peer)) {
             let is_later = first.completion.is_some_and(|completion| completion.index < record.begin_index);
-            self.findings.check(
+            self.findings.check_promise(
                 Promise::ErrorsNeverHangs,
                 !(is_later && record.has_succeeded()),
                 record.get_end(),
@@ -172,7 +172,7 @@ impl Checker<'_> {
         for peer in self.outages.iter_separable_ranks(record.rank, self.get_join_time(record.rank)) {
             let Some(failure) = self.find_required_failure(record.rank, peer) else { continue };
             let was_finalizing = self.finalizes[peer as usize].is_some_and(|finalize| finalize.begin <= failure.end);
-            self.findings.check(Promise::ErrorsNeverHangs, was_finalizing, record.get_end(), || {
+            self.findings.check_promise(Promise::ErrorsNeverHangs, was_finalizing, record.get_end(), || {
                 format!("{record}, although rank {peer} was unreachable from {:.3} s", failure.start.as_secs_f64())
             });
         }
@@ -185,9 +185,12 @@ impl Checker<'_> {
         for ((rank, peer), error) in errors {
             let is_before_finalize = self.finalizes[*rank as usize].is_none_or(|own| error.get_end() <= own.begin);
             if let Some(finalize) = self.finalizes[*peer as usize].filter(|_| is_before_finalize) {
-                self.findings.check(Promise::ErrorsNeverHangs, !finalize.has_succeeded(), finalize.get_end(), || {
-                    format!("{finalize}, although its peer had an error: {error}")
-                });
+                self.findings.check_promise(
+                    Promise::ErrorsNeverHangs,
+                    !finalize.has_succeeded(),
+                    finalize.get_end(),
+                    || format!("{finalize}, although its peer had an error: {error}"),
+                );
             }
         }
     }
@@ -206,7 +209,7 @@ impl Checker<'_> {
         let faults = self.outages.get_rank_faults(record.rank);
         let end = record.get_end().min(faults.death.unwrap_or(NEVER)).min(self.history.end);
         let holds = end <= faults.pauses.find_gap_end(deadline, self.history.time_tolerance);
-        self.findings.check(Promise::ErrorsNeverHangs, holds, deadline, || {
+        self.findings.check_promise(Promise::ErrorsNeverHangs, holds, deadline, || {
             format!("{record}; expected it to complete by {:.3} s, because {reason}", deadline.as_secs_f64())
         });
     }

@@ -127,16 +127,16 @@ impl<'a> Checker<'a, '_> {
                 |send: &&Record| matches!(*send.operation, Operation::Send { length, .. } if length == message.length);
             let exists = channel.sends.iter().skip(channel.receives.len()).any(has_length);
             let holds = exists || self.outages.get_rank_faults(source).first_kill.is_some();
-            return self
-                .findings
-                .check(Promise::Delivery, holds, time, || format!("{record}, but no such message was waiting"));
+            return self.findings.check_promise(Promise::Delivery, holds, time, || {
+                format!("{record}, but no such message was waiting")
+            });
         }
 
         let (send, previous) = (channel.sends.get(channel.receives.len()).copied(), channel.receives.last().copied());
         channel.receives.push(record);
         if let Some(previous) = previous.filter(|_| self.history.has_exact_completion_order) {
             let get_index = |record: &Record| record.completion.map(|completion| completion.index);
-            self.findings.check(Promise::Order, get_index(previous) < get_index(record), time, || {
+            self.findings.check_promise(Promise::Order, get_index(previous) < get_index(record), time, || {
                 format!("{record}, before the receive of the channel's previous message")
             });
         }
@@ -153,14 +153,15 @@ impl<'a> Checker<'a, '_> {
             let pauses = &self.outages.get_pair(source, record.rank).possible;
             let ready_time = send.begin.max(record.begin);
             let deadline = pauses.find_gap_end(ready_time, MAX_LOCAL_DELAY + self.history.time_tolerance);
-            self.findings.check(Promise::LocalTraffic, time <= deadline, time, || {
+            self.findings.check_promise(Promise::LocalTraffic, time <= deadline, time, || {
                 format!("{record}, although both ranks were ready at {:.3} s", ready_time.as_secs_f64())
             });
         }
         if let Operation::Send { is_synchronous: true, .. } = send.operation {
             let holds = !send.has_succeeded() || record.begin <= send.get_end() + self.history.time_tolerance;
-            self.findings
-                .check(Promise::Delivery, holds, time, || format!("synchronous {send}, before its match: {record}"));
+            self.findings.check_promise(Promise::Delivery, holds, time, || {
+                format!("synchronous {send}, before its match: {record}")
+            });
         }
         if let Operation::Receive { tag: None, .. } = record.operation {
             let overtaken = self.deliveries.iter_unreceived(source, record.rank).find(|(other_context, tag, other)| {
@@ -168,7 +169,7 @@ impl<'a> Checker<'a, '_> {
                     && other.begin_index < send.begin_index
                     && !unsuccessful_receives.iter().any(|receive| receive.matches_envelope(source, context, *tag))
             });
-            self.findings.check(Promise::Order, overtaken.is_none(), time, || {
+            self.findings.check_promise(Promise::Order, overtaken.is_none(), time, || {
                 format!("{record}, which overtook a message with tag {}", overtaken.map_or(0, |(_, tag, _)| tag))
             });
         }
@@ -183,7 +184,7 @@ impl<'a> Checker<'a, '_> {
             self.deliveries.verified_bytes += message.length;
             let promises = [Promise::Delivery, Promise::Order, Promise::BitExactValues];
             for promise in &promises[..if is_converted { 3 } else { 2 }] {
-                self.findings.check(*promise, true, time, String::new);
+                self.findings.check_promise(*promise, true, time, String::new);
             }
             return;
         }

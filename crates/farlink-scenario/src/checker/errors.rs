@@ -35,7 +35,9 @@ pub fn check_errors(
             record.get_named_peer().is_some_and(|peer| outages.get_site(peer) == outages.get_site(record.rank));
         let promise = if is_local { Promise::LocalTraffic } else { Promise::NoSpuriousErrors };
         let is_justified = record.get_cause().is_none_or(|cause| checker.is_justified(record, cause, is_local));
-        findings.check(promise, is_justified, record.get_end(), || format!("{record}; no fault justifies this error"));
+        findings.check_promise(promise, is_justified, record.get_end(), || {
+            format!("{record}; no fault justifies this error")
+        });
     }
 }
 

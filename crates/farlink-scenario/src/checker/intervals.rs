@@ -12,7 +12,7 @@ pub struct Intervals(Vec<Range<Duration>>);
 
 impl Intervals {
     /// Returns the union of `intervals`, with every gap of at most `max_gap` closed.
-    pub fn merge(intervals: impl IntoIterator<Item = Range<Duration>>, max_gap: Duration) -> Self {
+    pub fn merge_ranges(intervals: impl IntoIterator<Item = Range<Duration>>, max_gap: Duration) -> Self {
         let mut merged: Vec<_> = intervals.into_iter().collect();
         merged.sort_by_key(|interval| interval.start);
         merged.dedup_by(|next, previous| {
@@ -67,7 +67,7 @@ mod tests {
 
     fn create_intervals(spans: &[(u64, u64)]) -> Intervals {
         let convert = |(start, length): &(u64, u64)| Duration::from_secs(*start)..Duration::from_secs(start + length);
-        Intervals::merge(spans.iter().map(convert), Duration::ZERO)
+        Intervals::merge_ranges(spans.iter().map(convert), Duration::ZERO)
     }
 
     proptest! {

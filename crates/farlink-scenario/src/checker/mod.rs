@@ -24,7 +24,7 @@ const RELAY_BYTES_PER_RANK: u64 = 32 << 10;
 /// Tests `history` against every promise.
 pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
     let mut findings = Findings::new();
-    let records = Records::collect(scenario, history, &mut findings);
+    let records = Records::collect_records(scenario, history, &mut findings);
     let outages = Outages::new(scenario, history, &records);
     let deliveries = delivery::check_deliveries(scenario, history, &records, &outages, &mut findings);
     errors::check_errors(scenario, &records, &outages, &deliveries, &mut findings);
@@ -36,10 +36,12 @@ pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
     let first_error = first_failure.map(Record::to_string);
     let time = first_failure.map_or(history.end, Record::get_end);
     match scenario.expect {
-        ExpectedOutcome::Survives => findings.check(Promise::ExpectedOutcome, first_error.is_none(), time, || {
-            format!("expected the job to survive, but {}", first_error.as_deref().unwrap_or_default())
-        }),
-        ExpectedOutcome::Fails => findings.check(Promise::ExpectedOutcome, first_error.is_some(), time, || {
+        ExpectedOutcome::Survives => {
+            findings.check_promise(Promise::ExpectedOutcome, first_error.is_none(), time, || {
+                format!("expected the job to survive, but {}", first_error.as_deref().unwrap_or_default())
+            })
+        }
+        ExpectedOutcome::Fails => findings.check_promise(Promise::ExpectedOutcome, first_error.is_some(), time, || {
             "expected the job to fail, but no operation failed".to_owned()
         }),
         ExpectedOutcome::Either => {}
@@ -55,7 +57,7 @@ pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
 
 fn check_memory(scenario: &Scenario, history: &History, findings: &mut Findings) {
     let mut check_peak = |peak: u64, limit: u64, describe_owner: &dyn Fn() -> String| {
-        findings.check(Promise::BoundedMemory, peak <= limit, history.end, || {
+        findings.check_promise(Promise::BoundedMemory, peak <= limit, history.end, || {
             format!("{} reached {peak} bytes; the limit is {limit}", describe_owner())
         });
     };
@@ -78,7 +80,7 @@ pub(crate) fn derive_traffic_hits(scenario: &Scenario, history: &History) -> Vec
     if faults.iter().all(|record| record.hit_traffic.is_some()) {
         return faults;
     }
-    let records = Records::collect(scenario, history, &mut Findings::new());
+    let records = Records::collect_records(scenario, history, &mut Findings::new());
     let (rank_sites, relay_sites) = (scenario.list_rank_sites(), scenario.list_relay_sites());
     let mut channels = rustc_hash::FxHashMap::<_, (Vec<Duration>, Vec<Duration>)>::default();
     for record in records.iter_all() {
@@ -132,7 +134,7 @@ impl Findings {
         Self { verdicts: Promise::ALL.map(create_verdict).into() }
     }
 
-    fn check(&mut self, promise: Promise, holds: bool, time: Duration, describe: impl FnOnce() -> String) {
+    fn check_promise(&mut self, promise: Promise, holds: bool, time: Duration, describe: impl FnOnce() -> String) {
         let verdict = &mut self.verdicts[promise as usize];
         verdict.checked_count += 1;
         if !holds {
@@ -144,6 +146,6 @@ impl Findings {
     }
 
     fn add_violation(&mut self, promise: Promise, time: Duration, describe: impl FnOnce() -> String) {
-        self.check(promise, false, time, describe);
+        self.check_promise(promise, false, time, describe);
     }
 }

@@ -34,7 +34,7 @@ pub struct Completion<'a> {
 pub struct Records<'a>(Vec<Vec<Record<'a>>>);
 
 impl<'a> Records<'a> {
-    pub fn collect(scenario: &Scenario, history: &'a History, findings: &mut Findings) -> Self {
+    pub fn collect_records(scenario: &Scenario, history: &'a History, findings: &mut Findings) -> Self {
         let world_size = scenario.get_world_size();
         let get_events = |rank: u32| history.ranks.get(rank as usize).map_or(&[][..], Vec::as_slice);
         Self((0..world_size).map(|rank| pair_events(rank, get_events(rank), world_size, findings)).collect())

@@ -93,7 +93,7 @@ impl Outages {
             _ => None,
         });
         let link_outages = links.iter().flatten().flat_map(|(possible, _)| possible.iter_ranges());
-        let all_outages = Intervals::merge(link_outages.chain(rank_outages), max_gap);
+        let all_outages = Intervals::merge_ranges(link_outages.chain(rank_outages), max_gap);
 
         let mut classes: Vec<(RankFaults, u32)> = Vec::new();
         let mut rank_classes = Vec::new();
@@ -137,7 +137,8 @@ impl Outages {
                 ranks.iter().flat_map(|faults| faults.pauses.iter_ranges().chain(faults.join_outages.iter_ranges()));
             let kill = ranks.iter().flat_map(|faults| [faults.first_kill, faults.death]).flatten().min();
             let link = self.links[ranks[0].site][ranks[1].site].0.iter_ranges();
-            let possible = Intervals::merge(link.chain(pauses).chain(kill.map(|time| time..NEVER)), self.max_gap);
+            let possible =
+                Intervals::merge_ranges(link.chain(pauses).chain(kill.map(|time| time..NEVER)), self.max_gap);
             let expiry = possible.find_expiry(self.failure_timeout);
             Rc::new(PairOutages { first_justified_error: expiry.unwrap_or(NEVER).min(kill.unwrap_or(NEVER)), possible })
         };
@@ -196,13 +197,15 @@ fn derive_rank_faults(
     let is_first_rank_kill = |record: &&FaultRecord| matches!(&record.fault, Fault::Kill(target) if target.get_ranks().contains(&first_rank));
     let broken_join =
         history.faults.iter().find(is_first_rank_kill).filter(|_| !last_join.is_some_and(|join| join.has_succeeded()));
-    let obstacles =
-        Intervals::merge(all_outages.iter_ranges().chain(broken_join.map(|kill| kill.begin..NEVER)), Duration::ZERO);
+    let obstacles = Intervals::merge_ranges(
+        all_outages.iter_ranges().chain(broken_join.map(|kill| kill.begin..NEVER)),
+        Duration::ZERO,
+    );
     let join_end = last_join.map_or(NEVER, |join| join.get_end());
     RankFaults {
         site,
-        join_outages: obstacles.intersect_with(&Intervals::merge([Duration::ZERO..join_end], Duration::ZERO)),
-        pauses: Intervals::merge(pauses.map(get_interval), Duration::ZERO),
+        join_outages: obstacles.intersect_with(&Intervals::merge_ranges([Duration::ZERO..join_end], Duration::ZERO)),
+        pauses: Intervals::merge_ranges(pauses.map(get_interval), Duration::ZERO),
         death: kills.clone().filter(|kill| !was_replaced(kill)).map(|kill| kill.begin).chain(failed_join).min(),
         first_kill: kills.map(|kill| kill.begin).min(),
     }
@@ -222,7 +225,7 @@ fn derive_link_outages(
     let relay_sites = scenario.list_relay_sites();
     let list_relays =
         |site: usize| (0..relay_sites.len()).filter(|relay| relay_sites[*relay] == site).collect::<Vec<_>>();
-    let mut outages = Intervals::merge([Duration::ZERO..NEVER], Duration::ZERO);
+    let mut outages = Intervals::merge_ranges([Duration::ZERO..NEVER], Duration::ZERO);
     for first in list_relays(sites.0) {
         for second in list_relays(sites.1) {
             let blocking = history.faults.iter().filter_map(|record| {
@@ -230,13 +233,14 @@ fn derive_link_outages(
                 let interval = if is_instant { record.begin..record.begin } else { get_interval(record) };
                 (classify_fault(&record.fault, scenario, &relay_sites, [first, second]) >= level).then_some(interval)
             });
-            let starved = (level == Blockage::Possible)
-                .then(|| list_starved_times(scenario, history, &relay_sites, [first, second]));
-            outages = outages.intersect_with(&Intervals::merge(blocking.chain(starved.into_iter().flatten()), max_gap));
+            let slow_spans = (level == Blockage::Possible)
+                .then(|| list_slow_times(scenario, history, &relay_sites, [first, second]));
+            outages = outages
+                .intersect_with(&Intervals::merge_ranges(blocking.chain(slow_spans.into_iter().flatten()), max_gap));
             if level == Blockage::Certain {
                 for time in list_buffered_transfers(history, [first, second]) {
                     let around = [Duration::ZERO..time, time + Duration::from_nanos(1)..NEVER];
-                    outages = outages.intersect_with(&Intervals::merge(around, Duration::ZERO));
+                    outages = outages.intersect_with(&Intervals::merge_ranges(around, Duration::ZERO));
                 }
             }
         }
@@ -262,7 +266,7 @@ fn list_buffered_transfers(history: &History, path: [usize; 2]) -> Vec<Duration>
 }
 
 /// Returns when faults leave either direction of a path less than the least rate that the guarantees state.
-fn list_starved_times(
+fn list_slow_times(
     scenario: &Scenario,
     history: &History,
     relay_sites: &[usize],
@@ -270,7 +274,7 @@ fn list_starved_times(
 ) -> Vec<Range<Duration>> {
     let min_rate = MIN_RATE.max((MIN_BIT_COUNT / (scenario.failure_timeout + ERROR_SLACK).as_secs_f64()) as u64);
     let link_rate = scenario.find_link(relay_sites[path[0]], relay_sites[path[1]]).rate.get_bits_per_second();
-    let mut starved = Vec::new();
+    let mut slow_spans = Vec::new();
     for [source, destination] in [path, [path[1], path[0]]] {
         // Each fault with its rate limit and its competing rate.
         let describe_limit = |record: &FaultRecord| {
@@ -285,13 +289,13 @@ fn list_starved_times(
         let limits: Vec<_> = history.faults.iter().filter_map(describe_limit).collect();
         let mut times: Vec<_> = limits.iter().flat_map(|(interval, ..)| [interval.start, interval.end]).collect();
         times.sort();
-        starved.extend(times.windows(2).map(|span| span[0]..span[1]).filter(|span| {
+        slow_spans.extend(times.windows(2).map(|span| span[0]..span[1]).filter(|span| {
             let active = || limits.iter().filter(|(interval, ..)| interval.contains(&span.start));
             let rate = active().map(|(_, rates)| rates.0).fold(link_rate, u64::min);
             compute_available_rate(rate, active().map(|(_, rates)| rates.1).sum()) < min_rate
         }));
     }
-    starved
+    slow_spans
 }
 
 fn classify_fault(fault: &Fault, scenario: &Scenario, relay_sites: &[usize], path: [usize; 2]) -> Blockage {

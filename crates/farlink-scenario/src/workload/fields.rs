@@ -82,15 +82,19 @@ impl FieldFile {
         let directory = Path::new(entry);
         if DEFAULT_FILES.iter().all(|(name, _)| directory.join(name).is_file()) {
             let open_default = |&(name, sizes)| {
-                Self::open(directory.join(name), Dimensions::parse(sizes, None).ok_or_else(create_error)?, exchanges)
+                Self::open_file(
+                    directory.join(name),
+                    Dimensions::parse(sizes, None).ok_or_else(create_error)?,
+                    exchanges,
+                )
             };
             return DEFAULT_FILES.iter().map(open_default).collect();
         }
         let (path, dimensions) = parse_description(entry).ok_or_else(create_error)?;
-        Ok(vec![Self::open(path.into(), dimensions, exchanges)?])
+        Ok(vec![Self::open_file(path.into(), dimensions, exchanges)?])
     }
 
-    fn open(path: PathBuf, dimensions: Dimensions, exchanges: u32) -> Result<Self, WorkloadError> {
+    fn open_file(path: PathBuf, dimensions: Dimensions, exchanges: u32) -> Result<Self, WorkloadError> {
         let contents = match map_file(&path) {
             Ok(contents) => contents,
             Err(error) => return Err(WorkloadError::UnreadableFieldFile { path, error }),

@@ -29,8 +29,11 @@ pub struct Emulator {
 impl Emulator {
     /// Fails if this process may not create network namespaces and TUN devices.
     pub fn check_permissions() -> io::Result<()> {
-        let namespace = Namespace::create().map_err(|error| add_context("creating a network namespace", &error))?;
-        namespace.run(|| create_tun_device(1500)).map(drop).map_err(|error| add_context("opening /dev/net/tun", &error))
+        let namespace = Namespace::new().map_err(|error| add_context("creating a network namespace", &error))?;
+        namespace
+            .run_action(|| create_tun_device(1500))
+            .map(drop)
+            .map_err(|error| add_context("opening /dev/net/tun", &error))
     }
 
     pub fn start(topology: Arc<Topology>, congestion_control: Option<String>) -> io::Result<Self> {
@@ -46,24 +49,24 @@ impl Emulator {
         action: impl FnOnce() -> io::Result<T> + Send,
     ) -> io::Result<T> {
         match &*self.namespaces[host_index].read() {
-            Some(namespace) => namespace.run(action),
+            Some(namespace) => namespace.run_action(action),
             None => Err(io::Error::other(format!("host {host_index} is powered off"))),
         }
     }
 
     /// Gives the host a new network stack, which knows none of its earlier connections.
     pub fn power_on(&self, host_index: usize) -> io::Result<()> {
-        let namespace = Namespace::create()?;
+        let namespace = Namespace::new()?;
         let site = self.topology.hosts[host_index].site;
         let lan_address = self.topology.get_lan_address(host_index);
         if host_index == site {
-            namespace.run(|| netlink::create_bridge(LAN_INTERFACE, lan_address))?;
+            namespace.run_action(|| netlink::create_bridge(LAN_INTERFACE, lan_address))?;
         } else {
             let (port_name, descriptor) = (get_port_name(host_index), namespace.get_descriptor());
             self.run_on_host(site, || netlink::create_bridge_port(LAN_INTERFACE, &port_name, descriptor, lan_address))?;
             self.set_lan_connected(host_index, true)?;
         }
-        let device = namespace.run(|| {
+        let device = namespace.run_action(|| {
             if let Some(name) = &self.congestion_control {
                 fs::write("/proc/sys/net/ipv4/tcp_congestion_control", name)
                     .map_err(|error| add_context(&format!("selecting the congestion control {name:?}"), &error))?;
@@ -83,7 +86,7 @@ impl Emulator {
     /// Deletes the host's interfaces, so that it sends nothing more: no FIN and no reset.
     pub fn power_off(&self, host_index: usize) -> io::Result<()> {
         let Some(namespace) = self.namespaces[host_index].write().take() else { return Ok(()) };
-        namespace.run(|| [LAN_INTERFACE, WAN_INTERFACE].into_iter().try_for_each(netlink::delete_link))
+        namespace.run_action(|| [LAN_INTERFACE, WAN_INTERFACE].into_iter().try_for_each(netlink::delete_link))
     }
 
     pub fn set_lan_connected(&self, host_index: usize, is_connected: bool) -> io::Result<()> {
@@ -96,7 +99,7 @@ impl Drop for Emulator {
     /// Deleting the TUN devices ends the forwarder's threads.
     fn drop(&mut self) {
         for namespace in self.namespaces.iter_mut().filter_map(|namespace| namespace.get_mut().take()) {
-            let _ = namespace.run(|| netlink::delete_link(WAN_INTERFACE));
+            let _ = namespace.run_action(|| netlink::delete_link(WAN_INTERFACE));
         }
     }
 }

@@ -76,7 +76,7 @@ impl LinkStatistics {
         self.late_packets as f64 / self.delivered_packets.max(1) as f64
     }
 
-    pub(super) fn merge(self, other: Self) -> Self {
+    pub(super) fn merge_counts(self, other: Self) -> Self {
         Self {
             wire_bytes: self.wire_bytes + other.wire_bytes,
             delivered_packets: self.delivered_packets + other.delivered_packets,

@@ -14,7 +14,7 @@ pub fn run_on_thread<T: Send>(action: impl FnOnce() -> T + Send) -> T {
 pub struct Namespace(File);
 
 impl Namespace {
-    pub fn create() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         run_on_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET)?;
             File::open("/proc/thread-self/ns/net").map(Self)
@@ -22,7 +22,7 @@ impl Namespace {
     }
 
     /// Runs `action` inside the namespace. Sockets, threads and processes that it creates stay there.
-    pub fn run<T: Send>(&self, action: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    pub fn run_action<T: Send>(&self, action: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
         run_on_thread(|| {
             setns(&self.0, CloneFlags::CLONE_NEWNET)?;
             action()

@@ -37,7 +37,7 @@ pub struct Deployment<'a> {
 }
 
 impl<'a> Deployment<'a> {
-    pub fn create(sandbox: &Sandbox, scenario: &'a Scenario, options: &'a RunOptions) -> anyhow::Result<Self> {
+    pub fn new(sandbox: &Sandbox, scenario: &'a Scenario, options: &'a RunOptions) -> anyhow::Result<Self> {
         let mut nodes: Vec<_> = scenario.faults.iter().filter_map(|entry| entry.node).collect();
         nodes.sort_unstable();
         nodes.dedup();

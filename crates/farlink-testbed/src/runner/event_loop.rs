@@ -99,7 +99,7 @@ pub fn run_job(
     let (_launches, rank_failures) = ranks.release_processes();
     gateways.iter_mut().try_for_each(Gateway::poll_process)?;
     Ok(Observations {
-        recording: coordinator.map(Coordinator::finish),
+        recording: coordinator.map(Coordinator::finish_recording),
         schedule,
         relay_crashes: gateways.iter_mut().filter_map(|gateway| gateway.crash.take()).collect(),
         relay_samples: gateways.into_iter().map(Gateway::into_samples).collect(),

@@ -33,7 +33,8 @@ impl Process {
         command: &mut Command,
         log_path: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
-        let child = network.spawn(host, command).with_context(|| format!("cannot run {:?}", command.get_program()))?;
+        let child =
+            network.spawn_process(host, command).with_context(|| format!("cannot run {:?}", command.get_program()))?;
         Ok(Self { child, log_path, status: None })
     }
 

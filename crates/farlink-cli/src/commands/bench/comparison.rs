@@ -102,7 +102,7 @@ pub fn compare_modes(
 ) -> anyhow::Result<ExitCode> {
     let options = arguments.create_run_options();
     let program =
-        arguments.has_mpi_mode().then(|| MpiProgram::compile(sandbox, scenario, plan, &options)).transpose()?;
+        arguments.has_mpi_mode().then(|| MpiProgram::compile_program(sandbox, scenario, plan, &options)).transpose()?;
     let get_program = || program.as_ref().expect("a mode uses MPI");
     let mut runs = Vec::new();
     for round in 1..=arguments.rounds {

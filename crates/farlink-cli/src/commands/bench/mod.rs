@@ -16,7 +16,7 @@ use bytesize::ByteSize;
 use farlink_config::ConfigError;
 use farlink_scenario::workload::Plan;
 use farlink_scenario::{Event, LatencySample, Scenario, Site};
-use farlink_testbed::isolate;
+use farlink_testbed::isolate_process;
 use sysinfo::System;
 
 pub use self::arguments::Arguments;
@@ -85,7 +85,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let plan = check_scenario(&scenario)?;
-    let sandbox = isolate()?;
+    let sandbox = isolate_process()?;
     if arguments.is_single_rust_run() {
         return arguments.output.print_report(&run_with_progress(
             &sandbox,

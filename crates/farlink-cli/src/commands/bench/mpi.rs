@@ -53,7 +53,7 @@ pub struct MpiProgram<'a> {
 
 impl<'a> MpiProgram<'a> {
     /// Compiles the program with `mpicc`, and writes its plan file.
-    pub fn compile(
+    pub fn compile_program(
         sandbox: &'a Sandbox,
         scenario: &'a Scenario,
         plan: &'a Plan,

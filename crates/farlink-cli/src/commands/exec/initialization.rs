@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use farlink_config::preload::{JoinStage, read_join_marker};
-use farlink_config::{Job, Secret};
+use farlink_config::{Job, Secret, print_diagnostic};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest, RankSet, Startup, compute_initialization_report_interval};
 
@@ -36,7 +36,7 @@ pub fn start_reporting(job: Job, secret: Secret, site: usize, mut markers: Vec<(
                     && notice.0.elapsed() >= NOTICE_INTERVAL
                     && notice.1 != text
                 {
-                    eprintln!("farlink: site {:?} is waiting to join: {text}", job.sites[site].name);
+                    print_diagnostic(&format!("site {:?} is waiting to join: {text}", job.sites[site].name));
                     notice = (Instant::now(), text);
                 }
             }

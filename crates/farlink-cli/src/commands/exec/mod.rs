@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::{env, io, thread};
 
 use farlink_config::preload::{JOIN_MARKER_VARIABLE, JoinStage, list_guarded_variables, read_join_marker};
-use farlink_config::{Job, RankEnvironment, Secret};
+use farlink_config::{Job, RankEnvironment, Secret, print_diagnostic};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest};
 
@@ -91,7 +91,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             command.stdin(Stdio::null());
         }
         if let Err(error) = supervisor.spawn_rank(world_rank, &mut command) {
-            eprintln!("farlink: cannot run {:?}: {error}", arguments.program[0]);
+            print_diagnostic(&format!("cannot run {:?}: {error}", arguments.program[0]));
             return Ok(ExitCode::from(if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }));
         }
     }
@@ -104,7 +104,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let (mut exit_code, mut has_reported_preload) = (0, false);
         while let Some((rank, status)) = supervisor.wait_for_exit()? {
             if status.signal().is_some() {
-                eprintln!("farlink: rank {rank} of site {} ended with {status}", arguments.site);
+                print_diagnostic(&format!("rank {rank} of site {} ended with {status}", arguments.site));
             }
             let stage = read_join_marker(&join_markers[&rank]);
             let is_early = stage != JoinStage::Joining;
@@ -131,10 +131,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.
                 if !(launch.has_launcher && launch.ranks.start > 0 && supervisor.wait_for_signal(STAGGER_DELAY)) {
                     let (site, advice) = (&arguments.site, get_early_exit_advice(stage, status));
-                    eprintln!(
-                        "farlink: rank {rank} of site {site} ended ({status}) without joining the job. The other sites \
+                    print_diagnostic(&format!(
+                        "rank {rank} of site {site} ended ({status}) without joining the job. The other sites \
                          keep waiting for this one. {advice}"
-                    );
+                    ));
                 }
             }
             if exit_code == 0 {

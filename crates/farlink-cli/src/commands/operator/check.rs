@@ -121,9 +121,9 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
         if missing.is_empty() {
             return report.add_check(Outcome::Ok, format!("all ranks of site {} have started", job.sites[site].name));
         }
-        let is_hopeless =
+        let is_misconfigured =
             answers.iter().flatten().all(|answer| answer.as_ref().is_err_and(|error| error.is_misconfiguration));
-        if is_hopeless || Instant::now() >= deadline {
+        if is_misconfigured || Instant::now() >= deadline {
             let advice = "check that site's batch queue and its relays, or raise join_timeout in the job file";
             let message = format!("did not see {} start; {advice}", missing.describe_by_site(job));
             return report.add_check(Outcome::Failure, message);
@@ -135,8 +135,11 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
 /// Asks again after `SETTLING_TIME` if a relay may have just started.
 fn survey_settled_relays(surveyor: &Surveyor) -> JobHealth {
     let health = JobHealth::evaluate_answers(&surveyor.job, &surveyor.collect_answers());
-    let is_young = health.relays.iter().flat_map(|relay| &relay.status).any(|status| status.uptime < SETTLING_TIME);
-    if !is_young && health.findings.iter().all(|finding| !matches!(finding.subject, Subject::Link | Subject::Relay)) {
+    let has_just_started =
+        health.relays.iter().flat_map(|relay| &relay.status).any(|status| status.uptime < SETTLING_TIME);
+    if !has_just_started
+        && health.findings.iter().all(|finding| !matches!(finding.subject, Subject::Link | Subject::Relay))
+    {
         return health;
     }
     std::thread::sleep(SETTLING_TIME);

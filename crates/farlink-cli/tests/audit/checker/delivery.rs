@@ -18,7 +18,7 @@ pub(super) fn match_messages<'a>(run: &'a Run, violations: &mut Violations) -> V
             channels.entry((lane, rank, peer.unwrap(), operation.tag.unwrap())).or_default().0.push(operation);
         } else if let (Kind::Receive, &Outcome::Done { source, tag, content }) = (operation.kind, &operation.outcome) {
             let fits_pattern = peer.unwrap_or(source) == source && operation.tag.unwrap_or(tag) == tag;
-            violations.require(Rule::Intact, fits_pattern, || format!("wrong source or tag: {operation:?}"));
+            violations.check_rule(Rule::Intact, fits_pattern, || format!("wrong source or tag: {operation:?}"));
             channels.entry((lane, source, rank, tag)).or_default().1.push((operation, content));
         }
     }
@@ -38,11 +38,11 @@ pub(super) fn match_messages<'a>(run: &'a Run, violations: &mut Violations) -> V
                 Some(_) => Rule::Order,
             };
             let is_expected = expected.is_some_and(|send| send.content == content && send.post_time < receive.end_time);
-            violations.require(rule, is_expected, || format!("{receive:?}, but expected {expected:?}"));
+            violations.check_rule(rule, is_expected, || format!("{receive:?}, but expected {expected:?}"));
         }
         for [(earlier, _), (later, _)] in receives.array_windows().filter(|_| !is_native) {
             let is_ordered = earlier.end_time <= later.end_time;
-            violations.require(Rule::Order, is_ordered, || format!("{later:?} completed before {earlier:?}"));
+            violations.check_rule(Rule::Order, is_ordered, || format!("{later:?} completed before {earlier:?}"));
         }
         let mut receives = receives.into_iter().map(|(receive, _)| receive);
         transfers.extend(sends.into_iter().map(|send| Transfer { send, receive: receives.next() }));
@@ -56,21 +56,22 @@ pub(super) fn check_transfers(run: &Run, transfers: &[Transfer<'_>], violations:
     for &Transfer { send, receive } in transfers {
         let destination = send.peer.unwrap();
         let is_separated = run.is_separated(send.rank, destination);
-        violations.require(Rule::NoLoss, receive.is_some() || is_separated, || format!("never received: {send:?}"));
+        violations.check_rule(Rule::NoLoss, receive.is_some() || is_separated, || format!("never received: {send:?}"));
         let Some(receive) = receive else { continue };
         if receive.tag.is_none() {
             let earlier_id = latest_wildcard_ids.insert((&send.lane, send.rank, destination), receive.id);
-            violations.require(Rule::Order, earlier_id < Some(receive.id), || format!("{send:?} overtook a message"));
+            violations
+                .check_rule(Rule::Order, earlier_id < Some(receive.id), || format!("{send:?} overtook a message"));
         }
         if send.kind == (Kind::Send { is_synchronous: true }) && send.is_done() {
             let is_matched = receive.post_time < send.end_time;
-            violations.require(Rule::SynchronousSend, is_matched, || format!("{send:?} ended before {receive:?}"));
+            violations.check_rule(Rule::SynchronousSend, is_matched, || format!("{send:?} ended before {receive:?}"));
         }
         if !run.is_cross_site(send) && !is_separated {
             let (from, to) = (send.post_time.max(receive.post_time), receive.end_time);
             let stalls = [send.rank, destination].map(|rank| run.ranks[rank as usize].measure_stall(from, to));
             let is_timely = to - from <= MAX_LOCAL_DELAY + stalls[0] + stalls[1];
-            violations.require(Rule::LocalTraffic, is_timely, || format!("{send:?} was delayed until {receive:?}"));
+            violations.check_rule(Rule::LocalTraffic, is_timely, || format!("{send:?} was delayed until {receive:?}"));
         }
     }
 }
@@ -88,6 +89,6 @@ pub(super) fn check_sums(run: &Run, violations: &mut Violations) {
         });
         let expected = digest.map(|digest| Content { digest, ..operation.content });
         violations
-            .require(Rule::CollectiveResult, expected == Some(content), || format!("{operation:?}: {expected:?}"));
+            .check_rule(Rule::CollectiveResult, expected == Some(content), || format!("{operation:?}: {expected:?}"));
     }
 }

@@ -20,15 +20,15 @@ pub(super) fn check_errors(run: &Run, violations: &mut Violations) {
     }
     for (rank, record) in (0..).zip(&run.ranks).filter(|(rank, _)| !run.is_killed(*rank)) {
         let has_finalized = record.operations.last().is_some_and(|operation| operation.kind == Kind::Finalize);
-        violations.require(Rule::NoHang, has_finalized, || format!("rank {rank} did not reach finalize"));
+        violations.check_rule(Rule::NoHang, has_finalized, || format!("rank {rank} did not reach finalize"));
         for operation in &record.operations {
             let describe = || format!("{operation:?}");
-            violations.require(Rule::NoHang, operation.outcome != Outcome::Pending, describe);
+            violations.check_rule(Rule::NoHang, operation.outcome != Outcome::Pending, describe);
             if let Outcome::Failed(text) = &operation.outcome {
                 let is_justified = may_fail(run, operation);
-                violations.require(Rule::NoSpuriousError, is_justified, describe);
+                violations.check_rule(Rule::NoSpuriousError, is_justified, describe);
                 let has_no_text = run.case.client == Client::Mpi && operation.kind == Kind::Finalize;
-                violations.require(
+                violations.check_rule(
                     Rule::ErrorNamesCause,
                     !is_justified || has_no_text || names_cause(run, text),
                     describe,
@@ -37,7 +37,7 @@ pub(super) fn check_errors(run: &Run, violations: &mut Violations) {
             if operation.is_done() && operation.peer.is_some() {
                 let error_time = first_error_times.get(&(rank, operation.peer));
                 let is_after_error = error_time.is_some_and(|time| *time < operation.post_time);
-                violations.require(Rule::ErrorIsPermanent, !is_after_error, describe);
+                violations.check_rule(Rule::ErrorIsPermanent, !is_after_error, describe);
             }
             check_deadline(run, operation, violations);
         }
@@ -52,7 +52,7 @@ fn check_site_exit(run: &Run, violations: &mut Violations) {
     for (rank, record) in others.clone() {
         let failures = record.operations.iter().filter(|operation| operation.has_failed());
         let end_time = failures.map(|operation| operation.end_time).fold(record.ticks.last().unwrap().time, f64::min);
-        violations.require(Rule::NoSpuriousError, end_time >= expiry, || {
+        violations.check_rule(Rule::NoSpuriousError, end_time >= expiry, || {
             format!("rank {rank} failed or exited at {end_time}; expected no earlier than {expiry}")
         });
     }
@@ -60,7 +60,7 @@ fn check_site_exit(run: &Run, violations: &mut Violations) {
         let exit_time = record.ticks.last().unwrap().time;
         (expiry..=expiry + ERROR_DELAY + RECORDING_DELAY + record.measure_stall(expiry, exit_time)).contains(&exit_time)
     });
-    violations.require(Rule::ErrorInTime, is_timely, || format!("the site of rank {excluded} did not exit in time"));
+    violations.check_rule(Rule::ErrorInTime, is_timely, || format!("the site of rank {excluded} did not exit in time"));
 }
 
 fn may_fail(run: &Run, operation: &Operation) -> bool {
@@ -125,7 +125,7 @@ fn check_deadline(run: &Run, operation: &Operation, violations: &mut Violations)
         let deadline = last_post_time + run.case.timeout + ERROR_DELAY + RECORDING_DELAY;
         let holds = operation.has_failed() && operation.end_time <= deadline;
         return violations
-            .require(Rule::ErrorInTime, holds, || format!("{operation:?}; expected an error by {deadline}"));
+            .check_rule(Rule::ErrorInTime, holds, || format!("{operation:?}; expected an error by {deadline}"));
     }
     let record = &run.ranks[operation.rank as usize];
     // The stall of a paused rank leaves it `ERROR_DELAY` after it resumes.
@@ -134,5 +134,5 @@ fn check_deadline(run: &Run, operation: &Operation, violations: &mut Violations)
         deadline = deadline.max(operation.post_time + record.measure_stall(operation.post_time, operation.end_time));
     }
     let is_timely = operation.outcome == Outcome::Pending || operation.end_time <= deadline + RECORDING_DELAY;
-    violations.require(Rule::ErrorInTime, is_timely, || format!("{operation:?}; expected an error by {deadline}"));
+    violations.check_rule(Rule::ErrorInTime, is_timely, || format!("{operation:?}; expected an error by {deadline}"));
 }

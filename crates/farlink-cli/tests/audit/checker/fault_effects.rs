@@ -8,15 +8,15 @@ use crate::record::{Kind, Operation};
 
 pub(super) fn check_faults(run: &Run, transfers: &[Transfer<'_>], violations: &mut Violations) {
     let report = &run.report;
-    let mut require = |holds: bool, text: &str| violations.require(Rule::Coverage, holds, || text.to_owned());
-    require(report.pending_faults.is_empty(), "a fault never began");
-    require(report.measurements.counters["relay_saved_bytes"] > 0, "nothing was compressed");
+    let mut check_rule = |holds: bool, text: &str| violations.check_rule(Rule::Coverage, holds, || text.to_owned());
+    check_rule(report.pending_faults.is_empty(), "a fault never began");
+    check_rule(report.measurements.counters["relay_saved_bytes"] > 0, "nothing was compressed");
     // The power loss that follows an alarm meets a drained relay.
     for fault in
         report.faults.iter().filter(|fault| run.case.fault_name != "drain" || !matches!(fault.fault, Fault::Kill(_)))
     {
-        require(has_hit_traffic(run, transfers, fault), &format!("{fault:?} hit no traffic"));
-        require(has_had_effect(run, transfers, fault), &format!("{fault:?} had no effect"));
+        check_rule(has_hit_traffic(run, transfers, fault), &format!("{fault:?} hit no traffic"));
+        check_rule(has_had_effect(run, transfers, fault), &format!("{fault:?} had no effect"));
     }
     if run.case.expectation != Expectation::Survival {
         let errors = run.list_operations().filter(|operation| operation.has_failed());
@@ -24,7 +24,7 @@ pub(super) fn check_faults(run: &Run, transfers: &[Transfer<'_>], violations: &m
         let is_later_local = |transfer: &Transfer<'_>| {
             transfer.send.post_time > error_time && !run.is_cross_site(transfer.send) && transfer.receive.is_some()
         };
-        require(transfers.iter().any(is_later_local), "no site-local message followed an error");
+        check_rule(transfers.iter().any(is_later_local), "no site-local message followed an error");
     }
 }
 

@@ -35,7 +35,7 @@ pub enum Rule {
 pub struct Violations(pub Vec<(Rule, String)>);
 
 impl Violations {
-    fn require(&mut self, rule: Rule, holds: bool, describe: impl FnOnce() -> String) {
+    fn check_rule(&mut self, rule: Rule, holds: bool, describe: impl FnOnce() -> String) {
         if !holds {
             self.0.push((rule, describe()));
         }
@@ -127,10 +127,10 @@ fn check_memory(run: &Run, violations: &mut Violations) {
     let relay_limit = run.case.relay_memory + 32 * 1024 * u64::from(run.case.site_size);
     for relay in &run.report.measurements.relays {
         let peak = relay.samples.iter().map(|sample| sample.memory_bytes).max().unwrap();
-        violations.require(Rule::BoundedMemory, peak <= relay_limit, || format!("{} used {peak} bytes", relay.name));
+        violations.check_rule(Rule::BoundedMemory, peak <= relay_limit, || format!("{} used {peak} bytes", relay.name));
     }
     for (rank, RankRecord { peak_buffered_bytes: peaks, .. }) in run.ranks.iter().enumerate() {
         let is_bounded = peaks.iter().all(|peak| *peak <= run.case.rank_buffer);
-        violations.require(Rule::BoundedMemory, is_bounded, || format!("rank {rank} buffered {peaks:?} bytes"));
+        violations.check_rule(Rule::BoundedMemory, is_bounded, || format!("rank {rank} buffered {peaks:?} bytes"));
     }
 }

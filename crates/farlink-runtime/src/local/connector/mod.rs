@@ -1,20 +1,23 @@
 //! Dials and accepts the connections of the local path, until they are authenticated.
 
+mod query;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
+use farlink_config::print_diagnostic;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use rustc_hash::{FxHashMap, FxHashSet};
 use socket2::{SockAddr, Socket, Type};
 
+use self::query::Queries;
+pub(crate) use self::query::RelayLookup;
 use super::contact::Listeners;
 use super::directory::Directory;
 use super::handshake::{Handshake, Progress};
 use super::socket::{configure_socket, has_received_reset, to_canonical_address};
-use crate::print_diagnostic;
 
 /// The first of the connector's tokens, which is that of the listeners. Lower tokens belong to its caller.
 pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
@@ -22,11 +25,6 @@ pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX / 2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of accepted handshakes, beyond one for each rank of the site, above which the oldest is closed.
 pub(super) const SPARE_HANDSHAKE_COUNT: usize = 64;
-/// The most unanswered queries that all searches together start in one `RETRY_INTERVAL`.
-const QUERY_BUDGET: usize = 128;
-
-/// Asks the given ranks for their contacts through the relays, and returns the answers to earlier calls.
-pub(crate) type RelayLookup = Box<dyn Fn(&[u32]) -> Vec<(u32, Vec<u8>)> + Send>;
 
 /// A result of the connector.
 pub(super) enum Outcome {
@@ -53,12 +51,7 @@ pub(super) struct Connector {
     handshakes: BTreeMap<Token, Handshake>,
     last_token: Token,
     dials: BTreeMap<u32, Vec<Target>>,
-    query_budget: usize,
-    /// The ranks that had an unanswered query at the last retry. They get no other.
-    silent_ranks: FxHashSet<u32>,
-    relay_lookup: RelayLookup,
-    /// Whether a search in progress has asked through the relays.
-    awaits_relays: bool,
+    queries: Queries,
     retry_time: Option<Instant>,
     /// Whether the exhaustion of descriptors has been printed.
     has_reported_limit: bool,
@@ -86,10 +79,7 @@ impl Connector {
             handshakes: BTreeMap::new(),
             last_token: LISTENER_TOKEN,
             dials: BTreeMap::new(),
-            query_budget: QUERY_BUDGET,
-            silent_ranks: FxHashSet::default(),
-            relay_lookup,
-            awaits_relays: false,
+            queries: Queries::new(relay_lookup),
             retry_time: None,
             has_reported_limit: false,
             outcomes: Vec::new(),
@@ -114,37 +104,6 @@ impl Connector {
         self.directory.find_contact(rank).is_some()
     }
 
-    /// Passes overdue searches to the relays, and collects their answers. It takes the wide area's lock for that.
-    pub(super) fn ask_relays(&mut self) {
-        let targets = std::mem::take(&mut self.directory.relay_queries);
-        self.awaits_relays = (self.awaits_relays || !targets.is_empty()) && self.directory.has_searches();
-        if self.awaits_relays {
-            for (rank, contact) in (self.relay_lookup)(&targets) {
-                self.directory.add_encoded_contact(rank, &contact);
-            }
-        }
-    }
-
-    /// Lets each due search ask one more rank, within the budget. An answer, or else the retry timer, continues it.
-    fn run_searches(&mut self) {
-        while self.query_budget > 0
-            && let Some(target) = self.directory.pop_search()
-        {
-            if self.has_contact(target) {
-                self.dial_rank(target);
-                continue;
-            }
-            self.query_budget -= 1;
-            self.start_retry_timer();
-            let Some(queried_rank) = self.directory.select_queried_rank(target, &self.silent_ranks) else { continue };
-            for address in self.directory.list_addresses(queried_rank) {
-                if let Err(error) = self.connect_socket(&address, queried_rank, Some(target)) {
-                    self.schedule_retry(&error);
-                }
-            }
-        }
-    }
-
     /// Starts no further attempt. A committed one continues, because the peer may already regard it as established.
     pub(super) fn stop_dial(&mut self, peer: u32) {
         self.dials.remove(&peer);
@@ -163,19 +122,11 @@ impl Connector {
             for peer in self.dials.keys().copied().collect::<Vec<_>>() {
                 self.start_attempts(peer);
             }
-            self.directory.retry_searches(is_needed);
-            // Each queried rank keeps only its oldest query, at all of its addresses.
-            let mut oldest_queries = FxHashMap::default();
-            self.handshakes.retain(|_, handshake| match handshake.get_query() {
-                _ if !handshake.is_dialer => true,
-                Some(target) => {
-                    self.directory.is_searching(target)
-                        && *oldest_queries.entry(handshake.peer).or_insert(target) == target
-                }
-                None => handshake.is_committed() || self.dials.contains_key(&handshake.peer),
+            self.handshakes.retain(|_, handshake| {
+                let is_attempt = handshake.is_dialer && handshake.get_query().is_none();
+                !is_attempt || handshake.is_committed() || self.dials.contains_key(&handshake.peer)
             });
-            (self.query_budget, self.silent_ranks) = (QUERY_BUDGET, oldest_queries.into_keys().collect());
-            self.run_searches();
+            self.retry_searches(is_needed);
         }
         self.retry_time
     }
@@ -285,19 +236,7 @@ impl Connector {
                         targets.retain(|target| target.attempts.contains(&token));
                     }
                 }
-                Ok(Progress::Answered(answer)) => {
-                    let Some(target) = handshake.get_query().filter(|_| handshake.is_dialer) else { return };
-                    self.directory.add_answer(&answer);
-                    // The same query may be pending at other addresses.
-                    let is_copy = |other: &Handshake| other.peer == handshake.peer && other.get_query() == Some(target);
-                    self.handshakes.retain(|_, other| !(other.is_dialer && is_copy(other)));
-                    self.silent_ranks.remove(&handshake.peer);
-                    self.query_budget = QUERY_BUDGET.min(self.query_budget + 1);
-                    if self.directory.is_searching(target) {
-                        self.directory.queue_search(target);
-                    }
-                    return self.run_searches();
-                }
+                Ok(Progress::Answered(answer)) => return self.handle_answer(&handshake, &answer),
                 _ if handshake.get_query().is_some() || !handshake.is_dialer => return,
                 Ok(Progress::WrongIdentity) => break,
                 Err(error) => {

@@ -1,0 +1,122 @@
+//! The parts of the report that `farlink status` prints.
+
+use farlink_proto::{RankSet, RelayStatus, RunTotals};
+use serde::Serialize;
+
+/// The severity of a finding, from the least severe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Nothing is wrong.
+    Healthy,
+    /// Messages flow, with less redundancy.
+    Degraded,
+    /// Some messages cannot flow. The job fails if this lasts for `failure_timeout`.
+    Stalled,
+    /// No relay answers, so nothing is known.
+    Unknown,
+    /// The run has a permanent failure.
+    Failed,
+}
+
+/// The part of the deployment that a finding is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names are the description")]
+pub enum Subject {
+    Link,
+    Relay,
+    Drain,
+    Run,
+}
+
+/// One problem.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// Its severity.
+    pub condition: Condition,
+    /// What it is about.
+    pub subject: Subject,
+    /// Its description.
+    pub message: String,
+}
+
+/// One relay, as seen directly or by the relays of other sites.
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayHealth {
+    /// The relay's name.
+    pub name: String,
+    /// `serving`, `draining`, `drained`, `silent` or `unknown`.
+    pub state: &'static str,
+    /// Its own report, if it answered.
+    pub status: Option<RelayStatus>,
+}
+
+/// One direction of a link, as seen by the relays at its source.
+#[derive(Clone, Debug, Serialize)]
+pub struct LinkHealth {
+    /// The names of the source and the destination site.
+    pub sites: [String; 2],
+    /// The least round-trip time between their relays.
+    pub round_trip_seconds: Option<f64>,
+    /// The current delivery rate.
+    pub bits_per_second: u64,
+    /// The relays' estimate of the capacity, at most `max_rate`.
+    pub capacity_bits_per_second: u64,
+    /// Bytes that wait in the source's ranks.
+    pub backlog_bytes: u64,
+    /// The time since the last two-way progress, if there was any.
+    pub progress_age_seconds: Option<f64>,
+    /// Whether it has made no progress for 2 s.
+    pub is_stalled: bool,
+    /// The time until the run fails, while the link is stalled.
+    pub seconds_left: Option<u64>,
+}
+
+/// The ranks of the current or the latest run. Each set is a list of first and last world ranks.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RankHealth {
+    /// `idle`, `joining`, `running`, `finalizing`, `finished` or `ended`.
+    pub phase: &'static str,
+    /// Ranks that are connected to a relay.
+    pub connected: RankSet,
+    /// Ranks that wait in their site's own `MPI_Init`, which returns once every rank of the site has called it.
+    pub initializing: RankSet,
+    /// Ranks for which the others wait to join.
+    pub missing: RankSet,
+    /// In the phase `joining`, the time since the first rank began to wait, at most the relays' uptime.
+    pub join_wait_seconds: Option<u64>,
+    /// Ranks that joined and have not finished, and that no relay hears.
+    pub silent: RankSet,
+    /// Ranks that have called finalize.
+    pub finalizing: RankSet,
+}
+
+/// The totals of one site in the current or the latest run.
+#[derive(Clone, Debug, Serialize)]
+pub struct SiteTotals {
+    /// The site's name.
+    pub site: String,
+    /// Its totals.
+    #[serde(flatten)]
+    pub totals: RunTotals,
+}
+
+/// Everything that `farlink status` shows.
+#[derive(Clone, Debug, Serialize)]
+pub struct JobHealth {
+    /// The condition of the most severe finding.
+    pub condition: Condition,
+    /// That finding's message, or a description of a healthy job.
+    pub summary: String,
+    /// The problems, the most severe first.
+    pub findings: Vec<Finding>,
+    /// The ranks.
+    pub ranks: RankHealth,
+    /// The relays, in job file order.
+    pub relays: Vec<RelayHealth>,
+    /// The link directions whose source has a relay that answered.
+    pub links: Vec<LinkHealth>,
+    /// The totals of the sites that have a relay that answered.
+    pub totals: Vec<SiteTotals>,
+}
