@@ -12,3 +12,10 @@ measurements.
 | `[[sensor]]` | A relay drains before its gateway fails, so nothing is resent | Chip names and safe thresholds differ between machines | The gateway has a sensor that predicts a shutdown |
 | `max_rate` | Other users keep the rest of the link | Relays measure the link, and a wrong cap only slows the job | The job may use only an agreed share |
 | `FARLINK_LOCAL_INTERFACE` | Site-local traffic stays on the fast network | Interface names differ between machines | Nodes also have a slow management network |
+
+## A log that cannot be written
+
+`tracing-subscriber` reports a failed write with `eprintln!`, which panics if standard error is what failed. With
+`2>/dev/full` a relay therefore exited at its first line, and `farlink exec` panicked before it reported a killed rank.
+Both now ignore the error. A relay also logs from the thread that accepts connections, so it writes through a queue that
+drops lines when full. The cost is that SIGKILL can lose the last lines.
