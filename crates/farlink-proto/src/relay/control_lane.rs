@@ -22,6 +22,9 @@ const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
 const MAX_WAIT: Duration = Duration::from_millis(800);
 const MIN_QUEUE_LIMIT: u64 = 4 << 10;
+/// The limit in bytes per second on a throttled link, while the echo of the heartbeats is overdue by more than that.
+const THROTTLED_RATE: f64 = 2e4;
+const MAX_ECHO_DELAY: Duration = Duration::from_millis(150);
 
 /// The routed control frames that wait for the next batch.
 #[derive(Default)]
@@ -36,6 +39,9 @@ pub(super) struct ControlQueue {
 impl SiteLink {
     /// The lane is unlimited until the capacity is measured.
     fn get_control_rate(&self) -> f64 {
+        if self.throttle.is_active() && self.echo_delay > MAX_ECHO_DELAY {
+            return self.get_rate().min(THROTTLED_RATE);
+        }
         if self.controller.get_capacity() > 0.0 { self.get_rate() } else { f64::INFINITY }
     }
 

@@ -25,6 +25,7 @@ mod site_link;
 mod slack;
 pub(crate) mod startup;
 mod status;
+mod throttle;
 mod unconfirmed;
 
 use std::cmp::Reverse;
@@ -260,9 +261,9 @@ impl RelayEngine {
             for relay in self.job.sites[site].relays.clone() {
                 self.run_peer_timers(now, relay);
             }
-            self.send_probe(now, site);
             self.relieve_congested_link(now, site);
             self.detect_overflow(now, site);
+            self.detect_blocked_queue(now, site);
             self.discard_queue_backlog(now, site);
             let link = &mut self.links[site];
             if link.next_heartbeat_time <= now {
@@ -275,6 +276,8 @@ impl RelayEngine {
         self.run_sibling_timers(now);
         self.refresh_membership(now);
         self.push_statuses(now);
+        // One probe can fill the queue of a slow gateway, which would then drop the heartbeats and reports of every link.
+        self.list_remote_sites().for_each(|site| self.send_probe(now, site));
     }
 }
 

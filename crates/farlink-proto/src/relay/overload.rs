@@ -31,6 +31,8 @@ const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONGESTED_RATE: f64 = 2.5e6;
 /// A link is critical while the age of its progress is within this of `failure_timeout`. The verdict has come by then.
 const VERDICT_MARGIN: Duration = Duration::from_secs(3);
+/// While a congested peer accepts only probes, one that has arrived suffices for this long.
+const DEFERRED_PROBE_INTERVAL: Duration = Duration::from_millis(900);
 
 #[derive(Default)]
 pub(super) struct Overload {
@@ -44,6 +46,8 @@ pub(super) struct Overload {
     silence_time: Option<Time>,
     /// When a peer last became silent after the link had carried its load. An outage explains that silence.
     outage_time: Time,
+    /// When a frame last left the bulk queue, or that queue was last empty.
+    pub dispatch_time: Time,
     /// When this relay last discarded or delayed frames because the link is slow.
     pub time: Option<Time>,
 }
@@ -76,13 +80,48 @@ impl RelayEngine {
     pub(super) fn relieve_congested_link(&mut self, now: Time, site: usize) {
         let link = &self.links[site];
         let is_restricted = link.overload.is_congested(now) && self.carries_only_probes(now, site);
-        self.links[site].is_yielding = is_restricted && !link.needs_evidence(now);
-        if is_restricted
-            && self.get_site_peers(site).iter().any(Peer::is_live)
+        let echo_delay = self.get_site_peers(site).iter().filter_map(|peer| peer.compute_echo_delay(now)).max();
+        let link = &mut self.links[site];
+        link.is_yielding = is_restricted && !link.needs_evidence(now);
+        link.throttle.update_stall(now, is_restricted && link.progress_time.is_some());
+        link.echo_delay = echo_delay.unwrap_or_default();
+        if !is_restricted {
+            return;
+        }
+        self.job.sites[site].relays.clone().for_each(|relay| self.discard_control_backlog(now, relay));
+        if self.get_site_peers(site).iter().any(Peer::is_live)
             && self.sum_unconfirmed_bytes(site) > MIN_WINDOW + 2 * PROBE_LENGTH
         {
             self.replace_busy_streams(now, site, PROBE_LENGTH + PROBE_OVERHEAD);
         }
+    }
+
+    /// Replaces one of two control connections if heartbeats and reports wait behind a backlog on both. Only the relay with
+    /// the lower index does so, because the loss of both would end the streams.
+    fn discard_control_backlog(&mut self, now: Time, relay: usize) {
+        let peer = &self.peers[relay];
+        let max_delay = MAX_BACKLOG + self.links[peer.site].get_heartbeat_interval(now);
+        if self.relay < relay
+            && peer.is_live()
+            && peer.controls.len() > 1
+            && peer.compute_echo_delay(now) > Some(max_delay)
+        {
+            self.statistics.replaced_connections += 1;
+            self.close_peer_connection(now, peer.controls[0].id, ConnectError::Timeout);
+        }
+    }
+
+    /// Returns whether the link is congested and has recent evidence. At the usual pace, the probes of such links alone can
+    /// fill a gateway, and displace those of a link that is about to get a verdict.
+    pub(super) fn can_defer_probe(&self, now: Time, site: usize) -> bool {
+        let (link, peers) = (&self.links[site], self.get_site_peers(site));
+        let accepts_only_probes = |peer: &Peer| {
+            peer.is_live() && peer.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.window == 0)
+        };
+        let Some(time) = peers.iter().filter_map(Peer::find_delivery_time).max() else { return false };
+        link.overload.is_congested(now)
+            && ((link.throttle.is_active() && now - time < link.get_probe_interval() + link.round_trip_time)
+                || (now - time < DEFERRED_PROBE_INTERVAL && peers.iter().any(accepts_only_probes)))
     }
 
     /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
@@ -206,6 +245,19 @@ impl RelayEngine {
         let is_same_pair = |held: Route| (held.source, held.destination) == (route.source, route.destination);
         if queued.chain(streams.flat_map(|stream| stream.unconfirmed.iter_routes())).any(is_same_pair) {
             self.links[site].overload.time = Some(now);
+        }
+    }
+
+    /// Reports an overload while queued frames do not leave although a peer is heard. Their senders would blame the peer.
+    pub(super) fn detect_blocked_queue(&mut self, now: Time, site: usize) {
+        let is_settled =
+            |peer: &Peer| peer.is_live() && peer.controls.iter().any(|control| now - control.start_time > MAX_BACKLOG);
+        let has_peer = self.get_site_peers(site).iter().any(is_settled);
+        let SiteLink { queue, overload, .. } = &mut self.links[site];
+        if queue.is_empty() {
+            overload.dispatch_time = now;
+        } else if has_peer && now - overload.dispatch_time > MAX_BACKLOG {
+            overload.time = Some(now);
         }
     }
 

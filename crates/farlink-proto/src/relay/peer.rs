@@ -69,8 +69,8 @@ pub(super) struct Session {
     pub heartbeat_time: Time,
     /// A lower bound of the time at which the peer sent the last heartbeat before its last silence.
     pub silence_time: Option<Time>,
-    /// The same for the last heartbeat that confirmed bulk bytes.
-    pub confirmation_send_time: Option<Time>,
+    /// Whether `Peer::bulk_input_time` refers to this process.
+    pub has_bulk_input: bool,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.
     pub report_time: Option<Time>,
@@ -146,7 +146,13 @@ impl Peer {
         self.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.is_draining)
     }
 
-    /// Returns the time of the last confirmation, or the last at which both directions worked together if that is earlier.
+    /// Returns a lower bound of the time at which the peer last read bulk bytes. Their stream may have ended since.
+    pub fn find_delivery_time(&self) -> Option<Time> {
+        let heartbeat = self.session.heartbeat.as_ref()?;
+        Some(heartbeat.timestamp.get_send_time(self.session.heartbeat_time)? - heartbeat.get_bulk_input_age()?)
+    }
+
+    /// Returns the time of the last delivery, or the last at which both directions worked together if that is earlier.
     ///
     /// Bytes can wait in a socket while the peer is paused or its answers are cut, and be confirmed after their own
     /// direction has failed. An echo from before the end of a silence therefore counts only up to its beginning.
@@ -154,7 +160,14 @@ impl Peer {
         let echo_time = self.session.heartbeat.as_ref()?.echo_time;
         let two_way_time =
             if echo_time >= self.live_since { echo_time } else { echo_time.min(self.session.silence_time) };
-        two_way_time.min(self.session.confirmation_send_time)
+        two_way_time.min(self.find_delivery_time())
+    }
+
+    /// Returns by how much the echo of this relay's heartbeats is overdue, which shows a backlog on the control connections.
+    pub fn compute_echo_delay(&self, now: Time) -> Option<Duration> {
+        let heartbeat = self.session.heartbeat.as_ref()?;
+        let age = now - heartbeat.echo_time?.max(self.controls.last()?.start_time);
+        Some(age.saturating_sub(self.session.min_round_trip_time? + heartbeat.heartbeat_period))
     }
 
     /// Returns whether the peer seems to have failed. A draining relay holds little or nothing, and one whose bulk bytes

@@ -198,8 +198,8 @@ pub(crate) struct PeerHeartbeat {
     pub stream_counts: Vec<(u64, u64)>,
     /// Whether `stream_counts` has every stream of the sender, changed or not.
     pub is_complete: bool,
-    /// The time since the sender last read bulk bytes of the receiver.
-    pub bulk_input_age: Duration,
+    /// The time since the sender last read bulk bytes of the receiver's process, beyond a stream's first few packets.
+    pub bulk_input_age_microseconds: Option<u64>,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
     /// The number of bulk streams that the sender needs.
@@ -211,6 +211,12 @@ pub(crate) struct PeerHeartbeat {
     pub capacity: u64,
     /// The sender's view of each relay of the receiver's site, through which these relays share the link.
     pub sources: Vec<SourceReport>,
+}
+
+impl PeerHeartbeat {
+    pub fn get_bulk_input_age(&self) -> Option<Duration> {
+        self.bulk_input_age_microseconds.map(Duration::from_micros)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

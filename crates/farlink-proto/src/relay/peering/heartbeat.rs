@@ -63,10 +63,12 @@ impl RelayEngine {
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
                 let (write_time, length) = stream.last_frame;
                 if let Some(round_trip_time) = peer.session.min_round_trip_time
+                    && let Some(input_age) = heartbeat.get_bulk_input_age()
                     && stream.unconfirmed.get_bytes() == 0
                     && length >= PROGRESS_LENGTH
                 {
-                    let duration = now - heartbeat.bulk_input_age - round_trip_time - write_time;
+                    let duration = now - input_age - round_trip_time - write_time;
+                    self.links[site].throttle.handle_transit(length, duration);
                     self.links[site].controller.handle_transit(now, length, duration);
                 }
                 has_progress |= count >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH;
@@ -92,9 +94,7 @@ impl RelayEngine {
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
         if let Some(send_time) = send_time {
-            let peer = &mut self.peers[relay];
-            peer.session.confirmation_send_time =
-                peer.session.confirmation_send_time.max(has_progress.then_some(send_time));
+            let peer = &self.peers[relay];
             if let Some(time) = peer.find_progress_time().filter(|time| Some(*time) > self.links[site].progress_time) {
                 self.record_progress(now, site, time);
             }
@@ -144,7 +144,10 @@ impl RelayEngine {
                 queue_delay: peer.session.delay.get_queue_delay().saturating_sub(self.scheduling_delay),
                 stream_counts,
                 is_complete,
-                bulk_input_age: now - peer.bulk_input_time,
+                bulk_input_age_microseconds: peer
+                    .session
+                    .has_bulk_input
+                    .then(|| (now - peer.bulk_input_time).as_micros() as u64),
                 window,
                 stream_count: self.links[site].get_stream_count(),
                 heartbeat_period: self.links[site].get_heartbeat_period(),

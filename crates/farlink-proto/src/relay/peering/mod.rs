@@ -110,7 +110,7 @@ impl RelayEngine {
                 peer.read_bytes += byte_count;
                 // A new stream's handshake does not show that bulk bytes pass.
                 if self.table.get_counts(Some(connection)).read >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH {
-                    peer.bulk_input_time = now;
+                    (peer.bulk_input_time, peer.session.has_bulk_input) = (now, true);
                 }
                 let site = peer.site;
                 self.record_bulk_activity(now, site, byte_count);

@@ -56,7 +56,8 @@ impl RelayEngine {
         let link = &self.links[site];
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
         if self.carries_only_probes(now, site)
-            || self.sum_unconfirmed_bytes(site) >= window.min(self.budget.wide_area_window)
+            || self.sum_unconfirmed_bytes(site)
+                >= window.min(self.budget.wide_area_window).min(link.throttle.compute_window(now))
         {
             return Err(Blockage::NoStream);
         }
@@ -115,8 +116,9 @@ impl RelayEngine {
         loop {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
-            if route.is_none() && now >= link.padding_end && (!link.is_warming_up() || self.has_stalled_link(now, site))
-            {
+            let needs_padding =
+                || link.is_warming_up() && link.throttle.allows_padding(now) && !self.has_stalled_link(now, site);
+            if route.is_none() && now >= link.padding_end && !needs_padding() {
                 break;
             }
             let send_time = link.pacer.compute_send_time(link.get_rate());
@@ -138,7 +140,7 @@ impl RelayEngine {
             let length = frame.get_length() as u64;
             if route.is_some() {
                 link.queued_bytes -= length;
-                link.padding_end = now;
+                (link.padding_end, link.overload.dispatch_time) = (now, now);
             }
             let Ok(stream) = selection else {
                 route.into_iter().for_each(|route| self.drop_frame(now, route, false));
@@ -187,10 +189,10 @@ impl RelayEngine {
     ///
     /// One probe serves the whole site: a probe for each pair of relays would fill a slow link.
     pub(in crate::relay) fn send_probe(&mut self, now: Time, site: usize) {
-        let link = &mut self.links[site];
-        if now < link.probe_time {
+        if now < self.links[site].probe_time || self.can_defer_probe(now, site) {
             return;
         }
+        let link = &mut self.links[site];
         let recovery_interval = link.find_recovery_interval(now);
         let interval = recovery_interval.unwrap_or(link.get_probe_interval());
         let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + interval)

@@ -14,6 +14,7 @@ use super::overload::Overload;
 use super::pacer::Pacer;
 use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT};
 use super::rate::RateController;
+use super::throttle::Throttle;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::routed::Route;
 use crate::{Frame, Time};
@@ -71,6 +72,9 @@ pub(super) struct SiteLink {
     pub controller: RateController,
     pub control: ControlQueue,
     pub overload: Overload,
+    pub throttle: Throttle,
+    /// The longest `Peer::compute_echo_delay` of the site's relays.
+    pub echo_delay: Duration,
     /// Whether the link makes room for another one that is about to get a verdict.
     pub is_yielding: bool,
     pair_count: usize,
@@ -168,7 +172,7 @@ impl SiteLink {
     /// Returns whether a verdict may be near. Both directions then carry only probes until one is confirmed, because the
     /// link may be slower than before, and payload at the earlier rate would displace them.
     pub fn needs_evidence(&self, now: Time) -> bool {
-        let max_age = (self.failure_timeout / 2).max(2 * self.get_probe_interval() + self.round_trip_time);
+        let max_age = (self.failure_timeout / 2).max(self.get_probe_interval() + PROBE_INTERVAL + self.round_trip_time);
         self.progress_time.is_none_or(|time| now - time > max_age)
     }
 
