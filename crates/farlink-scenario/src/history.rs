@@ -16,6 +16,8 @@ pub struct History {
     pub ranks: Vec<Vec<Event>>,
     /// The faults that began, from [`crate::FaultSchedule::get_records`].
     pub faults: Vec<FaultRecord>,
+    /// When a relay last exited at the end of the drain that a `terminate` fault began; `None` if not measured.
+    pub last_termination: Option<Duration>,
     /// The peak memory of each relay, in bytes; empty if not measured.
     pub relay_memory: Vec<u64>,
     /// The peak buffer use of each rank; empty if not measured.

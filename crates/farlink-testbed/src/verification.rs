@@ -52,6 +52,7 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
         relay_memory: add_relay_samples(&mut measurements, &scenario, &relay_samples, unix_launch)?,
         ranks: recording.ranks,
         faults: schedule.get_records().to_vec(),
+        last_termination: None,
         rank_memory: recording.rank_memory,
         end,
         has_exact_completion_order: false,

@@ -453,11 +453,15 @@ impl RankEngine {
         let heard_time = self.run.as_ref().and_then(|run| run.evidence.find_last_heard_time(&peers));
         let linger_end =
             heard_time.map(|time| (time + VERDICT_SLACK).min(linger_start + LINGER_SLACK) + self.job.failure_timeout);
-        // After a verdict on the whole job every finalize fails, and launchers kill ranks before they can confirm.
-        let world = RankSet::from(0..self.job.get_world_size());
-        let has_job_failed = self.ledger.verdicts.iter().any(|verdict| verdict.second == world);
-        let linger_end =
-            linger_end.map(|end| if has_job_failed { end.min(linger_start + FAILED_LINGER_TIMEOUT) } else { end });
+        // If verdicts fail the finalize of all these ranks, lingering changes no outcome and only delays this rank's error.
+        // Launchers then also kill ranks before they can confirm.
+        let mut unaffected = peers.clone();
+        for verdict in &self.ledger.verdicts {
+            unaffected.remove_all(&verdict.first);
+            unaffected.remove_all(&verdict.second);
+        }
+        let linger_end = linger_end
+            .map(|end| if unaffected.is_empty() { end.min(linger_start + FAILED_LINGER_TIMEOUT) } else { end });
         // Without the confirmation, a relay would take the exit of this process for a failure.
         let publication_end = (!self.is_ledger_published()).then_some(linger_start + PUBLICATION_TIMEOUT);
         // Without this leader, its members and the other leaders could miss the commit. They must then learn the verdicts too.

@@ -43,7 +43,7 @@ pub fn check_deadlines(
         joins: records.list_last(&Operation::Join),
         finalizes: records.list_last(&Operation::Finalize),
         first_errors,
-        last_activity: fault_times.chain(operation_times).max().unwrap_or_default(),
+        last_activity: fault_times.chain(history.last_termination).chain(operation_times).max().unwrap_or_default(),
     };
     for rank in 0..scenario.get_world_size() {
         let faults = outages.get_rank_faults(rank);
@@ -65,7 +65,8 @@ struct Checker<'a> {
     finalizes: Vec<Option<&'a Record<'a>>>,
     /// The first operation of a rank with a peer that a verdict failed.
     first_errors: FxHashMap<(u32, u32), &'a Record<'a>>,
-    /// The last call, the last completion other than of a finalize, or the last change of a fault.
+    /// The last call, the last completion other than of a finalize, or the last change of a fault, such as the exit of a
+    /// terminated relay.
     last_activity: Duration,
 }
 

@@ -111,6 +111,9 @@ impl Simulation<'_> {
         if is_killed || is_paused {
             return;
         } else if must_exit {
+            if slot.process.is_some() {
+                self.recorder.history.last_termination = Some(environment.now);
+            }
             return self.stop_relay(relay);
         }
         let process = slot.process.get_or_insert_with(|| {

@@ -47,6 +47,7 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
     let mut history = History {
         ranks: recording.ranks,
         faults: schedule.get_records().to_vec(),
+        last_termination: None,
         relay_memory,
         rank_memory: recording.rank_memory,
         end,
