@@ -11,6 +11,7 @@ use farlink_proto::{Frame, Lane, WireError};
 use farlink_scenario::{LinkScope, Scenario};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tracing::trace;
 
 use crate::event_queue::EventQueue;
 use crate::link::{Host, Links};
@@ -326,6 +327,7 @@ impl Transport {
         {
             return true;
         }
+        trace!("{now:.4?} {source:?} {id:?} loses {length} bytes to {destination:?}");
         self.sockets[id.0].iter_mut().for_each(|socket| socket.record_loss(index, self.links.get_segment_size()));
         self.arm_timer(now, id);
         false
@@ -360,7 +362,7 @@ impl Transport {
         socket.timeout_count += 1;
         let has_loss = socket.unacknowledged.iter().any(|segment| segment.is_lost);
         let burst_size = self.links.get_burst_size(socket.host, socket.peer_host);
-        let received_offset = self.sockets[id.get_peer().0].as_ref().map_or(0, |peer| peer.received_offset);
+        let received_offset = self.sockets[id.get_peer().0].as_ref().map_or(u64::MAX, |peer| peer.received_offset);
         let mut index = 0;
         while let Some(socket) = &mut self.sockets[id.0]
             && let Some(&Segment { offset, is_lost, .. }) = socket.unacknowledged.get(index)

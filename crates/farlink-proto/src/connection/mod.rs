@@ -27,7 +27,8 @@ pub(crate) struct Connection<R> {
     pub counts: ByteCounts,
     /// Whether the driver found nothing to write at its last poll, so that the connection can send now.
     pub is_idle: bool,
-    /// When a dialed connection sent the first message of its TLS handshake.
+    /// When a dialed connection sent the first message of its TLS handshake, or an accepted one finished that. The other
+    /// end sends nothing but a hello before it has read later bytes, so this time dates its frames without a clock.
     handshake_time: Option<Time>,
     queue: VecDeque<Frame>,
     queued_bytes: u64,
@@ -71,7 +72,7 @@ impl<R> ConnectionTable<R> {
         self.get_connection_mut(id).into_iter().for_each(|connection| connection.handshake_time = Some(now));
     }
 
-    fn get_handshake_time(&self, id: ConnectionId) -> Option<Time> {
+    pub fn get_handshake_time(&self, id: ConnectionId) -> Option<Time> {
         self.get_connection(id)?.handshake_time
     }
 

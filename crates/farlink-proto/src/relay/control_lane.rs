@@ -25,6 +25,8 @@ const MIN_QUEUE_LIMIT: u64 = 4 << 10;
 /// The limit in bytes per second on a throttled link, while the echo of the heartbeats is overdue by more than that.
 const THROTTLED_RATE: f64 = 2e4;
 const MAX_ECHO_DELAY: Duration = Duration::from_millis(150);
+/// After a reconnection, frames wait for the confirmation of a probe for at most this long and two round trips.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
 
 /// The routed control frames that wait for the next batch.
 #[derive(Default)]
@@ -34,6 +36,8 @@ pub(super) struct ControlQueue {
     bytes: u64,
     flush_time: Time,
     pacer: Pacer,
+    /// Frames wait until this time, or until the link makes progress.
+    pub hold_end: Time,
 }
 
 impl SiteLink {
@@ -46,7 +50,14 @@ impl SiteLink {
     }
 
     fn compute_control_send_time(&self) -> Time {
-        self.control.pacer.compute_send_time(self.get_control_rate())
+        self.control.pacer.compute_send_time(self.get_control_rate()).max(self.control.hold_end)
+    }
+
+    /// Handles a reconnection. The ranks resend at once, and on a slow link that would displace the first probes.
+    pub fn hold_control_frames(&mut self, now: Time, round_trip_time: Duration) {
+        if self.needs_evidence(now) {
+            self.control.hold_end = now + MAX_HOLD_DURATION + 2 * round_trip_time;
+        }
     }
 
     fn charge_control_bytes(&mut self, now: Time, length: u64) {

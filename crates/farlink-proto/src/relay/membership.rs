@@ -8,7 +8,7 @@ use super::api::RelayEvent;
 use super::startup::StartupReports;
 use crate::summary::{HeardTimes, is_fragmented};
 use crate::wire::hop::{PeerMessage, Routes, RunReport, encode_hop_message};
-use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
+use crate::{Cause, Frame, Ledger, RankSet, RunTotals, Time, Verdict};
 
 /// The longest interval between two reports to the peers.
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -220,19 +220,24 @@ impl RelayEngine {
             link.next_report_time = if period > REPORT_INTERVAL / 2 { now + period - REPORT_INTERVAL / 2 } else { now };
             link.next_heartbeat_time = link.next_heartbeat_time.max(now + period.max(link.get_heartbeat_excess()));
             self.send_peer_heartbeats(now, site, true);
-            let relays = self.job.sites[site].relays.clone();
-            let turn = self.relay + (now - Time(0)).div_duration_f64(REPORT_INTERVAL) as usize;
-            for (index, relay) in relays.clone().enumerate() {
-                let mut runs = self.membership.reports.clone();
-                // The progress of a large finalize is long. One peer gets it, and passes it on to its siblings.
-                if self.job.has_relay_subsets(site) && index != turn % relays.len() {
-                    let sets = runs.iter_mut().flat_map(|run| run.ledger.list_sets_mut());
-                    sets.filter(|set| is_fragmented(set)).for_each(|set| *set = RankSet::default());
-                }
-                let timestamp = self.peers[relay].session.clock.create_timestamp(now);
-                self.send_peer_control(relay, encode_hop_message(&PeerMessage::Report { timestamp, runs }), true);
+            for relay in self.job.sites[site].relays.clone() {
+                self.send_peer_control(relay, self.encode_report(now, relay), true);
             }
         }
+    }
+
+    /// Returns the last reports as a frame for `relay`, with the time at which they were made.
+    pub(super) fn encode_report(&self, now: Time, relay: usize) -> Frame {
+        let (peer, mut runs) = (&self.peers[relay], self.membership.reports.clone());
+        let relays = &self.job.sites[peer.site].relays;
+        let turn = self.relay + (now - Time(0)).div_duration_f64(REPORT_INTERVAL) as usize;
+        // The progress of a large finalize is long. One peer gets it, and passes it on to its siblings.
+        if self.job.has_relay_subsets(peer.site) && relay != relays.start + turn % relays.len() {
+            let sets = runs.iter_mut().flat_map(|run| run.ledger.list_sets_mut());
+            sets.filter(|set| is_fragmented(set)).for_each(|set| *set = RankSet::default());
+        }
+        let (timestamp, age) = (peer.session.clock.create_timestamp(now), now - self.membership.refresh_time);
+        encode_hop_message(&PeerMessage::Report { timestamp, age, runs })
     }
 
     /// Ranks that have not joined reach the ranks of every run. The others reach only those of their own.

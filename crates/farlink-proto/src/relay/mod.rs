@@ -300,6 +300,7 @@ impl Engine for RelayEngine {
             self.links.iter_mut().for_each(|link| link.segment_size = link.segment_size.or(segment_size));
         }
         let connection = self.table.add_connection(Role::Accepted(network));
+        self.table.record_handshake_start(now, connection);
         self.handshake_deadlines.push_back((now + HANDSHAKE_TIMEOUT, connection));
         connection
     }

@@ -16,7 +16,7 @@ use crate::{Action, ConnectError, ConnectionId, Lane, Network, RankSet, Time};
 
 pub(super) const MIN_STREAM_COUNT: usize = 2;
 pub(super) const MAX_STREAM_COUNT: usize = 64;
-const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval between attempts that are not urgent, such as those that a firewall blocks while the peer can dial.
 const SLOW_DIAL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -71,9 +71,13 @@ pub(super) struct Session {
     pub silence_time: Option<Time>,
     /// Whether `Peer::bulk_input_time` refers to this process.
     pub has_bulk_input: bool,
+    /// The last time at which both directions are known to have worked together.
+    pub two_way_time: Option<Time>,
     pub reports: Vec<RunReport>,
     /// A lower bound of the time at which `reports` were made.
     pub report_time: Option<Time>,
+    /// When they were sent, in the peer's clock.
+    pub report_sender_time: Time,
     /// The union of the reports' attached ranks.
     pub attached: RankSet,
 }
@@ -94,6 +98,8 @@ pub(super) struct Peer {
     pub quarantine_end: Option<Time>,
     /// Whether no full-size packet is known to have reached the peer since its connections were lost or stalled.
     pub needs_probe: bool,
+    /// Whether the next tick sends this peer a heartbeat and a report, because it has reconnected or ended a silence.
+    pub needs_greeting: bool,
     pub round_trip_time: Option<Duration>,
     /// Bulk bytes read from any process of the peer.
     pub read_bytes: u64,
@@ -106,6 +112,8 @@ pub(super) struct Peer {
     pub stall_backoff: (u32, Time),
     /// When a stream was last replaced so that a probe need not wait for TCP's backoff.
     pub probe_replacement_time: Time,
+    /// When the last probe was sent.
+    pub probe_time: Time,
     pub logged_error: Option<ConnectError>,
     /// The connection whose congestion control was last restarted, and when the next one is due.
     restart_cursor: (ConnectionId, Time),
@@ -116,7 +124,7 @@ impl Peer {
         Self {
             relay,
             site,
-            dialers: Default::default(),
+            dialers: [Lane::Control, Lane::Bulk].map(|lane| vec![Dialer::new(relay, Network::Wan, lane)]),
             is_sole_dialer: false,
             controls: Vec::new(),
             streams: BTreeMap::new(),
@@ -124,6 +132,7 @@ impl Peer {
             live_since: None,
             quarantine_end: None,
             needs_probe: false,
+            needs_greeting: false,
             round_trip_time: None,
             read_bytes: 0,
             bulk_input_time: Time(0),
@@ -132,6 +141,7 @@ impl Peer {
 
             stall_backoff: (0, Time(0)),
             probe_replacement_time: Time(0),
+            probe_time: Time(0),
             logged_error: None,
 
             restart_cursor: (ConnectionId(0), Time(0)),
@@ -152,15 +162,13 @@ impl Peer {
         Some(heartbeat.timestamp.get_send_time(self.session.heartbeat_time)? - heartbeat.get_bulk_input_age()?)
     }
 
-    /// Returns the time of the last delivery, or the last at which both directions worked together if that is earlier.
+    /// Returns the `Session::two_way_time` that the last heartbeat of a live peer shows.
     ///
     /// Bytes can wait in a socket while the peer is paused or its answers are cut, and be confirmed after their own
     /// direction has failed. An echo from before the end of a silence therefore counts only up to its beginning.
-    pub fn find_progress_time(&self) -> Option<Time> {
+    pub fn find_two_way_time(&self) -> Option<Time> {
         let echo_time = self.session.heartbeat.as_ref()?.echo_time;
-        let two_way_time =
-            if echo_time >= self.live_since { echo_time } else { echo_time.min(self.session.silence_time) };
-        two_way_time.min(self.find_delivery_time())
+        if echo_time >= self.live_since { echo_time } else { echo_time.min(self.session.silence_time) }
     }
 
     /// Returns by how much the echo of this relay's heartbeats is overdue, which shows a backlog on the control connections.
@@ -204,6 +212,13 @@ impl Peer {
 
     pub fn abandon_attempts(&mut self, table: &mut ConnectionTable<Role>) {
         self.dialers.iter_mut().flatten().for_each(|dialer| dialer.abandon_attempts(table));
+    }
+
+    pub fn postpone_attempts(&mut self, time: Time) {
+        self.dialers
+            .iter_mut()
+            .flatten()
+            .for_each(|dialer| dialer.next_attempt_time = time.max(dialer.next_attempt_time));
     }
 
     /// See [`Dialer::find_late_answer`].
@@ -250,7 +265,8 @@ impl Peer {
         // On a slow link, the handshakes of the streams that the peer needs would overflow the queue.
         let requested =
             self.session.heartbeat.as_ref().filter(|_| !link.is_slow()).map_or(0, |heartbeat| heartbeat.stream_count);
-        let stream_count = if can_dial { link.get_stream_count().max(requested).min(MAX_STREAM_COUNT) } else { 0 };
+        let max_count = if link.needs_evidence(now) { MIN_STREAM_COUNT } else { MAX_STREAM_COUNT };
+        let stream_count = if can_dial { link.get_stream_count().max(requested).min(max_count) } else { 0 };
         let is_urgent = can_dial || self.live_since.is_none_or(|since| now - since < SLOW_DIAL_INTERVAL);
         let period = link.get_heartbeat_period();
         let control_interval =

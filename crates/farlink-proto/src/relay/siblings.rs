@@ -95,7 +95,7 @@ impl RelayEngine {
                 Err(error) => self.close_sibling_connection(now, relay, connection, error),
             }
         } else {
-            let SiblingReport { timestamp, runs, sites } = frame.decode_message()?;
+            let SiblingReport { timestamp, runs, sites, evidence_ages } = frame.decode_message()?;
             sibling.sites =
                 sites.into_iter().map(|site| (site, sibling.sites.get(&site).copied().unwrap_or(now))).collect();
             sibling.clock.observe_timestamp(now, &timestamp);
@@ -103,6 +103,9 @@ impl RelayEngine {
             sibling.reports.clone_from(&runs);
             self.merge_reports(now, &runs);
             self.record_heard_ranks(now, timestamp.get_send_time(now), &runs);
+            for (site, age) in (0..self.links.len()).zip(evidence_ages) {
+                self.record_evidence(now, site, timestamp.get_send_time(now).zip(age).map(|(time, age)| time - age));
+            }
             // The first report has no date, and the sibling can date its next one only after one of this relay.
             if timestamp.receiver_time.is_none() {
                 self.needs_report = true;
@@ -130,7 +133,8 @@ impl RelayEngine {
         let sites: Vec<_> = self.list_remote_sites().filter(|site| self.has_good_path(*site)).collect();
         for (sibling, connection) in self.siblings.values().filter_map(|sibling| Some((sibling, sibling.connection?))) {
             let (timestamp, runs) = (sibling.clock.create_timestamp(now), self.membership.reports.clone());
-            let frame = encode_hop_message(&SiblingReport { timestamp, runs, sites: sites.clone() });
+            let evidence_ages = self.links.iter().map(|link| link.evidence_time.map(|time| now - time)).collect();
+            let frame = encode_hop_message(&SiblingReport { timestamp, runs, sites: sites.clone(), evidence_ages });
             self.table.try_send_frame(connection, frame, QUEUE_LIMIT);
         }
     }

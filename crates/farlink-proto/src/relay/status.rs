@@ -176,7 +176,7 @@ impl RelayEngine {
         let describe_link = |link: &super::SiteLink| LinkReport {
             round_trip_time: link.round_trip_time + link.queue_delay,
             capacity: link.controller.estimate_capacity() as u64,
-            progress_age: link.progress_time.map(|time| now - time),
+            progress_age: link.evidence_time.map(|time| now - time),
             overload_age: link.overload.time.map(|time| now - time),
         };
         let status = Status {

@@ -168,7 +168,12 @@ pub(crate) enum PeerMessage {
     /// On the control connections.
     Heartbeat(PeerHeartbeat),
     /// On the control connections.
-    Report { timestamp: Timestamp, runs: Vec<RunReport> },
+    Report {
+        timestamp: Timestamp,
+        /// The time since the reports were made.
+        age: Duration,
+        runs: Vec<RunReport>,
+    },
     /// On a bulk stream. Its payload proves that full-size packets pass, and measures the link.
     Padding,
 }
@@ -180,6 +185,8 @@ pub(crate) struct SiblingReport {
     pub runs: Vec<RunReport>,
     /// The sites to which the sender has a good path.
     pub sites: Vec<usize>,
+    /// The `LinkReport::progress_age` of each site.
+    pub evidence_ages: Vec<Option<Duration>>,
 }
 
 /// Feedback about the receiver's traffic, several times a round trip.
@@ -200,6 +207,8 @@ pub(crate) struct PeerHeartbeat {
     pub is_complete: bool,
     /// The time since the sender last read bulk bytes of the receiver's process, beyond a stream's first few packets.
     pub bulk_input_age_microseconds: Option<u64>,
+    /// The time since any relay of the receiver's site last read bulk bytes of the sender.
+    pub progress_age_milliseconds: Option<u64>,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
     /// The number of bulk streams that the sender needs.

@@ -1,5 +1,6 @@
 //! Sends heartbeats to peers, and takes the clock samples and the confirmed byte counts from theirs.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{PROGRESS_LENGTH, SUSPICION_TIMEOUT};
@@ -26,6 +27,9 @@ impl RelayEngine {
         let (site, old_rating) = (peer.site, peer.rate_path());
         let timestamp = heartbeat.timestamp;
         let send_time = timestamp.get_send_time(now);
+        // Probes go to one relay of this site at a time, and a rank may not use that one.
+        let site_input_time =
+            send_time.zip(heartbeat.progress_age_milliseconds).map(|(time, age)| time - Duration::from_millis(age));
         peer.session.clock.observe_timestamp(now, &timestamp);
         peer.session.delay.add_sample(now, timestamp.sender_time);
         let window = self.links[site].get_measurement_window();
@@ -41,9 +45,8 @@ impl RelayEngine {
         if peer.live_since.is_none() {
             peer.live_since = Some(now);
             peer.session.silence_time = peer.session.heartbeat.as_ref().and_then(|old| old.timestamp.receiver_time);
-            self.links[site].next_heartbeat_time = now;
             peer.streams.values_mut().for_each(|stream| stream.progress_time = now);
-            self.needs_report = true;
+            peer.needs_greeting = true;
             self.schedule_tick(now);
             self.push_event(RelayEvent::PeerUp { relay });
         }
@@ -93,9 +96,15 @@ impl RelayEngine {
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }
+        let peer = &mut self.peers[relay];
+        peer.session.two_way_time = peer.find_two_way_time();
+        let input_time = peer.session.has_bulk_input.then_some(peer.bulk_input_time);
+        let evidence_time = peer.session.two_way_time.min(input_time.max(site_input_time));
+        self.record_evidence(now, site, evidence_time);
         if let Some(send_time) = send_time {
             let peer = &self.peers[relay];
-            if let Some(time) = peer.find_progress_time().filter(|time| Some(*time) > self.links[site].progress_time) {
+            let progress_time = peer.session.two_way_time.min(peer.find_delivery_time());
+            if let Some(time) = progress_time.filter(|time| Some(*time) > self.links[site].progress_time) {
                 self.record_progress(now, site, time);
             }
             self.replace_stalled_streams(now, relay, send_time);
@@ -108,6 +117,16 @@ impl RelayEngine {
 
     /// With `is_complete`, the heartbeat has the counts of all streams, in case an earlier one was lost.
     pub(in crate::relay) fn send_peer_heartbeats(&mut self, now: Time, site: usize, is_complete: bool) {
+        self.send_heartbeats_to(now, site, self.job.sites[site].relays.clone(), is_complete);
+    }
+
+    /// Sends a heartbeat and a report to one peer. Sending them to all for each new connection would fill a slow link.
+    pub(super) fn send_greeting(&mut self, now: Time, relay: usize) {
+        self.send_heartbeats_to(now, self.peers[relay].site, relay..relay + 1, true);
+        self.send_peer_control(relay, self.encode_report(now, relay), true);
+    }
+
+    fn send_heartbeats_to(&mut self, now: Time, site: usize, recipients: Range<usize>, is_complete: bool) {
         let relays = self.job.sites[site].relays.clone();
         let describe_source = |relay: usize| {
             let peer = &self.peers[relay];
@@ -120,13 +139,13 @@ impl RelayEngine {
                 capacity,
             }
         };
-        let sources: Vec<_> = relays.clone().map(describe_source).collect();
+        let sources: Vec<_> = relays.map(describe_source).collect();
         let free_bytes =
             self.budget.inbound.saturating_sub(self.delivery_bytes) / self.list_remote_sites().count() as u64;
         let window = self.budget.wide_area_window.min(free_bytes)
             / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
         let window = if self.carries_only_probes(now, site) { 0 } else { window };
-        for relay in relays {
+        for relay in recipients {
             let peer = &mut self.peers[relay];
             let mut stream_counts = Vec::new();
             for (connection, stream) in &mut peer.streams {
@@ -148,6 +167,7 @@ impl RelayEngine {
                     .session
                     .has_bulk_input
                     .then(|| (now - peer.bulk_input_time).as_micros() as u64),
+                progress_age_milliseconds: self.links[site].progress_time.map(|time| (now - time).as_millis() as u64),
                 window,
                 stream_count: self.links[site].get_stream_count(),
                 heartbeat_period: self.links[site].get_heartbeat_period(),

@@ -19,7 +19,7 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A stream is replaced after this long plus four round trips without progress, while heartbeats continue.
 const STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// A stream shows progress only after it has carried this much: more than an Ethernet frame, less than any chunk.
-const PROGRESS_LENGTH: u64 = 4 << 10;
+pub(super) const PROGRESS_LENGTH: u64 = 4 << 10;
 /// More than one jumbo frame.
 pub(super) const PROBE_LENGTH: u64 = 9216;
 
@@ -68,9 +68,10 @@ impl RelayEngine {
         match lane {
             Lane::Control => {
                 peer.controls.push(ControlConnection { id: connection, is_inbound, start_time: now, input_time: now });
-                self.links[peer.site].next_heartbeat_time = now;
-                self.links[peer.site].next_report_time = now;
-                self.needs_report = true;
+                peer.needs_greeting = true;
+                if peer.controls.len() == 1 {
+                    self.links[peer.site].hold_control_frames(now, peer.get_round_trip_time());
+                }
             }
             Lane::Bulk => {
                 let unconfirmed = Unconfirmed::default();
@@ -108,11 +109,13 @@ impl RelayEngine {
                 .for_each(|control| control.input_time = now),
             Lane::Bulk => {
                 peer.read_bytes += byte_count;
+                let site = peer.site;
                 // A new stream's handshake does not show that bulk bytes pass.
                 if self.table.get_counts(Some(connection)).read >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH {
                     (peer.bulk_input_time, peer.session.has_bulk_input) = (now, true);
+                    let two_way_time = peer.session.two_way_time.max(self.table.get_handshake_time(connection));
+                    self.record_evidence(now, site, two_way_time);
                 }
-                let site = peer.site;
                 self.record_bulk_activity(now, site, byte_count);
             }
         }
@@ -151,8 +154,12 @@ impl RelayEngine {
         }
         match frame.decode_message()? {
             PeerMessage::Heartbeat(heartbeat) => self.handle_peer_heartbeat(now, relay, heartbeat)?,
-            PeerMessage::Report { timestamp, runs } => {
-                self.handle_peer_report(now, relay, timestamp.get_send_time(now), runs)
+            // Reports on a stream and on the control connections can overtake each other.
+            PeerMessage::Report { timestamp, .. } if timestamp.sender_time < peer.session.report_sender_time => {}
+            PeerMessage::Report { timestamp, age, runs } => {
+                peer.session.report_sender_time = timestamp.sender_time;
+                let send_time = timestamp.get_send_time(now).or(self.table.get_handshake_time(connection));
+                self.handle_peer_report(now, relay, send_time.map(|time| time - age), runs)
             }
             PeerMessage::Padding => {}
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{STALL_TIMEOUT, SUSPICION_TIMEOUT};
 use crate::relay::RelayEngine;
 use crate::relay::api::RelayEvent;
-use crate::relay::peer::{ControlConnection, Stream};
+use crate::relay::peer::{CONTROL_DIAL_INTERVAL, ControlConnection, Stream};
 use crate::{ConnectError, Time};
 
 /// A control connection is replaced after this silence plus three round trips.
@@ -16,6 +16,8 @@ const CONGESTION_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The stall timeout doubles with each replacement, at most this many times, in case the link is merely slow.
 const MAX_STALL_BACKOFF: u32 = 3;
 const STALL_BACKOFF_LIFETIME: Duration = Duration::from_secs(30);
+/// With more turns, the only path that works could miss the shortest gap between two outages.
+const MAX_DIAL_TURN_COUNT: usize = 3;
 
 impl RelayEngine {
     /// Returns the unit of the timeouts for a peer: the round trip, and on a slow link the wait for its heartbeat.
@@ -52,6 +54,11 @@ impl RelayEngine {
             self.detect_collapse(now, site, time);
         }
 
+        if std::mem::take(&mut self.peers[relay].needs_greeting) {
+            self.send_greeting(now, relay);
+        }
+
+        self.wait_for_dial_turn(now, relay);
         let peer = &mut self.peers[relay];
         peer.restart_congestion_control(now, &mut self.table);
         let dial_time = peer.run_dialers(now, &mut self.table, &self.links[site], [is_silent || is_stalled, is_silent]);
@@ -63,6 +70,19 @@ impl RelayEngine {
             self.invalidate_routes(now);
         }
         self.schedule_tick(dial_time);
+    }
+
+    /// Dials the silent peers in turn while the link needs evidence. One path is enough for that, and the handshakes of
+    /// all paths together would fill a slow link for longer than the gap between two outages.
+    fn wait_for_dial_turn(&mut self, now: Time, relay: usize) {
+        let peer = &mut self.peers[relay];
+        let turn_count = self.job.sites[peer.site].relays.len().min(MAX_DIAL_TURN_COUNT) as u64;
+        let turn_length = CONTROL_DIAL_INTERVAL.as_nanos() as u64;
+        let turn = now.0 / turn_length;
+        let has_turn = (turn + (self.relay + relay) as u64).is_multiple_of(turn_count);
+        if !has_turn && !peer.is_live() && self.links[peer.site].needs_evidence(now) {
+            peer.postpone_attempts(Time((turn + 1) * turn_length));
+        }
     }
 
     pub(super) fn suspect_peer(&mut self, now: Time, relay: usize) {

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use super::MIN_WINDOW;
 use crate::relay::RelayEngine;
 use crate::relay::peer::Peer;
-use crate::relay::peering::PROBE_LENGTH;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{PeerMessage, encode_hop_message};
 use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
@@ -83,7 +82,7 @@ impl RelayEngine {
         streams.min().map(|(_, _, relay, connection)| (relay, connection)).ok_or(Blockage::NoStream)
     }
 
-    fn send_stream_frame(
+    pub(super) fn send_stream_frame(
         &mut self,
         now: Time,
         (relay, connection): (usize, ConnectionId),
@@ -164,62 +163,9 @@ impl RelayEngine {
         }
         self.schedule_pacer(now);
     }
-
-    /// Begins a probe on a slow link with the queued frames that fit in it, and returns their length. Probes can take
-    /// most of such a link, and the frames would otherwise wait for many resend timeouts.
-    fn send_payload_as_probe(&mut self, now: Time, site: usize, stream: (usize, ConnectionId)) -> u64 {
-        let mut total_length = 0;
-        while let (link, peer) = (&mut self.links[site], &self.peers[stream.0])
-            && link.is_slow()
-            && let Some((route, frame)) = link.queue.pop_front_if(|(route, frame)| {
-                total_length + frame.get_length() as u64 <= PROBE_LENGTH
-                    && peer.rate_route(route.destination) == Some(0)
-            })
-        {
-            let length = frame.get_length() as u64;
-            link.queued_bytes -= length;
-            total_length += length;
-            self.statistics.outbound_bytes += length;
-            self.send_stream_frame(now, stream, frame, Some(route));
-        }
-        total_length
-    }
-
-    /// Sends a full-size probe on the next stream of the next peer, unless other frames have served that purpose.
-    ///
-    /// One probe serves the whole site: a probe for each pair of relays would fill a slow link.
-    pub(in crate::relay) fn send_probe(&mut self, now: Time, site: usize) {
-        if now < self.links[site].probe_time || self.can_defer_probe(now, site) {
-            return;
-        }
-        let link = &mut self.links[site];
-        let recovery_interval = link.find_recovery_interval(now);
-        let interval = recovery_interval.unwrap_or(link.get_probe_interval());
-        let is_needed = link.progress_time.is_none_or(|time| now - time > link.round_trip_time + interval)
-            || link.bytes_since_probe < PROBE_LENGTH;
-        // A peer that has yet to confirm earlier bytes gets probes at half the rate.
-        let is_overdue = recovery_interval.is_some() || now - link.probe_time > interval;
-        let peers = &self.peers[self.job.sites[site].relays.clone()];
-        let mut rotation = peers.iter().cycle().skip(link.probe_count % peers.len()).take(peers.len());
-        let stream = rotation.find_map(|peer| {
-            let first_index = (link.probe_count / peers.len())
-                .checked_rem(peer.streams.len())
-                .filter(|_| peer.is_live() && (peer.unconfirmed_bytes == 0 || is_overdue))?;
-            let mut streams = peer.streams.iter().cycle().skip(first_index).take(peer.streams.len());
-            streams.find(|(_, stream)| stream.unconfirmed.get_bytes() == 0).map(|(id, _)| (peer.relay, *id))
-        });
-        let Some(stream) = stream else { return };
-        link.probe_time = now + interval;
-        if is_needed || peers.iter().any(|peer| peer.is_live() && peer.needs_probe) {
-            link.probe_count += 1;
-            let payload_length = self.send_payload_as_probe(now, site, stream);
-            self.send_stream_frame(now, stream, create_padding(PROBE_LENGTH - payload_length), None);
-        }
-        self.links[site].bytes_since_probe = 0;
-    }
 }
 
-fn create_padding(length: u64) -> Frame {
+pub(super) fn create_padding(length: u64) -> Frame {
     Frame { payload: Bytes::from_static(&PADDING[..length as usize]), ..encode_hop_message(&PeerMessage::Padding) }
 }
 

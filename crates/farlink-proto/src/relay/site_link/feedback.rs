@@ -27,9 +27,19 @@ impl RelayEngine {
 
     pub(in crate::relay) fn record_progress(&mut self, now: Time, site: usize, time: Time) {
         let link = &mut self.links[site];
-        let is_recovery = link.progress_time.is_none_or(|previous| time - previous > 4 * PROBE_INTERVAL);
         link.progress_time = link.progress_time.max(Some(time));
         link.warm_up_start.get_or_insert(now);
+        if std::mem::take(&mut link.control.hold_end) > now {
+            self.schedule_pacer(now);
+        }
+    }
+
+    /// Advances `SiteLink::evidence_time`, and tells the ranks at once if that ends an outage.
+    pub(in crate::relay) fn record_evidence(&mut self, now: Time, site: usize, time: Option<Time>) {
+        let link = &mut self.links[site];
+        let is_recovery =
+            time > link.evidence_time && link.evidence_time.is_none_or(|previous| now - previous > 4 * PROBE_INTERVAL);
+        link.evidence_time = link.evidence_time.max(time);
         if is_recovery {
             self.needs_status_push = true;
             self.invalidate_routes(now);

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod feedback;
+mod probe;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -95,6 +96,9 @@ pub(super) struct SiteLink {
     pub delivery_rate: f64,
     /// A lower bound of the last time at which this site's bulk bytes were confirmed.
     pub progress_time: Option<Time>,
+    /// The last time at which bulk bytes arrived from the site while both directions worked. Ranks judge the link by this
+    /// and not by `progress_time`, whose confirmation must cross a queue that the other site's probes have just filled.
+    pub evidence_time: Option<Time>,
     pub stream_count: usize,
     probe_time: Time,
     probe_count: usize,
