@@ -193,7 +193,9 @@ impl RankEngine {
         let was_serving = link.status.as_ref().is_some_and(|status| !status.routes.preferred.is_empty());
         link.close_connection(now, &mut self.table, (role.lane, connection), error);
         if was_established {
-            self.shared.statistics.lost_connections += 1;
+            // A node's forwarder ends with the first of its ranks that completes finalize, which is no fault.
+            let is_lingering = matches!(self.phase, Phase::Finalizing { outcome: Some(_) });
+            self.shared.statistics.lost_connections += u64::from(!is_lingering);
             if was_serving {
                 self.handle_disruption(now);
                 for peer in self.active_pairs.clone() {

@@ -1,5 +1,6 @@
 //! Everything that a rank knows about one peer, and the frames that it builds from that.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -19,6 +20,8 @@ const CONTROL_FRAME_LENGTH: u64 = 16 << 10;
 const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
 const MAX_NOTICE_COUNT: usize = 4096;
 const MAX_UNROUTED_RECEIPT_COUNT: usize = 256;
+/// Without a limit, the intervals between the probes of a slow link would hide a failure for good.
+const MAX_EXCLUDED_OUTAGE_COUNT: usize = 4;
 const RECENT_TRANSMISSION_COUNT: usize = 8;
 
 /// The path and time of a transmission.
@@ -45,8 +48,8 @@ pub(super) struct Pair {
     recent_transmissions: VecDeque<u64>,
     /// Since when the pair has had something to transmit and no route for it.
     pub unroutable_since: Option<Time>,
-    /// The longest time, while the pair was failing, without evidence of the peer or of its link.
-    outage: Range<Time>,
+    /// The longest times, while the pair was failing, without evidence of the peer or of its link. They are disjoint.
+    outages: Vec<Range<Time>>,
 }
 
 impl Pair {
@@ -59,7 +62,7 @@ impl Pair {
             recent_transmissions: VecDeque::new(),
             receipt_failure_count: 0,
             unroutable_since: None,
-            outage: Time(0)..Time(0),
+            outages: Vec::new(),
         }
     }
 
@@ -94,15 +97,19 @@ impl Pair {
         }
     }
 
-    /// Returns since when the pair has been failing. It excludes the longest `outage`, which has a verdict of its own:
-    /// otherwise a failure just before it would shorten its timeout.
+    /// Returns since when the pair has been failing. It excludes the current `outage` and earlier ones, which have verdicts
+    /// of their own: the gap between two of them may be too short for a receipt.
     pub fn update_failing_since(&mut self, now: Time, outage: Option<Range<Time>>) -> Option<Time> {
         let since = self.unroutable_since.into_iter().chain(self.flight.get_failing_since(now)).min()?;
         let measure_overlap = |outage: &Range<Time>| outage.end - outage.start.max(since);
-        if let Some(outage) = outage.filter(|outage| measure_overlap(outage) > measure_overlap(&self.outage)) {
-            self.outage = outage;
+        if let Some(current) = outage {
+            self.outages.iter_mut().for_each(|outage| outage.end = outage.end.min(current.start));
+            self.outages.retain(|outage| !measure_overlap(outage).is_zero());
+            self.outages.sort_by_key(|outage| Reverse(measure_overlap(outage)));
+            self.outages.truncate(MAX_EXCLUDED_OUTAGE_COUNT - 1);
+            self.outages.push(current);
         }
-        Some(since + measure_overlap(&self.outage))
+        Some(since + self.outages.iter().map(measure_overlap).sum())
     }
 
     /// Returns whether the transmission is a redundant copy of one that has just been handled.

@@ -25,7 +25,7 @@ const MIN_QUEUE_LIMIT: u64 = 4 << 10;
 /// The limit in bytes per second on a throttled link, while the echo of the heartbeats is overdue by more than that.
 const THROTTLED_RATE: f64 = 2e4;
 const MAX_ECHO_DELAY: Duration = Duration::from_millis(150);
-/// After a reconnection, frames wait for the confirmation of a probe for at most this long and two round trips.
+/// After an outage, frames wait for the confirmation of a probe for at most this long and two round trips.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
 
 /// The routed control frames that wait for the next batch.
@@ -53,7 +53,7 @@ impl SiteLink {
         self.control.pacer.compute_send_time(self.get_control_rate()).max(self.control.hold_end)
     }
 
-    /// Handles a reconnection. The ranks resend at once, and on a slow link that would displace the first probes.
+    /// Handles an outage. At its end the ranks resend at once, and on a slow link that would displace the first probes.
     pub fn hold_control_frames(&mut self, now: Time, round_trip_time: Duration) {
         if self.needs_evidence(now) {
             self.control.hold_end = now + MAX_HOLD_DURATION + 2 * round_trip_time;

@@ -261,6 +261,11 @@ impl RelayEngine {
             for relay in self.job.sites[site].relays.clone() {
                 self.run_peer_timers(now, relay);
             }
+            let peers = self.get_site_peers(site);
+            if lateness > LONG_PAUSE_THRESHOLD || !peers.iter().any(Peer::is_live) {
+                let round_trip_time = peers.iter().map(Peer::get_round_trip_time).min().unwrap_or_default();
+                self.links[site].hold_control_frames(now, round_trip_time);
+            }
             self.relieve_congested_link(now, site);
             self.detect_overflow(now, site);
             self.detect_blocked_queue(now, site);

@@ -37,8 +37,8 @@ pub(super) struct Stream {
     /// Whether a heartbeat of the peer has listed it.
     pub is_listed: bool,
     pub unconfirmed: Unconfirmed,
-    /// The write time and the length of the last frame.
-    pub last_frame: (Time, u64),
+    /// The last time at which frames were written, and their total length.
+    pub last_write: (Time, u64),
     /// The peer's last count of the bytes that it read.
     pub confirmed_bytes: u64,
     /// When that count last rose, or when the stream last went from empty to busy.

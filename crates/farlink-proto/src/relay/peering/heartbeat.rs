@@ -64,7 +64,7 @@ impl RelayEngine {
             if count > stream.confirmed_bytes {
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 peer.unconfirmed_bytes -= stream.unconfirmed.confirm_frames(count);
-                let (write_time, length) = stream.last_frame;
+                let (write_time, length) = stream.last_write;
                 if let Some(round_trip_time) = peer.session.min_round_trip_time
                     && let Some(input_age) = heartbeat.get_bulk_input_age()
                     && stream.unconfirmed.get_bytes() == 0

@@ -69,9 +69,6 @@ impl RelayEngine {
             Lane::Control => {
                 peer.controls.push(ControlConnection { id: connection, is_inbound, start_time: now, input_time: now });
                 peer.needs_greeting = true;
-                if peer.controls.len() == 1 {
-                    self.links[peer.site].hold_control_frames(now, peer.get_round_trip_time());
-                }
             }
             Lane::Bulk => {
                 let unconfirmed = Unconfirmed::default();
@@ -81,7 +78,7 @@ impl RelayEngine {
                     start_time: now,
                     is_listed: false,
                     unconfirmed,
-                    last_frame: (now, 0),
+                    last_write: (now, 0),
                     confirmed_bytes: INITIAL_BYTE_COUNT,
                     progress_time: now,
                     reported_bytes: INITIAL_BYTE_COUNT,

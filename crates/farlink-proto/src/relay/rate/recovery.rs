@@ -10,6 +10,8 @@ use crate::Time;
 
 /// A link is fast if one frame has crossed it at this rate.
 const FAST_LINK_RATE: f64 = 2e6;
+/// A frame at this rate restarts the measurement, from half of its rate.
+const MIN_RESTART_RATE: f64 = 5e5;
 /// A policer passes a single frame as quickly as a fast link. So the interval between restarts doubles, from this value,
 /// until the site delivers the rate that it has assumed.
 const MIN_RESTART_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,8 +25,9 @@ pub(super) struct Recovery {
 impl RateController {
     /// Handles a frame of `length` bytes that took at most `duration` longer to cross the link than a short frame.
     pub fn handle_transit(&mut self, now: Time, length: u64, duration: Duration) {
-        let capacity = FAST_LINK_RATE / 2.0;
-        if length as f64 > FAST_LINK_RATE * duration.as_secs_f64()
+        let rate = length as f64 / duration.as_secs_f64();
+        let capacity = rate.min(FAST_LINK_RATE) / 2.0;
+        if rate > MIN_RESTART_RATE
             && self.base_rate * (self.share.serving_count as f64) < capacity / 2.0
             && now >= self.recovery.next_time
         {

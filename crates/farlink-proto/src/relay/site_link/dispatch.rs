@@ -97,7 +97,7 @@ impl RelayEngine {
             stream.progress_time = now;
         }
         stream.unconfirmed.add_frame(end_offset, length, route);
-        stream.last_frame = (now, length);
+        stream.last_write = (now, length + if stream.last_write.0 == now { stream.last_write.1 } else { 0 });
         peer.unconfirmed_bytes += length;
         self.links[peer.site].bytes_since_probe += length;
     }

@@ -29,7 +29,7 @@ impl RelayEngine {
         let link = &mut self.links[site];
         link.progress_time = link.progress_time.max(Some(time));
         link.warm_up_start.get_or_insert(now);
-        if std::mem::take(&mut link.control.hold_end) > now {
+        if !link.needs_evidence(now) && std::mem::take(&mut link.control.hold_end) > now {
             self.schedule_pacer(now);
         }
     }

@@ -51,7 +51,7 @@ impl RelayEngine {
             });
             let (id, _) = match needs_evidence {
                 true => streams.max_by_key(|(_, stream)| stream.start_time),
-                false => streams.min_by_key(|(_, stream)| stream.last_frame.0),
+                false => streams.min_by_key(|(_, stream)| stream.last_write.0),
             }?;
             Some((peer.probe_time, (peer.relay + self.relay) % self.job.sites[site].relays.len(), peer.relay, *id))
         };
