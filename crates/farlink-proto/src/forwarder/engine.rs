@@ -255,6 +255,7 @@ impl Engine for ForwarderEngine {
     }
 
     fn handle_input(&mut self, now: Time, connection: ConnectionId, _byte_count: usize, frames: Vec<Frame>) {
+        let is_only_routed = !frames.is_empty() && frames.iter().all(|frame| frame.is_routed);
         for frame in frames {
             match self.get_role(connection) {
                 Some(Role::Accepted) => self.handle_hello(now, connection, frame),
@@ -263,7 +264,10 @@ impl Engine for ForwarderEngine {
                 Some(Role::Answered) | None => {}
             }
         }
-        if let Some(Role::Trunk(index)) = self.get_role(connection) {
+        // Routed frames answer no heartbeat, and a peer that gets no receipt keeps sending them.
+        if let Some(Role::Trunk(index)) = self.get_role(connection)
+            && !(is_only_routed && self.trunks[index].lane == Lane::Control)
+        {
             // The other direction may still be in TCP's backoff, and a channel that waits sends no further heartbeat.
             let trunk = &mut self.trunks[index];
             trunk.silent_since = trunk.channels.values().any(|channel| channel.is_waiting).then_some(now);
