@@ -6,7 +6,8 @@ use farlink_sim::simulate_scenario;
 #[test]
 fn job_survives_the_slowest_links_that_the_guarantees_cover() {
     let short_queues = [("1 Mbps", 3, "45ms"), ("310 kbps", 10, "45ms"), ("64 kbps", 60, "45ms")];
-    let long_queues = [("130 kbps", 30, "500ms"), ("130 kbps", 60, "2s")];
+    let long_queues =
+        [("130 kbps", 30, "500ms"), ("130 kbps", 60, "2s"), ("320 kbps", 10, "2s"), ("64 kbps", 60, "2s")];
     for (rate, timeout_seconds, queue) in short_queues.into_iter().chain(long_queues) {
         for (seed, mtu) in [(1, 1500), (2, 9000)] {
             let text = format!(

@@ -22,11 +22,12 @@ const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
 const MAX_WAIT: Duration = Duration::from_millis(800);
 const MIN_QUEUE_LIMIT: u64 = 4 << 10;
-/// The limit in bytes per second on a throttled link, while the echo of the heartbeats is overdue by more than that.
+/// The limit in bytes per second on a throttled link, while its control connections have a backlog.
 const THROTTLED_RATE: f64 = 2e4;
-const MAX_ECHO_DELAY: Duration = Duration::from_millis(150);
 /// After an outage, frames wait for the confirmation of a probe for at most this long and two round trips.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(300);
+/// A congested link whose heartbeat period exceeds this cannot afford two copies of each heartbeat and report.
+const MAX_REDUNDANT_PERIOD: Duration = Duration::from_millis(150);
 
 /// The routed control frames that wait for the next batch.
 #[derive(Default)]
@@ -38,12 +39,20 @@ pub(super) struct ControlQueue {
     pacer: Pacer,
     /// Frames wait until this time, or until the link makes progress.
     pub hold_end: Time,
+    /// If present, heartbeats and reports use only the control connection with this index, modulo their count.
+    pub connection_index: Option<usize>,
 }
 
 impl SiteLink {
+    /// Selects the connections for the next heartbeat and its report: all of them, or on a very slow link each in turn.
+    pub(super) fn select_heartbeat_connections(&mut self, now: Time) {
+        let is_single = self.get_heartbeat_period() > MAX_REDUNDANT_PERIOD && self.overload.has_recent_queue(now);
+        self.control.connection_index = is_single.then(|| self.control.connection_index.map_or(0, |index| index + 1));
+    }
+
     /// The lane is unlimited until the capacity is measured.
     fn get_control_rate(&self) -> f64 {
-        if self.throttle.is_active() && self.echo_delay > MAX_ECHO_DELAY {
+        if self.throttle.is_active() && self.has_control_backlog() {
             return self.get_rate().min(THROTTLED_RATE);
         }
         if self.controller.get_capacity() > 0.0 { self.get_rate() } else { f64::INFINITY }
@@ -123,7 +132,11 @@ impl RelayEngine {
         if is_redundant {
             self.hop_sequence += 1;
             frame.hop_sequence = self.hop_sequence;
-            for connection in connections {
+            let only_index = self.links[self.peers[relay].site].control.connection_index.filter(|_| !frame.is_routed);
+            let count = connections.len();
+            for (_, connection) in
+                connections.enumerate().filter(|(index, _)| only_index.is_none_or(|only| only % count == *index))
+            {
                 self.table.try_send_frame(connection, frame.clone(), CONNECTION_QUEUE_LIMIT);
             }
         } else if let Some(connection) = connections.min_by_key(|id| self.table.get_queued_bytes(*id)) {

@@ -29,6 +29,8 @@ const CONFIRMED_DURATION: Duration = Duration::from_millis(300);
 const CONGESTION_LIFETIME: Duration = Duration::from_secs(2);
 const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONGESTED_RATE: f64 = 2.5e6;
+/// The round trip through a full queue of 2 s in each direction.
+const OVERFLOW_LIFETIME: Duration = Duration::from_secs(4);
 /// A link is critical while the age of its progress is within this of `failure_timeout`. The verdict has come by then.
 const VERDICT_MARGIN: Duration = Duration::from_secs(3);
 /// While a congested peer accepts only probes, one that has arrived suffices for this long.
@@ -40,6 +42,7 @@ pub(super) struct Overload {
     overflow_since: Option<Time>,
     /// How often the rate has been reduced in this overflow.
     reduction_count: u32,
+    reduction_time: Option<Time>,
     collapse_time: Time,
     /// When heartbeats last showed a queue, and when a connected peer was last silent, while the link delivered little.
     queue_time: Option<Time>,
@@ -57,8 +60,19 @@ impl Overload {
         self.queue_time.is_some_and(|time| now - time < CONGESTION_LIFETIME)
     }
 
+    /// Returns whether the queue of an overflow may still be draining.
+    pub fn has_recent_overflow(&self, now: Time) -> bool {
+        self.reduction_time.is_some_and(|time| now - time < OVERFLOW_LIFETIME)
+    }
+
     fn is_congested(&self, now: Time) -> bool {
         self.queue_time.max(self.silence_time).is_some_and(|time| now - time < CONGESTION_LIFETIME)
+    }
+}
+
+impl SiteLink {
+    fn is_progress_overdue(&self, now: Time) -> bool {
+        self.progress_time.is_some_and(|time| now - time > MAX_BACKLOG + self.round_trip_time)
     }
 }
 
@@ -80,11 +94,11 @@ impl RelayEngine {
     pub(super) fn relieve_congested_link(&mut self, now: Time, site: usize) {
         let link = &self.links[site];
         let is_restricted = link.overload.is_congested(now) && self.carries_only_probes(now, site);
-        let echo_delay = self.get_site_peers(site).iter().filter_map(|peer| peer.compute_echo_delay(now)).max();
+        let echo_delay = self.compute_site_echo_delay(now, site);
         let link = &mut self.links[site];
         link.is_yielding = is_restricted && !link.needs_evidence(now);
         link.throttle.update_stall(now, is_restricted && link.progress_time.is_some());
-        link.echo_delay = echo_delay.unwrap_or_default();
+        link.echo_delay = echo_delay;
         if !is_restricted {
             return;
         }
@@ -94,6 +108,18 @@ impl RelayEngine {
         {
             self.replace_busy_streams(now, site, PROBE_LENGTH + PROBE_OVERHEAD);
         }
+    }
+
+    /// Returns the delay that all peers have now, or the longest that a last heartbeat has shown. It is zero on a fast link
+    /// that makes progress, where one slow gateway must not cost the other paths their feedback.
+    fn compute_site_echo_delay(&self, now: Time, site: usize) -> Duration {
+        let (link, peers) = (&self.links[site], self.get_site_peers(site).iter());
+        if !(link.is_slow() || link.throttle.is_active() || link.is_progress_overdue(now)) {
+            return Duration::ZERO;
+        }
+        let common_delay = peers.clone().filter_map(|peer| peer.compute_echo_delay(now)).min();
+        let reported_delay = peers.filter_map(|peer| peer.compute_echo_delay(peer.session.heartbeat_time)).max();
+        common_delay.max(reported_delay).unwrap_or_default()
     }
 
     /// Replaces one of two control connections if heartbeats and reports wait behind a backlog on both. Only the relay with
@@ -111,7 +137,7 @@ impl RelayEngine {
         }
     }
 
-    /// Returns whether the link is congested and has recent evidence. At the usual pace, the probes of such links alone can
+    /// Returns whether the link is slow or congested, and has recent evidence. At the usual pace, the probes of such links alone can
     /// fill a gateway, and displace those of a link that is about to get a verdict.
     pub(super) fn can_defer_probe(&self, now: Time, site: usize) -> bool {
         let (link, peers) = (&self.links[site], self.get_site_peers(site));
@@ -119,9 +145,11 @@ impl RelayEngine {
             peer.is_live() && peer.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.window == 0)
         };
         let Some(time) = peers.iter().filter_map(Peer::find_delivery_time).max() else { return false };
-        link.overload.is_congested(now)
-            && ((link.throttle.is_active() && now - time < link.get_probe_interval() + link.round_trip_time)
-                || (now - time < DEFERRED_PROBE_INTERVAL && peers.iter().any(accepts_only_probes)))
+        let is_congested = link.overload.is_congested(now);
+        let is_limited = (is_congested && link.throttle.is_active())
+            || (link.is_slow() && !peers.iter().any(|peer| peer.is_live() && peer.needs_probe));
+        (is_limited && now - time < link.get_probe_interval() + link.round_trip_time)
+            || (is_congested && now - time < DEFERRED_PROBE_INTERVAL && peers.iter().any(accepts_only_probes))
     }
 
     /// Reduces the rate in each round in which bulk bytes pass while one side misses the other's heartbeats.
@@ -141,8 +169,10 @@ impl RelayEngine {
         let is_overflowing = is_overflowing || self.has_outdated_capacity(now, site);
         let has_silence = self.get_site_peers(site).iter().any(|peer| !peer.is_live() && !peer.controls.is_empty());
         let link = &mut self.links[site];
+        // Behind a long queue, the last heartbeats still report the earlier delivery rate.
+        let has_low_rate = link.delivery_rate < MAX_CONGESTED_RATE || link.is_progress_overdue(now);
         let overload = &mut link.overload;
-        if link.delivery_rate < MAX_CONGESTED_RATE {
+        if has_low_rate {
             overload.queue_time = overload.queue_time.max((link.queue_delay > MIN_CONGESTION_DELAY).then_some(now));
             overload.silence_time = overload.silence_time.max(has_silence.then_some(now));
         }
@@ -150,7 +180,7 @@ impl RelayEngine {
         overload.reduction_count *= u32::from(is_overflowing);
         // The wait exceeds `is_recent`, so the last bytes before a cut or a pause are not taken for an overflow.
         if overload.overflow_since.is_some_and(|since| now - since > round_duration) {
-            overload.overflow_since = Some(now);
+            (overload.overflow_since, overload.reduction_time) = (Some(now), Some(now));
             overload.reduction_count += 1;
             link.end_warm_up();
             link.controller.handle_overflow();
@@ -170,7 +200,11 @@ impl RelayEngine {
         let is_overloaded = link.queue_delay > MAX_PROBING_DELAY
             && 2.0 * link.delivery_rate < capacity
             && capacity > MIN_OUTDATED_CAPACITY;
-        link.needs_evidence(now) && (is_overloaded || capacities.any(|other| 2.0 * other < capacity))
+        let has_backlog = link.throttle.is_active()
+            && link.has_control_backlog()
+            && capacity > 2.0 * MIN_OUTDATED_CAPACITY
+            && self.get_site_peers(site).iter().any(Peer::is_live);
+        has_backlog || (link.needs_evidence(now) && (is_overloaded || capacities.any(|other| 2.0 * other < capacity)))
     }
 
     /// Handles the silence of a peer that had been heard since `live_since`.

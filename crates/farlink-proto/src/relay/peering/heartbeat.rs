@@ -117,11 +117,13 @@ impl RelayEngine {
 
     /// With `is_complete`, the heartbeat has the counts of all streams, in case an earlier one was lost.
     pub(in crate::relay) fn send_peer_heartbeats(&mut self, now: Time, site: usize, is_complete: bool) {
+        self.links[site].select_heartbeat_connections(now);
         self.send_heartbeats_to(now, site, self.job.sites[site].relays.clone(), is_complete);
     }
 
     /// Sends a heartbeat and a report to one peer. Sending them to all for each new connection would fill a slow link.
     pub(super) fn send_greeting(&mut self, now: Time, relay: usize) {
+        self.links[self.peers[relay].site].control.connection_index = None;
         self.send_heartbeats_to(now, self.peers[relay].site, relay..relay + 1, true);
         self.send_peer_control(relay, self.encode_report(now, relay), true);
     }

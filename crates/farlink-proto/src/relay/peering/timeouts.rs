@@ -13,6 +13,8 @@ const DISCONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// Added while bulk bytes still arrive. The silence is then packet loss in a full queue, which TCP repairs, and a
 /// disconnection would discard the streams that make progress.
 const CONGESTION_ALLOWANCE: Duration = Duration::from_secs(1);
+/// Added after an overflow: a new connection would have to cross that queue five times. Attempts run meanwhile.
+const OVERFLOW_ALLOWANCE: Duration = Duration::from_secs(3);
 /// The stall timeout doubles with each replacement, at most this many times, in case the link is merely slow.
 const MAX_STALL_BACKOFF: u32 = 3;
 const STALL_BACKOFF_LIFETIME: Duration = Duration::from_secs(30);
@@ -44,11 +46,12 @@ impl RelayEngine {
         let timeout = DISCONNECTION_TIMEOUT + 3 * response_time;
         let controls = &self.peers[relay].controls;
         let is_stalled = !controls.is_empty() && controls.iter().all(|control| now - control.input_time > timeout);
-        self.close_silent_controls(
-            now,
-            relay,
-            if bulk_silence < timeout { timeout + CONGESTION_ALLOWANCE } else { timeout },
-        );
+        let allowance = match () {
+            () if self.links[site].overload.has_recent_overflow(now) => OVERFLOW_ALLOWANCE,
+            () if bulk_silence < timeout => CONGESTION_ALLOWANCE,
+            () => Duration::ZERO,
+        };
+        self.close_silent_controls(now, relay, timeout + allowance);
 
         if let Some(time) = self.peers[relay].find_late_answer(now, &self.table) {
             self.detect_collapse(now, site, time);

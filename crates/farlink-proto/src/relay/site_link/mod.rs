@@ -44,6 +44,9 @@ const MIN_SITE_HEARTBEAT_SPACING: Duration = Duration::from_micros(625);
 /// Twice as long if the heartbeats of several links share a gateway.
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 pub(super) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// An echo that is overdue by more than this lengthens the interval, by at most that: the peer suspects a longer silence.
+const MAX_ECHO_DELAY: Duration = Duration::from_millis(150);
+const MAX_BACKLOG_EXTENSION: Duration = Duration::from_millis(100);
 /// On a slow link, the heartbeats of one pair of relays are this far apart in bytes of the capacity, and probes that far.
 /// Each then takes about a tenth of it.
 const PAIR_HEARTBEAT_SPACING: f64 = 6e3;
@@ -74,7 +77,7 @@ pub(super) struct SiteLink {
     pub control: ControlQueue,
     pub overload: Overload,
     pub throttle: Throttle,
-    /// The longest `Peer::compute_echo_delay` of the site's relays.
+    /// By how much the echo of the heartbeats is overdue. The failure of one of several peers does not raise it.
     pub echo_delay: Duration,
     /// Whether the link makes room for another one that is about to get a verdict.
     pub is_yielding: bool,
@@ -197,9 +200,18 @@ impl SiteLink {
         interval.clamp(self.get_min_heartbeat_interval(), MAX_HEARTBEAT_INTERVAL).max(self.get_heartbeat_period())
     }
 
+    /// Returns whether heartbeats wait in a long queue or behind retransmissions.
+    pub fn has_control_backlog(&self) -> bool {
+        self.echo_delay > MAX_ECHO_DELAY
+    }
+
+    /// Returns the interval of the heartbeats. Behind a backlog it follows their echo, because the estimate is outdated.
     pub fn get_heartbeat_interval(&self, now: Time) -> Duration {
+        let backlog_interval = (self.echo_delay / 2).min(self.get_heartbeat_period() + MAX_BACKLOG_EXTENSION);
         let is_active = now - self.activity_time < PROBE_INTERVAL;
-        self.get_active_heartbeat_interval().max(if is_active { Duration::ZERO } else { self.idle_heartbeat_interval })
+        self.get_active_heartbeat_interval()
+            .max(if is_active { Duration::ZERO } else { self.idle_heartbeat_interval })
+            .max(if self.has_control_backlog() { backlog_interval } else { Duration::ZERO })
     }
 
     pub fn get_round_duration(&self) -> Duration {
