@@ -75,3 +75,65 @@ Dialing slowly in the middle of a long outage would have been simpler, but it mi
 
 **The remaining limit.** A link must carry 500 kB in `failure_timeout` + 3 s, and 64 kbps. Below that, the two
 reconnections and a jumbo-size probe do not fit. With the default timeout only the 64 kbps matter.
+
+## Traffic that no feedback limits
+
+**Problem.** With three or more sites and every gateway at 2 Mbps, 1 run in 200 got a link verdict. The earlier attempts are in
+[simulator-findings.md](simulator-findings.md#the-long-tail).
+
+**Method.** All figures are simulated. *Worst* seeds are generated ones with four sites, at most 100 Mbps, jumbo frames and a
+queue of 20 ms, given `T` = 1 s and every gateway slowed for 8 s. A temporary log gave each packet's kind and fate. Failures
+are too rare to compare changes, so the measure was the *tail*: 100 times the mean square of a run's oldest evidence beyond
+2 s. Each change had a switch that every seed set at random, so 2,500 to 5,000 seeds measured up to 26 changes. Differences
+below a third are noise.
+
+**What the bytes showed.**
+
+- The estimate did not fall. It stayed at 2.4 MB/s for ten seconds on a link of a few hundred kbps (18599): a stalled link gives no
+  feedback. So each confirmed probe released a window of 250 kB, or the warm-up's padding, and began the next overload.
+- Between overloads the gateway was half idle, and still lost a third of the heartbeats. A jumbo probe takes 36 ms, and was
+  written just before them.
+- Probes arrived, but their streams were replaced before the confirmation.
+- Heartbeats at 5 ms, or small messages, left seconds of backlog in the control connections.
+
+| Change, as kept | Effect |
+| --- | --- |
+| Progress is dated by the peer's last bulk input, whatever became of the stream | Evidence older than 2.5 s: 76 to 46 of 300 |
+| Probes follow the heartbeats of their tick | Tail 9.2 to 6.7 |
+| No probe for 0.9 s after one has arrived at a peer that accepts only probes | 7.8 to 3.4 |
+| Payload stops after one probe interval and 250 ms, not two intervals | 7.0 to 4.0 |
+| The throttle: after a stall the window restarts from one frame, unless the probe was fast | 5.0 to 2.3 |
+| No padding for 3 s under the throttle | 4.9 to 2.4 |
+| No probe beside recent payload under the throttle | 2.0 to 1.2 |
+| One control connection is replaced if the echo is 0.5 s late | 1.9 to 1.3 |
+| A limit for control frames under the throttle; a blocked queue excuses the ranks' timeouts | None on the tail; each answers a traced failure |
+| Together | Failures: 39 to 2 of 2,000 |
+
+The throttle is the collapsing window that was rejected above. The time of the first probe undoes it, so `cut-heals` is no slower.
+
+| Not kept | Tail |
+| --- | --- |
+| A collapse of the estimate after a stall, which also stretches the probes and the timeouts | 6.4 to 9.5 |
+| 40 ms between the probes of different links | 5.8 to 10.1 |
+| Longer timeouts on a restricted link | 6.9 to 8.9 |
+| Yielding only to a link whose progress is 1.3 s old | 0.3 to 1.5 |
+| A probe of one packet | Evidence older than 2.5 s: 46 to 81 of 300 |
+| Sharing progress among siblings; a smaller least window | No change |
+
+## Long queues, and links below the least rate
+
+**Heartbeats follow their echo** on a slow or stalled link, and a connection gets 3 s more after an overflow, because its
+replacement must cross the same queue five times. At 1 Mbps with `T` = 3 s and queues of 2 s, the first took the failures from 44% to
+22%, the second from 41% to 25%, and both from 49 to 6 of 100. With links judged by arriving probes it is 0 of 100. Applied to
+every link, the first made exchanges 32% slower beside one slow gateway.
+
+A very slow link sends one copy of each heartbeat: its second copy was what a queue of 500 bytes dropped. Jobs at 200 kbps to
+1 Mbps took 30 s instead of 41 s.
+
+**At 200 kbps** three relays a site offered four times the capacity, because each kept its own least rate of heartbeats and probes.
+After 3 s of that, up to four now share it. Of 600 generated jobs slowed for good to 200 kbps, 500 kbps or 1 Mbps, 17 had a
+violation; 10 with shared probes, 7 with shared heartbeats, 3 with both, and 6 as kept, where an outage ends the sharing.
+
+**Still open.** At 200 kbps, 15 of 700 such jobs stall for 15 s, finalize late or otherwise violate a promise. Probes and handshakes
+still overload the link. No gain came from shorter chunks, charging probes to the pacer, a lower limit for control frames, slower
+replacement of streams, or omitting the quick probes of a recovery (14 of 700).

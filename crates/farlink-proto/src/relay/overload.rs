@@ -31,6 +31,9 @@ const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(10);
 const MAX_CONGESTED_RATE: f64 = 2.5e6;
 /// The round trip through a full queue of 2 s in each direction.
 const OVERFLOW_LIFETIME: Duration = Duration::from_secs(4);
+/// A link is saturated once it has been congested for this long below that capacity, in bytes per second.
+const SATURATION_DELAY: Duration = Duration::from_secs(3);
+const MAX_SATURATED_CAPACITY: f64 = 6e4;
 /// A link is critical while the age of its progress is within this of `failure_timeout`. The verdict has come by then.
 const VERDICT_MARGIN: Duration = Duration::from_secs(3);
 /// While a congested peer accepts only probes, one that has arrived suffices for this long.
@@ -44,6 +47,10 @@ pub(super) struct Overload {
     reduction_count: u32,
     reduction_time: Option<Time>,
     collapse_time: Time,
+    /// Since when the link has been congested at a very low capacity.
+    saturation_start: Option<Time>,
+    /// Whether the least rates of every relay's heartbeats and probes together may exceed the capacity.
+    pub is_saturated: bool,
     /// When heartbeats last showed a queue, and when a connected peer was last silent, while the link delivered little.
     queue_time: Option<Time>,
     silence_time: Option<Time>,
@@ -71,6 +78,17 @@ impl Overload {
 }
 
 impl SiteLink {
+    /// An outage ends the saturation, because the recovery from it must be quick and the link may then be fast again.
+    fn update_saturation(&mut self, now: Time, is_connected: bool) {
+        let capacity = self.controller.get_capacity();
+        let is_very_slow = is_connected && capacity > 0.0 && capacity < MAX_SATURATED_CAPACITY;
+        let is_congested = self.overload.is_congested(now) || self.has_control_backlog();
+        let Overload { saturation_start, is_saturated, .. } = &mut self.overload;
+        *saturation_start = (is_very_slow && is_congested).then(|| saturation_start.unwrap_or(now));
+        *is_saturated =
+            is_very_slow && (*is_saturated || saturation_start.is_some_and(|start| now - start > SATURATION_DELAY));
+    }
+
     fn is_progress_overdue(&self, now: Time) -> bool {
         self.progress_time.is_some_and(|time| now - time > MAX_BACKLOG + self.round_trip_time)
     }
@@ -95,10 +113,12 @@ impl RelayEngine {
         let link = &self.links[site];
         let is_restricted = link.overload.is_congested(now) && self.carries_only_probes(now, site);
         let echo_delay = self.compute_site_echo_delay(now, site);
+        let is_connected = self.get_site_peers(site).iter().any(|peer| !peer.controls.is_empty());
         let link = &mut self.links[site];
         link.is_yielding = is_restricted && !link.needs_evidence(now);
         link.throttle.update_stall(now, is_restricted && link.progress_time.is_some());
         link.echo_delay = echo_delay;
+        link.update_saturation(now, is_connected);
         if !is_restricted {
             return;
         }

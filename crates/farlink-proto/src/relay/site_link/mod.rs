@@ -56,7 +56,9 @@ const YIELDING_CAPACITY: f64 = 1e5;
 /// However slow the link is, `failure_timeout` spans this many heartbeats, and that many probes.
 const MIN_HEARTBEAT_COUNT: u32 = 20;
 const MIN_PROBE_COUNT: u32 = 6;
-/// It spans this many probes while none is confirmed, unless a queue shows a slow link.
+/// At most this many relays, or pairs of them, share those counts.
+const MAX_SHARING_COUNT: usize = 4;
+/// The timeout spans this many probes while none is confirmed, unless a queue shows a slow link.
 const RECOVERY_PROBE_COUNT: u32 = 16;
 /// A shorter timeout counts as this long, because the slack of a verdict adds to it.
 const MIN_EVIDENCE_PERIOD: Duration = Duration::from_secs(4);
@@ -146,16 +148,23 @@ impl SiteLink {
     }
 
     /// Returns the time in which the link carries `length` bytes, but at most one `count`th of the evidence period.
-    fn compute_spacing(&self, length: f64, count: u32) -> Duration {
+    /// On a saturated link, `sender_count` senders share that count: the evidence of any one serves the whole site.
+    fn compute_spacing(&self, length: f64, count: u32, sender_count: usize) -> Duration {
         let capacity = self.controller.get_capacity();
         let limit = if self.is_yielding { YIELDING_CAPACITY } else { f64::INFINITY };
         let seconds = if capacity > 0.0 { length / capacity.max(self.delivery_rate).min(limit) } else { 0.0 };
-        Duration::from_secs_f64(seconds).min(self.failure_timeout.max(MIN_EVIDENCE_PERIOD) / count)
+        let factor = if self.overload.is_saturated { sender_count.min(MAX_SHARING_COUNT) as u32 } else { 1 };
+        Duration::from_secs_f64(seconds).min(self.failure_timeout.max(MIN_EVIDENCE_PERIOD) / count * factor)
     }
 
     /// Returns the shortest interval of heartbeats, reports and connection attempts that the link can afford.
     pub fn get_heartbeat_period(&self) -> Duration {
-        self.compute_spacing(PAIR_HEARTBEAT_SPACING * self.pair_count as f64, MIN_HEARTBEAT_COUNT)
+        let (serving_count, peer_count) = self.controller.get_relay_counts();
+        self.compute_spacing(
+            PAIR_HEARTBEAT_SPACING * self.pair_count as f64,
+            MIN_HEARTBEAT_COUNT,
+            serving_count * peer_count.max(1),
+        )
     }
 
     /// Returns whether the link cannot afford the usual heartbeats.
@@ -164,7 +173,12 @@ impl SiteLink {
     }
 
     pub fn get_probe_interval(&self) -> Duration {
-        self.compute_spacing(PROBE_SPACING * self.source_count as f64, MIN_PROBE_COUNT).max(PROBE_INTERVAL)
+        self.compute_spacing(
+            PROBE_SPACING * self.source_count as f64,
+            MIN_PROBE_COUNT,
+            self.controller.get_relay_counts().0,
+        )
+        .max(PROBE_INTERVAL)
     }
 
     /// Returns a short interval for probes and the replacement of their streams, if progress is overdue and the link has
