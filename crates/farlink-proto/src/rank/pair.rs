@@ -1,6 +1,5 @@
 //! Everything that a rank knows about one peer, and the frames that it builds from that.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -21,7 +20,7 @@ const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
 const MAX_NOTICE_COUNT: usize = 4096;
 const MAX_UNROUTED_RECEIPT_COUNT: usize = 256;
 /// Without a limit, the intervals between the probes of a slow link would hide a failure for good.
-const MAX_EXCLUDED_OUTAGE_COUNT: usize = 4;
+const MAX_EXCLUDED_OUTAGE_COUNT: usize = 8;
 const RECENT_TRANSMISSION_COUNT: usize = 8;
 
 /// The path and time of a transmission.
@@ -48,8 +47,8 @@ pub(super) struct Pair {
     recent_transmissions: VecDeque<u64>,
     /// Since when the pair has had something to transmit and no route for it.
     pub unroutable_since: Option<Time>,
-    /// The longest times, while the pair was failing, without evidence of the peer or of its link. They are disjoint.
-    outages: Vec<Range<Time>>,
+    /// The last times without evidence of the peer or of its link while the pair was active: disjoint, the newest first.
+    outages: VecDeque<Range<Time>>,
 }
 
 impl Pair {
@@ -62,7 +61,7 @@ impl Pair {
             recent_transmissions: VecDeque::new(),
             receipt_failure_count: 0,
             unroutable_since: None,
-            outages: Vec::new(),
+            outages: VecDeque::new(),
         }
     }
 
@@ -100,16 +99,14 @@ impl Pair {
     /// Returns since when the pair has been failing. It excludes the current `outage` and earlier ones, which have verdicts
     /// of their own: the gap between two of them may be too short for a receipt.
     pub fn update_failing_since(&mut self, now: Time, outage: Option<Range<Time>>) -> Option<Time> {
-        let since = self.unroutable_since.into_iter().chain(self.flight.get_failing_since(now)).min()?;
-        let measure_overlap = |outage: &Range<Time>| outage.end - outage.start.max(since);
         if let Some(current) = outage {
             self.outages.iter_mut().for_each(|outage| outage.end = outage.end.min(current.start));
-            self.outages.retain(|outage| !measure_overlap(outage).is_zero());
-            self.outages.sort_by_key(|outage| Reverse(measure_overlap(outage)));
+            self.outages.retain(|outage| !outage.is_empty());
             self.outages.truncate(MAX_EXCLUDED_OUTAGE_COUNT - 1);
-            self.outages.push(current);
+            self.outages.push_front(current);
         }
-        Some(since + self.outages.iter().map(measure_overlap).sum())
+        let since = self.unroutable_since.into_iter().chain(self.flight.get_failing_since(now)).min()?;
+        Some(since + self.outages.iter().map(|outage| outage.end - outage.start.max(since)).sum())
     }
 
     /// Returns whether the transmission is a redundant copy of one that has just been handled.
