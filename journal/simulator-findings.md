@@ -211,7 +211,7 @@ estimate while a sibling's is far lower, and probes quickly only after 2 s witho
 3/150. Half as many probes gained little more. Doing the same at a delay of 200 ms gained nothing there, but took seed
 18599, whose relay has no sibling left, from 13/100 to 7/100.
 
-**Still open** besides those two: a gap between two outages at 1 Mbps (2005406, 8/200), whose handshakes and probes take
+**Open at that time** besides those two, and continued in [outage-gaps.md](outage-gaps.md): a gap between two outages at 1 Mbps (2005406, 8/200), whose handshakes and probes take
 most of the 0.5 s; and a gap in which a relay corrupts a tenth of the frames (2001382). Under total corruption, timeouts
 that a relay excuses just after a pause can make a finalize 0.2 s late (*many* 1020900: 4/200 before the excuse for held
 frames, and 12/200 with it). Not analyzed: connections forgotten every 833 ms (*many* 1452822, 10/100), and a gap behind a

@@ -35,6 +35,7 @@ fn large_packets_dropped_in_one_direction_end_both_sites_in_time() {
     for (mtu, [from, to]) in [(1500, ["ocean", "atmosphere"]), (9000, ["atmosphere", "ocean"])] {
         let text = format!(
             r#"failure_timeout = "3s"
+            expect = "fails"
             link = {{ rate = "50 Mbps", mtu = {mtu} }}
             operations = {{ messages = 60, duration = "2s" }}
             fault = [{{ action = "drop_large_packets", from = "{from}", to = "{to}", max_packet_size = 1400, at = "1s", from_launch = true }}]"#
