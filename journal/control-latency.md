@@ -35,8 +35,17 @@ and 48 + 48 ranks, the p99 fell from 38 to 29.8 ms.
 **The limit.** The median is 24.8 ms, and sources 2 and 3 both come from 960 ranks that share 32 cores with the relays. With
 48 + 48 ranks the p99 is 27 to 28.4 ms.
 
-**Through MPI** the p99 is 34 to 45 ms. That was not diagnosed, and had no attempt of its own. The C program's 96 ranks poll
-every 0.25 ms on the same cores.
+**Through MPI** the p99 is 34 to 45 ms. The C program's 96 ranks poll every 0.25 ms on the relays' cores, and each
+`MPI_Test` drove the native library, which then yields the processor. Attempts with `--shape zipf`, on a host whose noise
+gave the Rust API 38 to 54 ms at the same time:
+
+| Attempt | Control p50 (ms) | p99 | Decision |
+| --- | --- | --- | --- |
+| None | 26.1, 26.2 | 52, 64 | |
+| Drive the native library at most every 0.05 ms | 26.1, 26.2 | 50, 54 | Removed: no gain |
+| … every 1 ms | 26.3, 26.8 | 56, 68 | |
+| … every 20 ms | 26.1, 25.9 | 50, 52 | |
+| 8 + 8 ranks instead of 48 + 48, to find the cost of sharing cores | 25.1 | 51 | The median's excess over Rust's 24.7 is mostly that |
 
 ## Small fields
 
@@ -47,6 +56,10 @@ every 0.25 ms on the same cores.
 | No inline payload above 128 bytes | Simulated, 1.5 GB: 102 | Rejected: every message of 1 KiB would wait for bulk data |
 
 Together they took the idle machine's p99 from 273 to 173 ms.
+
+Through MPI, a Test that succeeds no longer drives the native library. In three alternating runs, exchanges 2 and 3 took
+1.09, 1.09 and 1.11 times the floor instead of 1.14, 1.13 and 1.14, and the control p99 of their last 0.45 s fell from 74–115 ms
+to 43–48. The p99 of the whole exchange stayed near 300 ms: the ranks post 1.5 million operations on 32 cores before they test any.
 
 **Wrong guess.** The tail looked like the ranks' processor time, but the simulator, which has none, showed it too: 6 MB of
 inline payloads, each with up to four copies, met control connections with small congestion windows.

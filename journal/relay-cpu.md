@@ -91,6 +91,10 @@ reached the first threshold, 800 MB/s), and hands its
 bulk connections over. A rank that is bound to one core never does. The gain in exchange time is not measured: on this
 machine both variants were limited by drops while the rank was descheduled.
 
+Through MPI, `--shape one-pair` once took 1.36 to 1.42 times the floor, while the Rust API took 1.02. The same code took
+1.023 on another virtual machine of that size, as did two runs of a later commit, so the cause was not found. Payloads are
+copied and checksummed under the rank's one lock, which makes slower memory the first suspect.
+
 ## Entropy
 
 A process that made one TLS connection used 52 ms of CPU, against 3 ms without the connection. AWS-LC seeds its generator

@@ -83,7 +83,7 @@ impl<'a> Batch<'a> {
             self.own.retain(|(_, request)| !request.is_inactive());
         }
         let result = if !is_blocking {
-            progress::test_once(|| self.poll_requests(false))
+            progress::test_once(|| self.poll_requests(false).transpose()).transpose()
         } else {
             let has_native_part =
                 !self.native_entries.is_empty() || self.own.iter().any(|(_, request)| request.has_native_part());

@@ -200,7 +200,7 @@ pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuse
             if flag.read()? == 0 { Ok(()) } else { status.replace_source(source) }
         }
         Some(Entry::Own(request)) => {
-            if progress::test_once(|| request.poll_is_pending()) {
+            if progress::test_once(|| (!request.poll_is_pending()).then_some(())).is_none() {
                 return flag.write(0);
             }
             let completion = request.get_completion();

@@ -76,11 +76,16 @@ pub fn wait_until<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>)
     }
 }
 
-/// Makes progress once, and returns the result of `poll`.
-pub fn test_once<T>(poll: impl FnOnce() -> T) -> T {
-    advance_paths();
+/// Returns the result of `poll`, and makes progress for the next call if there is none.
+///
+/// The native library may yield the processor when it is idle, which must not delay a call that succeeds.
+pub fn test_once<T>(poll: impl FnOnce() -> Option<T>) -> Option<T> {
     advance_background_work();
-    poll()
+    let value = poll();
+    if value.is_none() {
+        advance_paths();
+    }
+    value
 }
 
 pub fn wait_operation(operation: &mut dyn Operation) -> Completion {
