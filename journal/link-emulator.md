@@ -63,3 +63,6 @@ that is permitted. Nothing has a name: namespaces are held by descriptors, and `
   it. The netlink request for the same setting works in a user namespace.
 - The runner ended once every rank that was not paused had exited. A rank paused past the timeout then never handed over its
   history, and the checker reported messages that nobody had sent.
+- A site's bridge lost its carrier with its only gateway, and in `half-open-restart` no rank of the site was then heard for
+  seconds. The likely mechanism is that the kernel evicts the ARP entries and repeats its request once a second, in step with
+  the restarts. With restarts of 350 ms, 5 of 16 runs failed, and 0 of 20 once the bridge had a permanent port.

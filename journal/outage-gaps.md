@@ -55,6 +55,10 @@ seeds, 1,000 new *firewall* seeds pass (3 of 1,000 failed before), and 3 of 2,00
 
 If large packets are dropped in one direction, the receiving site now makes the verdict, and sends it in the direction that works.
 
+**Dating by arrival made one error a whole timeout late** (1,194 s at 600 s). A relay that resumed read old bytes from its
+sockets, and fresh heartbeats dated them, while large packets were being dropped. A review found it; the checker sets no
+deadline for that fault. After a pause, arrivals now count only once a heartbeat has been echoed, or on a new stream.
+
 ## Unreachable peers
 
 | Scenario | Cause | Fix | Rate |

@@ -269,7 +269,7 @@ pub struct RankStatistics {
     pub deferred_messages: u64,
     /// Sends that were posted without envelope credit.
     pub credit_waits: u64,
-    /// Established relay connections that were lost or replaced.
+    /// Established relay connections that were lost or replaced before finalize had its outcome.
     pub lost_connections: u64,
     /// Times that the node's forwarder did not answer, so that the rank connected to a relay itself.
     pub bypassed_forwarders: u64,

@@ -101,6 +101,8 @@ pub struct RelayEngine {
     handshake_deadlines: VecDeque<(Time, ConnectionId)>,
     /// When the periodic work is due.
     tick_time: Time,
+    /// The end of this relay's last long pause.
+    resume_time: Option<Time>,
     /// The smoothed lateness of that work. On a busy gateway, heartbeats and the pacer are as late without any queue.
     scheduling_delay: Duration,
     /// When a pacer permits its next frame, or a batch of control frames is due.
@@ -162,6 +164,7 @@ impl RelayEngine {
             table: ConnectionTable::default(),
             handshake_deadlines: VecDeque::new(),
             tick_time: now,
+            resume_time: None,
             scheduling_delay: Duration::ZERO,
             pacer_time: None,
             attachments: rank_table::RankTable::new(job.sites[site].ranks.clone()),
@@ -249,6 +252,7 @@ impl RelayEngine {
             }
         }
         if lateness > LONG_PAUSE_THRESHOLD {
+            self.resume_time = Some(now);
             self.peers.iter_mut().for_each(|peer| peer.abandon_attempts(&mut self.table));
         }
         while let Some((_, connection)) = self.handshake_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {

@@ -69,8 +69,9 @@ pub(super) struct Session {
     pub heartbeat_time: Time,
     /// A lower bound of the time at which the peer sent the last heartbeat before its last silence.
     pub silence_time: Option<Time>,
-    /// Whether `Peer::bulk_input_time` refers to this process.
-    pub has_bulk_input: bool,
+    /// When bulk bytes of this process last arrived. Unlike `Peer::bulk_input_time`, it ignores those that may have waited
+    /// in the socket while this relay was paused.
+    pub bulk_arrival_time: Option<Time>,
     /// The last time at which both directions are known to have worked together.
     pub two_way_time: Option<Time>,
     pub reports: Vec<RunReport>,

@@ -41,9 +41,15 @@ fn describe_lan_interface(name: &str, address: Ipv4Addr, extra: LinkAttribute) -
     describe_link(name, [LinkAttribute::Address(mac_address), LinkAttribute::Mtu(LAN_MTU), extra])
 }
 
+/// Creates a bridge with one permanent port. Otherwise the power loss of a site's only gateway would take the carrier from
+/// the ranks' interface, which a switch does not, and the kernel would then discard their ARP entries.
 pub fn create_bridge(name: &str, address: Ipv4Addr) -> io::Result<()> {
     let bridge = describe_lan_interface(name, address, LinkAttribute::LinkInfo(vec![LinkInfo::Kind(InfoKind::Bridge)]));
-    send_request(RouteNetlinkMessage::NewLink(bridge), NLM_F_CREATE)
+    send_request(RouteNetlinkMessage::NewLink(bridge), NLM_F_CREATE)?;
+    let [port_name, peer_name] = ["carrier", "carrier-peer"];
+    create_veth_port(name, port_name, describe_link(peer_name, []))?;
+    set_link_up(port_name, true)?;
+    set_link_up(peer_name, true)
 }
 
 /// Creates the port `port_name` on the bridge `lan_name`, whose other end is `lan_name` in `peer_namespace`.
@@ -54,6 +60,10 @@ pub fn create_bridge_port(
     peer_address: Ipv4Addr,
 ) -> io::Result<()> {
     let peer = describe_lan_interface(lan_name, peer_address, LinkAttribute::NetNsFd(peer_namespace.as_raw_fd()));
+    create_veth_port(lan_name, port_name, peer)
+}
+
+fn create_veth_port(lan_name: &str, port_name: &str, peer: LinkMessage) -> io::Result<()> {
     let kind = vec![LinkInfo::Kind(InfoKind::Veth), LinkInfo::Data(InfoData::Veth(vec![InfoVeth::Peer(peer)]))];
     let attributes = [
         LinkAttribute::Mtu(LAN_MTU),

@@ -67,6 +67,7 @@ impl RelayEngine {
                 let (write_time, length) = stream.last_write;
                 if let Some(round_trip_time) = peer.session.min_round_trip_time
                     && let Some(input_age) = heartbeat.get_bulk_input_age()
+                    && now - input_age >= write_time
                     && stream.unconfirmed.get_bytes() == 0
                     && length >= PROGRESS_LENGTH
                 {
@@ -98,8 +99,7 @@ impl RelayEngine {
         }
         let peer = &mut self.peers[relay];
         peer.session.two_way_time = peer.find_two_way_time();
-        let input_time = peer.session.has_bulk_input.then_some(peer.bulk_input_time);
-        let evidence_time = peer.session.two_way_time.min(input_time.max(site_input_time));
+        let evidence_time = peer.session.two_way_time.min(peer.session.bulk_arrival_time.max(site_input_time));
         self.record_evidence(now, site, evidence_time);
         if let Some(send_time) = send_time {
             let peer = &self.peers[relay];
@@ -165,10 +165,7 @@ impl RelayEngine {
                 queue_delay: peer.session.delay.get_queue_delay().saturating_sub(self.scheduling_delay),
                 stream_counts,
                 is_complete,
-                bulk_input_age_microseconds: peer
-                    .session
-                    .has_bulk_input
-                    .then(|| (now - peer.bulk_input_time).as_micros() as u64),
+                bulk_input_age_microseconds: peer.session.bulk_arrival_time.map(|time| (now - time).as_micros() as u64),
                 progress_age_milliseconds: self.links[site].progress_time.map(|time| (now - time).as_millis() as u64),
                 window,
                 stream_count: self.links[site].get_stream_count(),
