@@ -134,6 +134,46 @@ A very slow link sends one copy of each heartbeat: its second copy was what a qu
 After 3 s of that, up to four now share it. Of 600 generated jobs slowed for good to 200 kbps, 500 kbps or 1 Mbps, 17 had a
 violation; 10 with shared probes, 7 with shared heartbeats, 3 with both, and 6 as kept, where an outage ends the sharing.
 
-**Still open.** At 200 kbps, 15 of 700 such jobs stall for 15 s, finalize late or otherwise violate a promise. Probes and handshakes
+**Before the next section.** At 200 kbps, 15 of 700 such jobs stall for 15 s, finalize late or otherwise violate a promise. Probes and handshakes
 still overload the link. No gain came from shorter chunks, charging probes to the pacer, a lower limit for control frames, slower
 replacement of streams, or omitting the quick probes of a recovery (14 of 700).
+
+## Stalls at 200 kbps
+
+**Method.** All figures are simulated. Generated jobs of at most 50 Mbps and 2 MiB were slowed for good to 200 kbps, in both
+directions or in one. Twenty failures were classified by the bytes of their last 12 s, and six were traced frame by frame. A run whose
+switches had no effect gave failure rates from 1.2% to 2.2% in groups of 2,000 seeds, so single changes are mostly below the noise.
+
+**What the payload waited for.**
+
+- About half of all packets were dropped, and padding was usually most of the bytes written.
+- Chunks arrived, but their receipts were late or lost, so senders repeated the same chunks for 15 s. A receipt without copies
+  always took the first control connection, because one in TCP's backoff still accepts writes.
+- Control frames of 12 kB were paced at 2 kB/s under a resend timeout of 1 s. Queues of two chunks had the same fault.
+- Probes carried padding past queued payload, because the peer was suspected or needed a probe.
+- A link that slowed during its startup kept a rate of 700 kB/s, because only a measured capacity could be outdated.
+
+| Changes, cumulative | Violations in 1,200: both directions, one | Runs with 7 s without progress |
+| --- | --- | --- |
+| None | 25, 32 | 132, 81 |
+| Receipts have copies; connections take turns; control frames of 2 KiB; saturation after 1 s, and no warm-up in it | 17, 27 | 88, 58 |
+| A startup estimate can be outdated; saturation up to 110 kB/s; no extra heartbeats for a suspicion in it | 11, 13 | 84, 33 |
+| **As kept:** in saturation, chunks of 4 KiB, and probes carry payload to suspected peers | 9, 15 | 33, 21 |
+| Not kept: in saturation, half the probes, no quick probes, no yielding | 3, 9 | 18, 20 |
+
+The last step raised the runs with errors from 283 to 320, and halving the probes tripled the tail of the worst seeds at 2 Mbps (0.9 to 3.1).
+Of 1,000 generated seeds in which a slowdown and competing traffic overlap for 6 s, 9 failed before and 4 as kept. Of 1,500 with a cut at
+2 Mbps, none failed either way.
+
+No clear gain came from repeating the last six receipts, longer resend timeouts, one grant at a time, payload while the link needs evidence,
+longer timeouts of connections, omitting a probe after a sibling's, or single heartbeats throughout.
+
+**Still open.** The remaining stalls and late finalizes. No timer bounds them: probes renew the link's evidence, and an overload excuses the
+ranks' timeouts. Generated seeds 392628 and 899749, which give a rare early link verdict, were not examined.
+
+## A longer path after a slow period
+
+A link that recovered from 200 kbps to 1 Gbps with 20 ms more delay each way carried about 150 kB/s after 28 s. The least round trip never
+rose, so the added delay counted as each probe's transmission time, and no probe restarted the measurement. The minimum now restarts when three
+or more samples agree within 5 ms for a second. A minimum over a sliding window was rejected without being built: on a congested link every
+sample of a window can include a queue, and a slow probe would then look fast. The scenario is `longer-path-after-a-slow-period`.

@@ -15,6 +15,8 @@ use crate::{Error, Frame, Lane, Time};
 
 /// The target size of a control frame.
 const CONTROL_FRAME_LENGTH: u64 = 16 << 10;
+/// On a slow link, a longer frame would outlast its resend timeout.
+const SLOW_CONTROL_FRAME_LENGTH: u64 = 2 << 10;
 /// A control frame with more envelopes is part of a flood, and is not copied to further relays and connections.
 const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
 const MAX_NOTICE_COUNT: usize = 4096;
@@ -34,6 +36,8 @@ pub(super) struct Departure {
     pub load_allowance: Duration,
     /// Whether a relay or a connection has failed recently.
     pub is_disrupted: bool,
+    /// Whether the link is so slow that its queue drops many packets.
+    pub is_link_slow: bool,
 }
 
 pub(super) struct Pair {
@@ -172,13 +176,13 @@ impl Pair {
             let notices = &mut self.inbound.notices;
             notices.extend(self.outbound.history.releases.drain(..).map(Notice::Released));
             transfer.notices = notices.split_off(notices.len().saturating_sub(MAX_NOTICE_COUNT));
-            batch = self
-                .outbound
-                .take_envelopes(shared, CONTROL_FRAME_LENGTH.min(self.flight.get_allowance(Lane::Control)));
+            let max_length = if departure.is_link_slow { SLOW_CONTROL_FRAME_LENGTH } else { CONTROL_FRAME_LENGTH };
+            batch = self.outbound.take_envelopes(shared, max_length.min(self.flight.get_allowance(Lane::Control)));
         }
         // Nothing waits for a receipt, so its copies pay only while losses are plausible.
         let is_urgent = !(batch.pieces.is_empty() && transfer.notices.is_empty())
             || departure.is_disrupted
+            || departure.is_link_slow
             || departure.route.failure_count > 0;
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
         departure.route.is_redundant = departure.route.failure_count >= PROBING_FAILURE_COUNT
@@ -202,7 +206,7 @@ impl Pair {
     fn build_frame(
         &mut self,
         shared: &mut Shared,
-        Departure { now, mut route, link, expected_delay, load_allowance, is_disrupted }: Departure,
+        Departure { now, mut route, link, expected_delay, load_allowance, is_disrupted, .. }: Departure,
         mut transfer: Transfer,
         Batch { pieces, segments, payload, saved_length, .. }: Batch,
     ) -> (Frame, Route, Option<Time>) {

@@ -15,6 +15,8 @@ use crate::{Cause, ConnectionId, Lane, Time, Verdict};
 const CONTROL_QUEUE_LIMIT: u64 = 4 << 20;
 /// The remainder of a grant below this length is not used.
 const MIN_GRANT_LENGTH: u32 = 1024;
+/// A link is slow below this capacity, in bytes per second. See `Departure::is_link_slow`.
+const MAX_SLOW_CAPACITY: u64 = 110_000;
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 /// An unreachable peer is reported after the verdicts that name a cause have had their turn.
 const UNREACHABLE_SLACK: Duration = VERDICT_SLACK.saturating_add(Duration::from_millis(800));
@@ -83,7 +85,16 @@ impl RankEngine {
         let expected_delay = expected_delay.min(self.job.failure_timeout / 4);
         let sites = [self.site, self.job.find_site_of_rank(peer)];
         let load_allowance = compute_resend_allowance(&self.job, sites, route.failure_count);
-        Departure { now, route, link, expected_delay, load_allowance, is_disrupted: now < self.disruption_end }
+        let is_link_slow = (1..MAX_SLOW_CAPACITY).contains(&self.get_link_report(peer).capacity);
+        Departure {
+            now,
+            route,
+            link,
+            expected_delay,
+            load_allowance,
+            is_disrupted: now < self.disruption_end,
+            is_link_slow,
+        }
     }
 
     /// Builds the control frames of all pairs. It runs when the driver polls, so consecutive posts share a frame.

@@ -7,7 +7,7 @@ use super::RelayEngine;
 use super::pacer::Pacer;
 use super::site_link::SiteLink;
 use crate::wire::routed::Route;
-use crate::{Frame, Time};
+use crate::{ConnectionId, Frame, Time};
 
 /// Control frames for a connection that has this many bytes unwritten are dropped.
 const CONNECTION_QUEUE_LIMIT: u64 = 4 << 20;
@@ -139,8 +139,19 @@ impl RelayEngine {
             {
                 self.table.try_send_frame(connection, frame.clone(), CONNECTION_QUEUE_LIMIT);
             }
-        } else if let Some(connection) = connections.min_by_key(|id| self.table.get_queued_bytes(*id)) {
+        } else if let Some(connection) = self.select_control_connection(relay) {
             self.table.try_send_frame(connection, frame, CONNECTION_QUEUE_LIMIT);
         }
+    }
+
+    /// Returns the least busy control connection. On a slow link they take turns, because one in TCP's backoff still
+    /// accepts writes, and would get every receipt.
+    fn select_control_connection(&mut self, relay: usize) -> Option<ConnectionId> {
+        let peer = &mut self.peers[relay];
+        let count = peer.controls.len();
+        peer.control_cursor =
+            if self.links[peer.site].is_slow() { (peer.control_cursor + 1).checked_rem(count)? } else { 0 };
+        let rotated = peer.controls.iter().cycle().skip(peer.control_cursor).take(count);
+        rotated.map(|control| control.id).min_by_key(|id| self.table.get_queued_bytes(*id))
     }
 }

@@ -39,6 +39,34 @@ impl DelayFilter {
     }
 }
 
+/// Detects a longer path. The delay of a queue varies with each packet, whereas that of a path is constant.
+#[derive(Default)]
+pub(super) struct StableDelayFilter {
+    start_time: Time,
+    sample_count: u32,
+    min_delay: Duration,
+    max_delay: Duration,
+}
+
+impl StableDelayFilter {
+    const MAX_SPREAD: Duration = Duration::from_millis(5);
+    const MIN_DURATION: Duration = Duration::from_secs(1);
+    const MIN_SAMPLE_COUNT: u32 = 3;
+
+    /// Returns the least of the latest samples, each time that they have stayed within `MAX_SPREAD` for `MIN_DURATION`.
+    pub fn add_sample(&mut self, now: Time, delay: Duration) -> Option<Duration> {
+        (self.min_delay, self.max_delay) = (self.min_delay.min(delay), self.max_delay.max(delay));
+        self.sample_count += 1;
+        let is_stable = self.sample_count > 1 && self.max_delay - self.min_delay <= Self::MAX_SPREAD;
+        let is_complete = self.sample_count >= Self::MIN_SAMPLE_COUNT && now - self.start_time >= Self::MIN_DURATION;
+        let stable_delay = (is_stable && is_complete).then_some(self.min_delay);
+        if is_complete || !is_stable {
+            *self = Self { start_time: now, sample_count: 1, min_delay: delay, max_delay: delay };
+        }
+        stable_delay
+    }
+}
+
 /// Derives rates from a peer's byte counters, in the peer's clock.
 #[derive(Default)]
 pub(super) struct DeliveryFilter {

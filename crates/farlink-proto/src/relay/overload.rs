@@ -32,8 +32,8 @@ const MAX_CONGESTED_RATE: f64 = 2.5e6;
 /// The round trip through a full queue of 2 s in each direction.
 const OVERFLOW_LIFETIME: Duration = Duration::from_secs(4);
 /// A link is saturated once it has been congested for this long below that capacity, in bytes per second.
-const SATURATION_DELAY: Duration = Duration::from_secs(3);
-const MAX_SATURATED_CAPACITY: f64 = 6e4;
+const SATURATION_DELAY: Duration = Duration::from_secs(1);
+const MAX_SATURATED_CAPACITY: f64 = 1.1e5;
 /// A link is critical while the age of its progress is within this of `failure_timeout`. The verdict has come by then.
 const VERDICT_MARGIN: Duration = Duration::from_secs(3);
 /// While a congested peer accepts only probes, one that has arrived suffices for this long.
@@ -82,11 +82,20 @@ impl SiteLink {
     fn update_saturation(&mut self, now: Time, is_connected: bool) {
         let capacity = self.controller.get_capacity();
         let is_very_slow = is_connected && capacity > 0.0 && capacity < MAX_SATURATED_CAPACITY;
-        let is_congested = self.overload.is_congested(now) || self.has_control_backlog();
+        let is_congested = self.has_congestion(now);
         let Overload { saturation_start, is_saturated, .. } = &mut self.overload;
         *saturation_start = (is_very_slow && is_congested).then(|| saturation_start.unwrap_or(now));
         *is_saturated =
             is_very_slow && (*is_saturated || saturation_start.is_some_and(|start| now - start > SATURATION_DELAY));
+    }
+
+    fn has_congestion(&self, now: Time) -> bool {
+        self.overload.is_congested(now) || self.has_control_backlog()
+    }
+
+    /// Returns whether the warm-up may send padding. A link that is saturated and still congested has no capacity to find.
+    pub(super) fn allows_padding(&self, now: Time) -> bool {
+        self.throttle.allows_padding(now) && !(self.overload.is_saturated && self.has_congestion(now))
     }
 
     fn is_progress_overdue(&self, now: Time) -> bool {
@@ -216,7 +225,9 @@ impl RelayEngine {
         let (link, peers) = (&self.links[site], self.get_site_peers(site).iter().filter(|peer| peer.is_live()));
         let sources = peers.filter_map(|peer| peer.session.heartbeat.as_ref()).flat_map(|heartbeat| &heartbeat.sources);
         let mut capacities = sources.map(|source| source.capacity as f64).filter(|capacity| *capacity > 0.0);
-        let capacity = link.controller.get_capacity();
+        // A link that slows down during its startup never gets a measured capacity.
+        let is_unmeasured = link.controller.get_capacity() == 0.0 && link.progress_time.is_some();
+        let capacity = if is_unmeasured { link.controller.estimate_capacity() } else { link.controller.get_capacity() };
         let is_overloaded = link.queue_delay > MAX_PROBING_DELAY
             && 2.0 * link.delivery_rate < capacity
             && capacity > MIN_OUTDATED_CAPACITY;

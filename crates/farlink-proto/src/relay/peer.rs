@@ -6,7 +6,7 @@ use std::time::Duration;
 use farlink_config::BulkTransport;
 
 use super::Role;
-use super::measure::{DelayFilter, DeliveryFilter, Weight};
+use super::measure::{DelayFilter, DeliveryFilter, StableDelayFilter, Weight};
 use super::site_link::{MAX_HEARTBEAT_INTERVAL, SiteLink};
 use super::unconfirmed::Unconfirmed;
 use crate::connection::{ConnectionTable, Dialer};
@@ -63,7 +63,9 @@ pub(super) struct Session {
     pub delivery: DeliveryFilter,
     pub weight: Weight,
     pub highest_hop_sequence: u64,
+    /// The least sample since `stable_round_trip` last gave a result.
     pub min_round_trip_time: Option<Duration>,
+    pub stable_round_trip: StableDelayFilter,
     pub heartbeat: Option<PeerHeartbeat>,
     /// When it arrived.
     pub heartbeat_time: Time,
@@ -91,6 +93,8 @@ pub(super) struct Peer {
     dialers: [Vec<Dialer>; 2],
     is_sole_dialer: bool,
     pub controls: Vec<ControlConnection>,
+    /// The index in `controls` that was last preferred for a frame without copies.
+    pub control_cursor: usize,
     pub streams: BTreeMap<ConnectionId, Stream>,
     pub session: Session,
     /// Since when the peer has been heard without a silence.
@@ -128,6 +132,7 @@ impl Peer {
             dialers: [Lane::Control, Lane::Bulk].map(|lane| vec![Dialer::new(relay, Network::Wan, lane)]),
             is_sole_dialer: false,
             controls: Vec::new(),
+            control_cursor: 0,
             streams: BTreeMap::new(),
             session: Session::default(),
             live_since: None,

@@ -37,8 +37,8 @@ impl RelayEngine {
         // The heartbeats that an outage or a pause delayed arrive together. They count once, and within a limit.
         let is_separate = now - std::mem::replace(&mut peer.session.heartbeat_time, now) > HEARTBEAT_BURST_GAP;
         if let Some(sample) = send_time.map(|send_time| now - send_time).filter(|_| is_separate) {
-            peer.session.min_round_trip_time =
-                Some(peer.session.min_round_trip_time.map_or(sample, |min| min.min(sample)));
+            let minimum = peer.session.stable_round_trip.add_sample(now, sample).or(peer.session.min_round_trip_time);
+            peer.session.min_round_trip_time = Some(minimum.map_or(sample, |minimum| minimum.min(sample)));
             let smooth = |old: Duration| (7 * old + sample.min(2 * old + SUSPICION_TIMEOUT / 10)) / 8;
             peer.round_trip_time = Some(peer.round_trip_time.map_or(sample.min(SUSPICION_TIMEOUT * 3), smooth));
         }

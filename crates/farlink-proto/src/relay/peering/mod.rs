@@ -18,7 +18,7 @@ use crate::{ConnectError, ConnectionId, Frame, Lane, Time, WireError};
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A stream is replaced after this long plus four round trips without progress, while heartbeats continue.
 const STALL_TIMEOUT: Duration = Duration::from_millis(800);
-/// A stream shows progress only after it has carried this much: more than an Ethernet frame, less than any chunk.
+/// A stream shows progress only after it has carried this much: more than an Ethernet frame, at most a chunk.
 pub(super) const PROGRESS_LENGTH: u64 = 4 << 10;
 /// More than one jumbo frame.
 pub(super) const PROBE_LENGTH: u64 = 9216;

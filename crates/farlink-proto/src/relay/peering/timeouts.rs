@@ -95,7 +95,11 @@ impl RelayEngine {
             self.disruption_count +=
                 u64::from(self.peers[relay].may_have_lost_frames(now, &self.links[self.peers[relay].site]));
             self.push_event(RelayEvent::PeerDown { relay });
-            self.links[self.peers[relay].site].next_heartbeat_time = now;
+            let link = &mut self.links[self.peers[relay].site];
+            // On a saturated link suspicions are frequent, and extra heartbeats would cause more of them.
+            if !link.overload.is_saturated {
+                link.next_heartbeat_time = now;
+            }
             self.invalidate_routes(now);
         }
     }

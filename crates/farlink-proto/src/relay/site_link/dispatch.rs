@@ -116,7 +116,7 @@ impl RelayEngine {
             let link = &self.links[site];
             let route = link.queue.front().map(|(route, _)| *route);
             let needs_padding =
-                || link.is_warming_up() && link.throttle.allows_padding(now) && !self.has_stalled_link(now, site);
+                || link.is_warming_up() && link.allows_padding(now) && !self.has_stalled_link(now, site);
             if route.is_none() && now >= link.padding_end && !needs_padding() {
                 break;
             }

@@ -14,6 +14,7 @@ use super::grants::GrantScheduler;
 use super::overload::Overload;
 use super::pacer::Pacer;
 use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT};
+use super::peering::PROGRESS_LENGTH;
 use super::rate::RateController;
 use super::throttle::Throttle;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
@@ -139,7 +140,9 @@ impl SiteLink {
     }
 
     pub fn get_chunk_length(&self) -> u64 {
-        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, MAX_PAYLOAD_LENGTH as u64)
+        // Longer chunks would wait in the queue of a saturated link until their senders resend them.
+        let min_length = if self.overload.is_saturated { PROGRESS_LENGTH } else { MIN_CHUNK_LENGTH };
+        self.convert_to_bytes(CHUNK_DURATION).clamp(min_length, MAX_PAYLOAD_LENGTH as u64)
     }
 
     /// Returns the bytes that grants and queued frames should cover.

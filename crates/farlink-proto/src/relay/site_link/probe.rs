@@ -16,12 +16,16 @@ impl RelayEngine {
     /// Begins a probe on a slow link with the queued frames that fit in it, and returns their length. Probes can take
     /// most of such a link, and the frames would otherwise wait for many resend timeouts.
     fn send_payload_as_probe(&mut self, now: Time, site: usize, stream: (usize, ConnectionId)) -> u64 {
+        // On a saturated link most peers are suspected or need a probe most of the time.
+        let peer = &self.peers[stream.0];
+        let accepts_any_rating =
+            self.links[site].overload.is_saturated && peer.quarantine_end.is_none() && !peer.is_draining();
         let mut total_length = 0;
         while let (link, peer) = (&mut self.links[site], &self.peers[stream.0])
             && link.is_slow()
             && let Some((route, frame)) = link.queue.pop_front_if(|(route, frame)| {
                 total_length + frame.get_length() as u64 <= PROBE_LENGTH
-                    && peer.rate_route(route.destination) == Some(0)
+                    && peer.rate_route(route.destination).is_some_and(|rating| rating == 0 || accepts_any_rating)
             })
         {
             let length = frame.get_length() as u64;
