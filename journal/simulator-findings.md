@@ -160,6 +160,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | *many* 348803 | **Hang** | Neighbors had entered a paused rank as confirmed, so it made no verdict when it resumed | A rank goes by its own phase | 5/100 to 0 |
 | 2416811 | **Hang** | After two timeouts a rank preferred a relay that passed no large packet, and waited for its grant | After 1 s any relay may grant | 18/100 to 0/300 |
 | *many* 725772 | **Hang** | Behind total corruption a route returned several times within each resend timeout, and each return kept that timeout from counting | Only the first return after a timeout does | 3/100 to 0/200 |
+| 10630333 | **Hang** | A gateway dropped large packets beside a drained one. It replaced its streams before they could time out, so both sites kept preferring it, and it kept its window closed | A replaced probe or a closed window lowers a path's rating | 165/300; 51 with the first, 0/400 with both |
 | 2102393, 2104641 | Join beyond `join_timeout` | A rank with its welcome waited for a relay without a limit | The program starts at `join_timeout` | 100/100 to 0/10 |
 | *many* 318653 | Join failure | Both relays of a subset corrupted the welcome | Add relays while it is overdue | 4/100 to 0/300 |
 | *many* 324468 | Unreachable peer | With three and two relays, resends cycled through three of the six paths | Each source relay takes the next peer in each round | |

@@ -14,6 +14,8 @@ use crate::time::PeerClock;
 use crate::wire::hop::{PeerHeartbeat, RunReport};
 use crate::{Action, ConnectError, ConnectionId, Lane, Network, RankSet, Time};
 
+/// The bit of [`Peer::rate_path`] for a path that does not carry bulk frames reliably.
+pub(super) const FAULTY_PATH_RATING: u8 = 2;
 pub(super) const MIN_STREAM_COUNT: usize = 2;
 pub(super) const MAX_STREAM_COUNT: usize = 64;
 pub(super) const CONTROL_DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -200,7 +202,9 @@ impl Peer {
     /// Like `rate_peer`, but a path that corrupts frames or may drop large packets rates below a draining peer.
     pub fn rate_path(&self) -> Option<u8> {
         let is_faulty = self.quarantine_end.is_some() || self.needs_probe;
-        self.rate_peer().map(|_| 4 * u8::from(!self.is_live()) + 2 * u8::from(is_faulty) + u8::from(self.is_draining()))
+        self.rate_peer().map(|_| {
+            4 * u8::from(!self.is_live()) + FAULTY_PATH_RATING * u8::from(is_faulty) + u8::from(self.is_draining())
+        })
     }
 
     pub fn rate_route(&self, destination: u32) -> Option<u8> {

@@ -178,6 +178,10 @@ impl RelayEngine {
         let oldest = peer.streams.iter().map(|(connection, stream)| (stream.progress_time, *connection)).min();
         if let Some((_, connection)) = oldest.filter(|(time, _)| heartbeat_time - *time > timeout) {
             peer.probe_replacement_time = now;
+            // These replacements can keep every stream from timing out. Ranks must not go on preferring this path then.
+            if !link.overload.has_recent_queue(now) && !std::mem::replace(&mut peer.needs_probe, true) {
+                self.invalidate_routes(now);
+            }
             self.statistics.replaced_connections += 1;
             self.close_peer_connection(now, connection, ConnectError::Timeout);
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::MIN_WINDOW;
 use crate::relay::RelayEngine;
-use crate::relay::peer::Peer;
+use crate::relay::peer::{FAULTY_PATH_RATING, Peer};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::hop::{PeerMessage, encode_hop_message};
 use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
@@ -49,7 +49,10 @@ impl RelayEngine {
             let rating = route.map_or(peer.rate_peer(), |route| peer.rate_route(route.destination))?;
             // The best-rated peer may be the one that damages payloads, which only the receiving rank notices.
             let is_due = failure_count > PROBING_FAILURE_COUNT as usize && retry_relay == Some(peer.relay);
-            Some(if is_due && peer.is_live() && !peer.needs_probe { 0 } else { rating })
+            let rating = if is_due && peer.is_live() && !peer.needs_probe { 0 } else { rating };
+            // A peer whose own probes fail keeps its window closed for good, although its path seems to work from here.
+            let is_closed = peer.session.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.window == 0);
+            Some(if is_closed { rating | FAULTY_PATH_RATING } else { rating })
         };
         let best_rating = self.get_site_peers(site).iter().filter_map(rate_peer).min().ok_or(Blockage::NoRoute)?;
         let link = &self.links[site];
