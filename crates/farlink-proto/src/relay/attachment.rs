@@ -222,7 +222,8 @@ impl RelayEngine {
         }
         let unconfirmed_bytes = self.sum_unconfirmed_bytes(site);
         let link = &mut self.links[site];
-        let (full_length, target) = (link.get_chunk_length(), link.get_grant_target().min(self.budget.grants));
+        let grant_limit = self.budget.compute_grant_limit(link);
+        let (full_length, target) = (link.get_chunk_length(), link.get_grant_target().min(grant_limit));
         let rate = link.get_rate();
         let convert_to_duration = |bytes: u64| Duration::from_secs_f64(bytes as f64 / rate);
         let expected_delay = convert_to_duration(target)
@@ -230,7 +231,7 @@ impl RelayEngine {
         let slack = link.scheduler.slack.compute_slack(now, convert_to_duration(link.queued_bytes));
         let is_link_full =
             link.scheduler.slack.check_link_full(now, link.delivery_rate, link.controller.estimate_capacity());
-        let limit = target.min(self.budget.grants.saturating_sub(link.scheduler.expired_bytes));
+        let limit = target.min(grant_limit.saturating_sub(link.scheduler.expired_bytes));
         while link.queued_bytes + link.scheduler.granted_bytes < limit
             && let Some((rank, length)) = link.scheduler.select_rank(full_length, target)
         {

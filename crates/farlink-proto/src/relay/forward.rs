@@ -49,7 +49,9 @@ impl RelayEngine {
         match route.lane {
             Lane::Control => self.forward_control_frame(now, site, route, frame),
             // Only frames of expired grants can exceed the budget.
-            Lane::Bulk if self.links[site].queued_bytes > self.budget.grants * 5 / 4 => {
+            Lane::Bulk
+                if self.links[site].queued_bytes > self.budget.compute_grant_limit(&self.links[site]) * 5 / 4 =>
+            {
                 self.drop_frame(now, route, false)
             }
             Lane::Bulk => {

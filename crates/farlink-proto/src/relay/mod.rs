@@ -79,11 +79,27 @@ struct Budget {
     grants: u64,
     /// For each other site and direction: unconfirmed bytes on the streams, which occupy socket buffers.
     wide_area_window: u64,
+    /// The part of `grants` that moves to `wide_area_window` on a link with a long round trip.
+    transferable: u64,
     /// Frames that this site's ranks have not read. Beyond this, frames are dropped.
     delivery: u64,
     /// Those frames and the windows that this relay advertises, together. The windows shrink as the frames grow.
     inbound: u64,
     control: u64,
+}
+
+impl Budget {
+    fn compute_transfer(&self, link: &SiteLink) -> u64 {
+        if link.has_long_round_trip() { self.transferable } else { 0 }
+    }
+
+    fn compute_grant_limit(&self, link: &SiteLink) -> u64 {
+        self.grants - self.compute_transfer(link)
+    }
+
+    fn compute_window(&self, link: &SiteLink) -> u64 {
+        self.wide_area_window + self.compute_transfer(link)
+    }
 }
 
 /// One relay's state: its ranks, its peers at other sites, and the frames between them.
@@ -146,7 +162,8 @@ impl RelayEngine {
         let site = job.relays[relay].site;
         let unit = job.relay_memory / 32;
         // QUIC keeps its packets on the heap, with bookkeeping for each, where TCP's are freed at once.
-        let window_unit_count = if job.bulk_transport == BulkTransport::Udp { 8 } else { 10 };
+        let (window_unit_count, transferable_unit_count) =
+            if job.bulk_transport == BulkTransport::Udp { (8, 0) } else { (10, 2) };
         let link_count = (job.sites.len() as u64 - 1).max(1);
         let create_link = |other| SiteLink::new(&job, site, other);
         Self {
@@ -157,6 +174,7 @@ impl RelayEngine {
             budget: Budget {
                 grants: 4 * unit / link_count,
                 wide_area_window: window_unit_count * unit / link_count,
+                transferable: transferable_unit_count * unit / link_count,
                 delivery: 11 * unit,
                 inbound: 14 * unit,
                 control: unit,

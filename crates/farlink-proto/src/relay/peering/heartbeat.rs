@@ -144,7 +144,7 @@ impl RelayEngine {
         let sources: Vec<_> = relays.map(describe_source).collect();
         let free_bytes =
             self.budget.inbound.saturating_sub(self.delivery_bytes) / self.list_remote_sites().count() as u64;
-        let window = self.budget.wide_area_window.min(free_bytes)
+        let window = self.budget.compute_window(&self.links[site]).min(free_bytes)
             / sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
         let window = if self.carries_only_probes(now, site) { 0 } else { window };
         for relay in recipients {

@@ -10,12 +10,16 @@
 mod competition;
 mod recovery;
 mod share;
+mod tail_drop;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use self::competition::Competition;
-use self::recovery::Recovery;
+use self::recovery::{Recovery, Resumption};
 use self::share::Share;
+use self::tail_drop::TailDrop;
 use crate::Time;
 
 /// In bytes per second, like every rate here.
@@ -99,6 +103,7 @@ struct Round {
     excess_count: f64,
     /// The sums of the samples of the own and the site's delivery rate, and of the pacing rate.
     rate_sums: [f64; 3],
+    peak_site_rate: f64,
 
     /// Whether frames waited for the pacer, and whether they waited at all.
     is_paced: bool,
@@ -187,6 +192,8 @@ pub(super) struct RateController {
     share: Share,
     competition: Competition,
     recovery: Recovery,
+    resumption: Resumption,
+    tail_drop: TailDrop,
     round: Round,
 }
 
@@ -207,6 +214,8 @@ impl Default for RateController {
             share: Share::new(1),
             competition: Competition::default(),
             recovery: Recovery::default(),
+            resumption: Resumption::default(),
+            tail_drop: TailDrop::default(),
             round: Round::default(),
         }
     }
@@ -251,6 +260,7 @@ impl RateController {
     fn is_in_doubt(&self) -> bool {
         matches!(&self.mode, Mode::Tracking(episode) if episode.round_count > 0)
             || matches!(self.mode, Mode::Measuring(_))
+            || self.tail_drop.is_settling()
     }
 
     pub fn repeat_convergence(&mut self) {
@@ -260,6 +270,13 @@ impl RateController {
     /// Tests the estimate soon, because it may date from a time when the link or a gateway was busy.
     pub fn repeat_probing(&mut self) {
         self.step = self.step.max(CAUTIOUS_STEP / 2.0);
+    }
+
+    /// Lowers the rate to `max_rate`, which is what the window can carry. At a higher one the window would leave in bursts.
+    pub fn limit_rate(&mut self, max_rate: f64) {
+        if matches!(self.mode, Mode::Tracking(_)) {
+            self.base_rate = self.base_rate.min(max_rate.max(MIN_PRECISE_RATE));
+        }
     }
 
     /// Records that frames wait: for the pacer if `is_paced`, or else for a stream or a window.
@@ -274,7 +291,7 @@ impl RateController {
         if let Mode::Measuring(_) = self.mode {
             return self.end_measuring();
         }
-        self.mode = Mode::Tracking(Episode::default());
+        (self.mode, self.tail_drop) = (Mode::Tracking(Episode::default()), TailDrop::default());
         let rate = self.base_rate / 2.0;
         self.set_base_rate(rate, rate * (self.share.serving_count - 1) as f64);
         (self.plateau, self.step) = (self.plateau.min(2.0 * self.base_rate), UNCERTAIN_STEP);
@@ -302,10 +319,12 @@ impl RateController {
             Mode::Measuring(_) | Mode::Competing => 1.0,
             _ => (1.0 - excess.div_duration_f64(feedback.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR),
         };
+        self.update_tail_drop(now, feedback, excess);
         let rates = [feedback.own_rate, feedback.site_rate, self.get_rate(f64::INFINITY)];
         let round = &mut self.round;
         round.min_queue_delay = Some(round.min_queue_delay.map_or(delay, |min_delay| min_delay.min(delay)));
         round.sample_count += 1.0;
+        round.peak_site_rate = round.peak_site_rate.max(feedback.site_rate);
         let limit = MAX_UNCONFIRMED_ROUND_COUNT
             * feedback.round_duration.as_secs_f64()
             * feedback.own_rate.max(self.previous_rate);
@@ -342,6 +361,10 @@ impl RateController {
             self.competition.record_capacity(self.site_rates.compute_minimum());
             self.confirm_recovery(self.site_rates.compute_minimum());
         }
+        self.tail_drop.add_round(&round);
+        if self.resume_rate(round.is_backlogged && delay.is_zero()) {
+            return;
+        }
         let has_queue = delay > self.foreign_delay || round.is_backed_up();
         let is_handover = self.is_handover_delay(delay);
         match &mut self.mode {
@@ -359,7 +382,7 @@ impl RateController {
                 }
             }
             Mode::Competing => self.finish_competing_round(&round, has_queue, own_rate > 0.7 * expected_rates.start),
-            Mode::Tracking(_) if is_handover => {}
+            Mode::Tracking(_) if is_handover || self.tail_drop.is_settling() => {}
             Mode::Tracking(episode) if has_queue && round.is_backlogged => {
                 if episode.round_count == 0 {
                     episode.start_state = (self.base_rate, self.step);
@@ -400,6 +423,11 @@ impl RateController {
                     && (self.step <= CAUTIOUS_STEP || self.drain_factor > MIN_PROBING_FACTOR);
                 if has_room && round.is_paced && is_delivered {
                     self.raise_rate(own_rate, site_rate);
+                } else if has_room && round.is_backlogged && own_rate > MIN_PRECISE_RATE {
+                    // A window limits the relay. The stream count and the next equal share still need the capacity.
+                    self.raise_capacity(
+                        self.site_rates.compute_minimum().min(self.base_rate * self.share.serving_count as f64),
+                    );
                 }
             }
         }
@@ -428,6 +456,8 @@ impl RateController {
             && (-CAUTIOUS_STEP..increase).contains(&headroom)
         {
             increase = headroom.max(0.0);
+            // If a sibling stops short of its share, the site stays below this rate, and the steps become large again.
+            self.usual_capacity = self.competition.peak_capacity;
             (self.step, self.plateau) = (INITIAL_STEP, self.base_rate * (1.0 + increase));
         }
         // Feedback lags by two rounds, so unchecked steps would overshoot by far more than one.
@@ -441,14 +471,19 @@ impl RateController {
     fn reduce_rate(&mut self, is_new_episode: bool, own_rate: f64, site_rate: f64) {
         if is_new_episode {
             self.plateau = self.base_rate.min(self.plateau.max(own_rate)).midpoint(own_rate);
-            self.episode_count = self.episode_count.saturating_add(1);
-            let gain = if self.usual_capacity < site_rate / 2.0 { 1.0 } else { USUAL_CAPACITY_GAIN };
-            self.usual_capacity += gain * (site_rate - self.usual_capacity);
+            self.record_episode(site_rate);
         }
         self.step = INITIAL_STEP;
         let rate = (own_rate * UTILIZATION).clamp(self.base_rate / 4.0, self.base_rate);
         self.set_base_rate(rate, (site_rate - own_rate) * UTILIZATION);
         self.restore_equal_share();
+    }
+
+    /// Records that the link was full at `site_rate`.
+    fn record_episode(&mut self, site_rate: f64) {
+        self.episode_count = self.episode_count.saturating_add(1);
+        let gain = if self.usual_capacity < site_rate / 2.0 { 1.0 } else { USUAL_CAPACITY_GAIN };
+        self.usual_capacity += gain * (site_rate - self.usual_capacity);
     }
 
     fn set_base_rate(&mut self, rate: f64, sibling_rate: f64) {

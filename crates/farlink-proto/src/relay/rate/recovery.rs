@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Growth, MAX_STEP, Mode, RateController};
+use super::{Episode, Growth, MAX_STEP, MIN_PRECISE_RATE, Mode, RateController, UTILIZATION};
 use crate::Time;
 
 /// A link is fast if one frame has crossed it at this rate.
@@ -22,7 +22,41 @@ pub(super) struct Recovery {
     next_time: Time,
 }
 
+#[derive(Default)]
+pub(super) struct Resumption {
+    /// Whether the site has sustained half of its highest rate since the last attempt.
+    is_allowed: bool,
+    /// The consecutive rounds with a backlog and without a standing queue.
+    clear_round_count: u32,
+}
+
 impl RateController {
+    /// Raises a collapsed rate at once, and returns `true`, if the bytes that TCP still held have crossed the link far faster
+    /// than the estimate and without a queue. `is_clear` says that the round had a backlog and no standing queue.
+    pub(super) fn resume_rate(&mut self, is_clear: bool) -> bool {
+        let (resumption, peak_rate) = (&mut self.resumption, self.competition.peak_capacity);
+        let site_rate = self.site_rates.0[1].min(self.site_rates.0[2]);
+        resumption.clear_round_count = if is_clear { resumption.clear_round_count.saturating_add(1) } else { 0 };
+        resumption.is_allowed |= site_rate > peak_rate / 2.0;
+        if resumption.clear_round_count < 2 || site_rate < MIN_PRECISE_RATE {
+            return false;
+        }
+        if matches!(self.mode, Mode::Measuring(_)) {
+            // The queue of a slow link was taken for that of other users.
+            self.end_measuring();
+            self.mode = Mode::Tracking(Episode::default());
+            self.divide_capacity(UTILIZATION * peak_rate);
+            return true;
+        }
+        if site_rate < 2.0 * self.capacity || site_rate > peak_rate / 4.0 || !std::mem::take(&mut resumption.is_allowed)
+        {
+            return false;
+        }
+        self.divide_capacity((site_rate * peak_rate).sqrt());
+        self.restart_startup();
+        true
+    }
+
     /// Handles a frame of `length` bytes that took at most `duration` longer to cross the link than a short frame.
     pub fn handle_transit(&mut self, now: Time, length: u64, duration: Duration) {
         let rate = length as f64 / duration.as_secs_f64();

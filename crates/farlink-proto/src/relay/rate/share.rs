@@ -19,6 +19,8 @@ const ENTRY_GAIN: f64 = 1.3;
 const ENTRY_FRACTION: f64 = 0.1;
 /// After the capacity has grown by this factor, the shares are made equal again.
 const MIN_GROWTH_FACTOR: f64 = 3.0;
+/// A delivery rate above this multiple of an estimate of the capacity is no measurement error.
+const MAX_ESTIMATE_ERROR: f64 = 1.1;
 
 pub(super) struct Share {
     pub serving_count: usize,
@@ -86,7 +88,9 @@ impl RateController {
         if adopts_capacity {
             self.mode = Mode::Tracking(Episode::default());
             self.divide_capacity(feedback.sibling_capacity);
-            self.step = if feedback.site_rate > 0.5 * self.capacity { INITIAL_STEP } else { MAX_STEP };
+            // The estimate of a sibling whose own rate still grows lags far behind the delivery rate.
+            let is_outdated = feedback.site_rate > MIN_PRECISE_RATE.max(MAX_ESTIMATE_ERROR * self.capacity);
+            self.step = if feedback.site_rate > 0.5 * self.capacity && !is_outdated { INITIAL_STEP } else { MAX_STEP };
         }
         let old_counts = (self.share.serving_count, self.share.peer_count);
         let counts = (feedback.serving_count.max(1), feedback.peer_count);
@@ -99,7 +103,7 @@ impl RateController {
         if let Mode::Tracking(episode) = &mut self.mode
             && counts != old_counts
         {
-            *episode = Episode::default();
+            (*episode, self.tail_drop) = Default::default();
             self.round = Round { start_time: now, ..Round::default() };
         }
 

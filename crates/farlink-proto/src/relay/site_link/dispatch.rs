@@ -59,7 +59,7 @@ impl RelayEngine {
         let window = link.convert_to_bytes(link.get_round_duration().mul_f64(WINDOW_GAIN)).max(MIN_WINDOW);
         if self.carries_only_probes(now, site)
             || self.sum_unconfirmed_bytes(site)
-                >= window.min(self.budget.wide_area_window).min(link.throttle.compute_window(now))
+                >= window.min(self.budget.compute_window(link)).min(link.throttle.compute_window(now))
         {
             return Err(Blockage::NoStream);
         }

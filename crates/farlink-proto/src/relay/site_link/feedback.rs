@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::PROBE_INTERVAL;
+use super::{MIN_HEARTBEAT_INTERVAL, PROBE_INTERVAL};
 use crate::Time;
 use crate::relay::RelayEngine;
 use crate::relay::peer::Peer;
@@ -84,6 +84,11 @@ impl RelayEngine {
         (link.round_trip_time, link.queue_delay, link.delivery_rate) =
             (round_trip_time, feedback.queue_delay, site_rate);
         link.controller.handle_feedback(now, &feedback);
+        if link.has_long_round_trip() {
+            let window = self.budget.compute_window(link);
+            link.controller
+                .limit_rate(window as f64 / (link.base_round_trip_time + MIN_HEARTBEAT_INTERVAL).as_secs_f64());
+        }
         link.update_warm_up(now);
         if now - link.activity_time < feedback.round_duration {
             for Peer { session, .. } in &mut self.peers[self.job.sites[site].relays.clone()] {
@@ -91,6 +96,8 @@ impl RelayEngine {
                 session.weight.update_weight(now, delay.saturating_sub(queue_delay), feedback.round_duration);
             }
         }
-        link.update_stream_count(base_round_trip_time);
+        link.base_round_trip_time = base_round_trip_time;
+        link.update_stream_count();
+        self.detect_stream_shortage(now, site);
     }
 }

@@ -3,6 +3,7 @@
 mod dispatch;
 mod feedback;
 mod probe;
+mod stream_count;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +14,6 @@ use super::control_lane::ControlQueue;
 use super::grants::GrantScheduler;
 use super::overload::Overload;
 use super::pacer::Pacer;
-use super::peer::{MAX_STREAM_COUNT, MIN_STREAM_COUNT};
 use super::peering::PROGRESS_LENGTH;
 use super::rate::RateController;
 use super::throttle::Throttle;
@@ -22,17 +22,15 @@ use crate::wire::routed::Route;
 use crate::{Frame, Time};
 
 const MIN_CHUNK_LENGTH: u64 = 8 << 10;
+/// The limit once congestion windows have limited the link. A longer chunk takes three round trips from a new window.
+const SMALL_WINDOW_CHUNK_LENGTH: u64 = 192 << 10;
 /// A chunk takes this long at the pacing rate, within the limits of its length.
 const CHUNK_DURATION: Duration = Duration::from_micros(2000);
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
 const GRANT_HORIZON: Duration = Duration::from_millis(40);
+/// Beyond this, the window limits the rate long before the grants do.
+const LONG_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 pub(super) const MIN_WINDOW: u64 = 32 << 10;
-/// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
-const STREAM_WINDOW: f64 = 2e6;
-/// A lost packet stalls its stream, so there is also one for each `STREAM_RATE` in bytes per second, up to this count.
-/// Slower streams would cost a wake-up for every few packets.
-const LOSS_STREAM_COUNT: f64 = 16.0;
-const STREAM_RATE: f64 = 1.5e7;
 /// The delivery rate is averaged over a round trip, within these limits. A longer window would slow the startup.
 const MIN_RATE_WINDOW: Duration = Duration::from_millis(30);
 const MAX_RATE_WINDOW: Duration = Duration::from_millis(50);
@@ -98,6 +96,8 @@ pub(super) struct SiteLink {
     pub next_report_time: Time,
     activity_time: Time,
     pub round_trip_time: Duration,
+    /// The least round trip that was measured, or 0.
+    base_round_trip_time: Duration,
     pub queue_delay: Duration,
     pub delivery_rate: f64,
     /// A lower bound of the last time at which this site's bulk bytes were confirmed.
@@ -106,6 +106,10 @@ pub(super) struct SiteLink {
     /// and not by `progress_time`, whose confirmation must cross a queue that the other site's probes have just filled.
     pub evidence_time: Option<Time>,
     pub stream_count: usize,
+    /// Since when the congestion windows of the streams have limited a link without a queue.
+    stream_shortage_start: Option<Time>,
+    /// Whether that has ever raised the stream count.
+    has_small_windows: bool,
     probe_time: Time,
     probe_count: usize,
     bytes_since_probe: u64,
@@ -142,7 +146,8 @@ impl SiteLink {
     pub fn get_chunk_length(&self) -> u64 {
         // Longer chunks would wait in the queue of a saturated link until their senders resend them.
         let min_length = if self.overload.is_saturated { PROGRESS_LENGTH } else { MIN_CHUNK_LENGTH };
-        self.convert_to_bytes(CHUNK_DURATION).clamp(min_length, MAX_PAYLOAD_LENGTH as u64)
+        let max_length = if self.has_small_windows { SMALL_WINDOW_CHUNK_LENGTH } else { MAX_PAYLOAD_LENGTH as u64 };
+        self.convert_to_bytes(CHUNK_DURATION).clamp(min_length, max_length)
     }
 
     /// Returns the bytes that grants and queued frames should cover.
@@ -231,6 +236,10 @@ impl SiteLink {
             .max(if self.has_control_backlog() { backlog_interval } else { Duration::ZERO })
     }
 
+    pub fn has_long_round_trip(&self) -> bool {
+        self.base_round_trip_time > LONG_ROUND_TRIP_TIME
+    }
+
     pub fn get_round_duration(&self) -> Duration {
         self.round_trip_time + 2 * self.get_active_heartbeat_interval() + MIN_HEARTBEAT_INTERVAL
     }
@@ -264,20 +273,6 @@ impl SiteLink {
         if !self.is_warming_up() {
             self.start_warm_up(now);
         }
-    }
-
-    /// Returns the number of streams to each peer. Any one pair of relays can carry the whole link, in case the others
-    /// fail. The count only falls on a link that is too slow for their handshakes.
-    pub fn get_stream_count(&self) -> usize {
-        self.stream_count.max(MIN_STREAM_COUNT)
-    }
-
-    fn update_stream_count(&mut self, base_round_trip_time: Duration) {
-        // Either figure can spike after a fault, but not both.
-        let capacity = self.controller.estimate_capacity().min(1.25 * self.delivery_rate);
-        let needed = capacity * base_round_trip_time.as_secs_f64() / STREAM_WINDOW;
-        let needed = needed.max((capacity / STREAM_RATE).min(LOSS_STREAM_COUNT));
-        self.stream_count = self.stream_count.max((needed as usize).next_multiple_of(4).min(MAX_STREAM_COUNT));
     }
 
     fn update_warm_up(&mut self, now: Time) {
