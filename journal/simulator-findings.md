@@ -155,6 +155,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | 1041254 | Rank verdict | A rank was heard between two outages, but the summary did not change, so no status was pushed | Push, at a bounded rate, whenever more ranks are heard | 6/200 to 0/600 |
 | *ranks* 4752 | A rank excluded itself | Between its pause and one of its relay, its statuses were too far apart to show 0.4 s of contact | A resumed rank asks again after 0.4 s | 3/100 to 0/400 |
 | *many* 1050572 | Rank verdict | One frame from the relay ended the suspicion of a trunk whose other direction was in TCP's backoff | The silence restarts while a channel waits | 78/100 to 0/200 |
+| 10743748 | Rank verdict | The same on a rank's own connection, through an unsolicited status | Only the answer to a heartbeat ends the dialing | 9/200 to 0/2000 |
 | A regression scenario | Late finalize | After a verdict, two steps each waited 500 ms for a heartbeat, for the same reason | The same for the ledger; a finalizing rank renews its subscription at once | 6/600 to 0/400 |
 | *many* 117666 | Late finalize | A dead, settled rank kept the summary from showing that all others were confirmed | Subscribe also to the ranks that are still heard | 1/100 to 0/400 |
 | *many* 348803 | **Hang** | Neighbors had entered a paused rank as confirmed, so it made no verdict when it resumed | A rank goes by its own phase | 5/100 to 0 |

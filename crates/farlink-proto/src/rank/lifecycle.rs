@@ -341,7 +341,7 @@ impl RankEngine {
         if let Phase::Joining(joining) = &mut self.phase {
             joining.conflict_since = None;
         }
-        self.links.iter_mut().for_each(|link| link.unanswered_since = None);
+        self.links.iter_mut().for_each(|link| (link.unanswered_since, link.unread_since) = (None, None));
     }
 
     /// Returns whether this rank has just resumed from a pause.

@@ -86,7 +86,10 @@ impl RankEngine {
         let link = &mut self.links[index];
         link.clock.observe_timestamp(now, &status.timestamp);
         link.unanswered_since = None;
-        link.get_dialer(Lane::Control).set_suspected(&mut self.table, false);
+        if status.is_answer {
+            link.unread_since = None;
+            link.get_dialer(Lane::Control).set_suspected(&mut self.table, false);
+        }
         let bulk = link.get_connection(Lane::Bulk);
         let is_bulk_stalled = link.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts, was_paused);
         let verdict_count = self.ledger.verdicts.len();

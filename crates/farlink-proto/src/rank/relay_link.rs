@@ -56,6 +56,8 @@ pub(super) struct RelayLink {
     pub next_heartbeat_time: Time,
     /// The send time of the oldest heartbeat without an answer.
     pub unanswered_since: Option<Time>,
+    /// The same, but an unsolicited status does not reset it: the other direction may still be in TCP's backoff.
+    pub unread_since: Option<Time>,
     pub quarantine_end: Time,
     pub bulk: BulkState,
     /// The number of the rank's first verdicts that the relay is known to have.
@@ -81,6 +83,7 @@ impl RelayLink {
             status: None,
             next_heartbeat_time: Time(0),
             unanswered_since: None,
+            unread_since: None,
             quarantine_end: Time(0),
             bulk: BulkState::default(),
             published_verdict_count: 0,
@@ -163,7 +166,7 @@ impl RelayLink {
         let (link, interval) = (self.link, self.dial_interval);
         let [control, bulk] = &mut self.dialers;
         let timeout = if was_paused { SUSPICION_TIMEOUT } else { STANDBY_TIMEOUT };
-        let standby_time = self.unanswered_since.filter(|_| !control.uses_forwarder).map(|since| since + timeout);
+        let standby_time = self.unread_since.filter(|_| !control.uses_forwarder).map(|since| since + timeout);
         control.set_suspected(table, standby_time.is_some_and(|time| time <= now));
         let control_time = control.run_timers(now, table, LinkRole { link, lane: Lane::Control }, interval);
         let bulk_time = control
@@ -180,6 +183,7 @@ impl RelayLink {
     /// node's clock, so that one write carries their heartbeats.
     pub fn record_heartbeat(&mut self, now: Time, seed: u64) {
         self.unanswered_since.get_or_insert(now);
+        self.unread_since.get_or_insert(now);
         let interval = RANK_HEARTBEAT_INTERVAL.as_nanos() as u64;
         let phase = if self.forwarding.is_some() { 0 } else { seed % interval };
         self.next_heartbeat_time = now + Duration::from_nanos(interval - (now.0 + phase) % interval);
@@ -194,7 +198,7 @@ impl RelayLink {
 
     fn forget_relay(&mut self, table: &mut ConnectionTable<LinkRole>) {
         self.get_dialer(Lane::Bulk).reset_dialer(table);
-        (self.status, self.unanswered_since, self.clock) = (None, None, PeerClock::default());
+        (self.status, self.unanswered_since, self.unread_since, self.clock) = (None, None, None, PeerClock::default());
         (self.published_verdict_count, self.join_answers) = (0, VecDeque::new());
     }
 

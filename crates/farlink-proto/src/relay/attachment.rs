@@ -180,7 +180,7 @@ impl RelayEngine {
                     self.merge_ledger(now, run_id, &ledger);
                     self.membership.runs.entry(run_id).and_modify(|run| run.totals.extend([(rank, totals)]));
                 }
-                self.send_status(now, rank);
+                self.send_status(now, rank, true);
             }
             RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
                 let bulk = attachment.bulk.as_mut().ok_or(WireError("a bulk report has no bulk connection"))?;

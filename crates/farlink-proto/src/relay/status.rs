@@ -108,7 +108,7 @@ impl RelayEngine {
             let count = self.views.push_queue.len().min(PUSH_BATCH_LENGTH);
             for rank in self.views.push_queue.drain(..count).collect::<Vec<_>>() {
                 if self.attachments[&rank].needs_status {
-                    self.send_status(now, rank);
+                    self.send_status(now, rank, false);
                 }
             }
         }
@@ -143,7 +143,7 @@ impl RelayEngine {
         View { routes, join_report: Some(join_report), ..View::default() }
     }
 
-    pub(super) fn send_status(&mut self, now: Time, rank: u32) {
+    pub(super) fn send_status(&mut self, now: Time, rank: u32, is_answer: bool) {
         self.attachments.get_mut(&rank).into_iter().for_each(|attachment| attachment.needs_status = false);
         let attachment = &self.attachments[&rank];
         let Some(connection) = attachment.control else { return };
@@ -164,7 +164,7 @@ impl RelayEngine {
         let (key, no_subscription) = ((now, run_id, first_verdict_index), &Subscription::default());
         if is_common {
             if let Some((_, frame)) = self.views.common_status.as_ref().filter(|(known, _)| *known == key) {
-                return self.send_rank_control(connection, readdress_status(frame, timestamp, bulk_counts));
+                return self.send_rank_control(connection, readdress_status(frame, timestamp, bulk_counts, is_answer));
             }
             summarizer.subscription = no_subscription;
         }
@@ -193,6 +193,7 @@ impl RelayEngine {
             is_impaired: view.is_impaired,
             links: self.links.iter().map(describe_link).collect(),
             bulk_counts,
+            is_answer,
             join_report: view.join_report.map(|report| match is_leader {
                 true => JoinReport { startup: self.describe_startup(now), ..report },
                 false => report,

@@ -96,17 +96,20 @@ impl Default for ByteCounts {
 }
 
 /// Returns the [`RelayMessage::Status`] in `frame` for another rank, without encoding the common fields again.
-pub(crate) fn readdress_status(frame: &Frame, timestamp: Timestamp, bulk_counts: ByteCounts) -> Frame {
+pub(crate) fn readdress_status(frame: &Frame, timestamp: Timestamp, bulk_counts: ByteCounts, is_answer: bool) -> Frame {
     let variant_index = 0u32;
-    frame.replace_prefix(&(variant_index, timestamp, bulk_counts))
+    frame.replace_prefix(&(variant_index, timestamp, bulk_counts, is_answer))
 }
 
 /// What a relay tells a rank. Ages are relative to `timestamp`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Status {
     pub timestamp: Timestamp,
-    /// The relay's end of the rank's bulk connection. [`readdress_status`] depends on the order of the fields up to here.
+    /// The relay's end of the rank's bulk connection.
     pub bulk_counts: ByteCounts,
+    /// Whether it answers a heartbeat, which shows that the connection works in both directions.
+    /// [`readdress_status`] depends on the order of the fields up to here.
+    pub is_answer: bool,
     /// The run of the rank's last heartbeat, to which `routes`, `heard` and `ledger` refer.
     pub run_id: Option<u64>,
     pub routes: Routes,
