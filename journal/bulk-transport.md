@@ -81,7 +81,7 @@ relays' streams, through `FARLINK_CONGESTION_CONTROL`.
 
 **TCP stays the default.** With BBR it meets both loss targets and their 30 ms for control messages, which UDP misses. UDP
 gains 2 to 6% under loss for 10 to 40% more processor time and a second firewall rule. It is the clear choice only where
-the link loses packets and the kernel denies BBR.
+the link loses packets and the kernel denies BBR. More streams later took Reno at 0.1% loss to 1.12–1.23: see `rate-control.md`.
 
 **Memory.** One relay a site with 1% loss at MTU 1500 is UDP's worst case, because both windows are full and on the heap. A
 window of 80 MiB had reached 250 MiB, and one of 104 MiB reached 293. UDP's window is now 64 MiB: 229 MiB, against TCP's 139.

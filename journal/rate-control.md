@@ -129,4 +129,85 @@ One run each, 48 + 48 ranks, the second exchange ÷ floor. Commit `4ef8789` has 
 | One gateway at 1 Gbps | Scale each peer's window by its weight: frames spilled to the slow one whenever the other's window was full | 1.32 instead of 1.49, control p99 39 ms instead of 110, on a busy machine; simulated, 1.02 either way | Kept |
 
 On an idle machine the slow gateway then cost 1.04. The 5 ms queue took 1.33, against 1.19 before all of these changes;
-which of them costs that was not found.
+which of them costs that was not found. The next section has the cause of both figures.
+
+## The same links again, with a trace
+
+48 + 48 ranks, the mean of two exchanges ÷ floor, commit `ce47aeb` and the new code alternately. Ranks were up to 5 ms late in
+the first two pairs, which also preceded a last change to the condition for more streams.
+
+| Link | Before | After | Control p99 before; after (ms) | Relay MiB before; after |
+| --- | --- | --- | --- | --- |
+| 5 ms queue | 1.28, 1.31, 1.19 | 1.08, 1.07, 1.07 | 74–76; 34–65 | 162–192; 142–145 |
+| Reno, 0.1% loss | 1.43, 1.54, 1.43 | 1.23, 1.12, 1.13 | 32–43; 44–50 | 143–149; 159–214 |
+| 150 ms | 1.60, 1.31, 1.36 | 1.28, 1.20, 1.10 | 79–87; 82–97 | 151–157; 164–177 |
+| 50 Mbps for 3 s: that exchange | 3.37, 3.07, 3.07 | 2.59, 2.99, 2.59 | 604–709; 609–774 | 140–168; 149–181 |
+| … the next one | 1.34, 1.17, 1.17 | 1.07, 1.10, 1.03 | | |
+| The reference link | 1.013 | 1.016 | 31; 32 | 109; 111 |
+| 0.1% loss | 1.07, 1.08 | 1.12, 1.08 | 38–42; 30–35 | 109; 96–102 |
+| 4 Gbps of other traffic, which kept its rate | 1.694 | 1.695 | 46; 31 | 83; 82 |
+
+The steps below had one run each.
+
+### The shallow queue
+
+**Wrong guess.** Bursts were not the cause. One relay paced at 1,365 MB/s on a link of 1,230, and nothing ever lowered that.
+Tail drop stalled most streams, the queue emptied, and the retransmissions filled it again, so it never stood for two rounds.
+The test for bytes that pile up in TCP compares them with the pacing rate, and at that rate the window was full first.
+
+| Step | Result | Control p99 (ms) |
+| --- | --- | --- |
+| None | 1.33, 1.34 | 81 |
+| A short queue together with a fall of the delivery rate is a tail drop. Take equal shares of the preceding peak, at half the rate for two rounds | 1.03 | 40 |
+| A relay that adopts a sibling's outdated estimate keeps its large steps. One had stayed at 18% of the link, with cold windows | 1.04: no gain shown | 44 |
+| Limit that peak, because a repair's burst once showed 1,684 MB/s; ignore a queue that has exceeded 15 ms | 1.03; with 150 ms and MTU 1500, 1.51 instead of 1.83 | 31 |
+| Measure the fall against a round's mean. At 150 ms the bursts of slow start had halved the rate | 1.03 | 29 |
+
+**The limit.** A burst still overflows the queue now and then, mostly in the first exchange, and a control message that
+it drops takes another round trip.
+
+### Reno under loss
+
+Reno carries about 7.7 MB/s a stream at this loss, MTU and round trip (calculated). The 120 streams delivered 900 MB/s, and
+none accepted a frame.
+
+| Step | Result | Relay s/GB |
+| --- | --- | --- |
+| None | 1.37, 1.51 | 1.8 |
+| Always 64 streams a pair; not kept, because other links do not need them | 1.18 | 1.8 |
+| Double the count while 70% of the streams are blocked and there is no queue | 1.17 | 1.7 |
+| From then on, chunks of 192 KiB instead of 512 | 1.11 | 2.05 |
+
+The first version doubled the count after one round. The simulator showed it doing so on a link that had just slowed to 2 Mbps,
+before any heartbeat could report that. It now waits for two rounds, with current heartbeats.
+
+**The limit.** Linux resets Reno's windows after an idle period, so each exchange begins with three rounds of slow start.
+
+### 150 ms
+
+| Step | Exchanges | Relay MiB |
+| --- | --- | --- |
+| A window of 104 MiB instead of 80, taken from the grants; not kept, to leave a margin below the memory bound | 1.29, 1.04 | 163 |
+| 96 MiB, only for TCP and beyond 100 ms | 1.37, 1.12 | 158 |
+| Raise the capacity estimate also while the window limits the rate (with the last step for the shallow queue) | 1.28, 1.06, 1.26; control p99 187 ms | 166 |
+| Pace no faster than the window allows. The whole window had left at 1.5 times the link's rate | 1.07, 1.03, 1.03; 88 ms | 161 |
+
+The highest memory at 150 ms was 224 MiB with a 5 ms queue and MTU 1500, and 214 MiB with a slow receiver, a pause and a cut.
+
+**The limit.** The warm-up needs about 6 s, and the benchmark's first exchange starts before its end.
+
+**Not solved.** With 150 ms, 1% loss, MTU 1500 and one relay a site, 300 MB take 25 and 67 times the floor before, and 38 and 39
+after; 3 GB take 24 times. That was not diagnosed.
+
+### A drop to 50 Mbps
+
+After the link had recovered, the trace showed three delays. Their remedies were timed only together.
+
+1. TCP's backlog counted as a queue for a second, while it crossed the link at several times the estimate. Two such rounds above
+   80 Mbps now restart the startup, from the geometric mean of that rate and the highest sustained one, once for each collapse.
+2. One relay had taken the slow link's queue for other users', and then kept their share free for 0.5 s. Two rounds without a
+   queue now end that measurement.
+3. The relays stopped their large steps at 81% of the link, because the slow period had lowered the usual capacity.
+
+**The limit.** The startup still takes 0.8 s from there, on streams whose windows the slow period has closed. The 7 s after a false
+collapse with three relays had no attempt.
