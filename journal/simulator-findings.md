@@ -174,6 +174,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | *many* 9848, 37014 | After an outage beyond the timeout, a rank without its welcome reported another run. The error now names the first rank, and the checker accepts that as it does for any operation |
 | None | The checker accepted every expired `join_timeout`: the failed join counted as the death that justified it |
 | 403298 | A finalize seemed late. A terminated relay had drained for 2.5 s, and the checker dated its loss at the signal. It now counts the exit, as it does a kill. The trace also showed a rank that lingered for a second timeout although all of its peers would fail; that now ends after 2 s |
+| 11041073 | An error seemed to be missing. One pause began in the nanosecond in which another ended, and the simulator ran the rank between them |
 | *many* 336611 | A burst of 64 kB from a fast link was retransmitted whole, and filled a queue of 20 ms for 2.6 s. It is now cut again |
 
 **A slow gateway with several links** (27228) is rarer, and not solved. Relays of other sites keep their estimates, and

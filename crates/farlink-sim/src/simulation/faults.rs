@@ -36,7 +36,8 @@ impl Simulation<'_> {
             (Fault::Terminate { relay }, Phase::End) => self.stop_relay(*relay),
             _ => {}
         }
-        self.reconcile_processes();
+        // Further steps of this instant come first, so that a process does not run between two adjacent pauses.
+        self.reconcile_time = Some(self.environment.now);
     }
 
     fn list_active_faults(&self) -> Vec<FaultRecord> {
