@@ -57,7 +57,8 @@ If large packets are dropped in one direction, the receiving site now makes the 
 
 **Dating by arrival made one error a whole timeout late** (1,194 s at 600 s). A relay that resumed read old bytes from its
 sockets, and fresh heartbeats dated them, while large packets were being dropped. A review found it; the checker sets no
-deadline for that fault. After a pause, arrivals now count only once a heartbeat has been echoed, or on a new stream.
+deadline for that fault. After a pause, arrivals now count only once a heartbeat has been echoed, on a new stream,
+or after 30 ms without input. Without the last condition, seed 2144's scenario failed under 13 of 1,500 seeds.
 
 ## Unreachable peers
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::peer::{ControlConnection, Session, Stream};
 use super::unconfirmed::Unconfirmed;
-use super::{LONG_PAUSE_THRESHOLD, RelayEngine, Role};
+use super::{LONG_PAUSE_THRESHOLD, PAUSE_THRESHOLD, RelayEngine, Role};
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::handshake::{Client, decode_answer, encode_hello};
@@ -109,12 +109,16 @@ impl RelayEngine {
                 let site = peer.site;
                 // A new stream's handshake does not show that bulk bytes pass.
                 if self.table.get_counts(Some(connection)).read >= INITIAL_BYTE_COUNT + PROGRESS_LENGTH {
-                    peer.bulk_input_time = now;
+                    let previous_time = std::mem::replace(&mut peer.bulk_input_time, now);
                     let two_way_time = peer.session.two_way_time.max(self.table.get_handshake_time(connection));
-                    // What the sockets held at the end of a pause has been read a round trip later.
+                    // What the sockets held at the end of a pause has been read after a round trip, or a gap in the input.
                     let resume_time =
                         if now - self.tick_time > LONG_PAUSE_THRESHOLD { Some(now) } else { self.resume_time };
-                    if two_way_time >= resume_time {
+                    let is_fresh = resume_time.is_none_or(|time| {
+                        two_way_time.max(peer.session.bulk_arrival_time) >= Some(time)
+                            || now - previous_time.max(time) > PAUSE_THRESHOLD
+                    });
+                    if is_fresh {
                         peer.session.bulk_arrival_time = Some(now);
                         self.record_evidence(now, site, two_way_time);
                     }
