@@ -211,3 +211,8 @@ After the link had recovered, the trace showed three delays. Their remedies were
 
 **The limit.** The startup still takes 0.8 s from there, on streams whose windows the slow period has closed. The 7 s after a false
 collapse with three relays had no attempt.
+
+**The handover to a slow sibling** had two faults, which a simulated test showed when other changes moved its trace. It froze
+probing for 5 s at a capacity from the startup, and at its end the fast relay fell to an equal share. With both fixed, the
+worst later exchange of 48 seeds took 1.17 times the floor instead of 1.32. 18 of them still exceed 1.1, against 17; that
+cause is unknown. Waiting for two standing queues instead of one changed nothing.

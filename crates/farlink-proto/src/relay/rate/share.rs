@@ -115,8 +115,11 @@ impl RateController {
             let entering_rate = (feedback.site_rate - other_count * feedback.own_rate).max(0.0);
             let rate = (self.capacity - HANDOVER_GAIN * entering_rate) / other_count;
             self.take_equal_share();
-            if now < end && rate > self.base_rate && feedback.own_rate > 0.8 * self.base_rate && !self.is_in_startup() {
-                (self.base_rate, self.share.handover) = (rate, Some((end, rate / self.capacity)));
+            if rate > self.base_rate && feedback.own_rate > 0.8 * self.base_rate && !self.is_in_startup() {
+                // This relay keeps what a slow sibling has not taken by the end. Before the first standing queue the
+                // capacity is only a lower bound, so probing must go on at once.
+                self.base_rate = rate;
+                self.share.handover = (now < end && self.episode_count > 0).then_some((end, rate / self.capacity));
             }
         }
         let sibling_rate = feedback.site_rate - feedback.own_rate;
