@@ -150,6 +150,7 @@ three or four sites and a timeout under 1.8 s (*gateway*). Rates are failures of
 | 1043189 | Late error | The echoed heartbeat had waited in that socket too | An echo from before the end of a silence counts up to its beginning | 143/200 to 0/600 |
 | *chain* 4114; *gateway* | Link verdict | **The last two fixes:** they discarded a confirmation whose echo was old | A later echo dates it | 28/100 to 0/200; 27 to 9 of 3,000 |
 | 303900, 1021444 | Link verdict | A dialer made no attempt for 1.3 s while it awaited an answer that a firewall had dropped | Dial beside it | 19/300 to 0/200 |
+| 117855, 11003368 | Link verdict | After a false collapse, silent connections were not replaced for up to 6 s, and a slow link had no dialing beside them | Dial beside them whenever the link needs evidence | 52/200 to 0/600 |
 | *many* 138556 | Link verdict | A relay's own pause counted as the duration of its handshake, and delayed the next attempt | Abandon attempts after a pause | 31/100 to 0/300 |
 | *chain* 8273 | Link verdict | Dropped large packets lowered the capacity estimate, which stretched the replacement of streams to seconds | A short interval while progress is overdue and the link has no queue | 4/200 to 0/200 |
 | 1041254 | Rank verdict | A rank was heard between two outages, but the summary did not change, so no status was pushed | Push, at a bounded rate, whenever more ranks are heard | 6/200 to 0/600 |

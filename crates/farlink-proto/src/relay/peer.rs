@@ -304,7 +304,10 @@ impl Peer {
             for (slot, dialer) in dialers.iter_mut().enumerate() {
                 let is_first = slot == 0 && is_stream_urgent;
                 dialer.uses_udp = uses_udp && lane == Lane::Bulk;
-                dialer.set_suspected(table, is_first && is_silent[lane as usize]);
+                // Forgotten connections can make a link seem slow, and its long timeouts would then outlast the evidence.
+                let needs_standby =
+                    slot == 0 && lane == Lane::Control && link.needs_evidence(now) && is_silent[Lane::Bulk as usize];
+                dialer.set_suspected(table, (is_first && is_silent[lane as usize]) || needs_standby);
                 if slot < count {
                     let role = Role::Peer { relay: self.relay, lane, slot: Some(slot) };
                     let interval = if is_first { control_interval } else { interval };
