@@ -33,3 +33,12 @@ baseline 1.376, 1.254, 1.289; 1b0c211 1.183, 1.132, 1.160. Control p99: 39–43 
 
 The same method and kind of machine. Mean ÷ floor: baseline 1.355, 1.260, 1.192; a1c2a9d 1.191, 1.132, 1.131. Control p99:
 43, 38, 40 ms and 38, 40, 36 ms. Peak relay memory: 152–156 MiB and 192–196 MiB.
+
+## Against commit 89f75bc
+
+On a 32-core virtual machine that returns free pages to a noisy host. Mean ÷ floor: baseline 1.065, 1.105, 1.052; 89f75bc
+1.092, 1.046, 1.033. Control p99: 45, 44, 46 ms and 43, 38, 33 ms.
+
+Commit a1c2a9d had reached 1.015–1.020 and 29–30 ms on a quieter host, and an earlier one 1.5–1.7 s on model fields. To separate
+the host from the code, 0e99a21 ran alternately with 89f75bc. `slow-gateway.toml` took 1.20, 1.06, 1.07 against 1.08, 1.07,
+1.16, and model fields 1.15 against 0.93 (one run each). The other rows were not compared.

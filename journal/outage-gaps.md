@@ -93,3 +93,8 @@ would risk a spurious abort on a slow link with little corruption, which is wors
 
 **Partial corruption in a gap of total corruption.** Seed 2001382 fails under 1 of 200 seeds. A bulk frame and its receipt
 must both pass in the gap, and there are few attempts.
+At 2 Mbps, *gap* 562 fails under 42 of 400 seeds even without corruption in the gap.
+
+**Dropped large packets from the start of a pause of all relays.** With a pause of 20 s that begins within 0.2 s of a one-way
+drop, 15 of 900 runs have no error after 33 s, at a timeout of 30 s. In one trace a report on an old stream passed for a
+probe, but sending reports only on new streams gained nothing (the figure is with that change; 5 of 450 without it).

@@ -216,3 +216,6 @@ collapse with three relays had no attempt.
 probing for 5 s at a capacity from the startup, and at its end the fast relay fell to an equal share. With both fixed, the
 worst later exchange of 48 seeds took 1.17 times the floor instead of 1.32. 18 of them still exceed 1.1, against 17; that
 cause is unknown. Waiting for two standing queues instead of one changed nothing.
+
+**Open:** streams double only above 15 MB/s. With the simulator's loss-based TCP, one relay a site, 1 Gbps, 0.5% loss and
+2 ms of jitter, some seeds stay at 7.5 MB/s.
