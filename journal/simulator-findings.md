@@ -232,14 +232,14 @@ the three is a regression test, because each still fails under some seed, 320739
 | Commit | Seeds | Failures |
 | --- | --- | --- |
 | 50a5991 | 0..1000000 | 64980, 392628, 403298, 851213, 877418, 899749, 903210 |
-| 552e19f | 300000..1000000 | 447738, 575928, 769984 |
+| 552e19f | 0..1000000 | 447738, 575928, 769984 |
 
 Each engine change moves most traces, so a fix does not leave the other seeds as they were. The causes are above, in
 [slow-link.md](slow-link.md) and in [outage-gaps.md](outage-gaps.md). These are open:
 
 | Seed | What is known |
 | --- | --- |
-| 447738 | At 200 kbps one way, a sender repeated complete messages for 15 s: the first receipt had reset its failure count, so no later one said that they were complete. Every duplicate now says so, which took the scenario from 100 to 62 of 400 and lets this seed pass. Of the rest, 46 are late and 16 stall |
+| 447738 | At 200 kbps one way, a sender repeated complete messages for 15 s: the first receipt had reset its failure count, so no later one said that they were complete. Saying so for every duplicate (in 89f75bc) took the scenario from 100 to 62 of 400. It was reverted, because two simulator tests then failed |
 | 575928 | Five faults in 2.6 s, and an early link verdict. No other of 200 seeds fails its scenario |
 | 769984 | An early link verdict, for a cut 1.3 s after seven short ones: 2/200, and 0/200 at 50a5991 |
 

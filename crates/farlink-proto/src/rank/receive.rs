@@ -59,7 +59,6 @@ impl RankEngine {
 
         let pair = self.pairs.get_mut(&peer).expect("the pair was created above");
         let (mut deferred, mut retained_step_counts) = (Vec::new(), Vec::new());
-        let duplicate_bytes = self.shared.statistics.duplicate_bytes;
         // Each chunk is stored while it is in the cache. If one is damaged, the frame gets no receipt.
         let result = transfer.segments.iter().zip(ranges).enumerate().try_for_each(|(index, (segment, range))| {
             let chunk = pair.inbound.verify_chunk(&mut self.shared, segment, &frame.payload[range])?;
@@ -73,9 +72,7 @@ impl RankEngine {
             Ok(())
         });
         if let Some(transmission) = route.transmission.filter(|_| result.is_ok()) {
-            // The first receipt resets the sender's failure count, although more resends may be queued.
-            let is_resend = route.failure_count > 0 || self.shared.statistics.duplicate_bytes != duplicate_bytes;
-            let resent = transfer.segments.iter().filter(|segment| is_resend && segment.chunk.is_some());
+            let resent = transfer.segments.iter().filter(|segment| route.failure_count > 0 && segment.chunk.is_some());
             let complete =
                 resent.map(|segment| segment.sequence).filter(|sequence| pair.inbound.has_all_data(*sequence));
             let complete = complete.collect();
