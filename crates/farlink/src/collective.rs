@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use farlink_collective::{Block, Payload, Reducer, Reduction, Root, Schedule, request_huge_pages};
 
-use crate::element::{pack_elements, unpack_elements, unpack_range};
+use crate::assembler::unpack_message;
+use crate::element::{pack_elements, unpack_elements};
 use crate::{Communicator, Element, Error, Operation, Result};
 
 /// Collective operations.
@@ -21,7 +22,7 @@ impl Communicator {
     pub fn broadcast_values<T: Element>(&self, root: u32, values: &mut [T]) -> Result<()> {
         let payload = (root == self.get_rank()).then(|| pack_payload(values)).transpose()?;
         let schedule = self.0.participant.plan_broadcast(self.resolve_root(root)?, payload, describe_block(values)?);
-        self.run_schedule(schedule, None)?.iter().for_each(|packed| unpack_range(values, 0, packed));
+        self.run_schedule(schedule, None)?.iter().for_each(|packed| unpack_message(values, packed));
         Ok(())
     }
 
@@ -73,7 +74,7 @@ impl Communicator {
         let payloads = if root == self.get_rank() { self.pack_blocks(values, buffer.len())? } else { Vec::new() };
         let schedule =
             self.0.participant.plan_scatter(self.resolve_root(root)?, payloads, Some(describe_block(buffer)?));
-        self.run_schedule(schedule, None)?.iter().for_each(|packed| unpack_range(buffer, 0, packed));
+        self.run_schedule(schedule, None)?.iter().for_each(|packed| unpack_message(buffer, packed));
         Ok(())
     }
 

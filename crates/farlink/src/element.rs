@@ -28,6 +28,8 @@ use farlink_codec::{Layout, LayoutError};
 ///     index: usize,
 /// }
 /// ```
+///
+/// A panic of these methods inside a send or receive aborts the process.
 pub trait Element: Copy + Send + Sync + 'static {
     /// The size of the packed form in bytes. It is not zero.
     const PACKED_SIZE: usize;
@@ -134,30 +136,12 @@ pub(crate) fn pack_range<T: Element>(elements: &[T], offset: usize, destination:
     }
 }
 
-/// Stores `source` in the packed form of `elements` from `offset`, which may be inside an element.
-pub(crate) fn unpack_range<T: Element>(elements: &mut [T], offset: usize, source: &[u8]) {
-    let (head, rest) = source.split_at(count_head_bytes::<T>(offset, source.len()));
-    let (first_index, whole_count) = (offset.div_ceil(T::PACKED_SIZE), rest.len() / T::PACKED_SIZE);
-    let (body, tail) = rest.split_at(whole_count * T::PACKED_SIZE);
-    for (element, value) in elements[first_index..][..whole_count].iter_mut().zip(unpack_elements(body)) {
-        *element = value;
-    }
-    for (part, offset) in [(head, offset), (tail, (first_index + whole_count) * T::PACKED_SIZE)] {
-        if !part.is_empty() {
-            let element = &mut elements[offset / T::PACKED_SIZE];
-            let mut packed = pack_one(*element);
-            packed[offset % T::PACKED_SIZE..][..part.len()].copy_from_slice(part);
-            *element = T::unpack_element(&packed);
-        }
-    }
-}
-
 /// Returns how many of the `length` bytes from `offset` precede the next element boundary.
-fn count_head_bytes<T: Element>(offset: usize, length: usize) -> usize {
+pub(crate) fn count_head_bytes<T: Element>(offset: usize, length: usize) -> usize {
     (offset.next_multiple_of(T::PACKED_SIZE) - offset).min(length)
 }
 
-fn pack_one<T: Element>(element: T) -> Vec<u8> {
+pub(crate) fn pack_one<T: Element>(element: T) -> Vec<u8> {
     let mut packed = vec![0; T::PACKED_SIZE];
     element.pack_element(&mut packed);
     packed
@@ -166,6 +150,7 @@ fn pack_one<T: Element>(element: T) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::assembler::Assembler;
 
     #[derive(Clone, Copy, Debug, Default, PartialEq, crate::Element)]
     struct Pair<T>(u8, T);
@@ -201,11 +186,12 @@ mod tests {
         for first_end in 0..=packed.len() {
             for second_end in first_end..=packed.len() {
                 let mut received = vec![Cell::default(); cells.len()];
+                let mut assembler = Assembler::new(packed.len());
                 for range in [second_end..packed.len(), first_end..second_end, 0..first_end] {
                     let mut part = vec![0; range.len()];
                     pack_range(&cells, range.start, &mut part);
                     assert_eq!(part, packed[range.clone()]);
-                    unpack_range(&mut received, range.start, &part);
+                    assembler.unpack_range(&mut received, range.start, &part);
                 }
                 assert_eq!(received, cells);
             }

@@ -28,6 +28,7 @@
 
 extern crate self as farlink;
 
+mod assembler;
 mod collective;
 mod communicator;
 mod element;
@@ -38,6 +39,7 @@ mod request;
 #[allow(unsafe_code)]
 mod scope;
 mod session;
+mod unwind;
 
 pub use communicator::Communicator;
 pub use element::Element;

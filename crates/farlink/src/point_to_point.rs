@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use farlink_proto::{Envelope, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest};
 
-use crate::element::{pack_range, unpack_elements, unpack_range};
+use crate::assembler::{Assembler, unpack_message};
+use crate::element::{pack_range, unpack_elements};
+use crate::unwind::abort_on_panic;
 use crate::{Communicator, Element, Error, Request, Result, open_scope};
 
 /// The sender that a receive or probe accepts. A `u32` converts to [`Source::Rank`].
@@ -63,15 +65,33 @@ impl Status {
 }
 
 /// A slice of elements that the endpoint owns until the operation completes.
-pub(crate) struct SliceBuffer<B>(pub B);
+pub(crate) struct SliceBuffer<B> {
+    /// Absent once the program has it back.
+    slice: Option<B>,
+    assembler: Assembler,
+}
+
+const HAS_SLICE: &str = "the buffer holds its slice until the operation completes";
+
+impl<B> SliceBuffer<B> {
+    pub fn new(slice: B) -> Self {
+        Self { slice: Some(slice), assembler: Assembler::default() }
+    }
+}
+
+impl<B> Drop for SliceBuffer<B> {
+    fn drop(&mut self) {
+        abort_on_panic(|| drop(self.slice.take()));
+    }
+}
 
 impl<T: Element, B: Deref<Target = [T]> + Send + 'static> SendBuffer for SliceBuffer<B> {
     fn get_length(&self) -> u64 {
-        (self.0.len() * T::PACKED_SIZE) as u64
+        abort_on_panic(|| (self.slice.as_deref().expect(HAS_SLICE).len() * T::PACKED_SIZE) as u64)
     }
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
-        pack_range(&self.0, offset as usize, destination);
+        abort_on_panic(|| pack_range(self.slice.as_deref().expect(HAS_SLICE), offset as usize, destination));
     }
 }
 
@@ -80,14 +100,19 @@ impl<T: Element, B: DerefMut<Target = [T]> + Send + 'static> ReceiveBuffer for S
         self.get_length()
     }
 
+    fn begin_message(&mut self, envelope: &Envelope) {
+        self.assembler = Assembler::new(envelope.length as usize);
+    }
+
     fn write_range(&mut self, offset: u64, source: &[u8]) {
-        unpack_range(&mut self.0, offset as usize, source);
+        let Self { slice, assembler } = self;
+        abort_on_panic(|| assembler.unpack_range(slice.as_deref_mut().expect(HAS_SLICE), offset as usize, source));
     }
 }
 
 /// Returns the slice of a completed operation.
 pub(crate) fn recover_slice<B: 'static>(buffer: Box<dyn Any + Send>) -> B {
-    buffer.downcast::<SliceBuffer<B>>().expect("the endpoint returns the posted buffer").0
+    buffer.downcast::<SliceBuffer<B>>().expect("the endpoint returns the posted buffer").slice.take().expect(HAS_SLICE)
 }
 
 /// Point-to-point operations.
@@ -103,7 +128,8 @@ impl Communicator {
         let (rank, length) = (self.resolve_rank("destination", destination)?, (values.len() * T::PACKED_SIZE) as u64);
         // A type without a layout is refused on every path.
         T::get_layout()?;
-        if self.get_endpoint().try_send(rank, self.0.context, tag, length, |packed| pack_range(values, 0, packed)) {
+        let fill = |packed: &mut [u8]| abort_on_panic(|| pack_range(values, 0, packed));
+        if self.get_endpoint().try_send(rank, self.0.context, tag, length, fill) {
             return Ok(());
         }
         open_scope(|scope| {
@@ -138,7 +164,7 @@ impl Communicator {
     ) -> Result<Status> {
         let (source, tag, capacity) = (source.into(), tag.into(), (buffer.len() * T::PACKED_SIZE) as u64);
         let (pattern, group) = self.create_pattern(source, tag)?;
-        let write = |packed: &[u8]| unpack_range(buffer, 0, packed);
+        let write = |packed: &[u8]| abort_on_panic(|| unpack_message(buffer, packed));
         if let Some(envelope) = self.get_endpoint().try_receive(&pattern, group.map(Arc::as_ref), capacity, write) {
             return self.convert_result(Ok(envelope));
         }
@@ -167,7 +193,7 @@ impl Communicator {
     where
         B: Deref<Target = [T]> + Send + 'static,
     {
-        let request = self.post_send::<T>(destination, tag, SendMode::Standard, Box::new(SliceBuffer(buffer)))?;
+        let request = self.post_send::<T>(destination, tag, SendMode::Standard, Box::new(SliceBuffer::new(buffer)))?;
         Ok(Request::new(self, request, recover_slice))
     }
 
@@ -183,7 +209,7 @@ impl Communicator {
     where
         B: DerefMut<Target = [T]> + Send + 'static,
     {
-        let request = self.post_receive(source.into(), tag.into(), Box::new(SliceBuffer(buffer)))?;
+        let request = self.post_receive(source.into(), tag.into(), Box::new(SliceBuffer::new(buffer)))?;
         Ok(Request::new(self, request, recover_slice).with_cancel_on_drop())
     }
 

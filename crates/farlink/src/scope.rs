@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::element::pack_range;
 use crate::point_to_point::{SliceBuffer, recover_slice};
+use crate::unwind::abort_on_panic;
 use crate::{Communicator, Element, Request, Result, Source, Tag};
 
 /// Runs `body`, which may start operations on borrowed buffers, and then waits for all of them.
@@ -58,7 +59,7 @@ pub fn open_scope<'env, R>(body: impl for<'scope> FnOnce(&'scope Scope<'scope, '
     let outcome =
         catch_unwind(AssertUnwindSafe(|| body(&scope).and_then(|value| scope.wait_operations().map(|()| value))));
     if !matches!(outcome, Ok(Ok(_))) {
-        scope.release_buffers();
+        abort_on_panic(|| scope.release_buffers());
     }
     outcome.unwrap_or_else(|payload| resume_unwind(payload))
 }
@@ -104,13 +105,10 @@ impl<'scope> Scope<'scope, '_> {
         tag: impl Into<Tag>,
         buffer: &'scope mut [T],
     ) -> Result<Request<&'scope mut [T]>> {
-        let buffer = Box::new(SliceBuffer(BorrowedSlice(NonNull::from(buffer))));
-        let request = communicator.post_receive(source.into(), tag.into(), buffer)?;
-        self.add_operation(ScopedOperation {
-            communicator: communicator.clone(),
-            request: request.clone(),
-            source: None,
-        });
+        let (source, tag) = (source.into(), tag.into());
+        let buffer = Box::new(SliceBuffer::new(BorrowedSlice(NonNull::from(buffer))));
+        let post = || communicator.post_receive(source, tag, buffer);
+        let request = self.add_operation(communicator, None, post)?;
         Ok(Request::new(communicator, request, |buffer: Box<dyn Any + Send>| {
             // SAFETY: the pointer came from a `&'scope mut [T]`, and the endpoint has returned its only copy.
             unsafe { recover_slice::<BorrowedSlice<T>>(buffer).0.as_mut() }
@@ -127,12 +125,8 @@ impl<'scope> Scope<'scope, '_> {
     ) -> Result<Request<&'scope [T]>> {
         let source = Arc::new(Mutex::new(SendSource::Borrowed(BorrowedSlice(NonNull::from(values)))));
         let buffer = ScopedSendBuffer { source: source.clone(), length: (values.len() * T::PACKED_SIZE) as u64 };
-        let request = communicator.post_send::<T>(destination, tag, mode, Box::new(buffer))?;
-        self.add_operation(ScopedOperation {
-            communicator: communicator.clone(),
-            request: request.clone(),
-            source: Some(source),
-        });
+        let post = || communicator.post_send::<T>(destination, tag, mode, Box::new(buffer));
+        let request = self.add_operation(communicator, Some(source), post)?;
         Ok(Request::new(communicator, request, |buffer: Box<dyn Any + Send>| {
             let buffer = buffer.downcast::<ScopedSendBuffer<T>>().expect("the endpoint returns the posted buffer");
             let SendSource::Borrowed(slice) = &*buffer.source.lock() else { unreachable!("the scope has not ended") };
@@ -141,7 +135,14 @@ impl<'scope> Scope<'scope, '_> {
         }))
     }
 
-    fn add_operation(&self, operation: ScopedOperation) {
+    /// Calls `post`, which gives the endpoint a borrowed buffer. Nothing may unwind until the scope knows of it.
+    fn add_operation(
+        &self,
+        communicator: &Communicator,
+        source: Option<Arc<dyn Detach>>,
+        post: impl FnOnce() -> Result<farlink_runtime::Request>,
+    ) -> Result<farlink_runtime::Request> {
+        let request = abort_on_panic(post)?;
         let mut operations = self.operations.lock();
         if operations.len() == operations.capacity() {
             // A scope that lasts a whole run must not accumulate the operations that have been waited for.
@@ -149,7 +150,8 @@ impl<'scope> Scope<'scope, '_> {
             let live_count = operations.len();
             operations.reserve(live_count);
         }
-        operations.push(operation);
+        operations.push(ScopedOperation { communicator: communicator.clone(), request: request.clone(), source });
+        Ok(request)
     }
 
     /// Waits for every operation, or until one fails. A later operation's failure may be why an earlier one waits.
@@ -225,7 +227,9 @@ impl<T: Element> Detach for Mutex<SendSource<T>> {
     fn copy_elements(&self) {
         let mut source = self.lock();
         if let SendSource::Borrowed(slice) = &*source {
-            *source = SendSource::Copied(slice.to_vec());
+            #[allow(clippy::iter_cloned_collect, reason = "`to_vec` calls `Clone`, which may panic or change a value")]
+            let elements = slice.iter().copied().collect();
+            *source = SendSource::Copied(elements);
         }
     }
 }
@@ -241,9 +245,9 @@ impl<T: Element> SendBuffer for ScopedSendBuffer<T> {
     }
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
-        match &*self.source.lock() {
+        abort_on_panic(|| match &*self.source.lock() {
             SendSource::Borrowed(elements) => pack_range(elements, offset as usize, destination),
             SendSource::Copied(elements) => pack_range(elements, offset as usize, destination),
-        }
+        });
     }
 }

@@ -4,6 +4,7 @@ mod collectives;
 #[allow(dead_code, reason = "the runtime's own tests use the rest")]
 #[path = "../../../farlink-runtime/tests/common/mod.rs"]
 mod deployment;
+mod elements;
 mod failures;
 mod point_to_point;
 mod scopes;
