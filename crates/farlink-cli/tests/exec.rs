@@ -325,6 +325,40 @@ fn refuses_a_library_path_that_is_shared_or_cannot_be_preloaded() {
 }
 
 #[test]
+fn refuses_a_library_path_below_a_directory_with_an_access_list() {
+    let fixture = Fixture::new();
+    let (parent, child) = (fixture.directory.path().join("parent"), fixture.directory.path().join("parent/child"));
+    fs::create_dir_all(&child).unwrap();
+    let mut command = fixture.build_command(&["-n", "3", "sh", "-c", JOIN]);
+    command.env("TMPDIR", &child);
+    expect_exit(&mut command, 0, "");
+
+    // The version, and entries of tag, permissions and id: the owner, user 12345, the group, the mask, and others.
+    let entries = [(1u16, 7u16, u32::MAX), (2, 7, 12345), (4, 5, u32::MAX), (16, 7, u32::MAX), (32, 5, u32::MAX)];
+    let entries =
+        entries.map(|entry| [&entry.0.to_le_bytes()[..], &entry.1.to_le_bytes(), &entry.2.to_le_bytes()].concat());
+    let access_list = [2u32.to_le_bytes().to_vec(), entries.concat()].concat();
+    rustix::fs::setxattr(&parent, "system.posix_acl_access", &access_list, rustix::fs::XattrFlags::empty()).unwrap();
+    expect_exit(&mut command, 1, "other users can rename");
+}
+
+/// The file system has room for the library once, and not twice.
+#[test]
+fn concurrent_ranks_write_the_library_once() {
+    let fixture = Fixture::new();
+    let print_path = format!("{JOIN}; echo $LD_PRELOAD");
+    let library_path = expect_exit(&mut fixture.build_command(&["-n", "3", "sh", "-c", &print_path]), 0, "").remove(0);
+    let size = fs::metadata(library_path).unwrap().len() * 3 / 2;
+    let script = format!(
+        r#"mkdir small; mount -t tmpfs -o size={size} tmpfs small; export TMPDIR=$PWD/small
+        for index in $(seq 16); do "$@" && echo started & done; wait"#
+    );
+    let mut launcher = Command::new("unshare");
+    launcher.args(["--map-root-user", "--mount", "sh", "-ec", &script, "sh"]);
+    assert_eq!(expect_exit(&mut fixture.wrap_command(launcher, &["sh", "-c", JOIN]), 0, ""), ["started"; 16]);
+}
+
+#[test]
 fn refuses_a_readable_secret_before_it_starts_the_program() {
     let fixture = Fixture::new();
     fs::set_permissions(fixture.directory.path().join("job.secret"), Permissions::from_mode(0o640)).unwrap();

@@ -25,6 +25,7 @@ pub mod limits;
 pub mod preload;
 mod secret;
 mod sensor;
+mod trusted_path;
 mod values;
 
 pub use address::Address;
@@ -34,4 +35,5 @@ pub use error::{ConfigError, parse_toml, read_text};
 pub use job::{Attachment, BulkTransport, Job, Link, Relay, Site, UnsupportedCalls};
 pub use secret::Secret;
 pub use sensor::{Alarm, AlarmLevel, Sensor, SensorSource, Thresholds};
+pub use trusted_path::check_ancestors;
 pub use values::{BitRate, ValueError, duration, format_duration, format_size, parse_duration, parse_size, size};

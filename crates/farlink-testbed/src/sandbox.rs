@@ -76,6 +76,8 @@ pub fn isolate_process() -> io::Result<Sandbox> {
     // The directory will hold the MPI library, and containers mount their shared-memory directory with `noexec`.
     let is_executable = !statvfs(SHARED_MEMORY_DIRECTORY)?.flags().contains(FsFlags::ST_NOEXEC);
     let parent_directory = if is_executable { SHARED_MEMORY_DIRECTORY.into() } else { std::env::temp_dir() };
+    let parent_directory = parent_directory.canonicalize()?;
+    farlink_config::check_ancestors(&parent_directory)?;
     let directory = tempfile::Builder::new().prefix("farlink-").tempdir_in(parent_directory)?.keep();
 
     match fork_single_thread()? {

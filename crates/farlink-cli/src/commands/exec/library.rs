@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use farlink_config::limits::{FILE_SIZE, FiniteLimits};
 use farlink_config::preload::LIBRARY_NAME_PREFIX;
-use rustix::fs::{Mode, StatVfsMountFlags};
+use rustix::fs::StatVfsMountFlags;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const LIBRARY: &[u8] = farlink_embed::include_shared_library!(farlink_mpi);
@@ -21,6 +21,11 @@ pub fn extract_library() -> anyhow::Result<PathBuf> {
     let file_name = format!("{LIBRARY_NAME_PREFIX}{:08x}-{}.so", farlink_codec::compute_crc(LIBRARY), LIBRARY.len());
     let path = create_private_directory(&parent).with_context(describe_failure)?.join(file_name);
     if !has_library(&path) {
+        // Without the lock, every rank of the node would write a copy. A file system that has no locks gets them all.
+        let directory = fs::File::open(path.with_file_name("")).with_context(describe_failure)?;
+        if directory.lock().is_ok() && has_library(&path) {
+            return Ok(path);
+        }
         // The soft limit is for the program's files, and the program gets it unchanged.
         let limit = getrlimit(Resource::Fsize);
         setrlimit(Resource::Fsize, Rlimit { current: limit.maximum, ..limit })?;
@@ -63,18 +68,7 @@ fn create_private_directory(parent: &Path) -> anyhow::Result<PathBuf> {
     let mount_flags = rustix::fs::statvfs(parent)?.f_flag;
     ensure!(!mount_flags.contains(StatVfsMountFlags::NOEXEC), "the file system is mounted noexec");
     let user_id = rustix::process::geteuid().as_raw();
-    for ancestor in parent.ancestors() {
-        let metadata = ancestor.metadata()?;
-        let mode = Mode::from_raw_mode(metadata.mode());
-        // Under a umask of 002 a user's own directories are writable by a group that has no other member.
-        let has_private_group = metadata.uid() == user_id && metadata.gid() == user_id;
-        let is_shared = mode.contains(Mode::WOTH) || (mode.contains(Mode::WGRP) && !has_private_group);
-        ensure!(
-            !is_shared || mode.contains(Mode::SVTX),
-            "other users can rename the entries of {}",
-            ancestor.display()
-        );
-    }
+    farlink_config::check_ancestors(parent)?;
     let directory = select_directory(parent, user_id);
     DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
     let metadata = directory.symlink_metadata()?;

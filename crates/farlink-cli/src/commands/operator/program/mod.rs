@@ -43,7 +43,9 @@ pub(super) fn check_default_library(report: &mut Report) {
 }
 
 fn compile_probe() -> anyhow::Result<(tempfile::TempDir, PathBuf)> {
-    let directory = tempfile::tempdir().context("TMPDIR is not writable")?;
+    let parent = std::env::temp_dir().canonicalize().context("TMPDIR is not writable")?;
+    farlink_config::check_ancestors(&parent)?;
+    let directory = tempfile::tempdir_in(parent).context("TMPDIR is not writable")?;
     let [source, path] = ["probe.c", "probe"].map(|name| directory.path().join(name));
     fs::write(&source, PROBE_SOURCE)?;
     let output = Command::new("mpicc").arg(source).arg("-o").arg(&path).stdin(Stdio::null()).output();
