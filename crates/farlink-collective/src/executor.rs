@@ -9,6 +9,7 @@ use farlink_codec::{ByteOrder, Layout};
 use crate::float_environment::run_in_default_environment;
 use crate::request_huge_pages;
 use crate::schedule::{MESSAGE_INDEX_BITS, Schedule, Step, Value};
+use crate::trailer::{Trailer, WholeData};
 
 /// A failure notice replaces a message. It has this prefix, and a length other than the expected one.
 const NOTICE_PREFIX: &[u8] = b"\xfffarlink failure\xff";
@@ -28,8 +29,10 @@ pub enum Action {
         destination: u32,
         /// The message's tag.
         tag: u32,
-        /// The message.
+        /// The start of the message.
         data: Bytes,
+        /// The rest of the message. It is separate, so that `data` needs no copy.
+        trailer: Trailer,
     },
     /// Receive a message of **any** length, and then call [`Executor::handle_received`].
     Receive {
@@ -96,10 +99,12 @@ pub struct Executor<E> {
     base_tag: u32,
     byte_order: ByteOrder,
     error: Option<CollectiveError<E>>,
+    has_length_conflict: bool,
 }
 
 impl<E: Display> Executor<E> {
-    /// Prepares `schedule`. `call_index` counts the earlier collective calls on the communicator, and may wrap.
+    /// Prepares `schedule`. `call_index` is the sum of [`Schedule::count_call_indexes`] over the earlier collective
+    /// calls on the communicator, and may wrap.
     /// `byte_order` is that of the inputs, the outputs and the reducer's operands.
     pub fn new(schedule: Schedule, call_index: u32, byte_order: ByteOrder) -> Self {
         let mut states: Vec<StepState> = Vec::with_capacity(schedule.steps.len());
@@ -115,7 +120,7 @@ impl<E: Display> Executor<E> {
             }
             states.push(StepState {
                 data: None,
-                missing_operand_count: operands.len(),
+                missing_operand_count: if matches!(step, Step::SelectFirst(_)) { 1 } else { operands.len() },
                 remaining_use_count: 0,
                 dependents: Vec::new(),
                 is_finished: false,
@@ -126,7 +131,17 @@ impl<E: Display> Executor<E> {
         }
         let (unfinished_count, base_tag) = (states.len(), call_index << MESSAGE_INDEX_BITS);
         let ready_reductions = Vec::new();
-        Self { schedule, states, ready_steps, ready_reductions, unfinished_count, base_tag, byte_order, error: None }
+        Self {
+            schedule,
+            states,
+            ready_steps,
+            ready_reductions,
+            unfinished_count,
+            base_tag,
+            byte_order,
+            error: None,
+            has_length_conflict: false,
+        }
     }
 
     /// Runs local steps until there is an operation to post.
@@ -139,17 +154,21 @@ impl<E: Display> Executor<E> {
         while let Some(index) = self.ready_steps.pop_front() {
             let id = StepId(index);
             let data = match &mut self.schedule.steps[index] {
-                &mut Step::Receive { source, message_index, length } => {
+                &mut Step::Receive { source, message_index, length, .. } => {
                     return Some(Action::Receive {
                         id,
                         source,
-                        tag: self.base_tag | message_index,
-                        expected_length: length,
+                        tag: self.base_tag.wrapping_add(message_index),
+                        expected_length: length + size_of::<Trailer>(),
                     });
                 }
-                &mut Step::Send { destination, message_index, operand } => {
-                    let data = take_data(&mut self.states, operand).unwrap_or_else(|| self.encode_notice(operand));
-                    return Some(Action::Send { id, destination, tag: self.base_tag | message_index, data });
+                &mut Step::Send { destination, message_index, operand, whole } => {
+                    let data = take_data(&mut self.states, operand);
+                    let is_conflict = data.is_none() && self.has_length_conflict;
+                    let trailer = if is_conflict { WholeData::CONFLICT } else { whole }.encode_trailer();
+                    let data = data.unwrap_or_else(|| self.encode_notice(operand));
+                    let tag = self.base_tag.wrapping_add(message_index);
+                    return Some(Action::Send { id, destination, tag, data, trailer });
                 }
                 Step::Input(payload) => {
                     Some(convert_data(std::mem::take(&mut payload.data), &payload.layout, self.byte_order))
@@ -159,6 +178,10 @@ impl<E: Display> Executor<E> {
                     None
                 }
                 Step::Concatenate(parts) => concatenate_data(&mut self.states, parts, self.schedule.lengths[index]),
+                Step::SelectFirst(candidates) => {
+                    let values = candidates.iter().map(|candidate| take_data(&mut self.states, *candidate));
+                    values.fold(None, Option::or)
+                }
                 Step::Reduce { left, right, layout } => {
                     let Some(reducer) = reducer.as_deref_mut() else {
                         self.ready_reductions.push(index);
@@ -188,19 +211,36 @@ impl<E: Display> Executor<E> {
 
     /// Reports the completion of an [`Action::Receive`].
     pub fn handle_received(&mut self, id: StepId, result: Result<Bytes, E>) {
-        let Step::Receive { source: peer, length: expected_length, .. } = self.schedule.steps[id.0] else {
+        let Step::Receive { source: peer, length, whole, .. } = self.schedule.steps[id.0] else {
             panic!("{id:?} is not a receive");
         };
         let error = match result {
-            Ok(data) if data.len() == expected_length => return self.finish_step(id.0, Some(data)),
-            Ok(data) => match data.strip_prefix(NOTICE_PREFIX) {
-                Some(cause) => CollectiveError::Member { cause: String::from_utf8_lossy(cause).trim_end().to_owned() },
-                None => CollectiveError::LengthMismatch { peer, expected_length, actual_length: data.len() },
-            },
+            Ok(mut data) => {
+                let sent_whole = WholeData::decode_trailer(*data.last_chunk().expect("every message has a trailer"));
+                data.truncate(data.len() - size_of::<Trailer>());
+                if sent_whole == whole && data.len() == length {
+                    return self.finish_step(id.0, Some(data));
+                }
+                self.has_length_conflict |= sent_whole.piece_count != whole.piece_count;
+                let (expected_length, actual_length) =
+                    if sent_whole == whole { (length, data.len()) } else { (whole.length, sent_whole.length) };
+                match data.strip_prefix(NOTICE_PREFIX) {
+                    Some(cause) => {
+                        CollectiveError::Member { cause: String::from_utf8_lossy(cause).trim_end().to_owned() }
+                    }
+                    None => CollectiveError::LengthMismatch { peer, expected_length, actual_length },
+                }
+            }
             Err(error) => CollectiveError::Transport(error),
         };
         self.error.get_or_insert(error);
         self.finish_step(id.0, None);
+    }
+
+    /// Returns whether members have cut their data into different numbers of pieces. Some messages then never come, so
+    /// the driver should fail the posted operations. The call's error remains the mismatch.
+    pub fn has_length_conflict(&self) -> bool {
+        self.has_length_conflict
     }
 
     /// Returns whether every step has run and every posted operation has been reported.
@@ -236,10 +276,12 @@ impl<E: Display> Executor<E> {
         (state.data, state.is_finished) = (data, true);
         self.unfinished_count -= 1;
         for dependent in std::mem::take(&mut state.dependents) {
-            self.states[dependent].missing_operand_count -= 1;
-            if self.states[dependent].missing_operand_count == 0 {
+            let missing_count = &mut self.states[dependent].missing_operand_count;
+            if *missing_count == 1 {
                 self.ready_steps.push_back(dependent);
             }
+            // A `SelectFirst` has operands that finish after it.
+            *missing_count = missing_count.saturating_sub(1);
         }
     }
 
@@ -262,6 +304,7 @@ fn list_operands(step: &Step) -> Vec<usize> {
         Step::Input(_) | Step::Receive { .. } | Step::Reject { .. } => Vec::new(),
         Step::Send { operand, .. } => vec![*operand],
         Step::Concatenate(parts) => parts.iter().map(|part| part.step).collect(),
+        Step::SelectFirst(candidates) => candidates.clone(),
         Step::Reduce { left, right, .. } => vec![*left, *right],
     }
 }

@@ -7,9 +7,9 @@
 //! 2. An [`Executor`] runs the schedule. Its driver posts the [`Action`]s that it emits and reports their completion.
 //!
 //! The algorithms are hierarchical. Data is combined inside a site, crosses each wide-area link once, and is
-//! distributed inside the destination site, so no result depends on two consecutive crossings. Large data is cut into
-//! pieces that cross through different leaders. The order of a reduction depends only on the group, and
-//! it runs in the default floating-point environment.
+//! distributed inside the destination site, so no result depends on two consecutive crossings, unless the sites could
+//! compute it differently. Large data is cut into pieces that cross through different leaders. The order of a reduction
+//! depends only on the group, and it runs in the default floating-point environment.
 //!
 //! Values inside a schedule are little-endian. The executor converts inputs, outputs and reduction operands with
 //! their [`Layout`](farlink_codec::Layout), so a driver sends every message as untyped bytes.
@@ -21,11 +21,15 @@ mod context;
 mod executor;
 mod float_environment;
 mod group;
+mod portable_float;
 mod schedule;
+mod trailer;
 
 pub use algorithms::{Participant, Reduction, Root};
 pub use context::{ContextAllocator, WORLD_CONTEXT, get_collective_context};
 pub use executor::{Action, CollectiveError, Executor, Reducer, StepId};
 pub use farlink_codec::request_huge_pages;
 pub use group::Group;
+pub use portable_float::PortableFloat;
 pub use schedule::{Block, Payload, Schedule};
+pub use trailer::Trailer;

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use farlink_codec::Layout;
 use rustc_hash::FxHashMap;
 
+use crate::trailer::WholeData;
+
 /// The low bits of a tag number the messages between two ranks within one call. The high bits number the call.
 pub(crate) const MESSAGE_INDEX_BITS: u32 = 12;
 
@@ -49,6 +51,15 @@ pub struct Schedule {
     /// The length of each step's value.
     pub(crate) lengths: Vec<usize>,
     pub(crate) outputs: Vec<(Vec<usize>, Layout)>,
+    /// The number of further call indexes whose tags the call takes. It is the same at every member.
+    extra_call_count: u32,
+}
+
+impl Schedule {
+    /// Returns the number of consecutive call indexes that the call takes.
+    pub fn count_call_indexes(&self) -> u32 {
+        1 + self.extra_call_count
+    }
 }
 
 #[derive(Debug)]
@@ -58,11 +69,13 @@ pub(crate) enum Step {
         source: u32,
         message_index: u32,
         length: usize,
+        whole: WholeData,
     },
     Send {
         destination: u32,
         message_index: u32,
         operand: usize,
+        whole: WholeData,
     },
     /// Fails, because this rank's own data has the wrong length.
     Reject {
@@ -71,6 +84,8 @@ pub(crate) enum Step {
         actual_length: usize,
     },
     Concatenate(Vec<Value>),
+    /// Has the value of the first of these steps to finish.
+    SelectFirst(Vec<usize>),
     Reduce {
         left: usize,
         right: usize,
@@ -97,8 +112,12 @@ impl Value {
 ///
 /// An algorithm passes `Option<Value>`s, which are `Some` at the ranks that hold the data. Both ends of a message
 /// reach it in the same order, so counting the messages to and from each peer gives matching tags.
+#[derive(Default)]
 pub(crate) struct Builder {
     pub rank: u32,
+    /// The data whose pieces the next messages carry.
+    pub whole: WholeData,
+    extra_call_count: u32,
     steps: Vec<Step>,
     lengths: Vec<usize>,
     outputs: Vec<(Vec<usize>, Layout)>,
@@ -108,8 +127,12 @@ pub(crate) struct Builder {
 
 impl Builder {
     pub fn new(rank: u32) -> Self {
-        let (send_counts, receive_counts) = Default::default();
-        Self { rank, steps: Vec::new(), lengths: Vec::new(), outputs: Vec::new(), send_counts, receive_counts }
+        Self { rank, ..Self::default() }
+    }
+
+    /// Allows `message_count` messages from one rank to another. Every member must pass the same count.
+    pub fn reserve_messages(&mut self, message_count: usize) {
+        self.extra_call_count = (message_count.saturating_sub(1) >> MESSAGE_INDEX_BITS) as u32;
     }
 
     pub fn add_input(&mut self, payload: Payload) -> Value {
@@ -138,12 +161,12 @@ impl Builder {
         match (source == self.rank, destination == self.rank) {
             (true, true) => value,
             (true, false) => {
-                let message_index = allocate_message_index(&mut self.send_counts, destination);
+                let message_index = allocate_message_index(&mut self.send_counts, destination, self.extra_call_count);
                 self.add_send(destination, message_index, value.expect("the source holds the value"));
                 None
             }
             (false, true) => {
-                let message_index = allocate_message_index(&mut self.receive_counts, source);
+                let message_index = allocate_message_index(&mut self.receive_counts, source, self.extra_call_count);
                 Some(self.add_receive(source, message_index, length))
             }
             (false, false) => None,
@@ -152,11 +175,11 @@ impl Builder {
 
     pub fn add_send(&mut self, destination: u32, message_index: u32, value: Value) {
         let operand = self.materialize_value(value);
-        self.add_step(Step::Send { destination, message_index, operand }, 0);
+        self.add_step(Step::Send { destination, message_index, operand, whole: self.whole }, 0);
     }
 
     pub fn add_receive(&mut self, source: u32, message_index: u32, length: usize) -> Value {
-        self.add_step(Step::Receive { source, message_index, length }, length)
+        self.add_step(Step::Receive { source, message_index, length, whole: self.whole }, length)
     }
 
     /// Returns `value` if it has `expected_length`, and otherwise a failed value of that length.
@@ -196,8 +219,20 @@ impl Builder {
         self.add_step(Step::Reduce { left, right, layout: layout.clone() }, length)
     }
 
+    /// Returns the first of `candidates` to become available. They have the same length.
+    pub fn select_first(&mut self, candidates: Vec<Value>) -> Value {
+        let length = candidates[0].length;
+        let steps = candidates.into_iter().map(|candidate| self.materialize_value(candidate)).collect();
+        self.add_step(Step::SelectFirst(steps), length)
+    }
+
     pub fn finish_schedule(self) -> Schedule {
-        Schedule { steps: self.steps, lengths: self.lengths, outputs: self.outputs }
+        Schedule {
+            steps: self.steps,
+            lengths: self.lengths,
+            outputs: self.outputs,
+            extra_call_count: self.extra_call_count,
+        }
     }
 
     /// Returns a step that produces exactly `value`.
@@ -216,9 +251,12 @@ impl Builder {
     }
 }
 
-fn allocate_message_index(counts: &mut FxHashMap<u32, u32>, peer: u32) -> u32 {
+fn allocate_message_index(counts: &mut FxHashMap<u32, u32>, peer: u32, extra_call_count: u32) -> u32 {
     let count = counts.entry(peer).or_default();
-    assert!(*count < 1 << MESSAGE_INDEX_BITS, "one collective call has {count} messages for rank {peer}");
+    assert!(
+        *count >> MESSAGE_INDEX_BITS <= extra_call_count,
+        "one collective call has {count} messages for rank {peer}"
+    );
     *count += 1;
     *count - 1
 }

@@ -12,7 +12,13 @@ unsafe extern "C" {
 
 #[test]
 fn reducer_runs_in_the_default_environment() {
-    let reduction = Reduction { layout: Layout::BYTES, element_size: 1, is_commutative: true, is_deferred: false };
+    let reduction = Reduction {
+        layout: Layout::BYTES,
+        element_size: 1,
+        is_commutative: true,
+        is_deferred: false,
+        is_portable: true,
+    };
     let participant = Participant::new(0, Group::new(vec![0, 1], |rank| rank as usize), None);
     let schedule = participant.plan_all_reduce(Bytes::from_static(&[1]), &reduction);
     let mut executor = Executor::<String>::new(schedule, 0, ByteOrder::NATIVE);
@@ -25,7 +31,9 @@ fn reducer_runs_in_the_default_environment() {
     while let Some(action) = executor.poll_action(Some(&mut |_, _| observed_modes.push(fegetround()))) {
         match action {
             Action::Send { id, .. } => executor.handle_sent(id, Ok(())),
-            Action::Receive { id, .. } => executor.handle_received(id, Ok(Bytes::from_static(&[2]))),
+            Action::Receive { id, .. } => {
+                executor.handle_received(id, Ok(Bytes::from_static(&[2, 1, 1, 0, 0, 0, 0, 0, 0])))
+            }
         }
     }
     assert_eq!((observed_modes, fegetround()), (vec![default_mode], other_mode));

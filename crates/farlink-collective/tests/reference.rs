@@ -2,9 +2,13 @@
 
 mod network;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use farlink_codec::Layout;
-use farlink_collective::{Block, CollectiveError, Reduction, Root, Schedule};
+use farlink_codec::{ByteOrder, Layout};
+use farlink_collective::{
+    Action, Block, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, Schedule,
+};
 use network::{Job, Run, combine_words};
 use rand::Rng;
 
@@ -15,7 +19,7 @@ fn describe_words(word_count: usize) -> Block {
 }
 
 fn describe_reduction(is_commutative: bool, is_deferred: bool) -> Reduction {
-    Reduction { layout: Layout::primitive(8), element_size: 8, is_commutative, is_deferred }
+    Reduction { layout: Layout::primitive(8), element_size: 8, is_commutative, is_deferred, is_portable: true }
 }
 
 /// Returns the words that `source` contributes for `destination`.
@@ -332,4 +336,51 @@ fn mismatched_lengths_fail_at_the_receiver_and_its_dependents() {
     let expected_error = CollectiveError::LengthMismatch { peer: 0, expected_length: 16, actual_length: 8 };
     assert_eq!(run.outcomes[&3], Err(CollectiveError::Member { cause: expected_error.to_string() }));
     assert_eq!(run.outcomes[&2], Err(expected_error));
+}
+
+#[test]
+fn all_reduce_gives_equal_bits_although_each_rank_has_another_function() {
+    for seed in 0..SEED_COUNT * 2 {
+        let mut job = Job::generate(seed, true);
+        let reduction = Reduction { is_portable: false, ..describe_reduction(seed % 2 == 0, seed % 3 == 0) };
+        let word_count = job.random.random_range(0..40);
+        let plan = |job: &Job, rank| {
+            let operand = job.encode_words(rank, &generate_words(rank, 0, word_count)).data;
+            Some(job.get_participant(rank).plan_all_reduce(operand, &reduction))
+        };
+        let failed_rank = job.select_member();
+        for failed_rank in [None, Some(failed_rank)] {
+            for (rank, outcome) in job.run_collective(Some(&reduction), failed_rank, plan).outcomes {
+                let peers: Vec<u32> = job.list_peers(rank).collect();
+                let expected = Ok(vec![reduce_naively(&peers, word_count, reduction.is_commutative)]);
+                assert!(outcome == expected || (outcome.is_err() && failed_rank.is_some()), "seed {seed}, rank {rank}");
+            }
+        }
+        job.is_rank_dependent = true;
+        let outcomes = job.run_collective(Some(&reduction), None, plan).outcomes;
+        for (&rank, outcome) in &outcomes {
+            let first_member = job.get_participant(rank).get_group().get_members()[0];
+            assert_eq!(*outcome, outcomes[&first_member], "seed {seed}, rank {rank}");
+        }
+    }
+}
+
+#[test]
+fn all_gather_of_an_intercommunicator_has_tags_for_thousands_of_members() {
+    let (local, remote) = (Group::new(vec![0, 1], |_| 0), Group::new((2..5002).collect(), |_| 1));
+    let payload = Payload::from_bytes(vec![0; 8]);
+    let blocks = vec![describe_words(1 << 18); remote.get_size()];
+    let schedule = Participant::new(0, local.clone(), Some(remote.clone())).plan_all_gather(payload.clone(), blocks);
+    let call_count = schedule.count_call_indexes();
+    let remote_schedule = Participant::new(2, remote, Some(local)).plan_all_gather(payload, vec![describe_words(1); 2]);
+    assert_eq!(remote_schedule.count_call_indexes(), call_count);
+
+    let mut executor = Executor::<String>::new(schedule, 0, ByteOrder::NATIVE);
+    let mut tags = BTreeSet::new();
+    while let Some(action) = executor.poll_action(None) {
+        if let Action::Receive { source: 1, tag, .. } = action {
+            assert!(tags.insert(tag) && tag < call_count << 12, "tag {tag} is reused");
+        }
+    }
+    assert_eq!(tags.len(), 5000 * 4);
 }

@@ -222,7 +222,7 @@ pub struct TypeContents {
 }
 
 /// Returns the numbers of integers, addresses, large counts and datatypes, and the combiner.
-fn get_envelope(datatype: Datatype) -> Result<([i64; 4], Combiner)> {
+pub fn get_envelope(datatype: Datatype) -> Result<([i64; 4], Combiner)> {
     static LARGE_ENVELOPE: std::sync::LazyLock<Option<usize>> =
         std::sync::LazyLock::new(|| find_symbol(c"PMPI_Type_get_envelope_c"));
     let (integers, addresses, counts, datatypes, code) = if LARGE_ENVELOPE.is_some() {

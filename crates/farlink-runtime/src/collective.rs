@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use farlink_codec::{ByteOrder, Layout};
 use farlink_collective::{
-    Action, CollectiveError, Executor, Reducer, Schedule, StepId, get_collective_context, request_huge_pages,
+    Action, CollectiveError, Executor, Reducer, Schedule, StepId, Trailer, get_collective_context, request_huge_pages,
 };
 use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendBuffer, SendMode, SendRequest};
 
@@ -33,8 +33,9 @@ impl CollectiveChannel {
 
     /// Numbers the next call, which every member must do in the same order. Nothing is posted until it is polled.
     pub fn start_call(&self, schedule: Schedule) -> CollectiveCall {
+        let call_index = self.call_count.fetch_add(schedule.count_call_indexes(), Ordering::Relaxed);
         CollectiveCall {
-            executor: Executor::new(schedule, self.call_count.fetch_add(1, Ordering::Relaxed), ByteOrder::NATIVE),
+            executor: Executor::new(schedule, call_index, ByteOrder::NATIVE),
             context: self.context,
             members: self.members.clone(),
             sends: CompletionQueue::default(),
@@ -93,14 +94,22 @@ impl CollectiveCall {
 
     /// Fails the pending operations after a failure among the members, and returns whether there were any.
     ///
-    /// A member that knows of the failure may never enter the call, whichever path leads to it.
+    /// A member that knows of the failure may never enter the call, whichever path leads to it. One with another
+    /// length may have other messages.
     fn abandon_failed_operations(&mut self, endpoint: &Endpoint) -> bool {
-        // The local path fails receives by itself, so waiting for them usually takes no lock.
-        let has_verdict = endpoint.get_wide_area().get_verdict_count() > 0;
-        if self.sends.count_requests() == 0 && (self.receives.count_requests() == 0 || !has_verdict) {
+        if self.sends.count_requests() + self.receives.count_requests() == 0 {
             return false;
         }
-        let Err(error) = endpoint.check_group(&self.members) else { return false };
+        let error = if self.executor.has_length_conflict() {
+            Error::Cancelled
+        } else {
+            // The local path fails receives by itself, so waiting for them usually takes no lock.
+            if self.sends.count_requests() == 0 && endpoint.get_wide_area().get_verdict_count() == 0 {
+                return false;
+            }
+            let Err(error) = endpoint.check_group(&self.members) else { return false };
+            error
+        };
         for (id, _) in std::mem::take(&mut self.sends).iter_values() {
             self.executor.handle_sent(*id, Err(error.clone()));
         }
@@ -114,10 +123,10 @@ impl CollectiveCall {
     fn post_action(&mut self, endpoint: &Endpoint, action: Action) {
         let context = self.context;
         match action {
-            Action::Send { id, destination, tag, data } => {
+            Action::Send { id, destination, tag, data, trailer } => {
                 // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
                 let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
-                let (layout, buffer) = (Layout::BYTES, Box::new(SharedBytes(data)));
+                let (layout, buffer) = (Layout::BYTES, Box::new(SharedBytes(data, trailer)));
                 let request = endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });
                 self.sends.insert_request(&request.clone(), (id, request));
             }
@@ -134,14 +143,16 @@ impl CollectiveCall {
     }
 }
 
-struct SharedBytes(Bytes);
+struct SharedBytes(Bytes, Trailer);
 
 impl SendBuffer for SharedBytes {
     fn get_length(&self) -> u64 {
-        self.0.len() as u64
+        (self.0.len() + self.1.len()) as u64
     }
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
-        destination.copy_from_slice(&self.0[offset as usize..][..destination.len()]);
+        let mut message = Buf::chain(&self.0[..], &self.1[..]);
+        message.advance(offset as usize);
+        message.copy_to_slice(destination);
     }
 }

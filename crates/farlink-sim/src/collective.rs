@@ -58,7 +58,8 @@ impl Collective {
         let root = call.index % ranks.end;
         let (schedule, expected) = match call.index % 3 {
             0 => {
-                let reduction = Reduction { layout, element_size: 8, is_commutative: true, is_deferred: false };
+                let reduction =
+                    Reduction { layout, element_size: 8, is_commutative: true, is_deferred: false, is_portable: true };
                 let sum = |index| ranks.clone().map(|source| compute_value(source, index)).fold(0, u64::wrapping_add);
                 (participant.plan_all_reduce(payload.data, &reduction), vec![encode_values(&sum)])
             }

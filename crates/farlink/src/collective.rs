@@ -9,8 +9,8 @@ use crate::{Communicator, Element, Error, Operation, Result};
 
 /// Collective operations.
 ///
-/// Every rank of the communicator makes the same call, with the same root and lengths. Data crosses the link once,
-/// and no result waits for two crossings in a row. The failure of any member fails the call.
+/// Every rank of the communicator makes the same call, with the same root and lengths. Data crosses the link once.
+/// No result waits for two crossings in a row, except that of an allreduce with the program's own operation. The failure of any member fails the call.
 impl Communicator {
     /// Waits until every rank has entered the barrier.
     pub fn enter_barrier(&self) -> Result<()> {
@@ -105,8 +105,13 @@ impl Communicator {
         plan: impl FnOnce(Bytes, &Reduction) -> Schedule,
     ) -> Result<Vec<T>> {
         let Payload { data, layout } = pack_payload(values)?;
-        let reduction =
-            Reduction { layout, element_size: T::PACKED_SIZE, is_commutative: O::IS_COMMUTATIVE, is_deferred: false };
+        let reduction = Reduction {
+            layout,
+            element_size: T::PACKED_SIZE,
+            is_commutative: O::IS_COMMUTATIVE,
+            is_deferred: false,
+            is_portable: O::IS_PORTABLE,
+        };
         let mut reducer = |left: &[u8], right: &mut [u8]| {
             for (left, right) in unpack_elements(left).zip(right.chunks_exact_mut(T::PACKED_SIZE)) {
                 operation.combine_values(left, T::unpack_element(right)).pack_element(right);

@@ -1,5 +1,7 @@
 //! The functions that reductions apply.
 
+use farlink_collective::PortableFloat;
+
 /// An associative function that a reduction applies to each position of the ranks' slices.
 ///
 /// A closure `Fn(T, T) -> T` is an operation whose left operand always comes from the lower ranks. The order of
@@ -21,6 +23,10 @@
 pub trait Operation<T> {
     /// Whether the operands may be exchanged, which saves traffic on a communicator that interleaves sites.
     const IS_COMMUTATIVE: bool;
+
+    /// Whether every executable and processor computes the same bits, so that each site can compute the result itself.
+    #[doc(hidden)]
+    const IS_PORTABLE: bool = false;
 
     /// Returns `left` ⊕ `right`.
     fn combine_values(&self, left: T, right: T) -> T;
@@ -46,6 +52,7 @@ macro_rules! define_operation {
     (@implement $name:ident, $function:expr, $($number:ty),*) => {$(
         impl Operation<$number> for $name {
             const IS_COMMUTATIVE: bool = true;
+            const IS_PORTABLE: bool = true;
 
             #[inline]
             fn combine_values(&self, left: $number, right: $number) -> $number {
@@ -58,11 +65,11 @@ macro_rules! define_operation {
 
 define_operation!(
     /// Addition. Integers wrap on overflow.
-    Sum, wrapping_add, |left, right| left + right
+    Sum, wrapping_add, PortableFloat::add_portably
 );
 define_operation!(
     /// Multiplication. Integers wrap on overflow.
-    Product, wrapping_mul, |left, right| left * right
+    Product, wrapping_mul, PortableFloat::multiply_portably
 );
 define_operation!(
     /// The minimum. A NaN operand gives NaN, so that it is not hidden.

@@ -150,3 +150,7 @@ fn device_support_of_the_native_library_is_hidden() {
 test_libraries!(repeated_member_type_is_decoded_once, [open_mpi, mpich], |mpi| {
     Fixture::new([mpi; 2], "large_datatypes.c", &[]).expect_success("", &[]);
 });
+
+test_libraries!(reduction_bits, |mpi| {
+    Fixture::new([mpi; 2], "reduction_bits.c", &[]).expect_success("", &[]);
+});

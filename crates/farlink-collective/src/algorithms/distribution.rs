@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::tree::{broadcast_in_tree, gather_in_tree, scatter_in_tree};
-use super::{Participant, Root, RootedCall, compute_ranges, select_leader};
+use super::{MAX_PIECE_COUNT, Participant, Root, RootedCall, compute_ranges, select_leader};
 use crate::group::{Group, SiteMembers};
 use crate::schedule::{Block, Builder, Payload, Schedule, Value};
 
@@ -50,6 +50,7 @@ impl Participant {
         let input = builder.add_input(payload);
         if self.is_intercommunicator() {
             // A member does not know the lengths in its own group, so it broadcasts its data itself.
+            builder.reserve_messages(self.group.get_size().max(peers.get_size()) * MAX_PIECE_COUNT);
             self.broadcast_value(&mut builder, &self.resolve_root(Root::ThisRank), Some(input), input.length);
             for (index, block) in blocks.into_iter().enumerate() {
                 let value =
@@ -174,7 +175,7 @@ impl Participant {
     }
 
     /// Copies `value` from the root to every member of the call's group.
-    fn broadcast_value(
+    pub(super) fn broadcast_value(
         &self,
         builder: &mut Builder,
         call: &RootedCall,
@@ -184,7 +185,7 @@ impl Participant {
         let local_members = call.group.get_site_members(call.root_site.site);
         let is_root_member = call.group.find_index(call.root).is_some();
         let mut pieces = Vec::new();
-        for (piece_index, range) in self.cut_pieces(length, 1) {
+        for (piece_index, range) in self.cut_pieces(builder, length, 1) {
             let length = range.len();
             let mut held = value.map(|value| value.get_slice(range));
             let mut sender = call.root;

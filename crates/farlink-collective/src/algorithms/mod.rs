@@ -10,6 +10,7 @@ pub use reduction::Reduction;
 
 use crate::group::{Group, SiteMembers};
 use crate::schedule::Builder;
+use crate::trailer::WholeData;
 
 /// Data is cut into pieces of at least this many bytes, each of which crosses the link through its own leaders.
 const DEFAULT_PIECE_LENGTH: usize = 256 << 10;
@@ -94,10 +95,20 @@ impl Participant {
         RootedCall { root: root_group.get_members()[index], root_site: root_group.find_site(index), group }
     }
 
-    /// Cuts `length` bytes into one or more numbered pieces, on multiples of `alignment`.
-    fn cut_pieces(&self, length: usize, alignment: usize) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
+    fn describe_whole_data(&self, length: usize, alignment: usize) -> WholeData {
+        WholeData { length, piece_count: (length / self.piece_length.max(alignment)).clamp(1, MAX_PIECE_COUNT) as u8 }
+    }
+
+    /// Cuts `length` bytes into one or more numbered pieces, on multiples of `alignment`, for the next messages.
+    fn cut_pieces(
+        &self,
+        builder: &mut Builder,
+        length: usize,
+        alignment: usize,
+    ) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
         let alignment = alignment.max(1);
-        let piece_count = (length / self.piece_length.max(alignment)).clamp(1, MAX_PIECE_COUNT);
+        builder.whole = self.describe_whole_data(length, alignment);
+        let piece_count = usize::from(builder.whole.piece_count);
         let stride = length / piece_count / alignment * alignment;
         (0..piece_count).map(move |piece_index| {
             let end = if piece_index + 1 == piece_count { length } else { (piece_index + 1) * stride };

@@ -9,7 +9,7 @@ use farlink_codec::Layout;
 
 use super::distribution::list_indexes;
 use super::tree::{broadcast_in_tree, combine_in_tree, scatter_in_tree};
-use super::{Participant, Root, compute_ranges, select_leader};
+use super::{Participant, Root, RootedCall, compute_ranges, select_leader};
 use crate::group::Group;
 use crate::schedule::{Builder, Payload, Schedule, Value};
 
@@ -28,12 +28,21 @@ pub struct Reduction {
     /// Each rank that needs a result then receives all operands, which costs the group's size times the memory and
     /// the traffic.
     pub is_deferred: bool,
+    /// Whether the function gives the same bits at every rank. The program's own function need not, because sites differ
+    /// in executable and processor. An allreduce then distributes the result of one rank, which costs a further crossing.
+    pub is_portable: bool,
 }
 
 impl Participant {
     /// Waits until every peer has entered the call. There is no output.
     pub fn plan_barrier(&self) -> Schedule {
-        let reduction = Reduction { layout: Layout::BYTES, element_size: 1, is_commutative: true, is_deferred: false };
+        let reduction = Reduction {
+            layout: Layout::BYTES,
+            element_size: 1,
+            is_commutative: true,
+            is_deferred: false,
+            is_portable: true,
+        };
         let mut builder = self.create_builder();
         let input = builder.concatenate_values([]);
         self.reduce_to_all(&mut builder, input, &reduction);
@@ -117,7 +126,7 @@ impl Participant {
                 members[..index].iter().filter_map(receive).chain(is_inclusive.then_some(input)).collect();
             pieces.extend(fold_values(&mut builder, operands, reduction));
         } else {
-            for (piece_index, range) in self.cut_pieces(input.length, reduction.element_size) {
+            for (piece_index, range) in self.cut_pieces(&mut builder, input.length, reduction.element_size) {
                 pieces.extend(self.scan_piece(
                     &mut builder,
                     input.get_slice(range),
@@ -181,21 +190,49 @@ impl Participant {
         for (sources, destinations) in self.list_directions() {
             let is_source = sources.find_index(self.rank).is_some();
             if reduction.is_deferred {
-                let operands = share_operands(builder, sources, destinations.get_members(), input);
-                pieces.extend(operands.map(|operands| reduce_locally(builder, sources, &operands, reduction)));
+                builder.whole = self.describe_whole_data(input.length, 1);
+                if let Some(operands) = share_operands(builder, sources, destinations.get_members(), input) {
+                    let result = reduce_locally(builder, sources, &operands, reduction);
+                    pieces.push(if reduction.is_portable { result } else { self.agree_on_result(builder, result) });
+                }
                 continue;
             }
-            for (piece_index, range) in self.cut_pieces(input.length, reduction.element_size) {
+            for (piece_index, range) in self.cut_pieces(builder, input.length, reduction.element_size) {
                 let (length, piece) = (range.len(), is_source.then(|| input.get_slice(range)));
                 let partials = reduce_segments(builder, sources, piece, length, None, piece_index, reduction);
+                let mut first_fold = None;
                 for site in destinations.get_sites() {
                     let leader = select_leader(&site.members, None, piece_index);
-                    let result = fold_partials(builder, &partials, leader, length, reduction);
+                    let result = match first_fold.filter(|_| !reduction.is_portable) {
+                        Some((first_leader, result)) => builder.transfer_value(first_leader, leader, result, length),
+                        None => fold_partials(builder, &partials, leader, length, reduction),
+                    };
+                    first_fold.get_or_insert((leader, result));
                     pieces.extend(broadcast_in_tree(builder, &site.members, leader, result, length));
                 }
             }
         }
         pieces
+    }
+
+    /// Returns the `result` of one member of this rank's group: the first to reach its first member.
+    ///
+    /// A deferred result exists only once its rank waits, so no rank can depend on that of a given member. One that learns
+    /// the choice first returns it in place of its own result, which ends the first member's receives.
+    fn agree_on_result(&self, builder: &mut Builder, result: Value) -> Value {
+        let members = self.group.get_members();
+        let call = RootedCall { root: members[0], root_site: self.group.find_site(0), group: &self.group };
+        let choice = (self.rank == call.root).then(|| {
+            let receive = |&member: &u32| builder.transfer_value(member, call.root, Some(result), result.length);
+            let candidates = members.iter().filter_map(receive).collect();
+            builder.select_first(candidates)
+        });
+        let choice = self.broadcast_value(builder, &call, choice, result.length).expect("this rank is a member");
+        if self.rank != call.root {
+            let candidate = builder.select_first(vec![result, choice]);
+            builder.transfer_value(self.rank, call.root, Some(candidate), result.length);
+        }
+        choice
     }
 
     /// Returns each group that sends, with the group that receives its data.
@@ -221,7 +258,7 @@ impl Participant {
             return (root == self.rank).then(|| reduce_locally(builder, group, &operands, reduction));
         }
         let mut pieces = Vec::new();
-        for (piece_index, range) in self.cut_pieces(length, reduction.element_size) {
+        for (piece_index, range) in self.cut_pieces(builder, length, reduction.element_size) {
             let (length, piece) = (range.len(), input.map(|input| input.get_slice(range)));
             let partials = reduce_segments(builder, group, piece, length, Some(root), piece_index, reduction);
             let leader = select_leader(reducers, Some(root), piece_index);

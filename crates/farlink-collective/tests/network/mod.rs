@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 use farlink_collective::{
-    Action, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, Schedule, StepId,
+    Action, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, Schedule, StepId, Trailer,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -17,6 +17,8 @@ pub struct Job {
     pub random: ChaCha8Rng,
     /// If false, the reduction's result reveals the order of its operations.
     pub is_associative: bool,
+    /// If true, the reduction's result depends on the rank that computes it.
+    pub is_rank_dependent: bool,
     sites: Vec<usize>,
     byte_orders: Vec<ByteOrder>,
     participants: BTreeMap<u32, Participant>,
@@ -78,7 +80,7 @@ impl Job {
         let (first, second) = (create_group(members), second.map(create_group));
         let mut participants = create_participants(&first, second.as_ref(), 24);
         participants.extend(second.iter().flat_map(|second| create_participants(second, Some(&first), 24)));
-        Self { seed, random, is_associative: true, sites, byte_orders, participants }
+        Self { seed, random, is_associative: true, is_rank_dependent: false, sites, byte_orders, participants }
     }
 
     pub fn create_two_sites(site_size: usize) -> Self {
@@ -86,7 +88,15 @@ impl Job {
         let group = Group::new((0..sites.len() as u32).collect(), |rank| sites[rank as usize]);
         let (participants, byte_orders) =
             (create_participants(&group, None, 256), vec![ByteOrder::Little; sites.len()]);
-        Self { seed: 0, random: ChaCha8Rng::seed_from_u64(0), is_associative: true, sites, byte_orders, participants }
+        Self {
+            seed: 0,
+            random: ChaCha8Rng::seed_from_u64(0),
+            is_associative: true,
+            is_rank_dependent: false,
+            sites,
+            byte_orders,
+            participants,
+        }
     }
 
     pub fn get_participant(&self, rank: u32) -> &Participant {
@@ -146,6 +156,8 @@ impl Job {
         loop {
             for (&rank, executor) in &mut executors {
                 let byte_order = self.byte_orders[rank as usize];
+                let rank_term = u64::from(rank) * u64::from(self.is_rank_dependent);
+                let combine = |left, right| combine(left, right) ^ rank_term;
                 let mut reducer = |left: &[u8], right: &mut [u8]| {
                     let words = decode_words(left, byte_order).into_iter().zip(decode_words(right, byte_order));
                     right.copy_from_slice(&encode_words(words.map(|(left, right)| combine(left, right)), byte_order));
@@ -153,7 +165,8 @@ impl Job {
                 let get_error = |peer| format!("rank {peer} died");
                 while let Some(action) = executor.poll_action(if can_reduce { Some(&mut reducer) } else { None }) {
                     assert!(
-                        !(can_reduce && reduction.unwrap().is_deferred),
+                        !(can_reduce
+                            && reduction.is_some_and(|reduction| reduction.is_deferred && reduction.is_portable)),
                         "a message depends on a deferred reduction"
                     );
                     match action {
@@ -163,7 +176,8 @@ impl Job {
                         Action::Receive { id, source, .. } if Some(source) == failed_rank => {
                             executor.handle_received(id, Err(get_error(source)));
                         }
-                        Action::Send { id, destination, tag, data } => {
+                        Action::Send { id, destination, tag, data, trailer } => {
+                            let data = [&data[..], &trailer].concat().into();
                             assert_ne!(destination, rank);
                             channels.entry((rank, destination, tag)).or_default().sends.push_back((id, data));
                         }
@@ -197,7 +211,7 @@ impl Job {
                     let ((send_id, data), receive_id) =
                         (channel.sends.pop_front().unwrap(), channel.receives.pop_front().unwrap());
                     if is_wide_area {
-                        run.wide_area_bytes += data.len();
+                        run.wide_area_bytes += data.len() - size_of::<Trailer>();
                         run.wide_area_senders.insert(source);
                     }
                     executors.get_mut(&source).unwrap().handle_sent(send_id, Ok(()));

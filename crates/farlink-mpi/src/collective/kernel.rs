@@ -5,10 +5,11 @@
 
 use std::sync::LazyLock;
 
+use farlink_collective::PortableFloat;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::abi::{Datatype, Op, Predefined, Primitive, get_abi};
+use crate::abi::{Combiner, Datatype, Op, Predefined, Primitive, get_abi};
 use crate::native;
 
 /// Computes `right = left ⊕ right` on packed elements.
@@ -94,8 +95,8 @@ macro_rules! select_float_kernel {
         select_kernel!($function, $type,
             Function::Max => |left, right| if right > left || right.is_nan() { right } else { left },
             Function::Min => |left, right| if right < left || right.is_nan() { right } else { left },
-            Function::Sum => |left, right| left + right,
-            Function::Product => |left, right| left * right,
+            Function::Sum => PortableFloat::add_portably,
+            Function::Product => PortableFloat::multiply_portably,
         )
     };
 }
@@ -103,9 +104,10 @@ macro_rules! select_float_kernel {
 macro_rules! select_complex_kernel {
     ($function:expr, $type:ty) => {
         select_kernel!($function, [$type; 2],
-            Function::Sum => |left, right| [left[0] + right[0], left[1] + right[1]],
+            Function::Sum => |left, right| [left[0].add_portably(right[0]), left[1].add_portably(right[1])],
             Function::Product => |left, right| {
-                [left[0] * right[0] - left[1] * right[1], left[0] * right[1] + left[1] * right[0]]
+                let multiply = |left_index: usize, right_index: usize| left[left_index].multiply_portably(right[right_index]);
+                [multiply(0, 0).subtract_portably(multiply(1, 1)), multiply(0, 1).add_portably(multiply(1, 0))]
             },
         )
     };
@@ -121,10 +123,20 @@ macro_rules! select_location_kernel {
     };
 }
 
+/// The types of `MPI_Type_create_f90_real` and its siblings are predefined too, but have no names.
+fn find_primitive(datatype: Datatype) -> Option<Primitive> {
+    get_abi().primitives.get(&datatype).copied().or_else(|| match native::get_envelope(datatype).ok()?.1 {
+        Combiner::FortranInteger => Some(Primitive::Signed),
+        Combiner::FortranReal => Some(Primitive::Float),
+        Combiner::FortranComplex => Some(Primitive::Complex),
+        _ => None,
+    })
+}
+
 /// Returns `None` if the native library must apply `op`, or reject it.
 pub fn find_kernel(op: Op, datatype: Datatype) -> Option<Kernel> {
     use Primitive::*;
-    let (function, kind) = (*FUNCTION_TABLE.get(&op.0)?, *get_abi().primitives.get(&datatype)?);
+    let (function, kind) = (*FUNCTION_TABLE.get(&op.0)?, find_primitive(datatype)?);
     let is_logical = matches!(function, Function::LogicalAnd | Function::LogicalOr | Function::LogicalXor);
     let is_bitwise = matches!(function, Function::BitwiseAnd | Function::BitwiseOr | Function::BitwiseXor);
     match (kind, native::get_type_size(datatype).ok()?) {

@@ -158,7 +158,13 @@ fn create_reduction(
     let element_size = get_type_map(datatype)?.shape.get_size() as usize;
     let operator = Operator::new(op, datatype)?;
     let layout = select_layout(if input.get_size() > 0 { &input } else { &output });
-    let reduction = Reduction { layout, element_size, is_commutative: operator.is_commutative(), is_deferred: false };
+    let reduction = Reduction {
+        layout,
+        element_size,
+        is_commutative: operator.is_commutative(),
+        is_deferred: false,
+        is_portable: operator.get_kernel().is_some(),
+    };
     let plan = Box::new(move |participant: &Participant, is_deferred| {
         plan(participant, input.pack_bytes().into(), &Reduction { is_deferred, ..reduction.clone() })
     });

@@ -66,7 +66,8 @@ impl Application {
         let (now, clock, context) = (environment.now, self.process.read_clock(environment), COLLECTIVE_CONTEXT);
         let is_local = |peer| self.job.find_site_of_rank(peer) == self.job.find_site_of_rank(self.rank);
         match action {
-            Action::Send { id, destination, tag, data } if is_local(destination) => {
+            Action::Send { id, destination, tag, data, trailer } if is_local(destination) => {
+                let data = [&data[..], &trailer].concat().into();
                 environment.local_messages.insert((self.run_id, self.rank, destination, tag), data);
                 environment.timers.push_event(now, Host::Rank(destination));
                 collective.executor.handle_sent(id, Ok(()));
@@ -74,11 +75,12 @@ impl Application {
             Action::Receive { id, source, tag, .. } if is_local(source) => {
                 collective.local_receives.push((id, source, tag))
             }
-            Action::Send { id, destination, tag, data } => {
+            Action::Send { id, destination, tag, data, trailer } => {
+                let data = [&data[..], &trailer].concat();
                 let (length, digest) = (data.len() as u64, compute_digest(&data));
                 let send = Operation::Send { destination, context, tag, length, digest, is_synchronous: false };
                 let operation = recorder.record_post(now, self.rank, send);
-                let (layout, mode, buffer) = (Layout::BYTES, SendMode::Blocking, Box::new(data.to_vec()));
+                let (layout, mode, buffer) = (Layout::BYTES, SendMode::Blocking, Box::new(data));
                 let request = SendRequest { destination, context, tag, layout, mode, buffer };
                 self.collective_steps
                     .insert(self.process.engine.post_send(clock, request), (id, operation, destination));

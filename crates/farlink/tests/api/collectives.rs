@@ -1,8 +1,9 @@
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use farlink::{Communicator, Error, Max, Min, Product, Source, Sum, Tag};
 
-use crate::{generate_words, run_job};
+use crate::{generate_words, run_job, run_sessions, start_deployment};
 
 fn check_collectives(communicator: &Communicator, count: usize) {
     let (rank, size) = (communicator.get_rank(), communicator.get_size());
@@ -103,5 +104,36 @@ fn mismatched_lengths_fail_at_every_rank_and_leave_the_communicator_usable() {
             error => panic!("{error}"),
         }
         assert_eq!(world.all_reduce_values(&[1u32], Sum), Ok(vec![5]));
+    });
+}
+
+/// 512 KiB and 1 MiB are both cut into pieces of 256 KiB.
+#[test]
+fn mismatched_lengths_fail_although_their_pieces_are_equal() {
+    let is_mismatch = |error: Error| matches!(error, Error::LengthMismatch { .. } | Error::MemberFailed { .. });
+    for (root_length, other_length) in [(1 << 20, 1 << 19), (1 << 19, 1 << 20)] {
+        run_sessions(&start_deployment(Duration::from_secs(60)), |session| {
+            let world = session.get_world();
+            let is_root = world.get_rank() == 0;
+            let result = world.broadcast_values(0, &mut vec![1u8; if is_root { root_length } else { other_length }]);
+            assert!(is_root || is_mismatch(result.unwrap_err()));
+            let values = vec![1u8; if world.get_rank() < 3 { root_length } else { other_length }];
+            assert!(is_mismatch(world.all_reduce_values(&values, Sum).unwrap_err()));
+            assert_eq!(world.all_reduce_values(&[1u32], Sum), Ok(vec![5]));
+            // It may report the pieces that nobody received.
+            let _ = session.finalize_job();
+        });
+    }
+}
+
+#[test]
+fn all_reduce_gives_equal_bits_although_the_sites_compute_differently() {
+    run_job(|world| {
+        let is_first_site = world.get_rank() < 3;
+        let add_with_error = |left: f64, right: f64| left + right + if is_first_site { 0.0 } else { 1e-9 };
+        let result = world.all_reduce_values(&[1.0], add_with_error).unwrap();
+        assert_eq!(world.all_gather_values(&result).unwrap(), result.repeat(5));
+        let infinity = if is_first_site { f32::INFINITY } else { f32::NEG_INFINITY };
+        assert_eq!(world.all_reduce_values(&[infinity], Sum).unwrap()[0].to_bits(), 0x7fc0_0000);
     });
 }
