@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use crate::abi::{Address, Comm, ErrorClass, GroupHandle, MAX_ARGUMENT_COUNT, Slot, Status, Symbol, Value, get_abi};
+use crate::abi::{Address, Comm, ErrorClass, GroupHandle, Slot, Status, Symbol, Value, get_abi};
 use crate::communicator::{Communicator, find_communicator};
 use crate::error::{Error, Result, check_code};
 use crate::{abort, error_handler, group, progress};
@@ -67,23 +67,9 @@ impl<'a> Call<'a> {
     /// Calls the native function with the original arguments.
     #[inline(always)]
     pub fn forward_natively(&self) -> Result<()> {
-        self.forward_words(self.words)
-    }
-
-    /// Calls the native function with other values for the rank arguments at `indexes`.
-    #[inline(always)]
-    pub fn forward_with_ranks<const N: usize>(&self, indexes: [usize; N], ranks: [i32; N]) -> Result<()> {
-        let mut words: [usize; MAX_ARGUMENT_COUNT] =
-            std::array::from_fn(|index| self.words.get(index).copied().unwrap_or(0));
-        indexes.into_iter().zip(ranks).for_each(|(index, rank)| words[index] = rank as usize);
-        self.forward_words(&words)
-    }
-
-    #[inline(always)]
-    fn forward_words(&self, words: &[usize]) -> Result<()> {
         progress::record_native_use();
         // SAFETY: guaranteed by the caller of `new`.
-        match unsafe { self.native.call_function(words) } {
+        match unsafe { self.native.call_function(self.words) } {
             Some(code) => check_code(code),
             None => Err(Error::new(ErrorClass::Unsupported, "the native MPI library does not have this function")),
         }
@@ -195,17 +181,6 @@ impl Statuses<'_> {
 
     pub fn write_at(self, index: usize, status: Status) -> Result<()> {
         self.0.map_or(Ok(()), |slot| slot.write_at(index, status))
-    }
-
-    /// Replaces the source in a status that the native library wrote.
-    #[inline]
-    pub fn replace_source(self, source: i32) -> Result<()> {
-        self.replace_source_at(0, source)
-    }
-
-    #[inline]
-    pub fn replace_source_at(self, index: usize, source: i32) -> Result<()> {
-        self.0.map_or(Ok(()), |slot| Status::replace_source(slot, index, source))
     }
 }
 

@@ -2,12 +2,12 @@
 //!
 //! The library is preloaded, and stands between the program and the site's native MPI. A communicator within one site
 //! is a native communicator, and its calls are forwarded. The handle of a communicator that spans sites is a native
-//! communicator of its local members, which carries their point-to-point messages, attributes and error handler.
+//! communicator of its local members, which carries only its attributes, hints and error handler.
 //!
 //! - `functions.txt` maps each exported function to its handler; `call` decodes the arguments and reports errors.
-//! - `shortcut` forwards the common site-local calls before that.
+//! - `shortcut` forwards the common calls on site-local communicators before that.
 //! - `abi` and `native` are the only modules that know the native library's binary interface.
-//! - `progress` has the one loop that waits for native and wide-area operations together.
+//! - `progress` has the one loop that waits for native operations and those of the endpoint together.
 //!
 //! The native library calls some of these exports itself (MPI-IO does), and so do the program's callbacks, which need
 //! the full layer. So nested calls are served like any other, and a native function that makes such calls must never

@@ -122,9 +122,7 @@ macro_rules! declare_functions {
 pub(crate) use declare_functions;
 
 declare_functions! {
-    pub fn initialize_library = Init_thread(argument_count: Address, arguments: Address, required: i32) -> (provided: i32);
     pub fn get_version = Get_version() -> (major: i32, minor: i32);
-    pub fn get_thread_level = Query_thread() -> (level: i32);
     pub fn abort_site = Abort(comm: Comm, code: i32);
     pub fn get_parent = Comm_get_parent() -> (parent: Comm);
     pub fn get_comm_size = Comm_size(comm: Comm) -> (size: i32);
@@ -178,13 +176,6 @@ declare_functions! {
     fn get_large_envelope = Type_get_envelope_c(datatype: Datatype) -> (integers: i64, addresses: i64, counts: i64, datatypes: i64, combiner: i32);
     fn get_small_contents = Type_get_contents(datatype: Datatype, integer_count: i64, address_count: i64, datatype_count: i64, integers: &mut Array<i32>, addresses: &mut Array<i64>, datatypes: &mut Array<Datatype>);
     fn get_large_contents = Type_get_contents_c(datatype: Datatype, integer_count: i64, address_count: i64, count_count: i64, datatype_count: i64, integers: &mut Array<i32>, addresses: &mut Array<i64>, counts: &mut Array<i64>, datatypes: &mut Array<Datatype>);
-}
-
-/// Makes Open MPI call `callback` in each pass of its progress loop. The callback returns its number of events.
-pub fn register_progress_callback(callback: extern "C-unwind" fn() -> i32) -> Result<()> {
-    static SYMBOL: Symbol = Symbol::new(c"opal_progress_register");
-    // SAFETY: the function's only parameter is such a callback.
-    unsafe { call_symbol(&SYMBOL, "opal_progress_register", &[callback as usize]) }
 }
 
 /// Removes the settings with which `farlink exec` keeps the native library from initializing without Farlink.

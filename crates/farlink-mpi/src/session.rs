@@ -13,7 +13,6 @@ use crate::call::Call;
 use crate::communicator::Communicator;
 use crate::error::{Error, Result, check_code};
 use crate::native::{self, Variable};
-use crate::point_to_point::{arbiter, held};
 use crate::progress;
 use crate::request::handle_pool;
 use crate::{abort, collective, environment, error_handler, exports};
@@ -31,8 +30,6 @@ pub struct Session {
     pub private_world: Comm,
 
     pub contexts: ContextAllocator,
-    /// Whether the program may make MPI calls from several threads at once.
-    pub has_concurrent_calls: bool,
     agreement: OnceLock<Agreement>,
 }
 
@@ -48,10 +45,6 @@ pub struct Agreement {
     pub is_name_shared: bool,
 }
 
-const THREAD_SINGLE: i32 = 0;
-
-/// The thread level that the program has asked for, if Farlink has initialized the native library with its own.
-static THREAD_LEVEL: OnceLock<i32> = OnceLock::new();
 static SESSION: OnceLock<Session> = OnceLock::new();
 static FINALIZE_CODE: AtomicI32 = AtomicI32::new(0);
 
@@ -72,7 +65,7 @@ impl Session {
         self.agreement.get().expect("MPI_Init has exchanged the sites' properties")
     }
 
-    /// Returns whether this process converts the messages of spanning communicators, also those within its site.
+    /// Returns whether this process converts the messages of spanning communicators.
     #[inline(always)]
     pub fn converts_messages(&self) -> bool {
         ByteOrder::NATIVE == ByteOrder::Big && self.get_agreement().byte_orders_differ
@@ -129,8 +122,6 @@ fn join_job() -> Result<()> {
         site_group: native::get_comm_group(private_world)?,
         private_world,
         contexts: ContextAllocator::new(rank),
-        has_concurrent_calls: THREAD_LEVEL.get().map_or_else(native::get_thread_level, |level| Ok(*level))?
-            == get_abi().thread_multiple,
         agreement: OnceLock::new(),
         endpoint: Endpoint::join(options).map_err(|error| create_error(error.to_string()))?,
     };
@@ -188,7 +179,6 @@ extern "C-unwind" fn leave_job() -> i32 {
     endpoint.begin_finalize();
     progress::wait_until(false, || endpoint.get_finalize_report());
     let report = endpoint.finalize();
-    held::stop_matching();
     handle_pool::free_unused_handles();
     if report.unreceived_message_count > 0 {
         abort::print_line(&format!(
@@ -206,48 +196,16 @@ extern "C-unwind" fn leave_job() -> i32 {
 }
 
 /// Initializes the native library and joins the job.
-fn initialize_job(call: &Call, argument_count: Address, arguments: Address, required: i32) -> Result<()> {
+pub fn initialize_session(call: &Call) -> Result<()> {
     hide_missing_functions();
     native::remove_initialization_guard();
     farlink_config::preload::mark_initialization();
-    if is_launched() && arbiter::needs_thread() {
-        let provided = native::initialize_library(argument_count, arguments, get_abi().thread_multiple)?;
-        if provided < get_abi().thread_multiple {
-            let cause = format!(
-                "the MPI library provides thread level {provided}, but Farlink needs MPI_THREAD_MULTIPLE in any library but \
-                 Open MPI; with Cray MPICH, set MPICH_MAX_THREAD_SAFETY=multiple"
-            );
-            abort::abort_with_error(call.name, &Error::new(ErrorClass::Other, cause));
-        }
-        THREAD_LEVEL.get_or_init(|| required.clamp(THREAD_SINGLE, get_abi().thread_multiple));
-    } else {
-        call.forward_natively()?;
-    }
+    call.forward_natively()?;
     // A spawned process may inherit the environment, but is not a rank of the job.
     if is_launched() && native::get_parent()? == get_abi().comm_null {
         join_job().unwrap_or_else(|error| abort::abort_with_error(call.name, &error));
     }
     Ok(())
-}
-
-pub fn initialize_session(call: &Call, argument_count: Address, arguments: Address) -> Result<()> {
-    initialize_job(call, argument_count, arguments, THREAD_SINGLE)
-}
-
-pub fn initialize_with_threads(
-    call: &Call,
-    argument_count: Address,
-    arguments: Address,
-    required: i32,
-    provided: Slot<i32>,
-) -> Result<()> {
-    initialize_job(call, argument_count, arguments, required)?;
-    THREAD_LEVEL.get().map_or(Ok(()), |level| provided.write(*level))
-}
-
-pub fn get_thread_level(call: &Call, provided: Slot<i32>) -> Result<()> {
-    call.forward_natively()?;
-    THREAD_LEVEL.get().map_or(Ok(()), |level| provided.write(*level))
 }
 
 /// Serves the other functions that read the native library's settings.

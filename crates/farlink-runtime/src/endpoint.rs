@@ -113,7 +113,7 @@ impl Endpoint {
         self.local.get_ranks_per_processor()
     }
 
-    /// Returns the wide-area path, for a front end that carries site-local messages by itself.
+    /// Returns the wide-area path, for its verdicts and for probes that skip the local path.
     pub fn get_wide_area(&self) -> &WideAreaEndpoint {
         &self.wide_area
     }
@@ -237,6 +237,16 @@ impl Endpoint {
     /// Like [`wait_until`](Self::wait_until), but without spinning.
     pub fn sleep_until(&self, deadline: Option<Instant>, condition: impl FnMut() -> bool) -> bool {
         self.local.sleep_until(deadline, condition)
+    }
+
+    /// Like [`sleep_until`](Self::sleep_until), but only `notifier` makes the thread evaluate `condition` again.
+    pub fn sleep_on_notifier(
+        &self,
+        notifier: &Notifier,
+        deadline: Option<Instant>,
+        condition: impl FnMut() -> bool,
+    ) -> bool {
+        self.local.sleep_on_notifier(notifier, deadline, condition)
     }
 
     /// Waits for `request`, and returns its outcome.

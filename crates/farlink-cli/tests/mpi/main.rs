@@ -12,6 +12,7 @@ mod oversubscription;
 mod preload;
 mod process;
 mod requests;
+mod site_messages;
 
 use farlink_scenario::Promise;
 use fixture::{Fixture, Mpi};
@@ -91,14 +92,6 @@ fn fast_sender_stays_within_the_budgets() {
 const ENDURANCE_PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/endurance/exchange.c");
 
 #[test]
-fn probe_translates_its_source_although_the_cancelled_flag_is_set() {
-    let mut fixture = Fixture::new([Mpi::Mpich; 2], ENDURANCE_PROGRAM, &[]);
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/mpi/programs/cancelled_probe.c");
-    let mut compiler = std::process::Command::new(Mpi::Mpich.get_tool("mpicc"));
-    compiler.args(["-shared", "-fPIC", "-Wl,-soname,libmpi.so.12,--no-as-needed", "-o", "wrapper.so", source]);
-    fixture::run_tool(compiler.current_dir(&fixture.directory));
-    fixture.prologue = "export LD_PRELOAD=$LD_PRELOAD:$PWD/wrapper.so";
-    let outcome = fixture.run_program("", &["20", "20000"]);
-    assert!(outcome.report.check.has_passed() && outcome.count_lines(" passed") == 4, "{}", outcome.output);
-    assert!(outcome.count_lines("set the cancelled flag") > 0, "{}", outcome.output);
+fn endurance_exchange_passes_under_mpich() {
+    Fixture::new([Mpi::Mpich; 2], ENDURANCE_PROGRAM, &[]).expect_success("", &["20", "20000"]);
 }

@@ -11,9 +11,6 @@ use super::Abi;
 use super::identity::{Library, identify_library};
 use super::loader::find_global_symbol;
 
-/// The most arguments of any MPI function.
-pub const MAX_ARGUMENT_COUNT: usize = 13;
-
 /// Interpreters load the library after this one's constructors, so it is found on first use.
 static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     identify_library().unwrap_or_else(|refusal| {

@@ -11,9 +11,7 @@ mod value;
 mod weak_references;
 
 pub use constants::{Abi, Combiner, ErrorClass, Family};
-pub use library::{
-    MAX_ARGUMENT_COUNT, Symbol, call_address, find_object, find_symbol, get_abi, get_unweighted_address,
-};
+pub use library::{Symbol, call_address, find_object, find_symbol, get_abi, get_unweighted_address};
 pub use loader::{find_next_definition, list_definitions};
 pub use predefined::{Predefined, Primitive};
 pub use profiling::ToolHook;

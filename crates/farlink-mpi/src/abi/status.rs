@@ -1,14 +1,13 @@
 //! `MPI_Status`.
 #![allow(unsafe_code)]
 
-use super::{Datatype, Family, Slot, Value, get_abi};
+use super::{Datatype, Family, Value, get_abi};
 use crate::error::Result;
 use crate::native::{Variable, declare_functions};
 
 declare_functions! {
     fn set_element_count = Status_set_elements_x(status: &mut Variable<Status>, datatype: Datatype, count: i64);
     fn set_cancelled = Status_set_cancelled(status: &mut Variable<Status>, flag: i32);
-    fn test_cancelled = Test_cancelled(status: &mut Variable<Status>) -> (flag: i32);
 }
 
 /// The fields of a native status.
@@ -43,18 +42,6 @@ impl Status {
         Self::create_empty().with_cancelled(true)
     }
 
-    /// Clears the cancelled flag, which is undefined after a probe. MPICH's OFI transport leaves it uninitialized.
-    pub fn clear_cancelled(self) -> Self {
-        self.with_cancelled(false)
-    }
-
-    pub fn is_cancelled(&self) -> bool {
-        match Self::find_cancelled_index() {
-            Some(index) => self.0[index] & 1 != 0,
-            None => test_cancelled(&mut Variable::new(*self)).expect("the status is valid") != 0,
-        }
-    }
-
     fn with_cancelled(mut self, is_cancelled: bool) -> Self {
         let Some(index) = Self::find_cancelled_index() else {
             return self.update_natively(|status| set_cancelled(status, is_cancelled.into()));
@@ -67,38 +54,6 @@ impl Status {
         let mut status = Variable::new(self);
         update(&mut status).expect("the status is valid");
         status.get()
-    }
-
-    pub fn get_source(&self) -> i32 {
-        self.0[Self::get_source_index()]
-    }
-
-    /// Applies `translate` to the source, unless that is a special rank or the status has none.
-    pub fn map_source(mut self, translate: impl FnOnce(i32) -> i32) -> Self {
-        if self.get_source() >= 0 && !self.is_cancelled() {
-            self.0[Self::get_source_index()] = translate(self.get_source());
-        }
-        self
-    }
-
-    /// Like `map_source`, for a status that the native library has just written. It accesses single fields: a wide
-    /// load of narrow stores would wait for all of the processor's pending stores.
-    #[inline(always)]
-    pub fn replace_source(statuses: Slot<Self>, index: usize, source: i32) -> Result<()> {
-        // SAFETY: a status consists of at least five `int`s.
-        let fields = unsafe { Slot::<i32>::new(statuses.locate_element(index)? as usize) };
-        let is_cancelled = match Self::find_cancelled_index() {
-            Some(field_index) => fields.read_at(field_index)? & 1 != 0,
-            None => statuses.read_at(index)?.is_cancelled(),
-        };
-        if fields.read_at(Self::get_source_index())? >= 0 && !is_cancelled {
-            fields.write_at(Self::get_source_index(), source)?;
-        }
-        Ok(())
-    }
-
-    pub fn get_tag(&self) -> i32 {
-        self.0[Self::get_source_index() + 1]
     }
 
     pub fn get_error(&self) -> i32 {

@@ -218,13 +218,6 @@ impl Slot<'_, Request> {
             }
         })
     }
-
-    pub fn copy_array(self, length: usize) -> Result<Array<Request>> {
-        let (source, mut array) = (self.locate_element(0)?, Array::new(length));
-        // SAFETY: both hold `length` elements.
-        unsafe { source.copy_to_nonoverlapping(array.storage.as_mut_ptr().cast(), length * Request::get_size()) };
-        Ok(array)
-    }
 }
 
 impl<'a> Slot<'a, i64> {

@@ -15,6 +15,7 @@ use crate::error::{Error, Result};
 use crate::native::{self, Variable};
 use crate::point_to_point::{check_tag, receive_bytes, send_bytes};
 use crate::request::{self, Completion, NativeOperation, Operation};
+use crate::retention::Retained;
 use crate::session::get_session;
 use crate::{error_handler, group};
 
@@ -98,6 +99,8 @@ pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Info, output: S
 
 struct Duplication {
     parent: Spanning,
+    /// If the parent is freed meanwhile, MPICH deletes its attributes after it has been unregistered, and Open MPI crashes.
+    _parent_handle: Retained<Comm>,
     handle: Comm,
     native: NativeOperation,
     native_result: Option<Result<()>>,
@@ -130,8 +133,9 @@ pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, reques
     call.forward_natively()?;
     let operation = Duplication {
         parent: parent.clone(),
+        _parent_handle: Retained::new(parent.handle),
         handle: output.read()?,
-        native: NativeOperation::new(request.read()?, None),
+        native: NativeOperation::new(request.read()?),
         native_result: None,
         agreement: propose_context(&parent),
         context: None,

@@ -57,8 +57,7 @@ fn broadcast_words(comm: &AnyCommunicator, group: &Group, leader: i32, words: &m
             let data = describe_words(&mut bytes);
             record_native_use();
             let request = native::start_broadcast(data.address, data.count as i32, data.datatype, leader, comm.handle)?;
-            let (mut broadcast, members) =
-                (NativeOperation::new(request, None), group::create_rank_set(group.get_members()));
+            let (mut broadcast, members) = (NativeOperation::new(request), group::create_rank_set(group.get_members()));
             let find_failure = || Some(Err(get_session().endpoint.check_group(&members).err()?.into()));
             if let Err(error) = wait_until(true, || {
                 broadcast.poll_completion().map(|completion| completion.result).or_else(find_failure)

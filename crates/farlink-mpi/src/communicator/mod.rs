@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use farlink_collective::Group;
 use farlink_proto::RankSet;
-pub use registry::{find_communicator, find_native_rank};
+pub use registry::{find_communicator, may_span_sites};
 use wildcard_turn::WildcardTurn;
 
 use crate::abi::{Comm, ErrorClass, GroupHandle, Slot, get_abi};
@@ -21,9 +21,7 @@ use crate::collective;
 use crate::error::{Error, Result};
 use crate::group::{self, Similarity};
 use crate::native;
-use crate::point_to_point::held;
 use crate::point_to_point::source::CopyBudget;
-use crate::progress;
 use crate::request::{self};
 use crate::retention::defer_free;
 use crate::session::get_session;
@@ -43,24 +41,11 @@ pub struct Communicator {
     /// This process's rank in `group`.
     pub rank: usize,
     pub collectives: collective::State,
-    /// The native rank of each peer at this site, by peer rank.
-    native_ranks: Vec<Option<i32>>,
-    /// The peer rank of each member of `handle`. A member that is no peer never sends to this process.
-    peer_ranks: Vec<i32>,
-    has_native_peer: bool,
     pub wildcard_turn: WildcardTurn,
     /// That of `MPI_Comm_attach_buffer`.
     pub copy_budget: Arc<CopyBudget>,
     /// The id of the thread that has begun to free the handle, or 0.
     freeing_thread: AtomicUsize,
-}
-
-/// The way to a peer.
-pub enum Peer {
-    /// A rank in the native communicator.
-    Native(i32),
-    /// A world rank.
-    Endpoint(u32),
 }
 
 /// Returns the members of both groups. The group with the lower first world rank comes first.
@@ -75,18 +60,9 @@ impl Communicator {
     pub fn new(handle: Comm, context: u64, group: Group, remote_group: Option<Group>) -> Self {
         let (session, all_members) = (get_session(), combine_groups(&group, remote_group.as_ref()));
         let peers = remote_group.as_ref().unwrap_or(&group);
-        let (mut native_ranks, mut peer_ranks) = (vec![None; peers.get_size()], Vec::new());
-        for (native_rank, member) in (0..).zip(all_members.get_site_members(session.site)) {
-            let peer_rank = peers.find_index(*member).inspect(|index| native_ranks[*index] = Some(native_rank));
-            peer_ranks.push(peer_rank.map_or(get_abi().undefined, |index| index as i32));
-        }
-        let local_count = native_ranks.iter().flatten().count();
+        let local_count = peers.get_site_members(session.site).len();
         let own_count = usize::from(remote_group.is_none());
         let wildcard_turn = WildcardTurn::new(local_count - own_count, peers.get_size() - local_count);
-        // MPICH 4.0 crashes in a matched receive on a native communicator of one process.
-        if peer_ranks.len() == 1 {
-            native_ranks.fill(None);
-        }
         let member_set = Arc::new(group::create_rank_set(all_members.get_members()));
         Self {
             handle,
@@ -99,13 +75,10 @@ impl Communicator {
                 remote_group.as_ref(),
                 &all_members,
             ),
-            has_native_peer: native_ranks.iter().any(Option::is_some),
             group,
             remote_group,
             all_members,
             member_set,
-            native_ranks,
-            peer_ranks,
             wildcard_turn,
             copy_budget: Arc::default(),
             freeing_thread: AtomicUsize::new(0),
@@ -124,29 +97,9 @@ impl Communicator {
         self.remote_group.as_ref().unwrap_or(&self.group)
     }
 
-    #[inline(always)]
-    fn find_native_rank(&self, rank: i32) -> Option<i32> {
-        self.native_ranks.get(rank as usize).copied().flatten().filter(|_| !get_session().converts_messages())
-    }
-
-    pub fn find_peer(&self, rank: i32) -> Result<Peer> {
-        match self.find_native_rank(rank) {
-            Some(native_rank) => Ok(Peer::Native(native_rank)),
-            None => group::get_member(self.get_peers(), rank).map(Peer::Endpoint),
-        }
-    }
-
-    pub fn has_native_peer(&self) -> bool {
-        self.has_native_peer && !get_session().converts_messages()
-    }
-
     /// Returns the rank of the peer with `world_rank`.
     pub fn get_peer_rank(&self, world_rank: u32) -> i32 {
         self.get_peers().find_index(world_rank).expect("only peers send in a communicator's context") as i32
-    }
-
-    pub fn translate_native_rank(&self, native_rank: i32) -> i32 {
-        self.peer_ranks.get(native_rank as usize).copied().unwrap_or(native_rank)
     }
 
     /// Returns the handle whose error handler applies to an operation, which may outlive the communicator.
@@ -221,8 +174,6 @@ pub fn compare_communicators(
 /// Removes the spanning communicator of `handle`, if it has one, around the native call `free_natively`.
 pub fn free_handle(handle: Comm, free_natively: impl FnOnce() -> Result<()>) -> Result<()> {
     let Some(communicator) = find_communicator(handle) else { return free_natively() };
-    // A pass may still probe a communicator whose last receive has left the queue.
-    drop(held::pause_matching());
     registry::remove_communicator(&communicator, free_natively)
 }
 
@@ -232,11 +183,6 @@ pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
         call.set_error_target(communicator.handle);
         request::wait_for_freed_requests(&communicator)?;
         collective::wait_for_members(&communicator)?;
-        // A held receive needs the native handle until it has matched.
-        progress::wait_until(true, || match get_session().endpoint.check_group(&communicator.member_set) {
-            Ok(()) if held::has_receives_in(communicator.context) => None,
-            result => Some(result),
-        })?;
     }
     free_handle(handle.read()?, || call.forward_natively())
 }

@@ -1,11 +1,9 @@
 //! Finds the spanning communicator of a handle.
-#![allow(unsafe_code)]
 
 use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::Communicator;
 use crate::abi::Comm;
 use crate::call::Spanning;
 use crate::error::Result;
@@ -15,25 +13,15 @@ const BUCKET_BITS: u32 = 12;
 
 static COMMUNICATORS: HandleTable<Comm, Spanning> = HandleTable::new();
 
-/// Answers most look-ups with plain loads. An atomic read-modify-write instruction waits for the native library's
-/// pending stores to shared memory, which costs a site-local message tens of nanoseconds.
+/// The number of spanning communicators whose handles have each hash. It answers most look-ups of other handles with a
+/// plain load. An atomic read-modify-write instruction waits for the native library's pending stores to shared memory,
+/// which costs a site-local message tens of nanoseconds.
 ///
-/// It is written under the lock of `COMMUNICATORS`. A handle reaches another thread only through the program's own
-/// synchronization, so relaxed order suffices.
-struct Bucket {
-    /// The number of spanning communicators whose handles have this bucket.
-    count: AtomicUsize,
-    /// The handle of one of them, or 0.
-    handle: AtomicUsize,
-    communicator: AtomicPtr<Communicator>,
-}
-
-static BUCKETS: [Bucket; 1 << BUCKET_BITS] = [const {
-    Bucket { count: AtomicUsize::new(0), handle: AtomicUsize::new(0), communicator: AtomicPtr::new(ptr::null_mut()) }
-}; 1 << BUCKET_BITS];
+/// A handle reaches another thread only through the program's own synchronization, so relaxed order suffices.
+static BUCKETS: [AtomicUsize; 1 << BUCKET_BITS] = [const { AtomicUsize::new(0) }; 1 << BUCKET_BITS];
 
 #[inline(always)]
-fn get_bucket(handle: Comm) -> &'static Bucket {
+fn get_bucket(handle: Comm) -> &'static AtomicUsize {
     &BUCKETS[handle.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (usize::BITS - BUCKET_BITS)]
 }
 
@@ -44,7 +32,7 @@ fn get_thread_id() -> usize {
 
 #[inline]
 pub fn find_communicator(handle: Comm) -> Option<Spanning> {
-    if get_bucket(handle).count.load(Ordering::Relaxed) == 0 {
+    if !may_span_sites(handle) {
         return None;
     }
     // During a free, the handle is valid in that thread's attribute callbacks. Other threads may see it reused.
@@ -54,45 +42,27 @@ pub fn find_communicator(handle: Comm) -> Option<Spanning> {
     })
 }
 
-/// Returns the native rank of the peer `rank`, if it is at this site and `is_valid` holds or the communicator is
-/// native. It may return `None` in any case.
+/// Returns false only for a communicator within the site.
 #[inline(always)]
-pub fn find_native_rank(handle: Comm, rank: i32, is_valid: impl FnOnce() -> bool) -> Option<i32> {
-    let bucket = get_bucket(handle);
-    if bucket.count.load(Ordering::Relaxed) == 0 {
-        return Some(rank);
-    }
-    if bucket.handle.load(Ordering::Relaxed) != handle.0 || handle.0 == 0 || !is_valid() {
-        return None;
-    }
-    // SAFETY: `COMMUNICATORS` retains the communicator until its handle has left the bucket, and a program may not free
-    // a handle while another thread passes it to a call.
-    unsafe { &*bucket.communicator.load(Ordering::Relaxed) }.find_native_rank(rank)
+pub fn may_span_sites(handle: Comm) -> bool {
+    get_bucket(handle).load(Ordering::Relaxed) != 0
 }
 
 pub(super) fn insert_communicator(communicator: Spanning) {
-    COMMUNICATORS.update(|entries| {
-        let bucket = get_bucket(communicator.handle);
-        bucket.count.fetch_add(1, Ordering::Relaxed);
-        if bucket.handle.load(Ordering::Relaxed) == 0 {
-            bucket.communicator.store(Arc::as_ptr(&communicator).cast_mut(), Ordering::Relaxed);
-            bucket.handle.store(communicator.handle.0, Ordering::Relaxed);
-        }
-        entries.insert(communicator.handle, communicator)
-    });
+    get_bucket(communicator.handle).fetch_add(1, Ordering::Relaxed);
+    COMMUNICATORS.insert(communicator.handle, communicator);
 }
 
 /// Removes `communicator` if `free_handle` succeeds.
 pub(super) fn remove_communicator(communicator: &Spanning, free_handle: impl FnOnce() -> Result<()>) -> Result<()> {
     let (handle, bucket) = (communicator.handle, get_bucket(communicator.handle));
     communicator.freeing_thread.store(get_thread_id(), Ordering::Relaxed);
-    COMMUNICATORS.update(|_| bucket.handle.compare_exchange(handle.0, 0, Ordering::Relaxed, Ordering::Relaxed).ok());
     let result = free_handle();
     COMMUNICATORS.update(|entries| {
         if result.is_err() {
             return communicator.freeing_thread.store(0, Ordering::Relaxed);
         }
-        bucket.count.fetch_sub(1, Ordering::Relaxed);
+        bucket.fetch_sub(1, Ordering::Relaxed);
         if entries.get(&handle).is_some_and(|entry| Arc::ptr_eq(entry, communicator)) {
             entries.remove(&handle);
         }

@@ -1,9 +1,8 @@
 //! `MPI_Sendrecv` and its variants.
 
-use super::{Data, Route, STANDARD, arbiter, post_receive, post_send, route_receive, route_send};
-use crate::abi::{Address, Datatype, Request, Slot, get_abi};
+use super::{Data, Route, STANDARD, post_receive, post_send, route_receive, route_send};
+use crate::abi::{Address, Datatype, Request, Slot};
 use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
-use crate::datatype::PackedType;
 use crate::error::{Error, Result};
 use crate::progress::wait_operation;
 use crate::request::{self, Completion, Operation};
@@ -31,12 +30,7 @@ impl Exchange {
             let buffer = outgoing.data.to_buffer()?;
             let is_converted = comm.spanning.is_some() && crate::session::get_session().converts_messages();
             packed = if is_converted { buffer.pack_portable() } else { buffer.pack_bytes() };
-            let address = Address::from_reference(&packed[..]);
-            outgoing.data = Data { address, count: packed.len() as i64, datatype: get_abi().packed };
-            if packed.len() > i32::MAX as usize {
-                let datatype = _packed_type.insert(PackedType::create_type(packed.len())?).0;
-                outgoing.data = Data { address, count: 1, datatype };
-            }
+            (outgoing.data, _packed_type) = Data::describe_packed(&mut packed)?;
         }
         let mut receive = post_receive(incoming.data, incoming.rank, incoming.tag, comm)?;
         let send = post_send(STANDARD, outgoing.data, outgoing.rank, outgoing.tag, comm, false).inspect_err(|_| {
@@ -83,22 +77,15 @@ impl Operation for Exchange {
     }
 }
 
-/// `peer_indexes` are the positions of the destination and the source among the call's arguments.
 fn run_exchange(
     call: &Call,
     [outgoing, incoming]: [Side; 2],
-    peer_indexes: [usize; 2],
     comm: &AnyCommunicator,
     status: Statuses,
     is_in_place: bool,
 ) -> Result<()> {
-    // Open MPI's MPI_Sendrecv_replace calls PMPI_Sendrecv, which would translate the ranks again.
-    let may_forward = if is_in_place { comm.spanning.is_none() } else { !arbiter::prefers_polling() };
     match (route_send(comm, outgoing.rank, outgoing.tag)?, route_receive(comm, incoming.rank, incoming.tag)?) {
-        (Route::Native(destination), Route::Native(source)) if may_forward => {
-            let result = call.forward_with_ranks(peer_indexes, [destination, source]);
-            if source == incoming.rank { result } else { status.replace_source(incoming.rank).and(result) }
-        }
+        (Route::Native, Route::Native) => call.forward_natively(),
         _ => {
             let completion = wait_operation(&mut Exchange::post_exchange(outgoing, incoming, comm, is_in_place)?);
             status.write(completion.status).and(completion.result)
@@ -137,7 +124,7 @@ pub fn exchange_messages(
 ) -> Result<()> {
     let outgoing = describe_side(input, input_count, input_type, destination, send_tag);
     let incoming = describe_side(output, output_count, output_type, source, receive_tag);
-    run_exchange(call, [outgoing, incoming], [3, 8], &comm, status, false)
+    run_exchange(call, [outgoing, incoming], &comm, status, false)
 }
 
 pub fn start_exchange(
@@ -174,7 +161,7 @@ pub fn exchange_in_place(
 ) -> Result<()> {
     let sides = [(destination, send_tag), (source, receive_tag)]
         .map(|(rank, tag)| describe_side(address, count, datatype, rank, tag));
-    run_exchange(call, sides, [3, 5], &comm, status, true)
+    run_exchange(call, sides, &comm, status, true)
 }
 
 pub fn start_exchange_in_place(

@@ -1,25 +1,25 @@
-//! Sends and receives. A message within the site is native; any other is a wide-area transfer.
+//! Sends and receives. Farlink's endpoint carries every message of a spanning communicator, also within the site, so that
+//! one matcher sees all the candidates of a wildcard. See `journal/wildcard-arbitration.md`.
 
-pub mod arbiter;
 mod exchange;
-pub mod held;
 mod native_calls;
 pub mod probe;
 pub mod source;
+mod staging;
 mod transfer;
 mod wildcard;
 
 pub use exchange::{exchange_in_place, exchange_messages, start_exchange, start_exchange_in_place};
 use farlink_proto::Pattern;
 pub use transfer::{receive_bytes, send_bytes};
-pub use wildcard::HeldArguments;
 
+use self::staging::Memory;
 use self::transfer::{Receive, Send};
 use crate::abi::{Address, Datatype, ErrorClass, Request, Slot, Status, get_abi};
 use crate::call::{AnyCommunicator, Call, Count, Spanning, Statuses};
-use crate::communicator::Peer;
-use crate::datatype::Buffer;
+use crate::datatype::{Buffer, PackedType};
 use crate::error::{Error, Result};
+use crate::group;
 use crate::progress::wait_operation;
 use crate::request::{self, Completion, NativeOperation, Operation};
 use crate::session::get_session;
@@ -28,9 +28,6 @@ pub const STANDARD: usize = 0;
 pub const BUFFERED: usize = 1;
 pub const SYNCHRONOUS: usize = 2;
 pub const READY: usize = 3;
-
-/// The index of the destination or source among the arguments of the send and receive functions.
-pub const PEER_INDEX: usize = 3;
 
 /// The buffer arguments of a call.
 #[derive(Clone, Copy)]
@@ -45,6 +42,15 @@ impl Data {
         Self { address, count: count.0, datatype }
     }
 
+    /// Describes `bytes` as `MPI_PACKED`. The second value owns the datatype of a length that exceeds an `int`.
+    fn describe_packed(bytes: &mut [u8]) -> Result<(Self, Option<PackedType>)> {
+        let (length, address) = (bytes.len(), Address::from_mutable(bytes));
+        if length <= i32::MAX as usize {
+            return Ok((Self { address, count: length as i64, datatype: get_abi().packed }, None));
+        }
+        PackedType::create_type(length).map(|packed| (Self { address, count: 1, datatype: packed.0 }, Some(packed)))
+    }
+
     #[allow(unsafe_code)]
     fn to_buffer(self) -> Result<Buffer> {
         // SAFETY: these are the arguments of a call, or describe memory that its operation owns.
@@ -55,16 +61,13 @@ impl Data {
 /// The path of a message.
 #[derive(Clone, Copy)]
 enum Route<'a> {
-    /// The native library, with this rank in the native communicator.
-    Native(i32),
+    /// The native library: the communicator is within the site, or the peer is `MPI_PROC_NULL`.
+    Native,
     /// Farlink's endpoint, with this world rank. `None` stands for every member.
     Endpoint(&'a Spanning, Option<u32>),
-    /// The queue of [`held`] receives, with the source's native rank. `None` stands for every member at any site.
-    Held(&'a Spanning, Option<i32>),
 }
 
-#[inline(always)]
-pub fn is_tag_valid(tag: i32) -> bool {
+fn is_tag_valid(tag: i32) -> bool {
     (0..=get_session().get_agreement().tag_bound).contains(&tag)
 }
 
@@ -79,12 +82,9 @@ fn route_send(comm: &AnyCommunicator, destination: i32, tag: i32) -> Result<Rout
     match &comm.spanning {
         Some(communicator) if destination != get_abi().proc_null => {
             check_tag(tag)?;
-            Ok(match communicator.find_peer(destination)? {
-                Peer::Native(rank) => Route::Native(rank),
-                Peer::Endpoint(rank) => Route::Endpoint(communicator, Some(rank)),
-            })
+            Ok(Route::Endpoint(communicator, Some(group::get_member(communicator.get_peers(), destination)?)))
         }
-        _ => Ok(Route::Native(destination)),
+        _ => Ok(Route::Native),
     }
 }
 
@@ -92,22 +92,9 @@ fn route_receive(comm: &AnyCommunicator, source: i32, tag: i32) -> Result<Route<
     let checked_tag = if tag == get_abi().any_tag { 0 } else { tag };
     match &comm.spanning {
         Some(communicator) if source == get_abi().any_source => {
-            check_tag(checked_tag)?;
-            Ok(if communicator.has_native_peer() {
-                Route::Held(communicator, None)
-            } else {
-                Route::Endpoint(communicator, None)
-            })
+            check_tag(checked_tag).map(|()| Route::Endpoint(communicator, None))
         }
-        Some(communicator) => Ok(match route_send(comm, source, checked_tag)? {
-            Route::Native(rank @ 0..)
-                if held::could_overtake(&create_pattern(communicator, Some(rank as u32), tag)) =>
-            {
-                Route::Held(communicator, Some(rank))
-            }
-            route => route,
-        }),
-        None => Ok(Route::Native(source)),
+        _ => route_send(comm, source, checked_tag),
     }
 }
 
@@ -125,32 +112,45 @@ pub fn post_send(
     is_blocking: bool,
 ) -> Result<Box<dyn Operation>> {
     match route_send(comm, destination, tag)? {
-        Route::Endpoint(communicator, Some(rank)) => {
-            Send::post_send(mode, data.to_buffer()?, rank, tag, communicator, is_blocking)
+        Route::Endpoint(communicator, Some(rank)) => Memory::new(data, Some(rank))?
+            .start_send(|buffer| Send::post_send(mode, buffer, rank, tag, communicator, is_blocking)),
+        Route::Native => {
+            Ok(Box::new(NativeOperation::new(native_calls::start_send(mode, data, destination, tag, comm.handle)?)))
         }
-        Route::Native(rank) => {
-            Ok(Box::new(NativeOperation::new(native_calls::start_send(mode, data, rank, tag, comm.handle)?, None)))
-        }
-        Route::Endpoint(_, None) | Route::Held(..) => unreachable!("a destination is never a wildcard"),
+        Route::Endpoint(_, None) => unreachable!("a destination is never a wildcard"),
     }
+}
+
+/// Starts a receive from the world rank `source`, or from any member.
+fn post_endpoint_receive(
+    memory: Memory,
+    source: Option<u32>,
+    tag: i32,
+    communicator: &Spanning,
+) -> Result<Box<dyn Operation>> {
+    memory.start_receive(|buffer| match source {
+        Some(_) => Receive::post_receive(buffer, source, tag, communicator, None),
+        None => wildcard::post_receive(buffer, tag, communicator),
+    })
+}
+
+/// Returns the outcome of a receive from `MPI_PROC_NULL`.
+fn create_null_completion() -> Completion {
+    Completion { status: Status::new(get_abi().proc_null, get_abi().any_tag, 0), result: Ok(()) }
 }
 
 /// Starts a receive on any communicator.
 pub fn post_receive(data: Data, source: i32, tag: i32, comm: &AnyCommunicator) -> Result<Box<dyn Operation>> {
     match route_receive(comm, source, tag)? {
         // MPICH 4.0.2 reports source 0 and tag 0 for a non-blocking receive.
-        Route::Native(rank) if rank == get_abi().proc_null => {
+        Route::Native if source == get_abi().proc_null => {
             native_calls::check_receive(data, comm.handle)?;
-            Ok(Box::new(Completion { status: Status::new(rank, get_abi().any_tag, 0), result: Ok(()) }))
+            Ok(Box::new(create_null_completion()))
         }
-        Route::Native(rank) => {
-            let request = native_calls::start_receive(data, rank, tag, comm.handle)?;
-            Ok(Box::new(NativeOperation::new(request, (rank != source).then_some(source))))
+        Route::Native => {
+            Ok(Box::new(NativeOperation::new(native_calls::start_receive(data, source, tag, comm.handle)?)))
         }
-        Route::Endpoint(communicator, rank) => {
-            Ok(Box::new(Receive::post_receive(data.to_buffer()?, rank, tag, communicator, None)))
-        }
-        Route::Held(communicator, rank) => Ok(HeldArguments::new(data, rank, tag, communicator)?.post_receive()),
+        Route::Endpoint(communicator, rank) => post_endpoint_receive(Memory::new(data, rank)?, rank, tag, communicator),
     }
 }
 
@@ -163,13 +163,10 @@ pub fn send_message<const MODE: usize>(
     tag: i32,
     comm: AnyCommunicator,
 ) -> Result<()> {
-    match route_send(&comm, destination, tag)? {
-        Route::Native(rank) if !arbiter::prefers_polling() => call.forward_with_ranks([PEER_INDEX], [rank]),
-        _ => {
-            wait_operation(&mut *post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, true)?)
-                .result
-        }
+    if let Route::Native = route_send(&comm, destination, tag)? {
+        return call.forward_natively();
     }
+    wait_operation(&mut *post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, true)?).result
 }
 
 pub fn receive_message(
@@ -182,24 +179,11 @@ pub fn receive_message(
     comm: AnyCommunicator,
     status: Statuses,
 ) -> Result<()> {
-    match route_receive(&comm, source, tag)? {
-        Route::Native(rank) if !arbiter::prefers_polling() => {
-            let result = call.forward_with_ranks([PEER_INDEX], [rank]);
-            if rank == source { result } else { status.replace_source(source).and(result) }
-        }
-        route => {
-            let data = Data::new(address, count, datatype);
-            let prompt = match route {
-                Route::Held(communicator, None) => probe::receive_promptly(data, tag, &comm, communicator)?,
-                _ => None,
-            };
-            let completion = match prompt {
-                Some(completion) => completion,
-                None => wait_operation(&mut *post_receive(data, source, tag, &comm)?),
-            };
-            status.write(completion.status).and(completion.result)
-        }
+    if let Route::Native = route_receive(&comm, source, tag)? {
+        return call.forward_natively();
     }
+    let completion = wait_operation(&mut *post_receive(Data::new(address, count, datatype), source, tag, &comm)?);
+    status.write(completion.status).and(completion.result)
 }
 
 pub fn start_send<const MODE: usize>(
@@ -212,22 +196,9 @@ pub fn start_send<const MODE: usize>(
     comm: AnyCommunicator,
     output: Slot<Request>,
 ) -> Result<()> {
-    match route_send(&comm, destination, tag)? {
-        Route::Native(rank) => call.forward_with_ranks([PEER_INDEX], [rank]),
-        Route::Endpoint(communicator, _) | Route::Held(communicator, _) => {
-            let operation = post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, false)?;
-            request::create_request(communicator.clone(), operation, output)
-        }
-    }
-}
-
-/// Forwards a call that creates a request for a receive from `source`, whose native rank is `rank`.
-fn forward_receive(call: &Call, source: i32, rank: i32, output: Slot<Request>) -> Result<()> {
-    call.forward_with_ranks([PEER_INDEX], [rank])?;
-    if rank != source {
-        request::set_source(output.read()?, source);
-    }
-    Ok(())
+    let Route::Endpoint(communicator, _) = route_send(&comm, destination, tag)? else { return call.forward_natively() };
+    let operation = post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, false)?;
+    request::create_request(communicator.clone(), operation, output)
 }
 
 pub fn start_receive(
@@ -240,65 +211,51 @@ pub fn start_receive(
     comm: AnyCommunicator,
     output: Slot<Request>,
 ) -> Result<()> {
-    match route_receive(&comm, source, tag)? {
-        Route::Native(rank) => forward_receive(call, source, rank, output),
-        Route::Endpoint(communicator, _) | Route::Held(communicator, _) => {
-            let operation = post_receive(Data::new(address, count, datatype), source, tag, &comm)?;
-            request::create_request(communicator.clone(), operation, output)
-        }
-    }
+    let Route::Endpoint(communicator, _) = route_receive(&comm, source, tag)? else { return call.forward_natively() };
+    let operation = post_receive(Data::new(address, count, datatype), source, tag, &comm)?;
+    request::create_request(communicator.clone(), operation, output)
+}
+
+/// A native persistent request, even with `MPI_PROC_NULL`, would keep the handle alive after `MPI_Comm_free`.
+fn create_null_request(data: Data, communicator: Spanning, output: Slot<Request>) -> Result<()> {
+    native_calls::check_receive(data, communicator.handle)?;
+    request::create_persistent_request(communicator, Box::new(|| Ok(Box::new(create_null_completion()))), output)
 }
 
 pub fn create_persistent_send<const MODE: usize>(
-    call: &Call,
+    _call: &Call,
     address: Address,
     count: Count,
     datatype: Datatype,
     destination: i32,
     tag: i32,
-    comm: AnyCommunicator,
+    communicator: Spanning,
     output: Slot<Request>,
 ) -> Result<()> {
-    match route_send(&comm, destination, tag)? {
-        Route::Native(rank) => call.forward_with_ranks([PEER_INDEX], [rank]),
-        Route::Endpoint(communicator, Some(rank)) => {
-            let (buffer, retained) = (Data::new(address, count, datatype).to_buffer()?, communicator.clone());
-            let start = move || Send::post_send(MODE, buffer.clone(), rank, tag, &retained, false);
-            request::create_persistent_request(communicator.clone(), Box::new(start), output)
-        }
-        Route::Endpoint(_, None) | Route::Held(..) => unreachable!("a destination is never a wildcard"),
-    }
+    let data = Data::new(address, count, datatype);
+    let Route::Endpoint(_, Some(rank)) = route_send(&communicator.clone().into(), destination, tag)? else {
+        return create_null_request(data, communicator, output);
+    };
+    let (memory, retained) = (Memory::new(data, Some(rank))?, communicator.clone());
+    let start = move || memory.clone().start_send(|buffer| Send::post_send(MODE, buffer, rank, tag, &retained, false));
+    request::create_persistent_request(communicator, Box::new(start), output)
 }
 
 pub fn create_persistent_receive(
-    call: &Call,
+    _call: &Call,
     address: Address,
     count: Count,
     datatype: Datatype,
     source: i32,
     tag: i32,
-    comm: AnyCommunicator,
+    communicator: Spanning,
     output: Slot<Request>,
 ) -> Result<()> {
     let data = Data::new(address, count, datatype);
-    let (communicator, start): (_, request::Starter) = match (route_receive(&comm, source, tag)?, &comm.spanning) {
-        (Route::Native(rank @ 0..) | Route::Held(_, Some(rank)), Some(communicator)) => {
-            let arguments = HeldArguments::new(data, Some(rank), tag, communicator)?;
-            forward_receive(call, source, rank, output)?;
-            return output.read().map(|handle| request::register_local_receive(handle, arguments));
-        }
-        (Route::Native(rank), _) => return forward_receive(call, source, rank, output),
-        (Route::Endpoint(communicator, rank), _) => {
-            let (buffer, retained) = (data.to_buffer()?, communicator.clone());
-            (
-                communicator,
-                Box::new(move || Ok(Box::new(Receive::post_receive(buffer.clone(), rank, tag, &retained, None)))),
-            )
-        }
-        (Route::Held(communicator, _), _) => {
-            let arguments = HeldArguments::new(data, None, tag, communicator)?;
-            (communicator, Box::new(move || Ok(arguments.clone().post_receive())))
-        }
+    let Route::Endpoint(_, rank) = route_receive(&communicator.clone().into(), source, tag)? else {
+        return create_null_request(data, communicator, output);
     };
-    request::create_persistent_request(communicator.clone(), start, output)
+    let (memory, retained) = (Memory::new(data, rank)?, communicator.clone());
+    let start = move || post_endpoint_receive(memory.clone(), rank, tag, &retained);
+    request::create_persistent_request(communicator, Box::new(start), output)
 }

@@ -1,9 +1,9 @@
-//! The native non-blocking sends and receives, for calls that also use the wide area.
+//! The native non-blocking sends and receives, for calls that also use the endpoint.
 
 use super::Data;
-use crate::abi::{Address, Comm, Datatype, Message, Request, Status, get_abi};
+use crate::abi::{Address, Comm, Datatype, Request, Status, get_abi};
 use crate::error::Result;
-use crate::native::{Variable, declare_functions};
+use crate::native::declare_functions;
 use crate::progress::record_native_use;
 
 macro_rules! declare_transfers {
@@ -26,8 +26,6 @@ declare_transfers! {
 }
 
 declare_functions! {
-    fn receive_claimed = Imrecv(address: Address, count: i64, datatype: Datatype, message: &mut Variable<Message>) -> (request: Request);
-    fn receive_large_claimed = Imrecv_c(address: Address, count: i64, datatype: Datatype, message: &mut Variable<Message>) -> (request: Request);
     fn wait_for_message = Recv(address: Address, count: i64, datatype: Datatype, rank: i32, tag: i32, comm: Comm) -> (status: Status);
     fn wait_for_large_message = Recv_c(address: Address, count: i64, datatype: Datatype, rank: i32, tag: i32, comm: Comm) -> (status: Status);
 }
@@ -45,12 +43,6 @@ pub fn start_send(mode: usize, data: Data, rank: i32, tag: i32, comm: Comm) -> R
         [send_standard, send_buffered, send_synchronous, send_standard]
     };
     functions[mode](data.address, data.count, data.datatype, rank, tag, comm)
-}
-
-pub fn start_claimed_receive(data: Data, message: Message) -> Result<Request> {
-    record_native_use();
-    let receive = if is_large(data) { receive_large_claimed } else { receive_claimed };
-    receive(data.address, data.count, data.datatype, &mut Variable::new(message))
 }
 
 /// Has the native library check the buffer arguments of a receive.

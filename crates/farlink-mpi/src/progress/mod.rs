@@ -9,15 +9,14 @@ use std::sync::LazyLock;
 use std::time::Instant;
 
 use farlink_net::read_clock;
-use farlink_proto::{Pattern, Time};
+use farlink_proto::Time;
 use farlink_runtime::Notifier;
 pub use native_library::run_without_yield;
 
+use self::native_library::advance_library;
 use self::schedule::Schedule;
 use self::spin::{Pause, SpinPolicy};
 use self::timer_role::TimerRole;
-use crate::error::Result;
-use crate::point_to_point::{arbiter, held};
 use crate::request::{Completion, Operation, background};
 use crate::session::get_session;
 
@@ -30,33 +29,11 @@ pub fn record_native_use() {
     SCHEDULE.record_use();
 }
 
-pub fn is_oversubscribed() -> bool {
-    get_session().endpoint.get_ranks_per_processor() > 1
-}
-
-/// Runs a native `probe` for `pattern`. On an oversubscribed host, a miss stands until the library has advanced.
-#[inline]
-pub fn run_native_probe<T>(pattern: &Pattern, probe: impl FnOnce() -> Result<Option<T>>) -> Result<Option<T>> {
-    if !is_oversubscribed() {
-        return probe();
-    }
-    // A program whose calls all succeed with messages from other sites neither waits nor polls.
-    advance_if_due(read_clock());
-    SCHEDULE.run_probe(pattern, probe)
-}
-
 #[inline]
 fn advance_if_due(now: Time) {
     if SCHEDULE.take_turn(now, get_session().endpoint.get_ranks_per_processor()) {
-        run_without_yield(advance_native_path);
+        run_without_yield(advance_library);
     }
-}
-
-/// Lets the native library advance its transfers, and matches the held receives.
-fn advance_native_path() {
-    native_library::advance_library();
-    arbiter::poll_receives();
-    SCHEDULE.invalidate_misses();
 }
 
 /// Makes progress until `poll` returns a value. `has_native_part` says whether the native library may cause that.
@@ -67,12 +44,12 @@ pub fn wait_until<T>(has_native_part: bool, poll: impl FnMut() -> Option<T>) -> 
 /// Makes progress while `is_pending` holds. The thread wakes for the requests that `is_pending` has watched, and
 /// otherwise only to serve the native library.
 pub fn wait_for_last_request(mut is_pending: impl FnMut() -> bool) {
-    run_wait(held::has_receives(), || (!is_pending()).then_some(()), Wakeup::LastRequest);
+    run_wait(false, || (!is_pending()).then_some(()), Wakeup::LastRequest);
 }
 
 /// Makes progress while `is_pending` holds. `watch` must watch every request whose completion can end that.
 pub fn wait_for_any_request(mut is_pending: impl FnMut() -> bool, watch: impl Fn()) {
-    run_wait(held::has_receives(), || (!is_pending()).then_some(()), Wakeup::AnyRequest(&watch));
+    run_wait(false, || (!is_pending()).then_some(()), Wakeup::AnyRequest(&watch));
 }
 
 pub fn notify_watchers() {
@@ -101,13 +78,13 @@ fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: imp
             watch();
         }
         value = poll();
-        // Another thread may have matched a held receive, whose transfer this one must advance.
+        // Another thread may have started a native operation, which this one must advance.
         let has_native_work = std::mem::replace(&mut has_slept, true) && SCHEDULE.has_new_use();
         value.is_some() || has_native_work || (is_relieved && TimerRole::is_vacant())
     };
     match wakeup {
         Wakeup::AnyEvent => endpoint.sleep_until(deadline, condition),
-        Wakeup::LastRequest | Wakeup::AnyRequest(_) => WATCHERS.sleep_until(deadline, condition),
+        Wakeup::LastRequest | Wakeup::AnyRequest(_) => endpoint.sleep_on_notifier(&WATCHERS, deadline, condition),
     };
     value
 }
@@ -132,7 +109,7 @@ fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeu
         if pause == Pause::Sleep {
             advance_if_due(now)
         } else {
-            run_without_yield(advance_native_path)
+            run_without_yield(advance_library)
         }
         let may_sleep = !endpoint.poll_progress() && pause == Pause::Sleep;
         let value = if may_sleep { sleep_once(now, &wakeup, &mut role, &mut poll) } else { poll() };
@@ -149,14 +126,14 @@ pub fn test_once<T>(poll: impl FnOnce() -> Option<T>) -> Option<T> {
     let (endpoint, now) = (&get_session().endpoint, read_clock());
     let (is_spinning, ranks_per_processor) = (spin::record_poll(now), endpoint.get_ranks_per_processor());
     if !is_spinning && (ranks_per_processor == 1 || SCHEDULE.take_turn(now, ranks_per_processor)) {
-        run_without_yield(advance_native_path);
+        run_without_yield(advance_library);
         endpoint.poll_progress();
     }
     background::poll_requests();
     let value = poll();
     // As natively, a loop of polls yields if the library is configured to. That must not delay a call that succeeds.
     if is_spinning && value.is_none() {
-        advance_native_path();
+        advance_library();
         endpoint.poll_progress();
     }
     value

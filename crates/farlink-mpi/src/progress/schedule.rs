@@ -3,13 +3,11 @@
 //! The library cannot say whether it has work. On an oversubscribed host its code is out of the caches at each call, so
 //! the calls become rarer the longer the program has not used it.
 
-use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use farlink_proto::{Pattern, Time};
-use rustc_hash::FxBuildHasher;
+use farlink_proto::Time;
 
 /// The interval is the time since the last use, divided by this.
 const IDLE_TIME_DIVISOR: u32 = 8;
@@ -17,7 +15,6 @@ const IDLE_TIME_DIVISOR: u32 = 8;
 const BASE_INTERVALS: [Duration; 2] = [Duration::from_micros(10), Duration::from_millis(1)];
 /// What each further rank on the processor adds. A host thus makes about as many calls with any number of ranks.
 const INTERVAL_INCREMENTS: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(4)];
-const MISS_SLOT_COUNT: usize = 256;
 
 fn compute_interval(idle_time: Duration, ranks_per_processor: u32) -> Duration {
     let [min, max] = [0, 1].map(|index| BASE_INTERVALS[index] + INTERVAL_INCREMENTS[index] * (ranks_per_processor - 1));
@@ -30,24 +27,14 @@ pub struct Schedule {
     is_used: AtomicBool,
     use_time: AtomicU64,
     due_time: AtomicU64,
-    /// Changes whenever the library may have accepted a message.
-    epoch: AtomicU64,
-    /// A direct-mapped set of the hashes of patterns, each with the epoch in which a native probe found nothing.
-    misses: [AtomicU64; MISS_SLOT_COUNT],
 }
 
 impl Schedule {
     pub const fn new() -> Self {
-        Self {
-            is_used: AtomicBool::new(true),
-            use_time: AtomicU64::new(0),
-            due_time: AtomicU64::new(0),
-            epoch: AtomicU64::new(0),
-            misses: [const { AtomicU64::new(0) }; MISS_SLOT_COUNT],
-        }
+        Self { is_used: AtomicBool::new(true), use_time: AtomicU64::new(0), due_time: AtomicU64::new(0) }
     }
 
-    /// Records a native call for the program, or a site-local message. It reads no clock.
+    /// Records a native call for the program. It reads no clock.
     #[inline(always)]
     pub fn record_use(&self) {
         if !self.has_new_use() {
@@ -67,7 +54,6 @@ impl Schedule {
             self.is_used.store(false, Relaxed);
             self.use_time.store(now.0, Relaxed);
             self.due_time.store(0, Relaxed);
-            self.invalidate_misses();
         }
         now - Time(self.use_time.load(Relaxed))
     }
@@ -95,33 +81,6 @@ impl Schedule {
     pub fn compute_unlimited_interval(&self, now: Time) -> Duration {
         self.measure_idle_time(now) / IDLE_TIME_DIVISOR
     }
-
-    /// Call this after the library has been served.
-    #[inline]
-    pub fn invalidate_misses(&self) {
-        self.epoch.store(self.epoch.load(Relaxed) + 1, Relaxed);
-    }
-
-    /// Returns the result of the native `probe`, unless `pattern` has matched nothing since the library last advanced.
-    #[inline]
-    pub fn run_probe<T, E>(
-        &self,
-        pattern: &Pattern,
-        probe: impl FnOnce() -> Result<Option<T>, E>,
-    ) -> Result<Option<T>, E> {
-        let key = FxBuildHasher.hash_one((self.epoch.load(Relaxed), pattern));
-        let slot = &self.misses[key as usize % MISS_SLOT_COUNT];
-        if slot.load(Relaxed) == key {
-            return Ok(None);
-        }
-        let found = probe()?;
-        if found.is_some() {
-            self.record_use()
-        } else {
-            slot.store(key, Relaxed)
-        }
-        Ok(found)
-    }
 }
 
 #[cfg(test)]
@@ -147,25 +106,5 @@ mod tests {
             assert_eq!(schedule.compute_sleep(now, ranks_per_processor).as_micros(), min_us);
             assert_eq!(take_interval_us(now), Some(min_us));
         }
-    }
-
-    #[test]
-    fn miss_is_repeated_until_the_library_is_used_or_served() {
-        let schedule = Schedule::new();
-        let is_probed = |tag| {
-            let (pattern, mut is_probed) = (Pattern { source: None, context: 0, tag: Some(tag) }, false);
-            let _ = schedule.run_probe(&pattern, || {
-                is_probed = true;
-                Ok::<Option<()>, ()>(None)
-            });
-            is_probed
-        };
-        schedule.measure_idle_time(Time(0));
-        assert_eq!([0, 0, 1].map(is_probed), [true, false, true]);
-        schedule.invalidate_misses();
-        assert_eq!([0, 0].map(is_probed), [true, false]);
-        schedule.record_use();
-        schedule.measure_idle_time(Time(0));
-        assert_eq!([0, 0].map(is_probed), [true, false]);
     }
 }

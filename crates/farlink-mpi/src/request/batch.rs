@@ -8,12 +8,11 @@ use farlink_net::read_clock;
 use farlink_proto::Time;
 
 use super::pending::PendingSet;
-use super::{Completion, Entry, OwnRequest, REQUESTS};
+use super::{Completion, OwnRequest, REQUESTS};
 use crate::abi::{Array, ErrorClass, Request, Slot, Status, get_abi};
 use crate::call::Call;
 use crate::error::{Error, Result, check_count};
 use crate::native::{Variable, declare_functions};
-use crate::point_to_point::held;
 use crate::progress;
 use crate::session::get_session;
 
@@ -54,9 +53,9 @@ pub struct Batch<'a> {
     retired: Completions,
     /// The time from which it looks for more of them.
     sweep_time: Time,
-    /// The other requests that are not null, and for each its index and the source that it must report.
+    /// The other requests that are not null, and their indexes.
     native: Array<Request>,
-    native_entries: Vec<(usize, Option<i32>)>,
+    native_entries: Vec<usize>,
     native_statuses: Array<Status>,
     native_indexes: Array<i32>,
 }
@@ -78,18 +77,14 @@ impl<'a> Batch<'a> {
                     has_omitted_requests = true;
                     continue;
                 }
-                let source = match (handle != null).then(|| entries.get(&handle)) {
-                    None => continue,
-                    Some(Some(Entry::Own(request))) => {
-                        own.push((index, request.clone()));
-                        continue;
+                match (handle != null).then(|| entries.get(&handle)) {
+                    None => {}
+                    Some(Some(request)) => own.push((index, request.clone())),
+                    Some(None) => {
+                        native_entries.push(index);
+                        native.push(handle);
                     }
-                    // The native library may free the handle. `restore_handles` registers it again otherwise.
-                    Some(Some(&Entry::Source(source))) => entries.remove(&handle).and(Some(source)),
-                    Some(None) => None,
-                };
-                native_entries.push((index, source));
-                native.push(handle);
+                }
             }
             Ok::<_, Error>(())
         })?;
@@ -133,9 +128,8 @@ impl<'a> Batch<'a> {
         if selection == Selection::All {
             progress::wait_for_last_request(|| batch.retire_and_watch());
         }
-        let has_native_part = !batch.native_entries.is_empty()
-            || held::has_receives()
-            || batch.own.iter().any(|(_, request)| request.has_native_part());
+        let has_native_part =
+            !batch.native_entries.is_empty() || batch.own.iter().any(|(_, request)| request.has_native_part());
         let mut poll = || {
             if !std::mem::take(&mut is_first_poll) && batch.has_omitted_requests {
                 batch.restore_handles()?;
@@ -225,7 +219,7 @@ impl<'a> Batch<'a> {
         let create_pending = |index: usize| (index, Err(Error::Reported(ErrorClass::Pending.get_code())).into());
         let mut completions = match native {
             Some(completions) => completions,
-            None if is_failed => self.native_entries.iter().map(|(index, _)| create_pending(*index)).collect(),
+            None if is_failed => self.native_entries.iter().copied().map(create_pending).collect(),
             None => return Ok(None),
         };
         completions.append(&mut self.retired);
@@ -242,7 +236,7 @@ impl<'a> Batch<'a> {
 
     /// Applies the selection to the native requests. `may_block` says that nothing else in this call is pending.
     fn poll_native(&mut self, may_block: bool) -> Result<Option<Completions>> {
-        let (count, may_block) = (self.native_entries.len() as i32, may_block && !super::prefers_polling());
+        let count = self.native_entries.len() as i32;
         if count == 0 {
             return Ok(Some(Vec::new()));
         }
@@ -269,12 +263,12 @@ impl<'a> Batch<'a> {
         };
         let create_completion = |position: usize| {
             let entry_index = if self.selection == Selection::All { position } else { indexes.get(position) as usize };
-            let ((index, source), status) = (self.native_entries[entry_index], statuses.get(position));
+            let (index, status) = (self.native_entries[entry_index], statuses.get(position));
             let result = match &result {
                 Err(_) if self.selection != Selection::Any => crate::error::check_code(status.get_error()),
                 result => result.clone(),
             };
-            (index, Completion { status: status.map_source(|native| source.unwrap_or(native)), result })
+            (index, Completion { status, result })
         };
         let completions: Completions = (0..completed_count as usize).map(create_completion).collect();
         match result {
@@ -284,12 +278,7 @@ impl<'a> Batch<'a> {
     }
 
     fn restore_handles(&self) -> Result<()> {
-        for (handle, (index, source)) in self.native.iter_values().zip(&self.native_entries) {
-            self.handles.write_at(*index, handle)?;
-            if let (Some(source), true) = (source, handle != get_abi().request_null) {
-                super::set_source(handle, *source);
-            }
-        }
-        Ok(())
+        let mut entries = self.native.iter_values().zip(&self.native_entries);
+        entries.try_for_each(|(handle, index)| self.handles.write_at(*index, handle))
     }
 }

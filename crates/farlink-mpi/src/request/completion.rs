@@ -1,52 +1,19 @@
 //! The Wait and Test functions, over any mixture of native requests and Farlink's own.
 
-use std::cell::Cell;
-
-use super::Completion;
 use super::batch::{Batch, Completions, Selection};
-use super::native_sources::NativeSources;
 use super::query::write_status;
 use super::scan::{self, Search};
+use super::{Completion, is_array_native};
 use crate::abi::{ErrorClass, Request, Slot, Status, get_abi};
 use crate::call::{Call, Statuses};
 use crate::error::{Error, Result};
-use crate::point_to_point::held;
 use crate::progress;
 use crate::session::get_session;
 
-/// The distance from the last completed index within which `MPI_Waitany` looks first.
-const FIRST_RADIUS: usize = 4;
-const RADIUS_FACTOR: usize = 8;
-
-thread_local!(static LAST_COMPLETED_INDEX: Cell<usize> = const { Cell::new(0) });
-
-/// Returns the flag of a Test, or true for a Wait, which has none.
+/// Makes the progress of a Test whose requests are known to be pending. The next Test reports its effect.
 #[inline]
-fn is_set(flag: Option<Slot<i32>>) -> Result<bool> {
-    flag.map_or(Ok(true), |flag| Ok(flag.read()? != 0))
-}
-
-/// Makes the progress of a Test whose requests are known to be pending. Returns whether `is_pending` still holds.
-#[inline]
-fn remains_pending(is_pending: impl FnOnce() -> bool) -> bool {
-    // That progress completes only held receives, so any other array is not scanned again.
-    let has_held_receives = held::has_receives();
-    progress::test_once(|| (has_held_receives && !is_pending()).then_some(())).is_none()
-}
-
-/// Looks for a ready request in growing ranges around the last completed index. A program that completes a large array
-/// one by one then pays for the distance to the next ready request, instead of for the whole array.
-fn take_nearby_request(call: &Call, count: usize, handles: Slot<Request>) -> Result<Option<(usize, Completion)>> {
-    let (center, mut radius) = (LAST_COMPLETED_INDEX.get().min(count), FIRST_RADIUS);
-    while radius * RADIUS_FACTOR <= count {
-        let indexes = center.saturating_sub(radius)..count.min(center + radius);
-        let completions = Batch::collect_requests(call, Selection::Any, indexes, handles)?.poll_once()?;
-        if let Some(ready) = completions.and_then(|mut completions| completions.pop()) {
-            return Ok(Some(ready));
-        }
-        radius *= RADIUS_FACTOR;
-    }
-    Ok(None)
+fn advance_requests() {
+    progress::test_once(|| None::<()>);
 }
 
 /// Serves the calls that return one status. `flag` is `None` for a Wait.
@@ -59,30 +26,19 @@ fn complete_any(
     flag: Option<Slot<i32>>,
     status: Statuses,
 ) -> Result<()> {
-    let take_native = || match get_session().has_concurrent_calls {
-        true => take_nearby_request(call, count as usize, handles),
-        false => scan::take_native_request(handles, count as usize),
-    };
     let search = loop {
-        match scan::take_ready_request(call, handles, count, take_native)? {
+        match scan::take_ready_request(call, handles, count)? {
             Search::Pending if flag.is_none() => scan::wait_for_candidate(handles, count),
-            Search::Pending if !remains_pending(|| scan::is_array_pending(handles, count)) => {}
             search => break search,
         }
     };
     let outcome = if let Search::Pending = search {
+        advance_requests();
         None
     } else if let Search::Ready(ready) = search {
         Some(Some(ready))
-    } else if let Some(sources) = NativeSources::take_sources(count, handles) {
-        let result = sources.forward_call(call, |request_index, source| {
-            let is_complete = index.map_or_else(|| is_set(flag), |index| Ok(index.read()? == request_index as i32))?;
-            if is_complete { status.replace_source(source) } else { Ok(()) }
-        });
-        if let Some(Ok(index @ 0..)) = index.map(Slot::read) {
-            LAST_COMPLETED_INDEX.set(index as usize);
-        }
-        return result;
+    } else if is_array_native(count, handles) {
+        return call.forward_natively();
     } else {
         Batch::complete_requests(call, Selection::Any, count, handles, flag.is_none())?
             .map(|mut completions| completions.pop())
@@ -91,7 +47,6 @@ fn complete_any(
     let (completed_index, completion) = outcome.flatten().unzip();
     flag.map_or(Ok(()), |flag| flag.write(is_finished.into()))?;
     if let Some(index) = index {
-        completed_index.inspect(|index| LAST_COMPLETED_INDEX.set(*index));
         index.write(completed_index.map_or(get_abi().undefined, |index| index as i32))?;
     }
     if is_finished { write_status(completion, status) } else { Ok(()) }
@@ -124,16 +79,15 @@ fn complete_all(
     statuses: Statuses,
 ) -> Result<()> {
     // After a verdict, a failed request ends the call although others are pending.
-    let is_pending = || scan::has_pending_request(handles, count) && !get_session().has_verdict();
     if let Some(flag) = flag
-        && is_pending()
-        && remains_pending(is_pending)
+        && scan::has_pending_request(handles, count)
+        && !get_session().has_verdict()
     {
+        advance_requests();
         return flag.write(0);
     }
-    if let Some(sources) = NativeSources::take_sources(count, handles) {
-        // A Test that fails may complete some requests without setting the flag.
-        return sources.forward_call(call, |request_index, source| statuses.replace_source_at(request_index, source));
+    if is_array_native(count, handles) {
+        return call.forward_natively();
     }
     let Some(completions) = Batch::complete_requests(call, Selection::All, count, handles, flag.is_none())? else {
         return flag.map_or(Ok(()), |flag| flag.write(0));
@@ -158,12 +112,13 @@ pub fn complete_some<const IS_BLOCKING: bool>(
     if scan::is_array_pending(handles, count) {
         if IS_BLOCKING {
             scan::wait_for_candidate(handles, count);
-        } else if remains_pending(|| scan::is_array_pending(handles, count)) {
+        } else {
+            advance_requests();
             return completed_count.write(0);
         }
     }
-    if let Some(sources) = NativeSources::take_sources(count, handles) {
-        return sources.forward_some(call, completed_count, indexes, statuses);
+    if is_array_native(count, handles) {
+        return call.forward_natively();
     }
     let Some(completions) = Batch::complete_requests(call, Selection::Some, count, handles, IS_BLOCKING)? else {
         return completed_count.write(0);

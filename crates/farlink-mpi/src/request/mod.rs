@@ -1,18 +1,16 @@
-//! Requests. A site-local request stays native. Any other is an [`Operation`] behind a generalized request, which
-//! serves only as a handle that the native library can convert to Fortran.
+//! Requests. That of a site-local communicator stays native. Any other is an [`Operation`] behind a generalized request,
+//! which serves only as a handle that the native library can convert to Fortran.
 
 pub mod background;
 mod batch;
 pub mod completion;
 pub mod handle_pool;
 mod native_operation;
-mod native_sources;
 mod pending;
 pub mod query;
 mod scan;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 
 pub use native_operation::NativeOperation;
@@ -21,10 +19,9 @@ use parking_lot::Mutex;
 use self::pending::PendingSet;
 use crate::abi::{ErrorClass, Request, Slot, Status, get_abi};
 use crate::call::{Call, Spanning};
-use crate::error::{Error, Result, check_count};
+use crate::error::{Error, Result};
 use crate::handle_table::HandleTable;
 use crate::native::{self, Variable};
-use crate::point_to_point::{HeldArguments, arbiter, held};
 use crate::progress;
 
 /// The outcome of an operation.
@@ -92,8 +89,6 @@ enum State {
 enum Kind {
     Single,
     Persistent(Starter),
-    /// One start of a native persistent receive, which stays inactive meanwhile. It has the entry to restore.
-    HeldStart(Option<Entry>),
 }
 
 /// A request that Farlink completes.
@@ -104,27 +99,9 @@ pub struct OwnRequest {
     state: Mutex<State>,
 }
 
-#[derive(Clone)]
-enum Entry {
-    /// A native receive, with the rank that its status must report as the source.
-    Source(i32),
-    Own(Arc<OwnRequest>),
-}
-
-static REQUESTS: HandleTable<Request, Entry> = HandleTable::new();
+static REQUESTS: HandleTable<Request, Arc<OwnRequest>> = HandleTable::new();
 /// The requests that were pending when the program freed them.
 static FREED_REQUESTS: Mutex<Vec<Arc<OwnRequest>>> = Mutex::new(Vec::new());
-/// The native persistent receives of spanning communicators.
-static LOCAL_RECEIVES: HandleTable<Request, Arc<HeldArguments>> = HandleTable::new();
-/// Whether the program has started a native persistent request, which may be a collective.
-static HAS_NATIVE_START: AtomicBool = AtomicBool::new(false);
-
-/// Returns whether a Wait should poll its native requests. The Test functions mishandle persistent collectives in MPICH
-/// 4.0, MPICH 5 and Intel MPI, where `MPI_Wait` and `MPI_Waitall` do not.
-#[inline]
-fn prefers_polling() -> bool {
-    arbiter::prefers_polling() && !HAS_NATIVE_START.load(Ordering::Relaxed)
-}
 
 impl OwnRequest {
     fn activate_request(self: &Arc<Self>, operation: Box<dyn Operation>) {
@@ -186,27 +163,19 @@ impl OwnRequest {
         if completion.result.is_err() {
             call.set_error_target(self.communicator.get_error_target());
         }
-        match &self.kind {
-            Kind::Single => {
-                free_handle(self.handle);
-                handles.write_at(index, get_abi().request_null)?;
-            }
-            Kind::Persistent(_) => {}
-            Kind::HeldStart(Some(entry)) => REQUESTS.insert(self.handle, entry.clone()),
-            Kind::HeldStart(None) => drop(REQUESTS.remove(self.handle)),
+        if let Kind::Single = self.kind {
+            free_handle(self.handle);
+            handles.write_at(index, get_abi().request_null)?;
         }
         Ok((index, completion))
     }
 
-    fn register_request(communicator: Spanning, kind: Kind, handle: Request) -> Arc<Self> {
-        let request = Arc::new(Self { communicator, kind, handle, state: Mutex::new(State::Inactive) });
-        REQUESTS.insert(handle, Entry::Own(request.clone()));
-        request
-    }
-
     fn create_request(communicator: Spanning, kind: Kind, output: Slot<Request>) -> Result<Arc<Self>> {
         let handle = handle_pool::allocate_handle()?;
-        output.write(handle).map(|()| Self::register_request(communicator, kind, handle))
+        output.write(handle)?;
+        let request = Arc::new(Self { communicator, kind, handle, state: Mutex::new(State::Inactive) });
+        REQUESTS.insert(handle, request.clone());
+        Ok(request)
     }
 }
 
@@ -217,10 +186,16 @@ fn free_handle(handle: Request) {
 }
 
 fn find_own_request(handle: Request) -> Option<Arc<OwnRequest>> {
-    match REQUESTS.find_value(handle)? {
-        Entry::Own(request) => Some(request),
-        Entry::Source(_) => None,
-    }
+    REQUESTS.find_value(handle)
+}
+
+/// Returns whether the native library can serve a call with this array by itself, or report that it is invalid.
+#[inline]
+fn is_array_native(count: i32, handles: Slot<Request>) -> bool {
+    let find_own = |table: &mut rustc_hash::FxHashMap<_, _>| {
+        handles.find_index(0..count as usize, |handle| table.contains_key(&handle))
+    };
+    count <= 0 || REQUESTS.is_empty() || !matches!(REQUESTS.update(find_own), Ok(Some(_)))
 }
 
 /// Gives the program a request for `operation`.
@@ -233,35 +208,19 @@ pub fn create_persistent_request(communicator: Spanning, starter: Starter, outpu
     OwnRequest::create_request(communicator, Kind::Persistent(starter), output).map(drop)
 }
 
-/// Makes a start of the native persistent receive `handle` use `arguments` if it could overtake a held receive.
-pub fn register_local_receive(handle: Request, arguments: HeldArguments) {
-    LOCAL_RECEIVES.insert(handle, Arc::new(arguments));
-}
-
-/// Makes the status of a native receive report `source`, in place of the rank in the native communicator.
-pub fn set_source(handle: Request, source: i32) {
-    REQUESTS.insert(handle, Entry::Source(source));
-}
-
 #[inline(always)]
 pub fn has_registered_requests() -> bool {
     !REQUESTS.is_empty()
 }
 
 pub fn free_request(call: &Call, handle: Slot<Request>) -> Result<()> {
-    LOCAL_RECEIVES.remove(handle.read()?);
-    let Some(Entry::Own(request)) = REQUESTS.remove(handle.read()?) else { return call.forward_natively() };
-    if matches!(request.kind, Kind::HeldStart(_)) {
-        PendingSet::get_set().remove_handle(handle.read()?);
-        call.forward_natively()?;
-    } else {
-        free_handle(handle.read()?);
-    }
+    let Some(request) = find_own_request(handle.read()?) else { return call.forward_natively() };
+    free_handle(request.handle);
     if request.poll_is_pending() {
         if let State::Active(operation) = &mut *request.state.lock() {
             operation.detach_operation();
         }
-        // A wide-area transfer continues without being polled.
+        // A transfer of the endpoint continues without being polled.
         if request.has_native_part() {
             background::add_request(request.clone());
         }
@@ -309,19 +268,9 @@ pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
 
 /// Returns the new handle: Open MPI replaces that of a buffered send whose previous message is still in progress.
 fn start_native_request(handle: Request) -> Result<Request> {
-    match LOCAL_RECEIVES.find_value(handle) {
-        Some(arguments) if held::could_overtake(&arguments.get_pattern()) => {
-            let kind = Kind::HeldStart(REQUESTS.remove(handle));
-            let request = OwnRequest::register_request(arguments.get_communicator().clone(), kind, handle);
-            request.activate_request(HeldArguments::clone(&arguments).post_receive());
-            Ok(handle)
-        }
-        _ => {
-            progress::record_native_use();
-            let mut handle = Variable::new(handle);
-            native::start_request(&mut handle).map(|()| handle.get())
-        }
-    }
+    progress::record_native_use();
+    let mut handle = Variable::new(handle);
+    native::start_request(&mut handle).map(|()| handle.get())
 }
 
 pub fn start_one(call: &Call, handle: Slot<Request>) -> Result<()> {
@@ -329,15 +278,10 @@ pub fn start_one(call: &Call, handle: Slot<Request>) -> Result<()> {
 }
 
 pub fn start_all(call: &Call, count: i32, handles: Slot<Request>) -> Result<()> {
-    let indexes = 0..check_count("count", count)?;
-    let is_own = |index| handles.read_at(index).is_ok_and(|handle| find_own_request(handle).is_some());
-    if !HAS_NATIVE_START.load(Ordering::Relaxed) && !indexes.clone().all(is_own) {
-        HAS_NATIVE_START.store(true, Ordering::Relaxed);
-    }
-    if !held::has_receives() && !indexes.clone().any(is_own) {
+    if is_array_native(count, handles) {
         return call.forward_natively();
     }
-    for index in indexes {
+    for index in 0..count as usize {
         let handle = handles.read_at(index)?;
         let Some(request) = find_own_request(handle) else {
             handles.write_at(index, start_native_request(handle)?)?;

@@ -8,13 +8,11 @@ use crate::progress::run_without_yield;
 /// A native request that the program does not see.
 pub struct NativeOperation {
     request: Variable<Request>,
-    /// The rank that the status reports as the source, if not the native one.
-    source: Option<i32>,
 }
 
 impl NativeOperation {
-    pub fn new(request: Request, source: Option<i32>) -> Self {
-        Self { request: Variable::new(request), source }
+    pub fn new(request: Request) -> Self {
+        Self { request: Variable::new(request) }
     }
 }
 
@@ -22,8 +20,7 @@ impl Operation for NativeOperation {
     fn poll_completion(&mut self) -> Option<Completion> {
         let (mut flag, mut status) = (Variable::new(0), Variable::create_zeroed());
         let result = run_without_yield(|| native::test_request(&mut self.request, &mut flag, &mut status));
-        (flag.get() != 0 || result.is_err())
-            .then(|| Completion { status: status.get().map_source(|source| self.source.unwrap_or(source)), result })
+        (flag.get() != 0 || result.is_err()).then(|| Completion { status: status.get(), result })
     }
 
     fn request_cancellation(&mut self) {

@@ -1,7 +1,7 @@
 //! The functions that return the status of requests without freeing or deactivating them.
 
 use super::completion::write_statuses;
-use super::{Completion, Entry, REQUESTS};
+use super::{Completion, REQUESTS};
 use crate::abi::{Request, Slot, Status, get_abi};
 use crate::call::{Call, Statuses};
 use crate::error::{Result, check_code, check_count};
@@ -20,27 +20,23 @@ enum Progress {
 }
 
 fn query_request(call: &Call, handle: Request) -> Progress {
-    let source = match REQUESTS.find_value(handle) {
-        Some(Entry::Own(request)) if request.is_inactive() => return Progress::Inactive,
-        Some(Entry::Own(request)) if request.poll_is_pending() => return Progress::Pending,
-        Some(Entry::Own(request)) => {
+    match REQUESTS.find_value(handle) {
+        Some(request) if request.is_inactive() => return Progress::Inactive,
+        Some(request) if request.poll_is_pending() => return Progress::Pending,
+        Some(request) => {
             let completion = request.get_completion();
             if completion.result.is_err() {
                 call.set_error_target(request.communicator.get_error_target());
             }
             return Progress::Complete(completion);
         }
-        Some(Entry::Source(source)) => Some(source),
-        None => None,
-    };
+        None => {}
+    }
     let (mut index, mut flag, mut status) = (Variable::new(0), Variable::new(0), Variable::new(Status::create_empty()));
     match query_native(1, &mut Variable::new(handle), &mut index, &mut flag, &mut status) {
         Ok(()) if flag.get() == 0 => Progress::Pending,
         Ok(()) if index.get() == get_abi().undefined => Progress::Inactive,
-        result => Progress::Complete(Completion {
-            status: status.get().map_source(|native| source.unwrap_or(native)),
-            result,
-        }),
+        result => Progress::Complete(Completion { status: status.get(), result }),
     }
 }
 
@@ -86,11 +82,7 @@ pub(super) fn write_status(completion: Option<Completion>, status: Statuses) -> 
 pub fn get_status(call: &Call, handle: Request, flag: Slot<i32>, status: Statuses) -> Result<()> {
     match REQUESTS.find_value(handle) {
         None => call.forward_natively(),
-        Some(Entry::Source(source)) => {
-            call.forward_natively()?;
-            if flag.read()? == 0 { Ok(()) } else { status.replace_source(source) }
-        }
-        Some(Entry::Own(_)) => {
+        Some(_) => {
             let completion = progress::test_once(|| match query_request(call, handle) {
                 Progress::Inactive => Some(None),
                 Progress::Pending => None,
@@ -152,7 +144,7 @@ pub fn get_some_statuses(
 /// Serves `MPIX_Request_is_complete`, whose return value is the flag.
 pub fn test_completion(call: &Call, handle: Request) -> Result<()> {
     match REQUESTS.find_value(handle) {
-        Some(Entry::Own(request)) => check_code((!request.poll_is_pending()).into()),
+        Some(request) => check_code((!request.poll_is_pending()).into()),
         _ => call.forward_natively(),
     }
 }

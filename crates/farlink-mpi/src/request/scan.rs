@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::pending::PendingSet;
-use super::{Completion, Entry, REQUESTS, find_own_request};
+use super::{Completion, REQUESTS, find_own_request};
 use crate::abi::{Request, Slot, Status, get_abi};
 use crate::call::Call;
 use crate::error::Result;
@@ -69,21 +69,16 @@ pub enum Search {
     Unknown,
 }
 
-/// Completes the first ready request, as programs expect. `take_native` runs at the first native request.
+/// Completes the first ready request, as programs expect.
 #[inline]
-pub fn take_ready_request(
-    call: &Call,
-    handles: Slot<Request>,
-    count: i32,
-    take_native: impl FnOnce() -> Result<Option<(usize, Completion)>>,
-) -> Result<Search> {
+pub fn take_ready_request(call: &Call, handles: Slot<Request>, count: i32) -> Result<Search> {
     // A single native request is forwarded without a look-up.
     let is_single_native =
         || count == 1 && !handles.read().is_ok_and(|handle| PendingSet::get_set().had_handle(handle));
     if count <= 0 || is_single_native() || REQUESTS.is_empty() {
         return Ok(if is_array_pending(handles, count) { Search::Pending } else { Search::Unknown });
     }
-    let (mut next, mut take_native) = (0, Some(take_native));
+    let (mut next, mut has_tested_natively) = (0, count == 1);
     loop {
         let index = match find_candidate(handles, next..count as usize)? {
             Scan::Candidate(index) => index,
@@ -94,7 +89,9 @@ pub fn take_ready_request(
             if !request.is_inactive() && !request.poll_is_pending() {
                 return request.retire_at(call, handles, index).map(Search::Ready);
             }
-        } else if let Some(ready) = take_native.take().filter(|_| count > 1).map_or(Ok(None), |take| take())? {
+        } else if !std::mem::replace(&mut has_tested_natively, true)
+            && let Some(ready) = take_native_request(handles, count)?
+        {
             return Ok(Search::Ready(ready));
         }
         next = index + 1;
@@ -102,19 +99,10 @@ pub fn take_ready_request(
 }
 
 /// Completes a ready native request. To the native library, those of Farlink's are pending or inactive.
-///
-/// The handle leaves `REQUESTS` only after the library has freed it, so no other thread may be creating requests.
-pub fn take_native_request(handles: Slot<Request>, count: usize) -> Result<Option<(usize, Completion)>> {
-    let (original, undefined) = (handles.copy_array(count)?, get_abi().undefined);
-    let (mut index, mut status) = (Variable::new(undefined), Variable::create_zeroed());
-    let result = progress::run_without_yield(|| {
-        test_native_any(count as i32, handles, &mut index, &mut Variable::new(0), &mut status)
-    });
+fn take_native_request(handles: Slot<Request>, count: i32) -> Result<Option<(usize, Completion)>> {
+    let (mut index, mut status) = (Variable::new(get_abi().undefined), Variable::create_zeroed());
+    let result =
+        progress::run_without_yield(|| test_native_any(count, handles, &mut index, &mut Variable::new(0), &mut status));
     let Ok(index) = usize::try_from(index.get()) else { return result.map(|()| None) };
-    let (handle, is_freed) = (original.get(index), handles.read_at(index)? == get_abi().request_null);
-    let status = match if is_freed { REQUESTS.remove(handle) } else { REQUESTS.find_value(handle) } {
-        Some(Entry::Source(source)) => status.get().map_source(|_| source),
-        _ => status.get(),
-    };
-    Ok(Some((index, Completion { status, result })))
+    Ok(Some((index, Completion { status: status.get(), result })))
 }

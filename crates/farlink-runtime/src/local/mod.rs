@@ -271,6 +271,16 @@ impl LocalEndpoint {
 
     /// Like `wait_until`, but without spinning.
     pub(crate) fn sleep_until(&self, deadline: Option<Instant>, condition: impl FnMut() -> bool) -> bool {
+        self.sleep_on_notifier(&self.core.notifier, deadline, condition)
+    }
+
+    /// Hands the connections to the progress thread, and sleeps on `notifier`.
+    pub(crate) fn sleep_on_notifier(
+        &self,
+        notifier: &Notifier,
+        deadline: Option<Instant>,
+        condition: impl FnMut() -> bool,
+    ) -> bool {
         let mut state = self.core.lock_state();
         state.sleeper_count += 1;
         (state.has_polled, state.is_in_use) = (false, false);
@@ -280,7 +290,7 @@ impl LocalEndpoint {
         if wakes_thread {
             self.core.wake_thread();
         }
-        self.core.notifier.sleep_until(deadline, condition)
+        notifier.sleep_until(deadline, condition)
     }
 
     /// Stops the progress thread, closes every socket and fails every pending operation.

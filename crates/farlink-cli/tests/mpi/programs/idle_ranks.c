@@ -1,5 +1,5 @@
 /* Rank 0 waits or polls for a message of the other site, which is sent only after rank 0 has served a synchronous send of
- * rank 1. That send starts when rank 0 has not used the native library for a while. */
+ * rank 1. That send, which is native unless its receive is a wildcard, starts when rank 0 has not used the native library for a while. */
 #include <pthread.h>
 
 #include "check.h"
@@ -8,6 +8,8 @@
 
 enum { WAIT, WAIT_ALL, WAIT_SOME, PROBE, TEST, TEST_ALL, TEST_SOME, TEST_PROBE, CALL_COUNT };
 enum { LOCAL_TAG, REMOTE_TAG, EARLY_TAG, REMOTE_COUNT = 40, IDLE_MICROSECONDS = 50000 };
+
+static MPI_Comm site;
 
 static void await_remote_messages(int call, int source) {
     MPI_Request requests[REMOTE_COUNT];
@@ -27,16 +29,17 @@ static void await_remote_messages(int call, int source) {
 
 static void check_call(int call, int is_wildcard) {
     int value = call;
+    MPI_Comm comm = is_wildcard ? WORLD : site;
     if (rank == 0) {
         MPI_Request request;
         value = -1;
-        MPI_Irecv(&value, 1, MPI_INT, is_wildcard ? MPI_ANY_SOURCE : 1, LOCAL_TAG, WORLD, &request);
+        MPI_Irecv(&value, 1, MPI_INT, is_wildcard ? MPI_ANY_SOURCE : 1, LOCAL_TAG, comm, &request);
         await_remote_messages(call, is_wildcard ? MPI_ANY_SOURCE : 2);
         MPI_Wait(&request, MPI_STATUS_IGNORE);
         CHECK(value == call);
     } else if (rank == 1) {
         usleep(IDLE_MICROSECONDS);
-        MPI_Ssend(&value, 1, MPI_INT, 0, LOCAL_TAG, WORLD);
+        MPI_Ssend(&value, 1, MPI_INT, 0, LOCAL_TAG, comm);
         MPI_Send(NULL, 0, MPI_INT, 2, LOCAL_TAG, WORLD);
     } else if (rank == 2) {
         MPI_Recv(NULL, 0, MPI_INT, 1, LOCAL_TAG, WORLD, MPI_STATUS_IGNORE);
@@ -77,6 +80,7 @@ static void check_second_thread(void) {
 
 int main(void) {
     start_test(MPI_THREAD_MULTIPLE);
+    MPI_Comm_split(WORLD, rank / 2, 0, &site);
     check_second_thread();
     for (int call = 0; call < CALL_COUNT; call++) check_call(call, 0), check_call(call, 1);
     check_repeated_probe(0), check_repeated_probe(1);

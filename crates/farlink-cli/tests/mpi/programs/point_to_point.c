@@ -83,7 +83,7 @@ static void test_persistent_requests(int is_wildcard) {
     }
 }
 
-/* An array of only site-local receives is forwarded to the native library, and still reports this communicator's ranks. */
+/* An array of only site-local receives reports this communicator's ranks. */
 static void test_local_sources(void) {
     for (int function = 0; function < 7; function++) {
         int values[MAX_SIZE], indexes[MAX_SIZE], pending_count = 2;

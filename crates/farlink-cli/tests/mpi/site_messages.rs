@@ -1,0 +1,55 @@
+//! Messages within a site on a communicator that spans sites, also under Open MPI's other transports.
+
+use crate::RETURNED_REFUSALS;
+use crate::fixture::{Fixture, Mpi};
+
+/// Open MPI fails to start if it cannot use the selected transport.
+const OFI_OPTIONS: &str = "--mca pml cm --mca mtl ofi --mca mtl_ofi_provider_include 'tcp;ofi_rxm' -x FI_TCP_IFACE=lo";
+const UCX_OPTIONS: &str = "--mca pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any -x UCX_TLS=self,sm";
+
+fn run_program(mpi: Mpi, launcher_options: &'static str, source: &str, arguments: &[&str]) {
+    let mut fixture = Fixture::new([mpi; 2], source, &[]);
+    (fixture.launcher_options, fixture.timeout) = (launcher_options, "1m");
+    fixture.expect_success(RETURNED_REFUSALS, arguments);
+}
+
+fn run_case(mpi: Mpi, case: &str) {
+    run_program(mpi, "", "site_messages.c", &[case]);
+}
+
+test_libraries!(user_operation_runs_on_the_thread_of_the_program, |mpi| run_case(mpi, "user_operation"));
+test_libraries!(truncation_uses_the_handler_of_its_communicator, |mpi| run_case(mpi, "truncation"));
+test_libraries!(callbacks_may_call_mpi, |mpi| run_case(mpi, "calls_in_callbacks"));
+test_libraries!(delete_callback_may_release_a_wildcard, |mpi| run_case(mpi, "delete_callback"));
+test_libraries!(delete_callback_sees_every_site, |mpi| run_case(mpi, "late_delete_callback"));
+test_libraries!(device_buffers_work_within_a_site, |mpi| run_case(mpi, "device_buffers"));
+
+macro_rules! test_transports {
+    ($($name:ident: $source:literal $($argument:literal)?;)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn under_open_mpi_with_ofi() {
+                run_program(Mpi::OpenMpi, OFI_OPTIONS, $source, &[$($argument)?]);
+            }
+
+            #[test]
+            fn under_open_mpi_with_ucx() {
+                run_program(Mpi::OpenMpi, UCX_OPTIONS, $source, &[$($argument)?]);
+            }
+        }
+    )*};
+}
+
+test_transports! {
+    wildcard_fills_a_strided_buffer: "site_messages.c" "strided_receives";
+    blocking_send_reaches_a_wildcard: "site_messages.c" "blocking_sends";
+    synchronous_send_to_a_wildcard_completes: "site_messages.c" "synchronous_send";
+    device_buffers_use_the_transport: "site_messages.c" "device_buffers";
+    wildcards_keep_order: "wildcards.c" "order";
+    point_to_point: "point_to_point.c";
+    datatypes: "datatypes.c";
+    communicators: "communicators.c";
+    collectives: "collectives.c";
+}
