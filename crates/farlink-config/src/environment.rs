@@ -22,6 +22,8 @@ pub struct RankEnvironment {
     pub site: String,
     /// `FARLINK_RANK`: the rank's index within its site.
     pub rank: u32,
+    /// `FARLINK_SUBMISSION`: text that only the site's ranks of one launch share, if the launcher gives any.
+    pub submission: Option<String>,
     /// `FARLINK_SUPERVISOR`: the random id of the `farlink exec` that reports the rank's exit, if there is one.
     pub supervisor: Option<u64>,
 }
@@ -35,6 +37,7 @@ impl RankEnvironment {
             config: env::var_os("FARLINK_CONFIG").ok_or_else(|| report_missing("FARLINK_CONFIG"))?.into(),
             site: parse_variable("FARLINK_SITE")?.ok_or_else(|| report_missing("FARLINK_SITE"))?,
             rank: parse_variable("FARLINK_RANK")?.ok_or_else(|| report_missing("FARLINK_RANK"))?,
+            submission: parse_variable("FARLINK_SUBMISSION")?,
             supervisor: parse_variable("FARLINK_SUPERVISOR")?,
         })
     }
@@ -46,6 +49,7 @@ impl RankEnvironment {
             ("FARLINK_SITE", self.site.clone().into()),
             ("FARLINK_RANK", self.rank.to_string().into()),
         ];
+        variables.extend(self.submission.clone().map(|text| ("FARLINK_SUBMISSION", text.into())));
         variables.extend(self.supervisor.map(|id| ("FARLINK_SUPERVISOR", id.to_string().into())));
         variables
     }

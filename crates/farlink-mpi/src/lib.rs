@@ -39,3 +39,4 @@ mod request;
 mod retention;
 mod session;
 mod shortcut;
+mod submission;

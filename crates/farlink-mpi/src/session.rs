@@ -96,7 +96,7 @@ fn hide_missing_functions() {
 fn join_job() -> Result<()> {
     let world = get_abi().comm_world;
     let create_error = |cause: String| Error::new(ErrorClass::Other, cause);
-    let options = JoinOptions::from_environment().map_err(|error| create_error(error.to_string()))?;
+    let mut options = JoinOptions::from_environment().map_err(|error| create_error(error.to_string()))?;
     let (rank, site) = (options.rank, options.job.find_site_of_rank(options.rank));
     let (site_name, site_ranks) = (&options.job.sites[site].name, options.job.sites[site].ranks.clone());
     let (native_rank, native_size) = (native::get_comm_rank(world)?, native::get_comm_size(world)?);
@@ -114,6 +114,7 @@ fn join_job() -> Result<()> {
     let (null, byte) = (get_abi().proc_null, get_abi().byte);
     native::exchange_messages(Address::NULL, 0, byte, null, 0, Address::NULL, 0, byte, null, 0, world)?;
     let private_world = native::duplicate_comm(world)?;
+    options.submission = Some(crate::submission::broadcast_submission(private_world)?);
     let session = Session {
         rank,
         site,

@@ -54,8 +54,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut children = Vec::new();
     for site in &deployment.job.sites {
         for rank in 0..site.ranks.len() as u32 {
-            let environment =
-                RankEnvironment { config: config.clone(), site: site.name.clone(), rank, supervisor: None };
+            let environment = RankEnvironment {
+                config: config.clone(),
+                site: site.name.clone(),
+                rank,
+                submission: None,
+                supervisor: None,
+            };
             children.push(Command::new(env::current_exe()?).args(&arguments).envs(environment.to_variables()).spawn()?);
         }
     }

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::{env, io};
 
+use farlink_codec::compute_crc;
 use farlink_config::{ConfigError, Job, RankEnvironment, Secret};
 use farlink_proto::JoinError;
 
@@ -16,6 +17,9 @@ pub struct JoinOptions {
     pub secret: Secret,
     /// World rank.
     pub rank: u32,
+    /// An id that only the site's ranks of one launch share. A run never has two for one site. Without one, a second
+    /// launch shows only by a rank number that occurs twice, and the join takes a second longer.
+    pub submission: Option<u64>,
     /// The random id of the `farlink exec` that reports this process's exit, if there is one.
     pub supervisor: Option<u64>,
     /// The network interface on which other hosts of the site reach this rank. The default is every interface, because
@@ -31,7 +35,16 @@ pub struct JoinOptions {
 impl JoinOptions {
     /// Returns the default options for world rank `rank`.
     pub fn new(job: Arc<Job>, secret: Secret, rank: u32) -> Self {
-        Self { job, secret, rank, supervisor: None, local_interface: None, local_addresses: None, host_name: None }
+        Self {
+            job,
+            secret,
+            rank,
+            submission: None,
+            supervisor: None,
+            local_interface: None,
+            local_addresses: None,
+            host_name: None,
+        }
     }
 
     /// Reads the [`RankEnvironment`], the files that it names, and the optional `FARLINK_LOCAL_INTERFACE`. It also
@@ -42,6 +55,7 @@ impl JoinOptions {
         let job = environment.load_job()?;
         let (secret, rank) = (Secret::load(&job.secret_file)?, environment.find_world_rank(&job)?);
         Ok(Self {
+            submission: environment.submission.map(|text| compute_crc(text.as_bytes()).into()),
             supervisor: environment.supervisor,
             local_interface: env::var_os("FARLINK_LOCAL_INTERFACE").map(|name| name.to_string_lossy().into_owned()),
             ..Self::new(Arc::new(job), secret, rank)

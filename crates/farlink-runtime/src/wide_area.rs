@@ -130,9 +130,15 @@ impl WideAreaEndpoint {
         contact: Vec<u8>,
         notifier: Arc<Notifier>,
     ) -> Result<(Self, Run), StartError> {
-        let JoinOptions { job, secret, rank, supervisor, .. } = options.clone();
-        let rank_options =
-            RankOptions { rank, incarnation: rand::random(), supervisor, byte_order: ByteOrder::NATIVE, contact };
+        let JoinOptions { job, secret, rank, submission, supervisor, .. } = options.clone();
+        let rank_options = RankOptions {
+            rank,
+            incarnation: rand::random(),
+            submission,
+            supervisor,
+            byte_order: ByteOrder::NATIVE,
+            contact,
+        };
         let engine = RankEngine::new(read_clock(), job.clone(), rank_options);
         let (outcomes, verdict_count, is_aborting, needs_notification, has_encoding_job, encoder, probe_cache) =
             Default::default();

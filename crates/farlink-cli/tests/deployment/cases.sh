@@ -133,6 +133,53 @@ test_gateway_replacement() {
   wait_for_output 'the run ended outcome="finished".* disruptions=[1-9]' cat ocean-1.log
 }
 
+# The old relay is drained and keeps running. Each site has one relay, so the job needs the new one. $1 is `attachment`.
+replace_only_gateway() {
+  printf '%s\n' '10.1.0.1 gw1.ocean.test' '10.2.0.1 gw1.atmosphere.test' >> hosts
+  create_job gw1.ocean.test gw1.atmosphere.test
+  sed -i "s/^#* *attachment.*//; 1i attachment = \"$1\"" ./*/job.toml
+  start_relay ocean-1
+  start_relay atmosphere-1
+  start_job
+  # The only relay remains the last resort, so its drain may not complete.
+  run_farlink ocean-compute1 drain --name ocean-1 --timeout 1s || true
+  sed 's/10.1.0.1 /10.1.0.3 /' hosts > new-hosts
+  cat new-hosts > hosts
+  mv ocean-1.log old-ocean-1.log
+  start_relay ocean-1 ocean-spare
+}
+
+finish_replaced_job() {
+  wait_for_output '^HEALTHY: running, 4 of 4 ranks' run_farlink ocean-compute1 status
+  wait_for_output '^$' echo_rank_connections ocean-gw1
+  finish_job
+  wait_for_output 'the run ended outcome="finished"' cat ocean-1.log
+}
+
+echo_rank_connections() {
+  echo "$(run_on "$1" ss --no-header --tcp state established sport 7400)"
+}
+
+test_gateway_replacement_beside_the_old_relay() {
+  replace_only_gateway direct
+  finish_replaced_job
+  expect_status 0 cat old-ocean-1.log
+  expect_output 'two processes run as relay .*ocean-1.*stop the one that was replaced'
+}
+
+test_gateway_replacement_beside_an_old_relay_that_cannot_dial() {
+  block_dialing ocean
+  replace_only_gateway direct
+  # The other site dials the new address only when a connection breaks.
+  run_on ocean-gw1 ss --kill --tcp dst 10.2.0.1 > /dev/null
+  finish_replaced_job
+}
+
+test_gateway_replacement_with_shared_connections() {
+  replace_only_gateway shared
+  finish_replaced_job
+}
+
 test_wrong_secret() {
   block_dialing atmosphere
   create_ipv4_job
@@ -327,6 +374,71 @@ test_duplicate_submission() {
   finish_job
   wait_for_output '^Ranks: finished [2-9]s ago' run_farlink ocean-compute1 status --site ocean
   expect_output '^HEALTHY: finished'
+}
+
+# Starts both of the ocean's ranks again, on its spare node.
+start_duplicate() {
+  timeout "$TIMEOUT_SECONDS" mpirun.mpich -np 2 nsenter --net=/run/netns/ocean-spare \
+    farlink exec --config ocean/job.toml --site ocean -- ./model stop > duplicate.log 2>&1 &
+}
+
+# Drops every packet to the ocean's nodes if $1 is `add`, and ends that if it is `delete`.
+change_node_cut() {
+  local node
+  for node in ocean-compute1 ocean-compute2; do
+    run_on $node nft "$1" table inet cut
+    [[ $1 == delete ]] || run_on $node nft 'add chain inet cut input { type filter hook input priority 0; policy drop; }
+      add chain inet cut output { type filter hook output priority 0; policy drop; }'
+  done
+}
+
+expect_refused_duplicate() {
+  wait_for_output 'a run of this job is already in progress at site "ocean"' cat duplicate.log
+  finish_job
+}
+
+test_duplicate_during_a_cut_of_the_ranks() {
+  create_ipv4_job
+  start_relays
+  start_job
+  change_node_cut add
+  wait_for_output '^Ranks: running, 2 of 4 connected' run_farlink ocean-spare status --site ocean
+  start_duplicate
+  wait_for_output 'waiting to join: .*a running job keeps its silent rank 0' cat duplicate.log
+  change_node_cut delete
+  expect_refused_duplicate
+}
+
+test_duplicate_at_a_restarted_relay() {
+  create_job 10.1.0.1 10.2.0.1
+  start_relay ocean-1
+  start_relay atmosphere-1
+  start_job
+  change_node_cut add
+  stop_relay ocean-1 KILL
+  start_relay ocean-1
+  start_duplicate
+  wait_for_output 'waiting to join: every rank is connected, but another site is still in an earlier run' cat duplicate.log
+  change_node_cut delete
+  expect_refused_duplicate
+}
+
+# FARLINK_RANK hides the launcher, so only the native world identifies each submission.
+test_resubmission_beside_the_survivors_of_an_mpi_site() {
+  create_ipv4_job
+  start_relays
+  # shellcheck disable=SC2016
+  local rank=(sh -c 'FARLINK_RANK=$PMI_RANK FARLINK_SUBMISSION=same exec "$@"' sh nsenter --net=/run/netns/ocean-compute1
+    farlink exec --config ocean/job.toml --site ocean -- sh -c 'echo $$ > pid-$FARLINK_RANK; exec ./model stop')
+  mpirun.mpich -disable-auto-cleanup -np 2 "${rank[@]}" > first.log 2>&1 &
+  wait_for_output 'waiting to join: .*atmosphere' cat first.log
+  kill -KILL "$(< pid-1)"
+  start_site atmosphere
+  wait_for_output '^FAILED: rank 1 of site ocean ended .* submit it again' run_farlink ocean-compute1 status --site ocean
+  mpirun.mpich -np 2 "${rank[@]}" > ocean.log 2>&1 &
+  site_pids[ocean]=$!
+  wait_for_output 'a later submission has replaced it' cat first.log
+  finish_job
 }
 
 # The supervisors of the ocean's waiting ranks choose among two relays, each of which must know of all of them.

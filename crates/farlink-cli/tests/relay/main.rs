@@ -9,5 +9,6 @@ mod probes;
 mod ranks;
 mod security;
 mod startup;
+mod submissions;
 mod unwritable_log;
 mod verify;

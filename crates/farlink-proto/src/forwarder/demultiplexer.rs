@@ -265,7 +265,15 @@ impl Engine for Demultiplexer {
                 self.wake_trunk(id);
             }
         }
+        let release_count = self.engine.get_release_count();
         self.engine.handle_timeout(now);
+        // A forwarder looks up the relay's host name only for a new trunk.
+        if self.engine.get_release_count() != release_count {
+            for trunk in self.trunks.keys().copied().collect::<Vec<_>>() {
+                self.translate_actions();
+                self.close_trunk(now, trunk, &CloseReason::Transport("the relay may have been replaced".into()));
+            }
+        }
     }
 
     fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {

@@ -60,7 +60,14 @@ impl Fixture {
         let mut forwarder = ForwarderEngine::new(&job, 0);
         let mut relay = Demultiplexer::new(RelayEngine::new(START_TIME, job.clone(), 0, 1));
         let channel = forwarder.handle_accepted(START_TIME, Network::Lan, None);
-        let identity = RankIdentity { rank: 1, incarnation: 1, supervisor: None, byte_order: ByteOrder::Little };
+        let identity = RankIdentity {
+            rank: 1,
+            incarnation: 1,
+            submission: None,
+            run_id: None,
+            supervisor: None,
+            byte_order: ByteOrder::Little,
+        };
         let hello = encode_hello(job.compute_digest(), 0, Client::Rank { identity, lane: Lane::Control });
         forwarder.handle_input(START_TIME, channel, 0, vec![hello]);
         let dialed = std::iter::from_fn(|| forwarder.poll_action()).find_map(|action| match action {

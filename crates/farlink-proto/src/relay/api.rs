@@ -36,6 +36,24 @@ pub enum Refusal {
     /// Another live process has the same rank.
     #[error("another running process is attached as rank {rank}")]
     RankInUse { rank: u32 },
+    /// A member of a running job has the same rank, and has been silent for less than `failure_timeout`.
+    #[error("a running job keeps its silent rank {rank} for up to failure_timeout")]
+    RankReserved { rank: u32 },
+    /// The ranks of another submission of the site wait to join.
+    #[error("another submission of this site is waiting to join; end its ranks, and submit the site again")]
+    SubmissionWaiting,
+    /// The client's submission lacked a rank, and another submission of the site has that rank.
+    #[error("this submission of the site lacked a rank, and a later submission has replaced it")]
+    SubmissionReplaced,
+    /// Two waiting processes have one rank, and neither has a submission id.
+    #[error(
+        "this site was submitted twice, and its launcher does not show which ranks belong together; end the ranks of \
+         both submissions, and submit the site again"
+    )]
+    SubmissionsAmbiguous,
+    /// Two live processes have the name `relay`, and this is not the one in use.
+    #[error("two processes run as relay {relay:?}, and the other one is in use; stop the one that was replaced")]
+    RelayInUse { relay: String },
 }
 
 /// The reason why a connection to a relay failed.

@@ -11,9 +11,9 @@ use super::budget::Budget;
 use super::clock::Clock;
 use super::timers::Timers;
 use crate::connection::ConnectionTable;
-use crate::wire::handshake::{Client, encode_hello};
+use crate::wire::handshake::{Client, RelayIdentity, encode_hello};
 use crate::wire::routed::{JOIN_RUN_ID, Route};
-use crate::{Frame, Lane, Network, Time};
+use crate::{Frame, Lane, Network, Refusal, Time};
 
 /// Events beyond this count are discarded, in case the owner does not read them.
 const MAX_EVENT_COUNT: usize = 1024;
@@ -52,6 +52,9 @@ pub(super) struct Context {
     pub relay: usize,
     pub site: usize,
     pub incarnation: u64,
+    pub start_time: Time,
+    /// See [`RelayIdentity::is_serving`].
+    pub is_serving: bool,
     pub budget: Budget,
     pub table: ConnectionTable<Role>,
     pub clock: Clock,
@@ -73,6 +76,8 @@ impl Context {
             relay,
             site: job.relays[relay].site,
             incarnation,
+            start_time: now,
+            is_serving: false,
             budget: Budget::new(&job),
             table: ConnectionTable::default(),
             clock: Clock::new(now),
@@ -90,6 +95,16 @@ impl Context {
     /// Returns the index of this relay among those of its site.
     pub fn get_own_index(&self) -> usize {
         self.relay - self.job.sites[self.site].relays.start
+    }
+
+    pub fn create_identity(&self, now: Time) -> RelayIdentity {
+        let uptime_milliseconds = (now - self.start_time).as_millis() as u64;
+        RelayIdentity { incarnation: self.incarnation, uptime_milliseconds, is_serving: self.is_serving }
+    }
+
+    /// Returns the refusal of a second process of `relay`.
+    pub fn create_relay_refusal(&self, relay: usize) -> Refusal {
+        Refusal::RelayInUse { relay: self.job.relays[relay].name.clone() }
     }
 
     pub fn encode_hello(&self, relay: usize, client: Client) -> Frame {

@@ -28,6 +28,7 @@ mod ranks;
 mod runs;
 mod siblings;
 pub(crate) mod startup;
+mod succession;
 mod timers;
 mod unconfirmed;
 mod views;
@@ -35,7 +36,7 @@ mod views;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::Job;
+use farlink_config::{Address, Job};
 
 use self::clock::Clock;
 use self::context::{Context, PeerRole, Role};
@@ -46,6 +47,7 @@ use self::membership::{Membership, REPORT_INTERVAL};
 use self::prober::{Answer, Prober};
 use self::ranks::{Attachments, RankInput};
 use self::siblings::{SiblingInput, Siblings};
+use self::succession::RankRelease;
 use self::timers::Timer;
 use self::views::Views;
 use crate::wire::handshake::{Client, encode_answer};
@@ -87,7 +89,7 @@ pub struct RelayEngine {
     siblings: Siblings,
     views: Views,
     drain: Drain,
-    start_time: Time,
+    release: RankRelease,
     annotations: Vec<String>,
 }
 
@@ -109,7 +111,7 @@ impl RelayEngine {
             siblings: Siblings::new(&context),
             views: Views::default(),
             drain: Drain::default(),
-            start_time: now,
+            release: RankRelease::default(),
             annotations: Vec::new(),
             context,
         }
@@ -156,16 +158,17 @@ impl RelayEngine {
     fn admit_client(&mut self, now: Time, id: ConnectionId, client: Client) -> Result<(Role, Frame), Refusal> {
         let role = match client {
             Client::Rank { identity, lane } => {
-                self.attachments.attach_rank(now, &mut self.context, identity, id, lane)?;
+                self.attachments.admit_rank(now, &mut self.context, &self.membership.runs, identity)?;
+                self.attachments.attach_rank(now, &mut self.context, identity, id, lane);
                 Role::Rank { rank: identity.rank, lane }
             }
-            Client::Relay { relay, incarnation, lane, stream_id } => {
+            Client::Relay { relay, identity, lane, stream_id } => {
                 let ((link, context), role) = (self.borrow_link(relay), PeerRole { relay, lane, slot: None });
-                link.accept_connection(now, context, id, role, incarnation, stream_id);
+                link.accept_connection(now, context, id, role, identity, stream_id)?;
                 Role::Peer(role)
             }
-            Client::Sibling { relay, incarnation } => {
-                self.siblings.adopt_connection(now, &mut self.context, (relay, incarnation), id);
+            Client::Sibling { relay, identity } => {
+                self.siblings.adopt_connection(now, &mut self.context, (relay, identity), id)?;
                 self.membership.request_report(&mut self.context);
                 Role::Sibling { relay }
             }
@@ -173,7 +176,7 @@ impl RelayEngine {
                 return Ok((Role::Answered, encode_answer(Ok(self.handle_request(now, request)))));
             }
         };
-        Ok((role, encode_answer(Ok(self.context.incarnation))))
+        Ok((role, encode_answer(Ok(self.context.create_identity(now)))))
     }
 
     fn handle_frame(&mut self, now: Time, id: ConnectionId, role: Role, frame: Frame) -> Result<(), WireError> {
@@ -223,7 +226,10 @@ impl RelayEngine {
         let estimate_time = |clock: &Clock, relay| estimate_peer_time(&self.links, clock, relay);
         let answer = self.prober.handle_message(now, context, id, message, create_report, estimate_time);
         if let Some(Answer { relay, send_time, report }) = answer {
-            self.membership.handle_probe_report(now, context, relay, send_time, report);
+            // A probe does not name its process, and the empty report of a refused one would replace the true one.
+            if !find_peer(&self.links, relay).is_some_and(|peer| peer.is_contested(now)) {
+                self.membership.handle_probe_report(now, context, relay, send_time, report);
+            }
             self.record_echo(now, relay, send_time);
         }
         Ok(())
@@ -370,10 +376,35 @@ impl RelayEngine {
         self.links.iter_mut().for_each(|link| link.send_messages(now, &mut self.context, local, has_reports));
     }
 
+    /// Makes the ranks look up this relay's host name again, if it may have moved to another process.
+    fn release_ranks_if_replaced(&mut self, now: Time) {
+        let relay = &self.context.job.relays[self.context.relay];
+        let is_refusal = |error: &ConnectError| matches!(error, ConnectError::Refused(Refusal::RelayInUse { relay: name }) if *name == relay.name);
+        let is_refused = |peer: &Peer| !peer.is_live() && peer.get_error().is_some_and(is_refusal);
+        // A relay that cannot dial gets no refusal. Its peers only stop dialing it.
+        let may_be_replaced = |link: &SiteLink| {
+            link.get_peers().iter().any(is_refused)
+                || (self.drain.is_requested() && !link.get_peers().iter().any(Peer::is_live))
+        };
+        let has_host_name = matches!(relay.lan_address, Address::Name { .. });
+        if self.release.poll_release(now, has_host_name && self.links.iter().any(may_be_replaced)) {
+            self.attachments.close_all_connections(&mut self.context);
+            self.siblings.close_all_connections(now, &mut self.context);
+        }
+    }
+
+    /// Returns how often this relay has closed the connections of its ranks, so that they look up its host name again.
+    pub(crate) fn get_release_count(&self) -> u64 {
+        self.release.get_count()
+    }
+
     /// Recomputes the reports and the views, and sends those that have changed.
     fn refresh_membership(&mut self, now: Time) {
+        self.release_ranks_if_replaced(now);
         self.membership.lan.check_silence(now, self.context.clock.get_resume_time());
         let refresh = self.membership.refresh_reports(now, &mut self.context, &mut self.attachments);
+        self.context.is_serving = !self.drain.is_requested()
+            && self.membership.get_reports().1.iter().any(|report| !report.attached.is_empty());
         if refresh.is_report_due {
             self.send_peer_messages(now, true);
             let sites: Vec<_> = self.links.iter().filter(|link| link.has_good_path()).map(SiteLink::get_site).collect();

@@ -71,7 +71,7 @@ impl RelayEngine {
         };
         RelayStatus {
             relay: self.context.relay,
-            uptime: now - self.start_time,
+            uptime: now - self.context.start_time,
             drain_state: self.drain.get_state(),
             drain_reasons: self.drain.list_reasons(),
             reachable: RankSet::default(),
@@ -108,6 +108,7 @@ impl RelayEngine {
                 return RelayStatus { startup, ..self.describe_relay(now) };
             }
             OperatorRequest::ReportEarlyExit { rank, status } => {
+                self.attachments.record_early_exit(now, &self.context, rank);
                 self.membership.startup.report_early_exit(now, rank, status);
                 return self.describe_relay(now);
             }

@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::context::{Context, Role};
+use super::succession::Succession;
 use super::timers::Timer;
 use crate::connection::{Dialer, Silence};
 use crate::time::PeerClock;
-use crate::wire::handshake::{Client, decode_answer};
+use crate::wire::handshake::{Client, RelayIdentity, decode_answer};
 use crate::wire::hop::{RunReport, SiblingReport, encode_hop_message};
-use crate::{ConnectError, ConnectionId, Frame, Lane, Network, Time, WireError};
+use crate::{ConnectError, ConnectionId, Frame, Lane, Network, Refusal, Time, WireError};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection is replaced after this silence, which is that of four reports.
@@ -26,6 +27,7 @@ struct Sibling {
     /// Present if the sibling has the lower index.
     dialer: Option<Dialer>,
     connection: Option<ConnectionId>,
+    succession: Succession,
     /// The process whose clock `clock` estimates. Both outlive the connections, which a suspension ends.
     incarnation: u64,
     clock: PeerClock,
@@ -78,8 +80,8 @@ impl Siblings {
     }
 
     pub fn send_hello(&mut self, now: Time, context: &mut Context, relay: usize, connection: ConnectionId) {
-        let hello =
-            context.encode_hello(relay, Client::Sibling { relay: context.relay, incarnation: context.incarnation });
+        let hello = context
+            .encode_hello(relay, Client::Sibling { relay: context.relay, identity: context.create_identity(now) });
         if let Some(dialer) = &mut self.get_sibling(relay).dialer {
             dialer.handle_connected(now, &mut context.table, connection, hello, SILENCE_TIMEOUT);
         }
@@ -89,20 +91,32 @@ impl Siblings {
         &mut self,
         now: Time,
         context: &mut Context,
-        (relay, incarnation): (usize, u64),
+        (relay, identity): (usize, RelayIdentity),
         connection: ConnectionId,
-    ) {
+    ) -> Result<(), Refusal> {
         let sibling = self.get_sibling(relay);
+        if !sibling.succession.admit_process(now, identity, sibling.connection.is_some(), None) {
+            return Err(context.create_relay_refusal(relay));
+        }
         sibling
             .connection
             .replace(connection)
             .into_iter()
             .for_each(|previous| context.table.close_connection(previous));
-        if std::mem::replace(&mut sibling.incarnation, incarnation) != incarnation {
+        if std::mem::replace(&mut sibling.incarnation, identity.incarnation) != identity.incarnation {
             (sibling.clock, sibling.report_clock) = Default::default();
         }
         sibling.silence.record_report(now);
         context.timers.schedule_timer(Timer::Siblings, now);
+        Ok(())
+    }
+
+    pub fn close_all_connections(&mut self, now: Time, context: &mut Context) {
+        let connections: Vec<_> =
+            self.0.iter().filter_map(|(relay, sibling)| Some((*relay, sibling.connection?))).collect();
+        for (relay, id) in connections {
+            self.close_connection(now, context, relay, id, ConnectError::Timeout);
+        }
     }
 
     pub fn close_connection(
@@ -132,15 +146,14 @@ impl Siblings {
     ) -> Result<Option<SiblingInput>, WireError> {
         let sibling = self.get_sibling(relay);
         if let Some(dialer) = sibling.dialer.as_mut().filter(|dialer| dialer.established != Some(connection)) {
-            let incarnation = match decode_answer(frame) {
-                Ok(incarnation) => incarnation,
-                Err(error) => {
-                    self.close_connection(now, context, relay, connection, error);
-                    return Ok(None);
-                }
+            let answer = decode_answer(frame).inspect(|_| dialer.handle_answer(&mut context.table, connection));
+            let adopt = |identity| {
+                self.adopt_connection(now, context, (relay, identity), connection).map_err(ConnectError::Refused)
             };
-            dialer.handle_answer(&mut context.table, connection);
-            self.adopt_connection(now, context, (relay, incarnation), connection);
+            if let Err(error) = answer.and_then(adopt) {
+                self.close_connection(now, context, relay, connection, error);
+                return Ok(None);
+            }
             return Ok(Some(SiblingInput::Connected));
         }
         let report: SiblingReport = frame.decode_message()?;

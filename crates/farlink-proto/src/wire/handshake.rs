@@ -1,5 +1,7 @@
 //! The first frame in each direction of a connection: the dialer's [`Hello`], and the relay's answer or refusal.
 
+use std::time::Duration;
+
 use farlink_codec::ByteOrder;
 use farlink_config::Job;
 use serde::de::DeserializeOwned;
@@ -27,7 +29,7 @@ pub(crate) enum Client {
     },
     Relay {
         relay: usize,
-        incarnation: u64,
+        identity: RelayIdentity,
         lane: Lane,
         stream_id: u64,
     },
@@ -35,7 +37,7 @@ pub(crate) enum Client {
     /// Another relay of the same site.
     Sibling {
         relay: usize,
-        incarnation: u64,
+        identity: RelayIdentity,
     },
 }
 
@@ -43,15 +45,34 @@ pub(crate) enum Client {
 pub(crate) struct RankIdentity {
     pub rank: u32,
     pub incarnation: u64,
+    pub submission: Option<u64>,
+    /// The run that the process has joined.
+    pub run_id: Option<u64>,
     pub supervisor: Option<u64>,
     pub byte_order: ByteOrder,
+}
+
+/// A relay's process, and what decides between two with one name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RelayIdentity {
+    /// A rank reads only this field.
+    pub incarnation: u64,
+    pub uptime_milliseconds: u64,
+    /// Whether it has ranks, and does not drain.
+    pub is_serving: bool,
+}
+
+impl RelayIdentity {
+    pub fn get_uptime(&self) -> Duration {
+        Duration::from_millis(self.uptime_milliseconds)
+    }
 }
 
 pub(crate) fn encode_hello(job_digest: u64, relay: usize, client: Client) -> Frame {
     Frame::encode_message(false, &Hello { version: PROTOCOL_VERSION, job_digest, relay, client })
 }
 
-/// The answer to a rank or a relay is the incarnation, and the answer to an operator is the status.
+/// The answer to a rank or a relay is a [`RelayIdentity`], and the answer to an operator is the status.
 pub(crate) fn encode_answer<T: Serialize>(answer: Result<T, &Refusal>) -> Frame {
     Frame::encode_message(false, &answer)
 }

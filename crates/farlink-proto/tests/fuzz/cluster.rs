@@ -60,7 +60,14 @@ impl Cluster {
         let (job, now) = (Arc::new(job), Time(1 << 40));
         let create_rank = |rank: u32| {
             let byte_order = if job.find_site_of_rank(rank) == 0 { ByteOrder::Little } else { ByteOrder::Big };
-            let options = RankOptions { rank, incarnation: rank.into(), supervisor: None, byte_order, contact: vec![] };
+            let options = RankOptions {
+                rank,
+                incarnation: rank.into(),
+                submission: Some(0),
+                supervisor: None,
+                byte_order,
+                contact: vec![],
+            };
             RankEngine::new(now, job.clone(), options)
         };
         Self {

@@ -114,7 +114,14 @@ impl Application {
         let supervisor = environment.random.random::<bool>().then(|| environment.random.random());
         let create_engine = |now, incarnation| {
             let byte_order = convert_byte_order(byte_order);
-            let options = RankOptions { rank, incarnation, supervisor, byte_order, contact: rank.to_le_bytes().into() };
+            let options = RankOptions {
+                rank,
+                incarnation,
+                submission: Some(0),
+                supervisor,
+                byte_order,
+                contact: rank.to_le_bytes().into(),
+            };
             RankEngine::new(now, job.clone(), options)
         };
         Self {

@@ -101,7 +101,9 @@ impl<'a> Ranks<'a> {
     fn describe_rank(&self, rank: u32) -> RankEnvironment {
         let site = &self.deployment.job.sites[self.deployment.job.find_site_of_rank(rank)];
         let config = self.deployment.get_job_path();
-        RankEnvironment { config, site: site.name.clone(), rank: rank - site.ranks.start, supervisor: None }
+        // The testbed launches each site once.
+        let submission = Some("testbed".to_owned());
+        RankEnvironment { config, site: site.name.clone(), rank: rank - site.ranks.start, submission, supervisor: None }
     }
 
     fn create_program_command(&self, program: &Program, site_index: usize) -> Command {

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use farlink_config::{ConfigError, Site};
 
+use super::submission::find_submission;
+
 /// Each launcher's variables for the rank and, if it has one, the rank count. MPI launchers precede Slurm, whose
 /// variables they inherit inside an allocation. A batch script has `SLURM_PROCID`, but only `srun` sets the step's count.
 const LAUNCHER_VARIABLES: [(&str, Option<&str>); 6] = [
@@ -20,6 +22,8 @@ pub struct Launch {
     pub ranks: Range<u32>,
     /// Whether a launcher started this process, and so ends it when another rank fails.
     pub has_launcher: bool,
+    /// See `RankEnvironment::submission`.
+    pub submission: Option<String>,
 }
 
 pub fn plan_launch(site: &Site, requested_count: Option<u32>) -> Result<Launch, ConfigError> {
@@ -28,9 +32,10 @@ pub fn plan_launch(site: &Site, requested_count: Option<u32>) -> Result<Launch, 
         let cause = format!("{source} is {count}, but site {:?} has ranks = {site_count} in the job file", site.name);
         if count == site_count { Ok(()) } else { Err(ConfigError::new(cause)) }
     };
+    let create_submission = || Some(format!("{:016x}", rand::random::<u64>()));
     if let Some(count) = requested_count {
         check_count("-n", count)?;
-        return Ok(Launch { ranks: 0..count, has_launcher: false });
+        return Ok(Launch { ranks: 0..count, has_launcher: false, submission: create_submission() });
     }
     for (rank_variable, count_variable) in LAUNCHER_VARIABLES {
         let Some(rank) = farlink_config::parse_variable::<u32>(rank_variable)? else { continue };
@@ -42,10 +47,11 @@ pub fn plan_launch(site: &Site, requested_count: Option<u32>) -> Result<Launch, 
             let cause = format!("{rank_variable} is {rank}, but site {:?} has ranks = {site_count}", site.name);
             return Err(ConfigError::new(cause));
         }
-        return Ok(Launch { ranks: rank..rank + 1, has_launcher: rank_variable != "FARLINK_RANK" });
+        let submission = if site_count == 1 { create_submission() } else { find_submission(rank_variable) };
+        return Ok(Launch { ranks: rank..rank + 1, has_launcher: rank_variable != "FARLINK_RANK", submission });
     }
     if site_count == 1 {
-        return Ok(Launch { ranks: 0..1, has_launcher: false });
+        return Ok(Launch { ranks: 0..1, has_launcher: false, submission: create_submission() });
     }
     Err(ConfigError::new(format!(
         "site {:?} has {site_count} ranks: run this command under mpirun or srun, or pass -n {site_count}",

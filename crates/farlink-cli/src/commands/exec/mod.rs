@@ -5,6 +5,7 @@ mod launcher;
 pub mod library;
 #[allow(unsafe_code)]
 mod signals;
+mod submission;
 #[allow(unsafe_code)]
 mod supervisor;
 
@@ -88,10 +89,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             config: config.clone(),
             site: arguments.site.clone(),
             rank,
+            submission: launch.submission.clone(),
             supervisor: Some(supervisor_id),
         };
         let world_rank = environment.find_world_rank(&job)?;
         let mut command = Command::new(&arguments.program[0]);
+        command.env_remove("FARLINK_SUBMISSION");
         command.args(&arguments.program[1..]).envs(environment.to_variables()).env("LD_PRELOAD", &preload);
         let marker = tempfile::Builder::new().prefix("rank-").tempfile_in(library_path.with_file_name(""))?;
         command.envs(list_guarded_variables()).env(JOIN_MARKER_VARIABLE, marker.path());

@@ -90,7 +90,7 @@ pub(super) struct RelayConnections {
 
 impl RelayConnections {
     pub fn new(identity: Identity, options: &RankOptions) -> Self {
-        let RankOptions { rank, incarnation, supervisor, byte_order, .. } = *options;
+        let RankOptions { rank, incarnation, submission, supervisor, byte_order, .. } = *options;
         let Identity { job, site, .. } = &identity;
         // The leader exchanges join messages with every rank of its site, so it connects to each relay itself.
         let attachment = if identity.is_leader() { Attachment::Direct } else { job.get_attachment(*site) };
@@ -101,7 +101,7 @@ impl RelayConnections {
             session
         };
         Self {
-            process: RankIdentity { rank, incarnation, supervisor, byte_order },
+            process: RankIdentity { rank, incarnation, submission, run_id: None, supervisor, byte_order },
             job_digest: job.compute_digest(),
             run_id: None,
             table: ConnectionTable::default(),
@@ -241,7 +241,8 @@ impl RelayConnections {
             self.close_connection(now, silent, ConnectError::Timeout, timers);
         }
         let session = &mut self.sessions[relay_index];
-        let hello = encode_hello(self.job_digest, session.relay, Client::Rank { identity: self.process, lane });
+        let identity = RankIdentity { run_id: self.run_id, ..self.process };
+        let hello = encode_hello(self.job_digest, session.relay, Client::Rank { identity, lane });
         let timeout = session.get_replacement_timeout();
         session.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, timeout);
         timers.schedule_timer(Timer::Connections, now + timeout);

@@ -3,7 +3,7 @@
 use crate::rank::api::JoinError;
 use crate::rank::connections::RelayConnections;
 use crate::rank::identity::Identity;
-use crate::{ConnectError, RankSet};
+use crate::{ConnectError, RankSet, Refusal};
 
 /// Returns a misconfiguration that leaves this site without a relay, or without a link to another site.
 ///
@@ -29,6 +29,24 @@ pub(super) fn find_misconfiguration(
             find_refusal(errors.map(|(relay, error)| (*relay, error)).collect(), own_relay_count * site.relays.len())
         })
     })
+}
+
+/// Returns the error of a join whose place at a relay another process has, and whether no retry can change that.
+pub(super) fn find_conflict(identity: &Identity, connections: &RelayConnections) -> Option<(JoinError, bool)> {
+    let describe_conflict = |(relay, error): (usize, &ConnectError)| {
+        let ConnectError::Refused(refusal) = error else { return None };
+        let create_error =
+            || JoinError::Refused { relay: identity.job.relays[relay].name.clone(), reason: refusal.to_string() };
+        match refusal {
+            Refusal::RankInUse { .. } => {
+                Some((JoinError::RunInProgress { site: identity.get_own_site().name.clone() }, false))
+            }
+            Refusal::SubmissionWaiting => Some((create_error(), false)),
+            Refusal::SubmissionReplaced | Refusal::SubmissionsAmbiguous => Some((create_error(), true)),
+            _ => None,
+        }
+    };
+    connections.iter_errors().filter_map(describe_conflict).max_by_key(|(_, is_final)| *is_final)
 }
 
 pub(super) fn describe_blocking_reason(identity: &Identity, connections: &RelayConnections) -> String {

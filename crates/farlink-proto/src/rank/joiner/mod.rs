@@ -5,18 +5,19 @@ mod contact_queries;
 mod diagnosis;
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use self::agreement::{Agreement, JoinOutcome, JoinOutput};
 use self::contact_queries::ContactQueries;
-use self::diagnosis::{describe_blocking_reason, find_misconfiguration};
+use self::diagnosis::{describe_blocking_reason, find_conflict, find_misconfiguration};
 use super::api::{JoinError, RankEvent, RankOptions};
 use super::connections::{JoinNeeds, JoinPath, RelayConnections};
 use super::failure_detector::RANK_SLACK;
 use super::identity::Identity;
 use crate::rank_times::RankAges;
 use crate::wire::routed::JoinMessage;
-use crate::{ConnectError, Contacts, RankSet, Refusal, Time};
+use crate::{Contacts, RankSet, Time};
 
 /// The time after which a waiting join is explained, and after which a conflict with a running process is final.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
@@ -95,13 +96,23 @@ impl Joiner {
             _ => {
                 outcome = self.agreement.handle_message(
                     now,
-                    connections.get_reachable_ranks(),
+                    self.get_eligible_ranks(connections),
                     (source, relay_index, message),
                     &mut output,
                 )
             }
         }
         self.apply_step(now, connections, output, outcome);
+    }
+
+    /// Returns the ranks that a table may have. While another process has this leader's place at one relay there are
+    /// none, because both could commit to a run with the same other site.
+    fn get_eligible_ranks<'a>(&self, connections: &'a RelayConnections) -> &'a RankSet {
+        static NO_RANKS: LazyLock<RankSet> = LazyLock::new(RankSet::default);
+        match find_conflict(&self.identity, connections) {
+            Some(_) => &NO_RANKS,
+            None => connections.get_reachable_ranks(),
+        }
     }
 
     pub fn query_contacts(
@@ -207,7 +218,7 @@ impl Joiner {
             self.report_blocking_reason(now, connections, events);
             if self.next_retry_time <= now {
                 self.next_retry_time = now + self.agreement.get_retry_interval(is_run_active);
-                outcome = self.agreement.repeat_messages(now, connections.get_reachable_ranks(), &mut output);
+                outcome = self.agreement.repeat_messages(now, self.get_eligible_ranks(connections), &mut output);
             }
         }
         self.apply_step(now, connections, output, outcome);
@@ -223,12 +234,12 @@ impl Joiner {
             let obstacle = describe_blocking_reason(&self.identity, connections);
             return Some(JoinError::Timeout { timeout: job.join_timeout, obstacle });
         }
-        let is_rank_in_use = connections
-            .iter_errors()
-            .any(|(_, error)| matches!(error, ConnectError::Refused(Refusal::RankInUse { .. })));
-        self.conflict_since = (is_rank_in_use || is_run_active).then(|| self.conflict_since.unwrap_or(now));
+        let conflict = find_conflict(&self.identity, connections);
+        self.conflict_since = (conflict.is_some() || is_run_active).then(|| self.conflict_since.unwrap_or(now));
         let (duration, timeout) = (now - self.conflict_since?, job.failure_timeout);
-        if is_rank_in_use || self.identity.is_leader() {
+        if let Some((error, is_final)) = conflict {
+            (is_final || duration >= GRACE_PERIOD).then_some(error)
+        } else if self.identity.is_leader() {
             (duration >= GRACE_PERIOD).then(|| JoinError::RunInProgress { site: site.name.clone() })
         } else {
             // A member of the active run may only be waiting for the welcome of a paused leader.

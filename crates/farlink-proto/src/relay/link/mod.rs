@@ -34,10 +34,10 @@ use super::context::{Context, PeerRole};
 use super::prober::{ProbeResult, Prober};
 use super::ranks::GrantPlan;
 use super::timers::Timer;
-use crate::wire::handshake::decode_answer;
+use crate::wire::handshake::{RelayIdentity, decode_answer};
 use crate::wire::hop::{ContactAges, PeerHeartbeat, PeerMessage, RunReport};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
-use crate::{ConnectError, ConnectionId, Frame, Lane, Time, WireError};
+use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, WireError};
 
 /// The longest interval between two checks of the timeouts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -199,11 +199,11 @@ impl SiteLink {
         context: &mut Context,
         id: ConnectionId,
         role: PeerRole,
-        incarnation: u64,
+        identity: RelayIdentity,
         stream_id: u64,
-    ) {
+    ) -> Result<(), Refusal> {
         let index = self.find_peer_index(role.relay);
-        self.peers[index].adopt_connection(now, context, id, role, incarnation, Some(stream_id));
+        self.peers[index].adopt_connection(now, context, id, role, identity, Some(stream_id))
     }
 
     pub fn close_connection(
@@ -261,9 +261,10 @@ impl SiteLink {
         let index = self.find_peer_index(role.relay);
         let peer = &mut self.peers[index];
         if peer.awaits_answer(id, role) {
-            match decode_answer(&frame) {
-                Ok(incarnation) => peer.adopt_connection(now, context, id, role, incarnation, None),
-                Err(error) => peer.close_connection(now, context, id, error),
+            let adopt =
+                |identity| peer.adopt_connection(now, context, id, role, identity, None).map_err(ConnectError::Refused);
+            if let Err(error) = decode_answer(&frame).and_then(adopt) {
+                peer.close_connection(now, context, id, error);
             }
             return Ok(Some(LinkInput::Feedback));
         }

@@ -1,5 +1,6 @@
 //! The ranks of a relay's own site: their connections, their heartbeats and the frames that they have not read.
 
+mod admission;
 mod grants;
 mod scheduler;
 mod slack;
@@ -7,6 +8,7 @@ mod table;
 
 use std::time::Duration;
 
+use self::admission::Admission;
 pub(super) use self::grants::{GrantPlan, Grants};
 use self::table::RankTable;
 use super::RelayEngine;
@@ -18,7 +20,7 @@ use crate::time::Timestamp;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::hop::{ByteCounts, RANK_HEARTBEAT_INTERVAL, RankMessage, RunReport, Subscription};
 use crate::wire::routed::Route;
-use crate::{ConnectionId, Frame, Lane, Ledger, Refusal, RunTotals, Time, WireError};
+use crate::{ConnectionId, Frame, Lane, Ledger, RunTotals, Time, WireError};
 
 /// A rank is reported as heard for this long after it sent a heartbeat.
 pub(super) const HEARD_DURATION: Duration = Duration::from_millis(750);
@@ -42,7 +44,12 @@ pub(super) struct Attachment {
     clock: PeerClock,
     /// A lower bound of the time at which the rank sent its last heartbeat.
     heartbeat_time: Option<Time>,
+    start_time: Time,
     input_time: Time,
+    /// Whether its connections were closed because it was silent.
+    is_silent: bool,
+    /// Whether they were closed because another submission replaced its own.
+    is_replaced: bool,
     subscription: Subscription,
 }
 
@@ -55,7 +62,10 @@ impl Attachment {
             unconfirmed: Unconfirmed::default(),
             clock: PeerClock::default(),
             heartbeat_time: None,
+            start_time: now,
             input_time: now,
+            is_silent: false,
+            is_replaced: false,
             subscription: Subscription::default(),
         }
     }
@@ -96,6 +106,7 @@ pub(super) enum RankInput {
 
 pub(super) struct Attachments {
     table: RankTable<Attachment>,
+    admission: Admission,
     pub grants: Grants,
     /// The unconfirmed bytes of all ranks' bulk connections.
     delivery_bytes: u64,
@@ -106,7 +117,13 @@ pub(super) struct Attachments {
 impl Attachments {
     pub fn new(context: &Context) -> Self {
         let table = RankTable::new(context.job.sites[context.site].ranks.clone());
-        Self { table, grants: Grants::new(context), delivery_bytes: 0, input_time: Time(0) }
+        Self {
+            table,
+            admission: Admission::default(),
+            grants: Grants::new(context),
+            delivery_bytes: 0,
+            input_time: Time(0),
+        }
     }
 
     pub fn count_ranks(&self) -> usize {
@@ -129,6 +146,7 @@ impl Attachments {
         self.delivery_bytes > 0 && now - self.input_time > ISOLATION_TIMEOUT
     }
 
+    /// Gives the number to a process that [`admit_rank`](Self::admit_rank) has accepted.
     pub fn attach_rank(
         &mut self,
         now: Time,
@@ -136,26 +154,33 @@ impl Attachments {
         identity: RankIdentity,
         connection: ConnectionId,
         lane: Lane,
-    ) -> Result<(), Refusal> {
+    ) {
         let rank = identity.rank;
         match self.table.get(&rank) {
-            Some(attachment) if attachment.identity == identity => self.detach_rank(context, rank, lane),
-            Some(attachment) if attachment.get_connection(Lane::Control).is_some() => {
-                return Err(Refusal::RankInUse { rank });
+            Some(attachment) if attachment.identity.incarnation == identity.incarnation => {
+                self.detach_rank(context, rank, lane)
             }
             _ => {
-                self.detach_rank(context, rank, Lane::Bulk);
+                self.close_connections(context, rank);
                 self.table.insert(rank, Attachment::new(now, identity));
             }
         }
         let attachment = self.table.get_mut(&rank).expect("the attachment exists or was just created");
         (attachment.input_time, attachment.connections[lane as usize]) = (now, Some(connection));
+        (attachment.identity, attachment.is_silent, attachment.is_replaced) = (identity, false, false);
         match lane {
             Lane::Control => attachment.subscription.known_verdict_count = 0,
             Lane::Bulk => self.grants.open_account(rank, connection),
         }
         context.invalidate_routes();
-        Ok(())
+    }
+
+    fn close_connections(&mut self, context: &mut Context, rank: u32) {
+        [Lane::Control, Lane::Bulk].into_iter().for_each(|lane| self.detach_rank(context, rank, lane));
+    }
+
+    pub fn close_all_connections(&mut self, context: &mut Context) {
+        context.job.sites[context.site].ranks.clone().for_each(|rank| self.close_connections(context, rank));
     }
 
     /// Closes the rank's connection on `lane`, if it has one.
@@ -244,7 +269,8 @@ impl Attachments {
         let silent: Vec<_> =
             self.table.iter().filter(|(_, attachment)| is_silent(attachment)).map(|(rank, _)| rank).collect();
         for rank in silent {
-            [Lane::Control, Lane::Bulk].into_iter().for_each(|lane| self.detach_rank(context, rank, lane));
+            self.close_connections(context, rank);
+            self.table.get_mut(&rank).expect("the rank has an attachment").is_silent = true;
         }
     }
 
@@ -282,27 +308,4 @@ pub(super) fn send_rank_control(context: &mut Context, connection: ConnectionId,
     let is_within_budget = context.table.get_total_queued_bytes() < context.budget.delivery + context.budget.control;
     let limit = if is_within_budget { CONTROL_QUEUE_LIMIT } else { REDUCED_CONTROL_QUEUE_LIMIT };
     context.statistics.dropped_frames += u64::from(!context.table.try_send_frame(connection, frame, limit));
-}
-
-#[cfg(test)]
-mod tests {
-    use farlink_codec::ByteOrder;
-
-    use super::*;
-    use crate::relay::context::Role;
-
-    #[test]
-    fn second_process_of_a_rank_is_refused_until_the_first_is_silent() {
-        let mut context = Context::create_example();
-        let mut attachments = Attachments::new(&context);
-        let mut attach_rank = |now, incarnation| {
-            attachments.detach_silent_ranks(now, &mut context);
-            let identity = RankIdentity { rank: 1, incarnation, supervisor: None, byte_order: ByteOrder::Little };
-            let connection = context.table.add_connection(Role::Answered);
-            attachments.attach_rank(now, &mut context, identity, connection, Lane::Control)
-        };
-        assert_eq!([attach_rank(Time(0), 1), attach_rank(Time(0), 1)], [Ok(()), Ok(())]);
-        assert_eq!(attach_rank(Time(0) + DETACHMENT_TIMEOUT, 2), Err(Refusal::RankInUse { rank: 1 }));
-        assert_eq!(attach_rank(Time(1) + DETACHMENT_TIMEOUT, 2), Ok(()));
-    }
 }

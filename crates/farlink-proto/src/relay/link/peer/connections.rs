@@ -97,8 +97,8 @@ impl PeerConnections {
         role: PeerRole,
         timeout: Duration,
     ) {
-        let (stream_id, incarnation) = (self.create_stream_id(context, id), context.incarnation);
-        let client = Client::Relay { relay: context.relay, incarnation, lane: role.lane, stream_id };
+        let (stream_id, identity) = (self.create_stream_id(context, id), context.create_identity(now));
+        let client = Client::Relay { relay: context.relay, identity, lane: role.lane, stream_id };
         let hello = context.encode_hello(self.relay, client);
         let dialer = self.dialers.get_dialer(role.lane, role.slot.expect("a dialed connection has a slot"));
         dialer.handle_connected(now, &mut context.table, id, hello, timeout.min(HANDSHAKE_TIMEOUT));

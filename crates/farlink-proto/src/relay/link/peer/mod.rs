@@ -23,9 +23,11 @@ use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use crate::connection::extend_quarantine;
 use crate::relay::api::RelayEvent;
 use crate::relay::context::{Context, PeerRole};
+use crate::relay::succession::Succession;
 use crate::relay::timers::Timer;
+use crate::wire::handshake::RelayIdentity;
 use crate::wire::hop::{PeerHeartbeat, SourceReport};
-use crate::{ConnectError, ConnectionId, Lane, Time, WireError};
+use crate::{ConnectError, ConnectionId, Lane, Refusal, Time, WireError};
 
 /// Traffic avoids a peer after this silence plus its response time.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -58,6 +60,7 @@ pub(in crate::relay) struct Peer {
     relay: usize,
     connections: PeerConnections,
     session: Session,
+    succession: Succession,
     pub(super) schedule: HeartbeatSchedule,
     /// Since when the peer has been heard without a silence.
     live_since: Option<Time>,
@@ -82,6 +85,7 @@ impl Peer {
             relay,
             connections: PeerConnections::new(relay),
             session: Session::default(),
+            succession: Succession::default(),
             schedule: HeartbeatSchedule::default(),
             live_since: None,
             quarantine_end: None,
@@ -233,20 +237,31 @@ impl Peer {
         role.slot.is_some() && self.connections.find_established(role) != Some(id)
     }
 
-    /// Adds a connection to the process with `incarnation`. An inbound one has the dialer's `stream_id`.
+    /// Returns whether the peer is heard, while a second process with its name is refused.
+    pub fn is_contested(&self, now: Time) -> bool {
+        self.is_live() && self.succession.is_contested(now)
+    }
+
+    /// Adds a connection to the process `identity`, unless another is preferred. An inbound one has the dialer's
+    /// `stream_id`.
     pub(super) fn adopt_connection(
         &mut self,
         now: Time,
         context: &mut Context,
         id: ConnectionId,
         role: PeerRole,
-        incarnation: u64,
+        identity: RelayIdentity,
         stream_id: Option<u64>,
-    ) {
-        if self.session.get_incarnation() != incarnation {
+    ) -> Result<(), Refusal> {
+        let has_ranks = self.session.iter_attachments().map(|(_, ranks)| !ranks.is_empty()).max();
+        let is_serving = has_ranks.map(|has_ranks| has_ranks && !self.is_draining());
+        if !self.succession.admit_process(now, identity, self.connections.is_connected(), is_serving) {
+            return Err(context.create_relay_refusal(self.relay));
+        }
+        if self.session.get_incarnation() != identity.incarnation {
             self.connections.disconnect_peer(now, context);
             self.handle_disconnection(now, context);
-            self.session = self.session.create_successor(incarnation);
+            self.session = self.session.create_successor(identity.incarnation);
         }
         self.connections.adopt_connection(now, context, id, role, stream_id);
         if role.lane == Lane::Control {
@@ -254,6 +269,7 @@ impl Peer {
         }
         context.invalidate_routes();
         context.timers.schedule_timer(Timer::Links, now);
+        Ok(())
     }
 
     pub(super) fn close_connection(&mut self, now: Time, context: &mut Context, id: ConnectionId, error: ConnectError) {

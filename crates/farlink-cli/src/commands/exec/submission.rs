@@ -1,0 +1,36 @@
+//! What only the ranks of one launch share, under each launcher. An MPI program takes it from its native world instead.
+
+use std::os::unix::process::parent_id;
+use std::{env, fs};
+
+/// Returns the id of the launch whose launcher has set `rank_variable`, if that launcher gives one.
+///
+/// The variables of an outer launcher, such as the `srun` that starts an MPI's daemons, may differ between nodes.
+pub fn find_submission(rank_variable: &str) -> Option<String> {
+    let read_first = |names: &[&str]| names.iter().find_map(|name| env::var(name).ok().filter(|text| !text.is_empty()));
+    match rank_variable {
+        "FARLINK_RANK" => read_first(&["FARLINK_SUBMISSION"]),
+        // The namespace of Open MPI 4 has only 16 bits that differ between launches.
+        "OMPI_COMM_WORLD_RANK" => read_first(&["OMPI_MCA_orte_precondition_transports", "PMIX_NAMESPACE"]),
+        "PMI_RANK" => find_hydra_address().or_else(|| read_first(&["I_MPI_HYDRA_UUID", "PALS_APID", "PMI_JOBID"])),
+        "PALS_RANKID" => read_first(&["PALS_APID"]),
+        // All components of a heterogeneous step have the job id of the first.
+        "SLURM_PROCID" => Some(format!("{}.{}", read_first(&["SLURM_JOB_ID"])?, read_first(&["SLURM_STEP_ID"])?)),
+        "PMIX_RANK" => read_first(&["PMIX_NAMESPACE"]),
+        _ => unreachable!("{rank_variable} is not in LAUNCHER_VARIABLES"),
+    }
+}
+
+/// Returns the host and port of MPICH's `mpiexec`. It sets no variable for a launch, but passes that to every proxy.
+///
+/// The crate `sysinfo` would raise the limit on open files, which the program inherits.
+fn find_hydra_address() -> Option<String> {
+    let read_file = |pid: u32, name: &str| {
+        Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{name}")).ok()?).into_owned())
+    };
+    let find_parent =
+        |pid: &u32| read_file(*pid, "status")?.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok();
+    let mut ancestors = std::iter::successors(Some(parent_id()), find_parent);
+    let proxy = ancestors.find(|pid| read_file(*pid, "comm").is_some_and(|name| name == "hydra_pmi_proxy\n"))?;
+    read_file(proxy, "cmdline")?.split('\0').skip_while(|word| *word != "--control-port").nth(1).map(str::to_owned)
+}

@@ -1,0 +1,185 @@
+//! Two submissions of one site, as real processes under each kind of launch.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use crate::fixture::{Deployment, FARLINK, assert_contains, expect_output, wait_until};
+
+/// Each starts the command in its arguments as three ranks.
+const OWN_RANKS: &str = r#"exec "$@" -n 3 -- sh -c "$RANK_SCRIPT""#;
+const RANK_VARIABLE: &str = r#"for rank in 0 1 2; do FARLINK_RANK=$rank "$@" -- sh -c "$RANK_SCRIPT" & done; wait"#;
+const MPICH: &str = r#"exec mpiexec.mpich -disable-auto-cleanup -np 3 "$@" -- sh -c "$RANK_SCRIPT""#;
+
+/// The script ignores a failure of the program, so that no launcher ends the other ranks.
+const RANK_SCRIPT: &str = r#""$FARLINK" rank --scenario ../run.toml --history-directory . &
+    echo $! > pid-$FARLINK_RANK; wait $!; touch ended-$FARLINK_RANK"#;
+
+fn create_deployment() -> Deployment {
+    let mut deployment = Deployment::new([3, 3], [2, 1]);
+    deployment.job.failure_timeout = Duration::from_secs(30);
+    let scenario = "failure_timeout = '30s'
+        site = [{ name = 'ocean', ranks = 3, relays = 2 }, { name = 'atmosphere', ranks = 3, relays = 1 }]
+        link = { rate = '200 Mbps', round_trip = '1ms' }
+        workload = { exchanges = 2, bytes = '10 kB', control_messages = 10, local_messages = 10 }";
+    fs::write(deployment.directory.path().join("run.toml"), scenario).unwrap();
+    fs::write(deployment.directory.path().join("job.toml"), deployment.job.to_toml()).unwrap();
+    deployment
+}
+
+struct Submission {
+    launcher: Child,
+    directory: tempfile::TempDir,
+}
+
+impl Submission {
+    fn start(deployment: &Deployment, site: &str, launcher: &str) -> Self {
+        let directory = tempfile::tempdir_in(&deployment.directory).unwrap();
+        let mut command = Command::new("sh");
+        command.args(["-c", launcher, "sh", FARLINK, "exec", "--config", "../job.toml", "--site", site]);
+        command.env("RANK_SCRIPT", RANK_SCRIPT);
+        command.env("FARLINK", FARLINK).env("TMPDIR", deployment.directory.path()).current_dir(&directory);
+        command.stdin(Stdio::null()).stderr(File::create(directory.path().join("log")).unwrap());
+        Self { launcher: command.process_group(0).spawn().unwrap(), directory }
+    }
+
+    fn read_file(&self, name: &str) -> Option<String> {
+        fs::read(self.directory.path().join(name)).ok().map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned())
+    }
+
+    fn kill_rank(&self, rank: u32) {
+        let pid = self.read_file(&format!("pid-{rank}")).unwrap().parse().unwrap();
+        kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+        self.wait_for_exit(rank);
+    }
+
+    fn wait_for_exit(&self, rank: u32) {
+        wait_until(|| self.read_file(&format!("ended-{rank}")).is_some());
+    }
+
+    /// Returns the history of a rank of the ocean, which has the text of its errors.
+    fn wait_for_history(&self, rank: u32) -> String {
+        self.wait_for_exit(rank);
+        self.read_file(&format!("rank-{rank}.history")).unwrap()
+    }
+}
+
+impl Drop for Submission {
+    fn drop(&mut self) {
+        // MPICH's ranks have other process groups, and end when their launcher does.
+        let _ = kill_process_group(Pid::from_child(&self.launcher), Signal::KILL);
+        let _ = self.launcher.wait();
+        if std::thread::panicking() {
+            eprintln!("{}", self.read_file("log").unwrap_or_default());
+        }
+    }
+}
+
+fn wait_for_connected_ranks(deployment: &Deployment, count: usize) {
+    wait_until(|| (0..2).all(|relay| deployment.get_status(relay).reachable.count_ranks() == count));
+}
+
+/// Checks that the histories of exactly these processes form a complete run.
+fn verify_run(deployment: &Deployment, submissions: [Submission; 2]) {
+    let directory = deployment.directory.path();
+    for (first_rank, submission) in [0, 3].into_iter().zip(&submissions) {
+        for rank in 0..3 {
+            submission.wait_for_exit(rank);
+            let name = format!("rank-{}.history", first_rank + rank);
+            fs::copy(submission.directory.path().join(&name), directory.join(name)).unwrap();
+        }
+    }
+    let mut command = Command::new(FARLINK);
+    command.args(["verify", "run.toml", "."]).current_dir(directory);
+    expect_output(command, 0);
+}
+
+fn check_resubmission(launcher: &str, dead_rank: u32) {
+    let deployment = create_deployment();
+    let _relays = deployment.start_relays();
+    let first = Submission::start(&deployment, "ocean", launcher);
+    wait_for_connected_ranks(&deployment, 3);
+    // Of two submissions that arrive within 2 s, either may win.
+    wait_until(|| deployment.get_status(0).join_wait_time > Some(Duration::from_secs(3)));
+    first.kill_rank(dead_rank);
+    wait_for_connected_ranks(&deployment, 2);
+    let atmosphere = Submission::start(&deployment, "atmosphere", OWN_RANKS);
+    wait_for_connected_ranks(&deployment, 5);
+
+    let second = Submission::start(&deployment, "ocean", launcher);
+    for rank in (0..3).filter(|rank| *rank != dead_rank) {
+        assert_contains(&first.wait_for_history(rank), "a later submission has replaced it");
+    }
+    verify_run(&deployment, [second, atmosphere]);
+}
+
+#[test]
+fn resubmission_with_own_ranks_replaces_the_survivors() {
+    check_resubmission(OWN_RANKS, 2);
+}
+
+#[test]
+fn resubmission_by_a_script_replaces_the_survivors() {
+    check_resubmission(RANK_VARIABLE, 2);
+}
+
+#[test]
+fn resubmission_by_a_script_replaces_the_survivors_of_its_first_rank() {
+    check_resubmission(RANK_VARIABLE, 0);
+}
+
+#[test]
+fn resubmission_under_mpich_replaces_the_survivors() {
+    check_resubmission(MPICH, 1);
+}
+
+#[test]
+fn script_that_is_submitted_twice_is_refused_and_can_be_submitted_again() {
+    let deployment = create_deployment();
+    let _relays = deployment.start_relays();
+    let first = Submission::start(&deployment, "ocean", RANK_VARIABLE);
+    wait_for_connected_ranks(&deployment, 3);
+    let second = Submission::start(&deployment, "ocean", RANK_VARIABLE);
+    (0..3).for_each(|rank| assert_contains(&first.wait_for_history(rank), "this site was submitted twice"));
+    drop(second);
+    let atmosphere = Submission::start(&deployment, "atmosphere", OWN_RANKS);
+    wait_for_connected_ranks(&deployment, 3);
+    let third = Submission::start(&deployment, "ocean", OWN_RANKS);
+    verify_run(&deployment, [third, atmosphere]);
+}
+
+/// Returns the `FARLINK_SUBMISSION` of each of the three ranks.
+fn list_submission_ids(deployment: &Deployment, launcher: &str) -> Vec<String> {
+    let mut command = Command::new("sh");
+    command.args(["-c", launcher, "sh", FARLINK, "exec", "--config", "job.toml", "--site", "ocean"]);
+    command.env("RANK_SCRIPT", "rm $FARLINK_JOIN_MARKER; echo $FARLINK_SUBMISSION");
+    let output =
+        command.env("TMPDIR", deployment.directory.path()).current_dir(&deployment.directory).output().unwrap();
+    assert!(output.status.success(), "{launcher}: {output:?}");
+    String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned).collect()
+}
+
+#[test]
+fn each_launcher_gives_one_id_to_the_ranks_of_a_launch() {
+    let deployment = create_deployment();
+    let imitate_launcher = |variables: &str| RANK_VARIABLE.replace("FARLINK_RANK=$rank", variables);
+    for launcher in [
+        OWN_RANKS.to_owned(),
+        // Each host has a proxy of its own, and `timeout` stays between it and `farlink exec`.
+        MPICH.replace("-np 3", "-launcher fork -hosts 127.0.0.1,127.0.0.2 -np 3 timeout 60"),
+        MPICH.replace("mpich -disable-auto-cleanup", "openmpi --allow-run-as-root --oversubscribe"),
+        imitate_launcher("FARLINK_RANK=$rank FARLINK_SUBMISSION=$$"),
+        imitate_launcher("PMI_RANK=$rank PMI_SIZE=3 I_MPI_HYDRA_UUID=$$ PMI_JOBID=$rank"),
+        imitate_launcher("PMI_RANK=$rank PMI_SIZE=3 PMI_JOBID=7.$$"),
+        imitate_launcher("PALS_RANKID=$rank PALS_APID=$$"),
+        imitate_launcher("SLURM_PROCID=$rank SLURM_STEP_NUM_TASKS=3 SLURM_JOB_ID=7 SLURM_STEP_ID=$$"),
+        imitate_launcher("PMIX_RANK=$rank PMIX_NAMESPACE=$$"),
+    ] {
+        let [first, second] = [(); 2].map(|()| list_submission_ids(&deployment, &launcher));
+        assert_eq!([&first, &second], [&vec![first[0].clone(); 3], &vec![second[0].clone(); 3]], "{launcher}");
+        assert_ne!(first, second, "{launcher}");
+    }
+}

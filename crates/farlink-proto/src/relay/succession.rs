@@ -1,0 +1,129 @@
+//! Two live processes with one relay name, as after the replacement of a gateway whose relay was not stopped.
+//!
+//! The other relays settle on one of them with [`Succession`]. The ranks follow the relay's address, so the process
+//! that has lost makes them look it up again, on the schedule of [`RankRelease`].
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+use crate::wire::handshake::RelayIdentity;
+
+const MAX_PREDECESSOR_COUNT: usize = 8;
+/// A process counts as connected for this long after a handshake, which may be that of a bulk stream.
+const HANDSHAKE_LIFETIME: Duration = Duration::from_secs(1);
+/// A refused process dials again within this time.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
+/// The first dial after a release starts the lookup, and still takes the old address. So a second release follows soon.
+const MIN_RELEASE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RELEASE_INTERVAL: Duration = Duration::from_secs(16);
+
+/// The processes that have had the name of one other relay.
+#[derive(Default)]
+pub(super) struct Succession {
+    /// The process in use, and the time of its last handshake.
+    current: Option<(RelayIdentity, Time)>,
+    /// Incarnations, the newest first.
+    predecessors: VecDeque<u64>,
+    refusal_time: Option<Time>,
+}
+
+impl Succession {
+    /// Returns whether to use the process `identity`. `is_connected` describes the process in use, and so does
+    /// `is_serving`, if its reports are newer than its handshake.
+    ///
+    /// A new process always replaces the last, which has usually ended. Only the return of an earlier one shows that
+    /// two are alive. Then one that serves ranks is preferred, and otherwise the one that has run for less time.
+    pub fn admit_process(
+        &mut self,
+        now: Time,
+        identity: RelayIdentity,
+        is_connected: bool,
+        is_serving: Option<bool>,
+    ) -> bool {
+        if let Some((current, time)) = self.current.filter(|(current, _)| current.incarnation != identity.incarnation) {
+            let is_returning = self.predecessors.contains(&identity.incarnation);
+            let precedence = (is_serving.unwrap_or(current.is_serving), Reverse(current.get_uptime() + (now - time)));
+            if is_returning
+                && (is_connected || now - time < HANDSHAKE_LIFETIME)
+                && precedence >= (identity.is_serving, Reverse(identity.get_uptime()))
+            {
+                self.refusal_time = Some(now);
+                return false;
+            }
+            self.predecessors.truncate(MAX_PREDECESSOR_COUNT - 1);
+            self.predecessors.push_front(current.incarnation);
+        }
+        self.current = Some((identity, now));
+        true
+    }
+
+    /// Returns whether a second process has just been refused.
+    pub fn is_contested(&self, now: Time) -> bool {
+        self.refusal_time.is_some_and(|time| now - time < REFUSAL_LIFETIME)
+    }
+}
+
+/// When a relay that may have been replaced closes its LAN connections. If its host name has not moved, they return.
+#[derive(Default)]
+pub(super) struct RankRelease {
+    /// Since when it may have been replaced, and the time of the next release.
+    schedule: Option<(Time, Time)>,
+    count: u64,
+}
+
+impl RankRelease {
+    /// Returns whether a release is due.
+    pub fn poll_release(&mut self, now: Time, may_be_replaced: bool) -> bool {
+        self.schedule = may_be_replaced.then(|| self.schedule.unwrap_or((now, now + MIN_RELEASE_INTERVAL)));
+        let Some((start_time, _)) = self.schedule.filter(|(_, time)| *time <= now) else { return false };
+        self.schedule = Some((start_time, now + (now - start_time).min(MAX_RELEASE_INTERVAL)));
+        self.count += 1;
+        true
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns which of the handshakes, one a second, are accepted. Process 1 is an hour older than process 2.
+    fn list_admissions<const N: usize>(handshakes: [(u64, bool); N], is_connected: bool) -> [bool; N] {
+        let (mut succession, mut seconds) = (Succession::default(), 0);
+        handshakes.map(|(incarnation, is_serving)| {
+            seconds += 1;
+            let uptime_milliseconds = 1000 * (seconds + if incarnation == 1 { 3600 } else { 0 });
+            let identity = RelayIdentity { incarnation, uptime_milliseconds, is_serving };
+            succession.admit_process(Time(0) + Duration::from_secs(seconds), identity, is_connected, None)
+        })
+    }
+
+    #[test]
+    fn newer_process_is_kept_whichever_is_seen_first() {
+        assert_eq!(list_admissions([1, 2, 1, 2, 1].map(|id| (id, false)), true), [true, true, false, true, false]);
+        assert_eq!(list_admissions([2, 1, 2, 1, 2].map(|id| (id, true)), true), [true, true, true, false, true]);
+    }
+
+    #[test]
+    fn older_process_is_kept_while_only_it_serves_ranks() {
+        let handshakes = [(1, true), (2, false), (1, true), (2, false), (2, true), (1, true)];
+        assert_eq!(list_admissions(handshakes, true), [true, true, true, false, true, false]);
+    }
+
+    #[test]
+    fn older_process_returns_when_the_newer_has_ended() {
+        assert_eq!(list_admissions([1, 2, 1].map(|id| (id, false)), false), [true; 3]);
+    }
+
+    #[test]
+    fn releases_become_rare_and_end_with_their_cause() {
+        let mut release = RankRelease::default();
+        let is_due = |step: &u64| release.poll_release(Time(step * 500_000_000), *step < 100);
+        assert_eq!((0..200).filter(is_due).collect::<Vec<_>>(), [1, 2, 4, 8, 16, 32, 64, 96]);
+    }
+}
