@@ -13,9 +13,11 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use nix::errno::Errno;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::net::if_::InterfaceFlags;
+use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use nix::sys::socket::{self, AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType};
 use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::route::find_output_interface;
 
 /// The kernel's notifications about this host's interfaces.
 pub struct CarrierMonitor(OwnedFd);
@@ -38,13 +40,17 @@ impl CarrierMonitor {
     }
 }
 
-/// If `socket` leaves this host from one of `disconnected_addresses`, ends it without a packet, and returns `true`.
+/// If `socket` leaves this host from one of `disconnected_addresses`, and its route has no carrier either, ends it
+/// without a packet, and returns `true`.
 /// Before Linux 5.7 that needs a privilege, so a packet leaves, and only the gap after the next loss is usable.
 pub fn silence_socket(socket: &impl AsFd, disconnected_addresses: &[IpAddr]) -> bool {
     let socket = SockRef::from(socket);
     let [own, peer] =
         [socket.local_addr(), socket.peer_addr()].map(|address| Some(address.ok()?.as_socket()?.ip().to_canonical()));
-    let is_disconnected = own != peer && own.is_some_and(|own| disconnected_addresses.contains(&own));
+    let is_disconnected = own != peer
+        && own.is_some_and(|own| {
+            disconnected_addresses.contains(&own) && !peer.is_some_and(|peer| has_route_with_carrier(own, peer))
+        });
     if is_disconnected {
         let _ = socket.bind_device(Some(b"lo"));
         let _ = socket.set_linger(Some(Duration::ZERO));
@@ -55,7 +61,7 @@ pub fn silence_socket(socket: &impl AsFd, disconnected_addresses: &[IpAddr]) -> 
 
 /// Fails if the interface from which this host reaches `address` is known to have no carrier. It sends no packet.
 pub fn check_carrier(address: SocketAddr) -> io::Result<()> {
-    match find_source_interface(address).filter(|interface| !has_carrier(interface)) {
+    match find_disconnected_interface(address) {
         Some(InterfaceAddress { interface_name, .. }) => {
             Err(io::Error::new(io::ErrorKind::NetworkDown, format!("interface {interface_name} has no carrier")))
         }
@@ -64,11 +70,20 @@ pub fn check_carrier(address: SocketAddr) -> io::Result<()> {
 }
 
 /// Returns `None` for an address of this host, whose packets use no interface.
-fn find_source_interface(address: SocketAddr) -> Option<InterfaceAddress> {
+fn find_disconnected_interface(address: SocketAddr) -> Option<InterfaceAddress> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None).ok()?;
     socket.connect(&address.into()).ok()?;
     let source = Some(socket.local_addr().ok()?.as_socket()?.ip()).filter(|source| *source != address.ip())?;
-    getifaddrs().ok()?.find(|interface| get_address(interface) == Some(source))
+    let interface =
+        getifaddrs().ok()?.find(|interface| get_address(interface) == Some(source) && !has_carrier(interface));
+    interface.filter(|_| !has_route_with_carrier(source, address.ip()))
+}
+
+/// Packets need not leave through an interface that has their source address, and several interfaces may have it.
+fn has_route_with_carrier(source: IpAddr, destination: IpAddr) -> bool {
+    let Some(index) = find_output_interface(source, destination) else { return false };
+    let is_output = |interface: &InterfaceAddress| if_nametoindex(interface.interface_name.as_str()) == Ok(index);
+    getifaddrs().into_iter().flatten().any(|interface| has_carrier(&interface) && is_output(&interface))
 }
 
 fn has_carrier(interface: &InterfaceAddress) -> bool {

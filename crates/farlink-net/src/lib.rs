@@ -32,6 +32,7 @@ mod quic;
 mod random;
 mod record;
 mod resolver;
+mod route;
 mod sealed;
 mod shared;
 mod slot;
