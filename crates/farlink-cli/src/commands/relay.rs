@@ -1,8 +1,10 @@
 //! `farlink relay`.
 
+use std::io::{Read, Write};
 use std::net::{AddrParseError, Ipv4Addr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitCode};
+use std::process::{Command, ExitCode, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,10 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 
 const SUPERVISED_VARIABLE: &str = "FARLINK_RELAY_SUPERVISED";
+/// The value of that variable once the relay has crashed.
+const RESTARTED_VALUE: &str = "restarted";
+/// `EX_TEMPFAIL` of sysexits.h.
+const TEMPORARY_FAILURE_CODE: u8 = 75;
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 const EXAMPLES: &str = "\
@@ -79,23 +85,32 @@ fn parse_metrics_address(text: &str) -> Result<SocketAddr, AddrParseError> {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.supervise {
-        return supervise_relay();
+        return supervise_relay(&arguments);
     }
-    if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+    let is_supervised = std::env::var_os(SUPERVISED_VARIABLE).is_some();
+    if is_supervised {
+        // It would otherwise be "exe", after the path through which the supervisor starts it.
+        nix::sys::prctl::set_name(c"farlink")?;
         // Without its supervisor, the relay drains and exits.
         rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
     }
     let mut signals =
         Signals::new([SIGTERM, SIGINT].into_iter().chain(arguments.corrupt_on_sigusr1.then_some(SIGUSR1)))?;
-    let job = Job::load(&arguments.config)?;
+    let (job, secret) = if is_supervised { receive_files()? } else { load_files(&arguments)? };
     let index = job.require_relay(&arguments.name)?;
-    let secret = Secret::load(&job.secret_file)?;
     let options = RelayOptions {
         bulk_worker_count: arguments.threads.map(|count| count as usize),
         metrics_address: arguments.metrics,
         statistics: arguments.statistics_file.map(|path| (path, arguments.statistics_interval)),
     };
-    let relay = Relay::start(Arc::new(job), index, &secret, options)?;
+    let relay = match Relay::start(Arc::new(job), index, &secret, options) {
+        // The same settings have worked before, so the cause may pass, as a name server's outage does.
+        Err(error) if std::env::var_os(SUPERVISED_VARIABLE).is_some_and(|value| value == RESTARTED_VALUE) => {
+            tracing::warn!("the restart failed: {:#}", anyhow::Error::from(error));
+            return Ok(ExitCode::from(TEMPORARY_FAILURE_CODE));
+        }
+        result => result?,
+    };
     signals.forever().take_while(|signal| *signal == SIGUSR1).for_each(|_| relay.corrupt_next_chunk());
     tracing::info!(timeout = ?arguments.drain_timeout, "draining before exit");
     if relay.drain_and_stop("the relay is stopping", arguments.drain_timeout) {
@@ -106,13 +121,34 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn load_files(arguments: &Arguments) -> anyhow::Result<(Job, Secret)> {
+    let job = Job::load(&arguments.config)?;
+    job.require_relay(&arguments.name)?;
+    let secret = Secret::load(&job.secret_file)?;
+    Ok((job, secret))
+}
+
+/// Reads the secret and the job file, which the supervisor writes to standard input.
+fn receive_files() -> anyhow::Result<(Job, Secret)> {
+    let mut secret = [0; 32];
+    std::io::stdin().read_exact(&mut secret)?;
+    Ok((Job::parse(&std::io::read_to_string(std::io::stdin())?, "")?, Secret::from_bytes(secret)))
+}
+
 /// Repeats this command without `--supervise` until it exits by itself or a signal asks for a stop.
-fn supervise_relay() -> anyhow::Result<ExitCode> {
+///
+/// Every restart has the files and the executable of the first start: those on disk may already be the next run's.
+fn supervise_relay(arguments: &Arguments) -> anyhow::Result<ExitCode> {
+    let (job, secret) = load_files(arguments)?;
+    let files = [&secret.as_bytes()[..], job.to_toml().as_bytes()].concat();
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGCHLD])?;
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(std::env::current_exe()?).stdin(Stdio::piped());
     command.args(std::env::args_os().skip(1).filter(|word| word != "--supervise")).env(SUPERVISED_VARIABLE, "1");
     loop {
         let (mut child, start_time, mut is_stopping) = (command.spawn()?, Instant::now(), false);
+        // If this fails, the child has ended, and its status tells why.
+        let _ = child.stdin.take().expect("standard input is a pipe").write_all(&files);
         let status = loop {
             if signals.wait().any(|signal| signal != SIGCHLD) {
                 is_stopping = true;
@@ -127,6 +163,7 @@ fn supervise_relay() -> anyhow::Result<ExitCode> {
             _ if is_stopping => return Ok(ExitCode::SUCCESS),
             _ => tracing::warn!(%status, "the relay crashed; restarting it"),
         }
+        command.env(SUPERVISED_VARIABLE, RESTARTED_VALUE);
         std::thread::sleep(MIN_RESTART_INTERVAL.saturating_sub(start_time.elapsed()));
     }
 }

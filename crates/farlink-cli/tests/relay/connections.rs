@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use farlink_config::{Address, Secret};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 
-use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
+use crate::fixture::{Deployment, RelayProcess, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
 
 /// Returns a socket that never answers, like a port behind a firewall.
@@ -195,4 +195,42 @@ fn supervisor_restarts_a_crashed_relay_and_never_leaves_one_behind() {
         wait_until(|| supervisor.read_log().contains("relay stopped after a complete drain"));
     }
     assert_contains(&deployment.run_command(&["relay", "--supervise", "--name", "ocean-9"], 2), "unknown relay");
+}
+
+/// A missing directory stands for any cause that passes, such as the outage of a name server.
+#[test]
+fn supervisor_repeats_a_restart_that_fails() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let directory = deployment.directory.path().join("statistics");
+    let options = ["--supervise", "--statistics-file", "statistics/relay.jsonl"];
+    deployment.run_command(&[&["relay", "--name", "ocean-1"][..], &options].concat(), 1);
+
+    std::fs::create_dir(&directory).unwrap();
+    let mut supervisor = deployment.start_relay_with(&deployment.job, 0, &options);
+    std::fs::remove_dir_all(&directory).unwrap();
+    kill_supervised_relay(&supervisor);
+    wait_until(|| supervisor.read_log().matches("No such file or directory").count() >= 2);
+    std::fs::create_dir(&directory).unwrap();
+    wait_until(|| supervisor.read_log().matches("relay is listening").count() == 2);
+    assert_eq!(supervisor.stop_with_signal(Signal::TERM).code(), Some(0));
+}
+
+#[test]
+fn supervisor_restarts_with_the_files_of_its_first_start() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let supervisor = deployment.start_relay_with(&deployment.job, 0, &["--supervise"]);
+    for entry in std::fs::read_dir(&deployment.directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "toml" || extension == "secret") {
+            std::fs::write(path, "the next run's file").unwrap();
+        }
+    }
+    kill_supervised_relay(&supervisor);
+    wait_until(|| supervisor.read_log().matches("relay is listening").count() == 2);
+    assert_eq!(deployment.get_status(0).relay, 0);
+}
+
+fn kill_supervised_relay(supervisor: &RelayProcess) {
+    let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", supervisor.get_pid())).unwrap();
+    kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
 }
