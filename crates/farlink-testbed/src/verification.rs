@@ -30,10 +30,11 @@ struct FaultList {
 ///
 /// If a file is unreadable or invalid. A violated promise is part of the report.
 pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Path>) -> anyhow::Result<Report> {
-    let MergedHistory { unix_launch, recording } =
+    let MergedHistory { unix_launch, recording, join_timeout } =
         merge_history_files(scenario, directory).map_err(ConfigError::new)?;
     let end = recording.ranks.iter().flatten().map(|event| event.time).max().unwrap_or_default();
-    let mut scenario = Scenario { faults: Vec::new(), ..scenario.clone() };
+    let join_timeout = join_timeout.unwrap_or(scenario.join_timeout);
+    let mut scenario = Scenario { faults: Vec::new(), join_timeout, ..scenario.clone() };
     if let Some(path) = fault_list {
         add_faults(&mut scenario, path, unix_launch).map_err(|error| error.with_path(path))?;
     }

@@ -188,6 +188,7 @@ impl CoordinatorState {
                 Update::BulkFinished { index, success_count, end, .. } => {
                     builder.add_bulk_result(index, success_count, end)
                 }
+                Update::JoinTimeout(_) => {}
                 Update::Waiting => {
                     state.ranks[rank].is_waiting = true;
                     self.advance_ranks(&mut state);

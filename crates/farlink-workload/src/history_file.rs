@@ -18,6 +18,8 @@ pub struct MergedHistory {
     pub unix_launch: Duration,
     /// A rank whose file is missing has no events.
     pub recording: Recording,
+    /// The longest `join_timeout` of the ranks' job files. Earlier releases did not record it.
+    pub join_timeout: Option<Duration>,
 }
 
 pub(crate) fn get_history_path(directory: &Path, rank: u32) -> PathBuf {
@@ -60,7 +62,7 @@ pub fn merge_history_files(scenario: &Scenario, directory: &Path) -> Result<Merg
     let unix_launch = unix_launch.ok_or_else(|| create_error(0, io::ErrorKind::NotFound.into()))?;
 
     let mut builder = RecordingBuilder::new(scenario.get_world_size() as usize, &scenario.create_plan()?);
-    let mut exchange_count = 0;
+    let (mut exchange_count, mut join_timeout) = (0, None);
     for (rank, rank_launch, updates) in files {
         let offset = rank_launch - unix_launch;
         for update in updates {
@@ -82,11 +84,12 @@ pub fn merge_history_files(scenario: &Scenario, directory: &Path) -> Result<Merg
                     log.resend_increments.iter_mut().for_each(|sample| sample.time += offset);
                     builder.add_log(rank as usize, log);
                 }
+                Update::JoinTimeout(timeout) => join_timeout = join_timeout.max(Some(timeout)),
                 Update::Waiting => {}
             }
         }
     }
-    Ok(MergedHistory { unix_launch, recording: builder.build_recording() })
+    Ok(MergedHistory { unix_launch, recording: builder.build_recording(), join_timeout })
 }
 
 #[cfg(test)]

@@ -52,6 +52,8 @@ pub(crate) enum Update {
         end: Duration,
     },
     Log(Log),
+    /// The value in the job file of a standalone rank. It need not be the scenario's.
+    JoinTimeout(Duration),
 }
 
 /// What a rank recorded since its previous `Log`.

@@ -18,7 +18,7 @@ use crate::Error;
 use crate::clock::Clock;
 use crate::failure::describe_failure;
 use crate::history_file::{create_history_file, get_history_path};
-use crate::protocol::Assignment;
+use crate::protocol::{Assignment, Update, write_value};
 use crate::rank::Rank;
 use crate::recorder::compute_reduction_id;
 
@@ -50,7 +50,9 @@ pub fn run_standalone_rank(scenario: &Scenario, history_directory: &Path) -> Res
     let path = get_history_path(history_directory, rank);
     let convert_error = |error| Error::HistoryFile { path: path.clone(), error };
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
-    let process = Rank::new(rank, assignment, create_history_file(&path, unix_launch).map_err(convert_error)?)?;
+    let file = create_history_file(&path, unix_launch).map_err(convert_error)?;
+    write_value(&file, &Update::JoinTimeout(job.join_timeout)).map_err(convert_error)?;
+    let process = Rank::new(rank, assignment, file)?;
     let stopped_process = process.clone();
     thread::Builder::new().name("signals".into()).spawn(move || {
         signals.forever().next();

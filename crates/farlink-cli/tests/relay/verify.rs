@@ -100,3 +100,17 @@ fn job_that_differs_from_the_scenario_is_refused() {
     let output = expect_output(create_rank_command(&deployment, 0), 2);
     assert_contains(&output, "failure_timeout is 11s in the job file, but 10s in the scenario");
 }
+
+#[test]
+fn late_site_is_judged_by_the_join_timeout_of_the_job_file() {
+    let deployment = create_deployment("survives", 1);
+    let path = deployment.directory.path().join("run.toml");
+    fs::write(&path, format!("join_timeout = '1s'\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    let _relays = deployment.start_relays();
+    let start_rank = |rank| create_rank_command(&deployment, rank).spawn().unwrap();
+    let mut ranks = Vec::from([0, 1].map(start_rank));
+    std::thread::sleep(Duration::from_secs(6));
+    ranks.extend([2, 3].map(start_rank));
+    assert_eq!(list_exit_codes(ranks), [Some(0); 4]);
+    verify_run(&deployment, "", 0);
+}

@@ -151,3 +151,38 @@ fn unsupported_scenarios_are_refused() {
         assert!(output.status.code() == Some(2) && error.contains(expected_error), "{}: {error}", output.status);
     }
 }
+
+#[test]
+fn failure_before_the_first_fault_is_not_the_expected_one() {
+    let report =
+        run_program("expect = 'fails'\n[[fault]]\naction = 'cut'\nat = '1s'", &["--", "sh", "-c", "exit 3"], 1);
+    assert_violation(&report, Promise::ExpectedOutcome, "before the first one");
+}
+
+#[test]
+fn program_that_cannot_start_never_passes() {
+    assert_violation(
+        &run_program("expect = 'fails'", &["--", "./missing"], 1),
+        Promise::ExpectedOutcome,
+        "did not start",
+    );
+}
+
+#[test]
+fn every_process_of_a_paused_node_resumes() {
+    let scenario = "site = [{ name = 'a', ranks = 2, ranks_per_node = 2 }, { name = 'b', ranks = 1 }]
+        fault = [{ action = 'pause', node = 0, from_launch = true, at = '1s', duration = '300ms' }]";
+    let (directory, _) = create_fixture(scenario);
+    let mut command = Command::new(FARLINK);
+    command.current_dir(&directory).args(["run", "scenario.toml", "--json", "--timeout", "20s", "--"]);
+    expect_report(command.args(["sh", "-c", &format!("{JOIN}; sleep 3")]), 0);
+}
+
+/// The exchange takes 36 s, which is more than the link's own rate would allow for.
+#[test]
+fn exchange_that_max_rate_slows_is_no_hang() {
+    let scenario = "failure_timeout = '1s'
+        link = { rate = '1 Gbps', max_rate = '10 Mbps' }
+        workload = { exchanges = 1, bytes = '45 MB', control_messages = 0 }";
+    run_program(scenario, &[], 0);
+}

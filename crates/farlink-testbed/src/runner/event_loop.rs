@@ -12,7 +12,7 @@ use farlink_workload::{Coordinator, Recording, WorkloadEvent};
 use super::deployment::Deployment;
 use super::gateway::Gateway;
 use super::links::Links;
-use super::ranks::Ranks;
+use super::ranks::{RankFailure, Ranks};
 use super::{Progress, sensors};
 use crate::Host;
 use crate::priority::request_link_priority;
@@ -35,7 +35,7 @@ pub struct Observations {
     /// The launch on the clock of the samples.
     pub monotonic_launch: Duration,
     pub relay_crashes: Vec<String>,
-    pub rank_failures: Vec<(Duration, String)>,
+    pub rank_failures: Vec<RankFailure>,
     /// The bytes of competing traffic in one direction during exchanges, and the time in which they were delivered.
     pub competing_traffic: (u64, Duration),
     pub is_hung: bool,
@@ -233,8 +233,9 @@ impl EventLoop<'_, '_> {
         let is_workload_limited = options.program.is_none() && self.schedule.get_next_deadline().is_none();
         let workload_deadline = is_workload_limited.then(|| {
             let rate = scenario.link.rate.get_bits_per_second();
-            let fault_rates = scenario.faults.iter().filter_map(|entry| Some(entry.rate?.get_bits_per_second()));
-            let slowdown = rate as f64 / fault_rates.fold(rate, u64::min) as f64;
+            let rate_limits = scenario.faults.iter().filter_map(|entry| entry.rate).chain(scenario.link.max_rate);
+            let slowdown =
+                rate as f64 / rate_limits.map(|limit| limit.get_bits_per_second()).fold(rate, u64::min) as f64;
             let start_delay = scenario.sites.iter().map(|site| site.start_delay).max().unwrap_or_default();
             let join_time = if self.has_joined { Duration::ZERO } else { start_delay + scenario.join_timeout };
             let transfer_time =

@@ -37,7 +37,15 @@ pub struct Ranks<'a> {
     pending_sites: Vec<usize>,
     launches: Vec<Launch>,
     /// When and how processes failed. For the built-in workload, this omits what the scenario killed.
-    failures: Vec<(Duration, String)>,
+    failures: Vec<RankFailure>,
+}
+
+/// The exit of a rank or launcher with a status other than 0.
+pub struct RankFailure {
+    pub time: Duration,
+    pub description: String,
+    /// False for the statuses 126 and 127, with which `farlink exec` and shells report a program that cannot run.
+    pub has_started: bool,
 }
 
 impl<'a> Ranks<'a> {
@@ -132,13 +140,15 @@ impl<'a> Ranks<'a> {
         ranks: Range<u32>,
         faults: impl Iterator<Item = &'f Fault> + Clone,
     ) -> anyhow::Result<()> {
+        // A node's first rank changes its state, and the launches of its later ranks need the signal too.
+        let earlier_node_states = self.node_states.clone();
         for rank in ranks {
             let (node_state, state) =
                 RunState::derive_from_faults(faults.clone(), |target| target.get_ranks().contains(&rank));
             let host = self.hosts[rank as usize];
-            let applied_node_state = self.node_states.entry(host).or_default();
-            let affects_node = node_state.max(*applied_node_state) != RunState::Running;
-            applied_node_state.update_host(node_state, &self.deployment.network, host)?;
+            let affects_node =
+                node_state.max(earlier_node_states.get(&host).copied().unwrap_or_default()) != RunState::Running;
+            self.node_states.entry(host).or_default().update_host(node_state, &self.deployment.network, host)?;
             let (rank_processes, others) = self.partition_processes(rank);
             if state == RunState::Dead && rank_processes.is_empty() {
                 self.pending_kills.insert(rank);
@@ -193,7 +203,12 @@ impl<'a> Ranks<'a> {
             }
             let is_injected = self.states[rank as usize] == RunState::Dead && status.signal() == Some(libc::SIGKILL);
             if !(status.success() || (is_injected && self.coordinator.is_some())) {
-                self.failures.push((now, launch.process.describe_exit(&launch.name, status)));
+                let description = launch.process.describe_exit(&launch.name, status);
+                self.failures.push(RankFailure {
+                    time: now,
+                    description,
+                    has_started: !matches!(status.code(), Some(126 | 127)),
+                });
             }
         }
         Ok(())
@@ -208,7 +223,7 @@ impl<'a> Ranks<'a> {
 
     /// Returns the remaining processes, which are killed when dropped, and when and how others failed. Paused ranks of
     /// the built-in workload resume, so that they can hand over their history.
-    pub fn release_processes(self) -> (Vec<Launch>, Vec<(Duration, String)>) {
+    pub fn release_processes(self) -> (Vec<Launch>, Vec<RankFailure>) {
         if let Some(coordinator) = self.coordinator {
             for launch in &self.launches {
                 launch.process.send_signal(RunState::Running.get_signal());

@@ -13,6 +13,7 @@ use farlink_scenario::{
 
 use super::deployment::Deployment;
 use super::event_loop::Observations;
+use super::ranks::RankFailure;
 use crate::Backend;
 
 /// How late a rank may record an operation's result, when hundreds of ranks share the cores.
@@ -80,17 +81,25 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
         judge_program(&mut report, &rank_failures);
     } else {
         // A rank of the built-in workload exits with status 0 even after errors, which are part of its history.
-        for (time, failure) in rank_failures {
-            add_case(&mut report, Promise::NoSpuriousErrors, time, Some(failure));
+        for RankFailure { time, description, .. } in rank_failures {
+            add_case(&mut report, Promise::NoSpuriousErrors, time, Some(description));
         }
     }
     Ok(report)
 }
 
-fn judge_program(report: &mut Report, failures: &[(Duration, String)]) {
-    let (time, first_error) = failures.first().cloned().unzip();
+fn judge_program(report: &mut Report, failures: &[RankFailure]) {
+    let (time, first_error) = failures.first().map(|failure| (failure.time, failure.description.clone())).unzip();
+    let precedes_faults =
+        !report.scenario.faults.is_empty() && report.faults.iter().all(|fault| Some(fault.begin) > time);
     let violation = match (report.scenario.expect, &first_error) {
+        _ if let Some(failure) = failures.iter().find(|failure| !failure.has_started) => {
+            Some(format!("the program did not start: {}", failure.description))
+        }
         (ExpectedOutcome::Survives, Some(error)) => Some(format!("expected the job to survive, but {error}")),
+        (ExpectedOutcome::Fails, Some(error)) if precedes_faults => {
+            Some(format!("expected a fault to fail the job, but before the first one {error}"))
+        }
         (ExpectedOutcome::Fails, None) => Some("expected the job to fail, but no process failed".to_owned()),
         _ => None,
     };
