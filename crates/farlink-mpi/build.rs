@@ -95,7 +95,8 @@ impl Function<'_> {
         // Tools, Open MPI's Fortran bindings and MPICH's `mpi_f08` call the profiling names.
         let public_symbol = has_profiling_name.then(|| (&name, format_tool_call(&native_name, &words)));
         for (symbol, tool_call) in public_symbol.into_iter().chain([(&native_name, String::new())]) {
-            write_export(code, symbol, &parameters, &format!("{tool_call}\n{attempt} serve_{name}({words})"));
+            let body = format!("{tool_call}\ncall_activity::track_call(|| {{ {attempt} serve_{name}({words}) }})");
+            write_export(code, symbol, &parameters, &body);
             writeln!(exports, "({symbol} as *const (), &{name}_NATIVE),").unwrap();
         }
     }
@@ -119,7 +120,7 @@ impl Function<'_> {
         let mut write_symbol = |symbol: &str, tool_call: &str| {
             let body = format!(
                 "{tool_call} static NEXT: NativeBinding = NativeBinding::new(c\"{symbol}\"); \
-                 {name}_BINDING.serve_call(&NEXT, &[{words}])"
+                 call_activity::track_call(|| {name}_BINDING.serve_call(&NEXT, &[{words}]))"
             );
             write_export(code, symbol, &parameters, &body);
         };

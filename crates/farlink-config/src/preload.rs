@@ -21,6 +21,9 @@ pub const JOIN_MARKER_VARIABLE: &str = "FARLINK_JOIN_MARKER";
 const GUARD_VARIABLES: [&str; 2] = ["OMPI_MCA_hook", "MPIR_CVAR_REDUCE_SHORT_MSG_SIZE"];
 const GUARD_PREFIX: &str = "farlink_preload_has_no_effect,";
 
+/// The file of [`get_lock_path`]. Closing any other descriptor of it would release the lock.
+static CLAIM: OnceLock<Result<fs::File, io::Error>> = OnceLock::new();
+
 /// Returns the variables that `farlink exec` has changed, with their native values. An empty value stands for none.
 ///
 /// A process sets these before the native initialization. The programs that it then starts do not load Farlink.
@@ -52,7 +55,8 @@ pub fn list_guarded_variables() -> [(&'static str, OsString); 2] {
     read_guard_variables().map(|(name, value)| (name, [GUARD_PREFIX.into(), value].into_iter().collect()))
 }
 
-/// Returns the file that the process which is the rank of the join marker `marker` keeps locked.
+/// Returns the file that the process which is the rank of the join marker `marker` keeps locked. It is empty unless
+/// the rank has finalized without a failure.
 pub fn get_lock_path(marker: &Path) -> PathBuf {
     marker.with_extension("lock")
 }
@@ -62,7 +66,6 @@ pub fn get_lock_path(marker: &Path) -> PathBuf {
 /// A rank's descendants have its environment; an interpreter even passes on a copy from before `MPI_Init`. They do not
 /// inherit a record lock. The lock ends with its process, so the next program of a script is the rank again.
 pub fn claim_rank() -> bool {
-    static CLAIM: OnceLock<Result<fs::File, io::Error>> = OnceLock::new();
     let Some(marker) = env::var_os(JOIN_MARKER_VARIABLE) else { return true };
     let lock_file = || {
         let file = fs::File::options().write(true).open(get_lock_path(marker.as_ref()))?;
@@ -107,6 +110,8 @@ pub fn remove_join_marker() -> io::Result<()> {
     if !claim_rank() {
         return Err(io::Error::other("another process, such as the parent of this one, is already this rank"));
     }
+    // An earlier program of the same script may have finalized.
+    set_finalized(false)?;
     match fs::remove_file(&path) {
         // An earlier program of the same script has removed it.
         Err(error) if error.kind() == io::ErrorKind::NotFound && path.with_file_name("").exists() => Ok(()),
@@ -114,6 +119,16 @@ pub fn remove_join_marker() -> io::Result<()> {
             io::Error::new(error.kind(), format!("cannot remove {path:?} ({JOIN_MARKER_VARIABLE}): {error}"))
         }),
     }
+}
+
+/// Tells the `farlink exec` of this process, if it has one, whether the rank has finalized without a failure.
+pub fn set_finalized(has_finalized: bool) -> io::Result<()> {
+    CLAIM.get().and_then(|claim| claim.as_ref().ok()).map_or(Ok(()), |file| file.set_len(has_finalized.into()))
+}
+
+/// Returns whether the rank whose join marker is `marker` has finalized without a failure.
+pub fn has_finalized(marker: &Path) -> bool {
+    fs::metadata(get_lock_path(marker)).is_ok_and(|metadata| metadata.len() > 0)
 }
 
 #[cfg(test)]

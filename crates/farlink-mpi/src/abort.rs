@@ -4,7 +4,7 @@
 //! in calls that nothing can interrupt, and a launcher need not intervene. The local path reports the loss to every rank
 //! of the site. Each then publishes a verdict for the whole site, and exits by itself. After a rank's exit, a
 //! program that handles errors first gets `failure_timeout` for its checkpoint. A failure of the wide area alone ends
-//! no process.
+//! no process, unless it leaves the site [deadlocked](crate::deadlock).
 #![allow(unsafe_code)]
 
 use std::sync::OnceLock;
@@ -18,6 +18,7 @@ use farlink_proto::{Cause, Verdict};
 use crate::abi::{Comm, ErrorClass, get_abi};
 use crate::call::Call;
 use crate::communicator::native_creation::wait_for_stranded_creation;
+use crate::deadlock::wait_for_deadlock;
 use crate::error::{Error, Result};
 use crate::native;
 use crate::session::{Session, find_session, get_session};
@@ -147,17 +148,25 @@ pub fn start_watching() -> Result<()> {
     Ok(())
 }
 
-/// Ends the site unless `stop_watching` follows in time. The local path has stopped, so it reports no further loss.
+/// Ends the site unless `stop_watching` follows in time.
 pub fn limit_native_finalize(cause: &Cause) {
     notify_watcher(Event::SiteFailure(Instant::now() + NATIVE_TIMEOUT, cause.clone()));
+}
+
+/// Ends the site, which has lost a rank too late for `MPI_Finalize` to call an error handler.
+pub fn end_finalized_site(cause: &Cause) -> ! {
+    notify_watcher(Event::SiteFailure(Instant::now(), cause.clone()));
+    loop {
+        thread::park();
+    }
 }
 
 pub fn stop_watching() {
     notify_watcher(Event::Finalized);
 }
 
-fn run_watcher(session: &Session, events: &Receiver<Event>) {
-    let mut site_failure: Option<(Instant, Cause)> = None;
+fn run_watcher(session: &'static Session, events: &Receiver<Event>) {
+    let (mut site_failure, mut has_verdict): (Option<(Instant, Cause)>, _) = (None, false);
     loop {
         let timeout = site_failure.as_ref().map(|(time, _)| time.saturating_duration_since(Instant::now()));
         match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
@@ -165,7 +174,12 @@ fn run_watcher(session: &Session, events: &Receiver<Event>) {
                 wait_after_verdict(session, &cause);
                 exit_process(convert_code(code));
             }
-            Ok(Event::Verdict(cause)) => _ = announce_verdict(session, &cause),
+            Ok(Event::Verdict(cause)) => {
+                announce_verdict(session, &cause);
+                if !std::mem::replace(&mut has_verdict, true) {
+                    watch_for_deadlock(session, cause);
+                }
+            }
             Ok(Event::RankLoss(cause)) => schedule_site_end(session, cause),
             Ok(Event::SiteFailure(time, cause)) => {
                 let (end_time, _) = site_failure.get_or_insert((time, cause));
@@ -198,6 +212,23 @@ fn schedule_site_end(session: &Session, cause: Cause) {
             print_line(&format!("rank {rank}: cannot return from the creation of a communicator: {failure}"));
             notify_watcher(Event::SiteFailure(Instant::now(), cause));
         });
+    }
+}
+
+/// Ends the site if its ranks wait for one that has finalized after the verdict with `cause`.
+fn watch_for_deadlock(session: &'static Session, cause: Cause) {
+    let main_thread = *MAIN_THREAD.get().expect("it is set before the watcher starts") as usize;
+    let timeout = session.endpoint.get_job().failure_timeout.max(NATIVE_TIMEOUT);
+    let watch = move || {
+        let Ok(finalized_rank) = wait_for_deadlock(session, main_thread, timeout) else { return };
+        print_line(&format!(
+            "deadlock after a failure: rank {finalized_rank} has called MPI_Finalize, and each rank of the site that has \
+             not has been in one MPI call for {timeout:?}"
+        ));
+        notify_watcher(Event::SiteFailure(Instant::now(), cause));
+    };
+    if let Err(error) = farlink_runtime::spawn_progress_thread("farlink-abort", watch) {
+        print_line(&format!("warning: rank {} cannot watch for a deadlock: {error}", session.rank));
     }
 }
 

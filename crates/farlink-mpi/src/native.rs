@@ -124,6 +124,7 @@ pub(crate) use declare_functions;
 declare_functions! {
     pub fn get_version = Get_version() -> (major: i32, minor: i32);
     pub fn abort_site = Abort(comm: Comm, code: i32);
+    pub fn get_thread_level = Query_thread() -> (level: i32);
     pub fn get_parent = Comm_get_parent() -> (parent: Comm);
     pub fn get_comm_size = Comm_size(comm: Comm) -> (size: i32);
     pub fn get_comm_rank = Comm_rank(comm: Comm) -> (rank: i32);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 use farlink_codec::ByteOrder;
 use farlink_collective::{ContextAllocator, Group, WORLD_CONTEXT};
@@ -14,7 +14,7 @@ use crate::communicator::Communicator;
 use crate::error::{Error, Result, check_code};
 use crate::native::{self, Variable};
 use crate::progress;
-use crate::request::handle_pool;
+use crate::request::{complete_freed_requests, handle_pool};
 use crate::{abort, collective, environment, error_handler, exports};
 
 /// This process's part in the job.
@@ -30,6 +30,8 @@ pub struct Session {
     pub private_world: Comm,
 
     pub contexts: ContextAllocator,
+    /// Whether the program may make MPI calls from several threads at once.
+    pub has_concurrent_calls: bool,
     agreement: OnceLock<Agreement>,
 }
 
@@ -47,6 +49,7 @@ pub struct Agreement {
 
 static SESSION: OnceLock<Session> = OnceLock::new();
 static FINALIZE_CODE: AtomicI32 = AtomicI32::new(0);
+static HAS_LEFT_JOB: AtomicBool = AtomicBool::new(false);
 
 /// Returns the session, unless MPI is not initialized or the program runs without `farlink exec`.
 pub fn find_session() -> Option<&'static Session> {
@@ -123,6 +126,7 @@ fn join_job() -> Result<()> {
         site_group: native::get_comm_group(private_world)?,
         private_world,
         contexts: ContextAllocator::new(rank),
+        has_concurrent_calls: native::get_thread_level()? == get_abi().thread_multiple,
         agreement: OnceLock::new(),
         endpoint: Endpoint::join(options).map_err(|error| create_error(error.to_string()))?,
     };
@@ -175,11 +179,13 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
     })
 }
 
+/// Waits until the job's messages have arrived, which includes those for receives whose requests the program has freed.
 extern "C-unwind" fn leave_job() -> i32 {
     let endpoint = &get_session().endpoint;
-    endpoint.begin_finalize();
-    progress::wait_until(false, || endpoint.get_finalize_report());
-    let report = endpoint.finalize();
+    endpoint.begin_staged_finalize();
+    let report = progress::wait_until(false, || endpoint.get_finalize_report());
+    HAS_LEFT_JOB.store(true, Ordering::Relaxed);
+    complete_freed_requests();
     handle_pool::free_unused_handles();
     if report.unreceived_message_count > 0 {
         abort::print_line(&format!(
@@ -192,6 +198,9 @@ extern "C-unwind" fn leave_job() -> i32 {
         let code = error_handler::raise_error("MPI_Finalize", get_abi().comm_world, error.clone().into());
         FINALIZE_CODE.store(code, Ordering::Relaxed);
         abort::limit_native_finalize(cause);
+    } else {
+        // This rank's outcome is final. The local path still reports the loss of a rank that the native library needs.
+        endpoint.get_wide_area().set_verdict_handler(|_| {});
     }
     0
 }
@@ -222,9 +231,15 @@ pub fn test_initialized(call: &Call, _flag: Slot<i32>) -> Result<()> {
 }
 
 pub fn finalize_session(call: &Call) -> Result<()> {
-    let result = call.forward_natively();
+    let (result, code) = (call.forward_natively(), FINALIZE_CODE.load(Ordering::Relaxed));
+    // `leave_job` has not run if the native library has refused the call.
+    if let Some(session) = find_session().filter(|_| HAS_LEFT_JOB.load(Ordering::Relaxed))
+        && let (Some(farlink_proto::Error::Failed(cause)), 0) = (session.endpoint.finalize().error, code)
+    {
+        abort::end_finalized_site(&cause);
+    }
     abort::stop_watching();
-    result.and_then(|()| check_code(FINALIZE_CODE.load(Ordering::Relaxed)))
+    result.and_then(|()| check_code(code))
 }
 
 /// Serves the functions that describe a process set. The native library knows only this site's part of any but one.

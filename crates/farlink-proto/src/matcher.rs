@@ -169,6 +169,12 @@ impl<R, M> Matcher<R, M> {
         self.receives.remove_entry(id)
     }
 
+    /// Returns the receive `id`.
+    pub fn get_receive(&self, id: u64) -> Option<&R> {
+        let recent = self.receives.recent.iter().find(|entry| entry.0 == id).map(|entry| &entry.2);
+        recent.or_else(|| self.receives.indexed.get(&id).map(|entry| &entry.1))
+    }
+
     /// Returns whether any receive is posted.
     #[inline]
     pub fn has_receives(&self) -> bool {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::local::{Listeners, LocalEndpoint};
 use crate::notifier::Notifier;
+use crate::send_failures::SendFailures;
 use crate::wildcard::{Target, split_receive};
 use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
 
@@ -58,6 +59,7 @@ pub struct Endpoint {
     notifier: Arc<Notifier>,
     /// Wildcard receives that one path has claimed, and that the other may still hold.
     decided_wildcards: (Sender<Request>, Mutex<Receiver<Request>>),
+    send_failures: Arc<SendFailures>,
 }
 
 impl Endpoint {
@@ -83,7 +85,19 @@ impl Endpoint {
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
         let (sender, receiver) = channel();
         let (site_set, decided_wildcards) = (site_ranks.clone().into(), (sender, Mutex::new(receiver)));
-        Ok(Self { job, rank, run_id: run.id, site_ranks, site_set, local, wide_area, notifier, decided_wildcards })
+        let (run_id, send_failures) = (run.id, Arc::default());
+        Ok(Self {
+            job,
+            rank,
+            run_id,
+            site_ranks,
+            site_set,
+            local,
+            wide_area,
+            notifier,
+            decided_wildcards,
+            send_failures,
+        })
     }
 
     /// Returns the job.
@@ -118,9 +132,30 @@ impl Endpoint {
         &self.wide_area
     }
 
-    /// Posts a send to any rank, including this one.
+    /// Posts a send to any rank, including this one. If it fails and nothing takes its completion, finalize reports that.
     pub fn post_send(&self, send: SendRequest) -> Request {
-        if self.is_local(send.destination) { self.local.post_send(send) } else { self.wide_area.post_send(send) }
+        let mut request =
+            if self.is_local(send.destination) { self.local.post_send(send) } else { self.wide_area.post_send(send) };
+        if !request.has_succeeded_mut() {
+            request.track_send_failure(&self.send_failures);
+        }
+        request
+    }
+
+    /// Like [`post_send`](Self::post_send), but returns the error of a send that this rank itself refuses: beyond the
+    /// limit of outstanding sends, or after finalize has begun.
+    pub fn post_checked_send(&self, send: SendRequest) -> Result<Request, Error> {
+        let mut request = self.post_send(send);
+        if request.has_succeeded_mut() {
+            return Ok(request);
+        }
+        match request.find_error() {
+            Some(error @ (Error::TooManySends { .. } | Error::NotRunning)) => {
+                request.take_completion();
+                Err(error)
+            }
+            _ => Ok(request),
+        }
     }
 
     /// Posts a receive. One with a wildcard source is posted on each path that serves a member of its group, and one
@@ -181,6 +216,19 @@ impl Endpoint {
     pub fn cancel_receive(&self, request: &Request) {
         self.local.cancel_receive(request);
         self.wide_area.cancel_receive(request);
+    }
+
+    /// Returns [`Error::PeerFinalized`] for an unmatched wildcard receive that nothing but a future send of this rank to
+    /// itself can match. Only a caller that is about to block can tell whether such a send may follow.
+    #[inline]
+    pub fn find_stall(&self, request: &Request) -> Option<Error> {
+        if request.is_exhausted() { self.local.find_stall(request) } else { None }
+    }
+
+    /// Completes a receive with the error of [`find_stall`](Self::find_stall), and returns whether there was one.
+    #[inline]
+    pub fn fail_stalled_receive(&self, request: &Request) -> bool {
+        request.is_exhausted() && self.local.fail_stalled_receive(request)
     }
 
     /// Returns the envelope of a message that a receive with these parameters could match now.
@@ -249,14 +297,16 @@ impl Endpoint {
         self.local.sleep_on_notifier(notifier, deadline, condition)
     }
 
-    /// Waits for `request`, and returns its outcome.
+    /// Waits for `request`, and returns its outcome. A [stalled](Self::find_stall) receive fails.
     ///
     /// # Panics
     ///
     /// If the outcome has already been taken.
     #[inline]
     pub fn wait_request(&self, request: &mut Request) -> Completion {
-        self.wait_until(None, || request.is_complete());
+        self.wait_until(None, || {
+            request.is_complete() || (self.fail_stalled_receive(request) && request.is_complete())
+        });
         request.take_completion_mut().expect("the request's completion was already taken")
     }
 
@@ -291,15 +341,35 @@ impl Endpoint {
     /// Cancels the unmatched receives, rejects the unmatched messages, and refuses new operations.
     pub fn begin_finalize(&self) {
         self.local.begin_finalize();
+        self.report_discarded_messages();
         self.wide_area.begin_finalize();
     }
 
-    /// Returns the report once [`finalize`](Self::finalize) would no longer wait for other ranks.
+    /// Like [`begin_finalize`](Self::begin_finalize), for a front end that has more to do between the report and
+    /// [`finalize`](Self::finalize). The site's ranks monitor each other until all of them have called that.
+    ///
+    /// Posted receives still match. Once there is a report, no further message arrives.
+    pub fn begin_staged_finalize(&self) {
+        self.local.begin_staged_finalize();
+        self.report_discarded_messages();
+        self.wide_area.begin_finalize_with_receives();
+    }
+
+    /// A sender that the local path took for exited may be alive and settled, and then learns of the loss only from the
+    /// relays. Its finalize waits for this rank's, whose progress follows the verdict.
+    fn report_discarded_messages(&self) {
+        if let Some(verdict) = self.local.find_discard_verdict().filter(|_| self.wide_area.get_verdict_count() == 0) {
+            self.wide_area.report_verdict(verdict);
+        }
+    }
+
+    /// Returns the report once the messages of every live rank have arrived.
     pub fn get_finalize_report(&self) -> Option<FinalizeReport> {
         let wide_area = self.wide_area.get_finalize_report()?;
         let local = self.local.get_finalize_report()?;
         let unreceived_message_count = local.unreceived_message_count + wide_area.unreceived_message_count;
         let mut errors = Vec::from_iter(local.error.into_iter().chain(wide_area.error));
+        errors.extend(self.send_failures.list_errors());
         // A failure is the cause of the rejections that follow it, even one between other ranks: it ends collectives
         // whose messages are then never received.
         if !errors.is_empty() || unreceived_message_count > 0 {
@@ -314,6 +384,7 @@ impl Endpoint {
     /// Waits until this rank's messages have arrived and every live rank has finalized, then stops the threads.
     pub fn finalize(&self) -> FinalizeReport {
         self.begin_finalize();
+        self.local.end_staged_finalize();
         let mut report = None;
         self.wait_until(None, || {
             report = self.get_finalize_report();
@@ -321,7 +392,10 @@ impl Endpoint {
         });
         self.local.stop_endpoint();
         self.wide_area.stop_endpoint();
-        report.expect("the wait has no deadline")
+        let report = report.expect("the wait has no deadline");
+        // After an error, `farlink exec` reports the exit, which a relay with this rank's confirmation ignores.
+        let _ = farlink_config::preload::set_finalized(!matches!(report.error, Some(Error::Failed(_))));
+        report
     }
 
     /// Returns the counters and gauges of the wide-area path.

@@ -28,8 +28,10 @@ mod notifier;
 mod options;
 mod probe_cache;
 mod request;
+mod send_failures;
 #[allow(unsafe_code)]
 mod signals;
+mod source_watch;
 mod wide_area;
 mod wildcard;
 
@@ -46,4 +48,5 @@ pub use notifier::Notifier;
 pub use options::{JoinOptions, StartError};
 pub use request::{Completion, Request};
 pub use signals::spawn_progress_thread;
+pub use source_watch::SourceWatch;
 pub use wide_area::WideAreaEndpoint;

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 // Without weak references, a drop is one atomic update and a test for the last owner is none.
 use triomphe::Arc;
 
+use crate::send_failures::SendFailures;
+
 /// The outcome of an operation.
 #[derive(Debug)]
 pub struct Completion {
@@ -35,6 +37,8 @@ pub struct Request(Arc<Shared>);
 
 struct Shared {
     is_complete: AtomicBool,
+    /// Whether this is a wildcard receive that only a send of the rank to itself can still match.
+    is_exhausted: AtomicBool,
     /// The id of a receive on each [`Path`], or `NO_ID`.
     receive_ids: [AtomicU64; 2],
     outcome: Mutex<Outcome>,
@@ -42,9 +46,35 @@ struct Shared {
 
 const NO_ID: u64 = u64::MAX;
 
+#[derive(Default)]
 struct Outcome {
     completion: Option<Completion>,
     waker: Option<Waker>,
+    wakes_when_exhausted: bool,
+    /// Holds the failure of a send from its completion until that is taken.
+    send_failures: Option<std::sync::Arc<SendFailures>>,
+}
+
+impl Outcome {
+    #[inline]
+    fn find_error(&self) -> Option<&Error> {
+        self.completion.as_ref()?.result.as_ref().err()
+    }
+
+    #[inline]
+    fn record_send_failure(&self) {
+        if let Some((failures, error)) = self.send_failures.as_ref().zip(self.find_error()) {
+            failures.add_failure(error);
+        }
+    }
+
+    #[inline]
+    fn take_completion(&mut self) -> Option<Completion> {
+        if let Some((failures, error)) = self.send_failures.as_ref().zip(self.find_error()) {
+            failures.remove_failure(error);
+        }
+        self.completion.take()
+    }
 }
 
 impl Request {
@@ -62,7 +92,8 @@ impl Request {
     #[inline]
     fn with_completion(completion: Option<Completion>) -> Self {
         let (is_complete, receive_ids) = (AtomicBool::new(completion.is_some()), [NO_ID; 2].map(AtomicU64::new));
-        Self(Arc::new(Shared { is_complete, receive_ids, outcome: Mutex::new(Outcome { completion, waker: None }) }))
+        let outcome = Mutex::new(Outcome { completion, ..Outcome::default() });
+        Self(Arc::new(Shared { is_complete, is_exhausted: AtomicBool::new(false), receive_ids, outcome }))
     }
 
     /// Returns whether the operation has completed. It is one atomic load.
@@ -74,14 +105,14 @@ impl Request {
     /// Returns the outcome to the first caller after the operation has completed.
     #[inline]
     pub fn take_completion(&self) -> Option<Completion> {
-        if self.is_complete() { self.0.outcome.lock().completion.take() } else { None }
+        if self.is_complete() { self.0.outcome.lock().take_completion() } else { None }
     }
 
     /// Like [`take_completion`](Self::take_completion), but without a lock if this is the only handle.
     #[inline]
     pub(crate) fn take_completion_mut(&mut self) -> Option<Completion> {
         match Arc::get_mut(&mut self.0) {
-            Some(shared) => shared.outcome.get_mut().completion.take(),
+            Some(shared) => shared.outcome.get_mut().take_completion(),
             None => self.take_completion(),
         }
     }
@@ -96,13 +127,59 @@ impl Request {
     /// The waker runs under a lock of the endpoint, so it must not block or call the endpoint. Threads in
     /// [`Endpoint::wait_until`](crate::Endpoint::wait_until) evaluate their conditions after it has run.
     pub fn set_waker(&self, waker: Waker) {
+        self.store_waker(waker, false);
+    }
+
+    /// Like [`set_waker`](Self::set_waker), but wakes earlier if the receive becomes [exhausted](Self::is_exhausted).
+    pub fn set_stall_waker(&self, waker: Waker) {
+        self.store_waker(waker, true);
+    }
+
+    fn store_waker(&self, waker: Waker, wakes_when_exhausted: bool) {
         let mut outcome = self.0.outcome.lock();
-        if self.is_complete() {
+        if self.is_complete() || (wakes_when_exhausted && self.is_exhausted()) {
             drop(outcome);
             waker.wake();
         } else {
-            outcome.waker = Some(waker);
+            (outcome.waker, outcome.wakes_when_exhausted) = (Some(waker), wakes_when_exhausted);
         }
+    }
+
+    /// Returns whether this is a wildcard receive whose other sources all finalized while it was unmatched. It stays
+    /// posted, because the rank may send to itself: see [`Endpoint::find_stall`](crate::Endpoint::find_stall).
+    #[inline]
+    pub fn is_exhausted(&self) -> bool {
+        self.0.is_exhausted.load(Ordering::Acquire)
+    }
+
+    /// The caller then notifies the endpoint's waiters.
+    pub(crate) fn set_exhausted(&self) {
+        let mut outcome = self.0.outcome.lock();
+        self.0.is_exhausted.store(true, Ordering::Release);
+        let waker = if outcome.wakes_when_exhausted { outcome.waker.take() } else { None };
+        drop(outcome);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+    }
+
+    /// Returns the error of a completion that has not been taken.
+    pub(crate) fn find_error(&self) -> Option<Error> {
+        if self.is_complete() { self.0.outcome.lock().find_error().cloned() } else { None }
+    }
+
+    /// Returns whether this is the only handle of an operation that has succeeded. It takes no lock.
+    #[inline]
+    pub(crate) fn has_succeeded_mut(&mut self) -> bool {
+        let completion = Arc::get_mut(&mut self.0).and_then(|shared| shared.outcome.get_mut().completion.as_ref());
+        completion.is_some_and(|completion| completion.result.is_ok())
+    }
+
+    /// Keeps a present or later failure of this send in `failures`, until its completion is taken.
+    pub(crate) fn track_send_failure(&self, failures: &std::sync::Arc<SendFailures>) {
+        let mut outcome = self.0.outcome.lock();
+        outcome.send_failures = Some(failures.clone());
+        outcome.record_send_failure();
     }
 
     /// Stores the outcome. The caller then notifies the endpoint's waiters.
@@ -110,6 +187,7 @@ impl Request {
     pub(crate) fn set_completion(&self, result: Result<Envelope, Error>, buffer: Box<dyn Any + Send>) {
         let mut outcome = self.0.outcome.lock();
         outcome.completion = Some(Completion { result, buffer, time: Instant::now() });
+        outcome.record_send_failure();
         self.0.is_complete.store(true, Ordering::Release);
         let waker = outcome.waker.take();
         drop(outcome);

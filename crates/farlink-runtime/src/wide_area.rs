@@ -298,6 +298,10 @@ impl WideAreaEndpoint {
         self.driver.with_engine(|engine, now| engine.begin_finalize(now));
     }
 
+    pub(crate) fn begin_finalize_with_receives(&self) {
+        self.driver.with_engine(|engine, now| engine.begin_finalize_with_receives(now));
+    }
+
     pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {
         self.shared.outcomes.lock().finalize_report.clone()
     }

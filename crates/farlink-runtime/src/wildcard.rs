@@ -87,7 +87,11 @@ impl MatchGate for Branch {
 
     fn report_exhausted(&self) -> bool {
         let bit = 1 << self.path as u8;
-        self.wildcard.exhausted_paths.fetch_or(bit, Ordering::AcqRel) | bit == BOTH_PATHS
+        if self.wildcard.exhausted_paths.fetch_or(bit, Ordering::AcqRel) | bit == BOTH_PATHS {
+            self.wildcard.request.set_exhausted();
+        }
+        // The rank may still send to itself.
+        false
     }
 }
 

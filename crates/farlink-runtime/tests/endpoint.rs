@@ -432,13 +432,29 @@ fn finalize_fails_unmatchable_receives_and_reports_unreceived_local_messages() {
     assert_eq!(wait_completion(&endpoints[0], &receive).result, Err(Error::PeerFinalized { rank: 2 }));
     assert_eq!(wait_payload(&endpoints[0], &post_receive(&endpoints[0], 2, 2)), [3]);
     for group in [RankSet::from(0..4), (0..5).into(), [0, 4].into_iter().collect()] {
-        let result = wait_completion(&endpoints[0], &post_wildcard_receive(&endpoints[0], group)).result;
+        let receive = post_wildcard_receive(&endpoints[0], group);
+        wait_until(&endpoints[0], || endpoints[0].fail_stalled_receive(&receive));
+        let result = wait_completion(&endpoints[0], &receive).result;
         assert!(matches!(result, Err(Error::PeerFinalized { .. })), "{result:?}");
     }
     let reports = finalize_ranks(&endpoints);
     assert_eq!(reports[1].error, Some(Error::PeerFinalized { rank: 2 }));
     assert_eq!(reports.iter().map(|report| report.unreceived_message_count).collect::<Vec<_>>(), [0, 0, 1, 1, 0]);
     assert_eq!(wait_completion(&endpoints[0], &post_send(&endpoints[0], 1, 1, vec![])).result, Err(Error::NotRunning));
+}
+
+/// Without `farlink exec` no relay learns of the exit, as if a firewall had reset the connections of a live rank.
+#[test]
+fn finalize_publishes_the_loss_of_messages_from_a_rank_that_seems_to_have_exited() {
+    let (_deployment, mut endpoints) = start_job(&[2, 1]);
+    post_send(&endpoints[1], 0, 1, vec![1]);
+    wait_until(&endpoints[0], || endpoints[0].probe_message(&create_receive(Some(1), None).pattern, None) != Ok(None));
+    drop(endpoints.remove(1));
+    let cause = wait_cause(&endpoints[0], &post_receive(&endpoints[0], 1, 2));
+    endpoints[0].begin_finalize();
+    let remote = endpoints[1].get_wide_area();
+    wait_until(&endpoints[1], || remote.get_verdict_count() > 0);
+    assert!(remote.get_verdicts()[0].separates_ranks(0, 1) && remote.get_verdicts()[0].cause == cause);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use farlink_proto::{Envelope, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest};
+use farlink_runtime::SourceWatch;
 
 use crate::assembler::{Assembler, unpack_message};
 use crate::element::{pack_range, unpack_elements};
@@ -188,6 +189,10 @@ impl Communicator {
     /// Starts to send `buffer`, such as a `Vec<T>` or an `Arc<[T]>`, which the request returns on completion.
     ///
     /// A large message is read in place. To send from a borrowed slice, see [`open_scope`].
+    ///
+    /// # Errors
+    ///
+    /// After [`Error::TooManySends`] nothing has been sent. The failure of a started send is that of its request.
     #[doc(alias = "isend")]
     pub fn start_send<T: Element, B>(&self, destination: u32, tag: u32, buffer: B) -> Result<Request<B>>
     where
@@ -216,9 +221,15 @@ impl Communicator {
     /// Waits for a message that a receive with these arguments would match, and describes it without receiving it.
     pub fn probe_message(&self, source: impl Into<Source>, tag: impl Into<Tag>) -> Result<Status> {
         let (source, tag) = (source.into(), tag.into());
+        if let Some(status) = self.find_message(source, tag)? {
+            return Ok(status);
+        }
+        let (_, group) = self.create_pattern(source, tag)?;
+        let watch = group.map(|group| SourceWatch::start_watch(self.get_endpoint(), group.clone()));
         let mut result = None;
         self.get_endpoint().wait_until(None, || {
-            result = self.find_message(source, tag).transpose();
+            let stall = watch.as_ref().and_then(SourceWatch::find_stall);
+            result = self.find_message(source, tag).transpose().or_else(|| Some(self.convert_result(Err(stall?))));
             result.is_some()
         });
         result.expect("the wait has no deadline")
@@ -241,14 +252,10 @@ impl Communicator {
     ) -> Result<farlink_runtime::Request> {
         let destination = self.resolve_rank("destination", destination)?;
         let layout = T::get_layout()?.get_period().clone();
-        Ok(self.get_endpoint().post_send(SendRequest {
-            destination,
-            context: self.0.context,
-            tag,
-            layout,
-            mode,
-            buffer,
-        }))
+        let send = SendRequest { destination, context: self.0.context, tag, layout, mode, buffer };
+        self.get_endpoint()
+            .post_checked_send(send)
+            .map_err(|error| Error::from_endpoint(error, Status::from_world_envelope))
     }
 
     pub(crate) fn post_receive(

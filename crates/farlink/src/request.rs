@@ -23,6 +23,7 @@ pub struct Completion<B> {
 /// A send or receive in progress, which holds the buffer `B`.
 ///
 /// Dropping the request of an owned buffer lets a send continue, and cancels a receive unless it has matched.
+/// [`finalize_job`](crate::Session::finalize_job) reports the failure of a send that the program has not waited for.
 /// The operations of a [`Scope`](crate::Scope) continue until the scope ends.
 pub struct Request<B> {
     communicator: Communicator,
@@ -46,13 +47,16 @@ impl<B> Request<B> {
     }
 
     /// Waits for the operation to complete.
+    ///
+    /// A receive from [`Source::Any`](crate::Source::Any) fails with [`Error::PeerFinalized`](crate::Error) if the other
+    /// members have all finalized, and no send that this rank has started to itself matches it.
     pub fn wait_completion(mut self) -> Completion<B> {
         let completion = self.communicator.get_endpoint().wait_request(&mut self.operation);
         let result = self.communicator.convert_result(completion.result);
         Completion { buffer: (self.recover_buffer)(completion.buffer), result, completed_at: completion.time }
     }
 
-    /// Returns whether [`wait_completion`](Self::wait_completion) would return at once.
+    /// Returns whether the operation has completed, so that [`wait_completion`](Self::wait_completion) returns at once.
     pub fn test_completion(&self) -> bool {
         self.operation.is_complete() || {
             self.communicator.get_endpoint().poll_progress();
@@ -139,6 +143,8 @@ impl<K, B> RequestSet<K, B> {
     }
 
     /// Waits for a request to complete, and removes it. Returns `None` if the set is empty.
+    ///
+    /// If only wildcard receives remain whose other sources have finalized, one fails as in [`Request::wait_completion`].
     pub fn wait_any(&mut self) -> Option<(K, Completion<B>)> {
         if self.is_empty() { None } else { self.wait_next(None) }
     }
@@ -161,7 +167,16 @@ impl<K, B> RequestSet<K, B> {
 
     fn wait_next(&mut self, deadline: Option<Instant>) -> Option<(K, Completion<B>)> {
         let mut entry = None;
-        self.communicator.as_ref()?.get_endpoint().wait_until(deadline, || {
+        let endpoint = self.communicator.as_ref()?.get_endpoint();
+        endpoint.wait_until(deadline, || {
+            let mut operations = self.queue.iter_values().map(|(_, request)| &request.operation);
+            if deadline.is_none()
+                && let Some(first) = operations.next().filter(|first| first.is_exhausted())
+                && operations.all(|operation| endpoint.find_stall(operation).is_some())
+            {
+                endpoint.fail_stalled_receive(first);
+            }
+            drop(operations);
             entry = entry.take().or_else(|| self.queue.pop_completed());
             entry.is_some()
         });

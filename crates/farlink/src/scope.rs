@@ -164,6 +164,7 @@ impl<'scope> Scope<'scope, '_> {
         for ScopedOperation { communicator, request, .. } in operations.iter() {
             let mut result = Ok(());
             communicator.get_endpoint().wait_until(None, || {
+                communicator.get_endpoint().fail_stalled_receive(request);
                 while result.is_ok()
                     && let Some(operation) = queue.pop_completed()
                 {

@@ -72,7 +72,7 @@ impl Session {
     ///
     /// # Errors
     ///
-    /// A failure that concerns this rank, a completed send that its destination rejected, or
+    /// A failure of any rank or link of the job, the failure of a send that no other call has reported, or
     /// [`Error::UnreceivedMessages`]. The session is finalized in each case.
     pub fn finalize_job(self) -> Result<()> {
         let report = self.world.get_endpoint().finalize();

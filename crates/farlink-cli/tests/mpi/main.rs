@@ -6,6 +6,7 @@ mod fixture;
 
 mod exports;
 mod failures;
+mod finalize;
 mod full_strength;
 mod libraries;
 mod oversubscription;

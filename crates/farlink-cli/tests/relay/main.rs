@@ -3,6 +3,7 @@
 mod alerts;
 mod connections;
 mod drain;
+mod finalize;
 mod fixture;
 mod operator;
 mod probes;

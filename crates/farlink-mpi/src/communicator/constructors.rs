@@ -272,7 +272,9 @@ pub fn create_among_group(
     let (agreement_context, tag) = (parent.context | CREATE_GROUP_BIT, tag as u32);
     let context = if *leader == session.rank {
         let context = session.contexts.allocate_context();
-        others.iter().for_each(|member| send_bytes(*member, agreement_context, tag, context.to_le_bytes().into()));
+        others
+            .iter()
+            .try_for_each(|member| send_bytes(*member, agreement_context, tag, context.to_le_bytes().into()))?;
         context
     } else {
         read_context(&receive_bytes(Pattern { source: Some(*leader), context: agreement_context, tag: Some(tag) })?)

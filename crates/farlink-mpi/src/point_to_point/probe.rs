@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use farlink_proto::{Envelope, Pattern};
-use farlink_runtime::ClaimedMessage;
+use farlink_runtime::{ClaimedMessage, SourceWatch};
 
 use super::staging::Memory;
 use super::transfer::Receive;
@@ -107,7 +107,16 @@ fn run_probe(
         return call.forward_natively();
     };
     let probe = Probe { communicator, pattern: create_pattern(communicator, rank, tag), is_claiming: output.is_some() };
-    let poll = || convert_result(probe.find_message(), flag.is_none()).transpose();
+    // Another thread may yet send to this rank.
+    let (needs_watch, mut watch) = (flag.is_none() && rank.is_none() && !get_session().has_concurrent_calls, None);
+    let poll = || {
+        let stall = watch.as_ref().and_then(SourceWatch::find_stall);
+        let found = convert_result(probe.find_message(), flag.is_none()).transpose();
+        if found.is_none() && needs_watch && watch.is_none() {
+            watch = Some(SourceWatch::start_watch(&get_session().endpoint, communicator.member_set.clone()));
+        }
+        found.or_else(|| Some(Err(stall?.into())))
+    };
     let found = match flag {
         None => Some(progress::wait_until(false, poll)),
         Some(_) => progress::test_once(poll),

@@ -60,7 +60,8 @@ impl Send {
             connect_to_self();
         }
         let (context, tag) = (communicator.context, tag as u32);
-        let request = session.endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });
+        let request =
+            session.endpoint.post_checked_send(SendRequest { destination, context, tag, layout, mode, buffer })?;
         Ok(Box::new(Self { request, mode, is_to_self, source, budget }))
     }
 }
@@ -96,7 +97,7 @@ pub struct Receive {
     request: Request,
     buffer: Buffer,
     communicator: Spanning,
-    /// The error of a receive whose senders have all finalized.
+    /// The error of a receive that has completed because its senders have all finalized.
     stall: Option<Error>,
     is_cancelled: bool,
 }
@@ -168,15 +169,26 @@ impl Operation for Receive {
     }
 
     fn find_stall(&self) -> Option<Error> {
-        self.stall.clone()
+        // Another thread may yet send to this rank.
+        let find_wildcard_stall = || get_session().endpoint.find_stall(&self.request).map(Error::from);
+        self.stall.clone().or_else(|| (!get_session().has_concurrent_calls).then(find_wildcard_stall)?)
     }
 
     fn set_waker(&self, waker: Waker) {
-        self.request.set_waker(waker);
+        self.request.set_stall_waker(waker);
     }
 
     fn needs_polling(&self) -> bool {
         get_session().converts_messages()
+    }
+}
+
+impl Drop for Receive {
+    /// A wildcard that a wait has reported as stalled is still posted, and its buffer returns to the program.
+    fn drop(&mut self) {
+        if self.request.is_exhausted() {
+            get_session().endpoint.cancel_receive(&self.request);
+        }
     }
 }
 
@@ -186,14 +198,14 @@ fn connect_to_self() {
     static CONNECTED: Once = Once::new();
     CONNECTED.call_once(|| {
         let (rank, context) = (get_session().rank, get_session().contexts.allocate_context());
-        send_bytes(rank, context, 0, Vec::new());
         // The program's send reports a failure.
-        let _ = receive_bytes(Pattern { source: Some(rank), context, tag: None });
+        let _ = send_bytes(rank, context, 0, Vec::new())
+            .and_then(|()| receive_bytes(Pattern { source: Some(rank), context, tag: None }));
     });
 }
 
 /// Sends an internal message to any world rank, without waiting.
-pub fn send_bytes(destination: u32, context: u64, tag: u32, bytes: Vec<u8>) {
+pub fn send_bytes(destination: u32, context: u64, tag: u32, bytes: Vec<u8>) -> Result<()> {
     let request = SendRequest {
         destination,
         context,
@@ -202,7 +214,7 @@ pub fn send_bytes(destination: u32, context: u64, tag: u32, bytes: Vec<u8>) {
         mode: SendMode::Standard,
         buffer: Box::new(bytes),
     };
-    get_session().endpoint.post_send(request);
+    Ok(get_session().endpoint.post_checked_send(request).map(drop)?)
 }
 
 /// Waits for an internal message.

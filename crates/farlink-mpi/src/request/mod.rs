@@ -257,6 +257,17 @@ pub fn wait_for_freed_requests(communicator: &Spanning) -> Result<()> {
     })
 }
 
+/// Ends the operations whose requests the program has freed, once no further message can arrive.
+pub fn complete_freed_requests() {
+    let requests = std::mem::take(&mut *FREED_REQUESTS.lock());
+    for request in requests.iter().filter(|request| !request.has_native_part()) {
+        if let State::Active(operation) = &mut *request.state.lock() {
+            operation.request_cancellation();
+        }
+        progress::wait_until(false, || (!request.poll_is_pending()).then_some(()));
+    }
+}
+
 pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
     let Some(request) = find_own_request(handle.read()?) else { return call.forward_natively() };
     if let State::Active(operation) = &mut *request.state.lock() {

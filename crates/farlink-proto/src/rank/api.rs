@@ -197,7 +197,8 @@ pub enum JoinError {
 /// The outcome of a finalize.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FinalizeReport {
-    /// The first verdict that applies to this rank, or else the first rejection of a send that had already completed.
+    /// The first verdict that applies to this rank, or else the first of any other ranks, or else the first rejection of a
+    /// send that had already completed.
     pub error: Option<Error>,
     /// The number of messages from other sites that no receive matched.
     pub unreceived_message_count: u64,

@@ -303,10 +303,15 @@ impl RankEngine {
     pub(super) fn advance_finalize(&mut self, now: Time) {
         if let Some(finalizer) = self.finalizer.as_mut().filter(|finalizer| !finalizer.has_outcome()) {
             let is_closed = self.run_state.get_ledger().closed.contains(self.identity.rank);
+            // The sender of a stored message learns of its rejection only from a notice, and must before it confirms.
+            let are_rejections_acknowledged = self.receiver.get_unreceived_message_count() == 0
+                || self.run_state.get_ledger().settled.contains(self.identity.rank)
+                || !self.pairs.iter_active_pairs().any(|pair| pair.is_active());
             let progress = SendProgress {
                 are_envelopes_acknowledged: is_closed
                     || self.pairs.iter_pairs().all(|(_, pair)| !pair.outbound.has_unacknowledged_envelopes()),
-                are_messages_acknowledged: self.pairs.resources.outstanding_send_count == 0,
+                are_messages_acknowledged: self.pairs.resources.outstanding_send_count == 0
+                    && are_rejections_acknowledged,
                 late_error: self.pairs.resources.late_error.clone(),
             };
             if finalizer.record_progress(now, &mut self.run_state, progress) {

@@ -63,6 +63,8 @@ impl Finalizer {
         }
         run_state.merge_ledger(&Ledger { confirmed: rank.into(), ..Ledger::default() });
         let verdict = run_state.check_verdicts(|verdict| verdict.first.contains(rank) || verdict.second.contains(rank));
+        // Finalize is a collective of the whole job, so a verdict between any two ranks fails it.
+        let verdict = verdict.and_then(|()| run_state.check_verdicts(|_| true));
         self.stage = Stage::Lingering { start_time: now, error: verdict.err().or(progress.late_error) };
         true
     }

@@ -136,6 +136,14 @@ impl RankEngine {
     /// It has no effect unless the rank has joined and is not yet finalizing.
     pub fn begin_finalize(&mut self, now: Time) {
         if self.check_running().is_ok() {
+            self.receiver.cancel_receives(&mut self.pairs);
+            self.begin_finalize_with_receives(now);
+        }
+    }
+
+    /// Like [`begin_finalize`](Self::begin_finalize), but the posted receives still match.
+    pub fn begin_finalize_with_receives(&mut self, now: Time) {
+        if self.check_running().is_ok() {
             self.finalizer = Some(Finalizer::new(self.identity.clone()));
             self.receiver.close_receiver(&mut self.pairs);
             self.advance_finalize(now);

@@ -12,7 +12,7 @@ use super::resources::PairResources;
 use super::stall_watchdog::StallWatchdog;
 use crate::defect::Defect;
 use crate::wire::routed::{Notice, PROBING_FAILURE_COUNT, Receipt, RefusedData, Route, Transfer};
-use crate::{Error, Frame, Lane, Time, WireError};
+use crate::{Frame, Lane, Time, WireError};
 
 /// The target size of a control frame.
 const CONTROL_FRAME_LENGTH: u64 = 16 << 10;
@@ -218,9 +218,7 @@ impl Pair {
     fn handle_notice(&mut self, resources: &mut PairResources, peer: u32, notice: Notice) {
         match notice {
             Notice::Matched(sequence) => self.outbound.handle_match(resources, sequence),
-            Notice::Rejected(sequence) => {
-                self.outbound.remove_message(resources, sequence, Err(Error::PeerFinalized { rank: peer }));
-            }
+            Notice::Rejected(sequence) => self.outbound.handle_rejection(resources, peer, sequence),
             Notice::Delivered(sequence) => self.outbound.remove_message(resources, sequence, Ok(())),
             Notice::Demand { selector, received_end } => self.outbound.handle_demand(resources, selector, received_end),
             Notice::Credit(credit) => self.outbound.raise_credit(resources, credit),

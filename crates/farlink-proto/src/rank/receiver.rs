@@ -77,10 +77,11 @@ impl Receiver {
             has_progress
         });
         for (sequence, envelope) in envelopes {
-            if self.is_closed {
-                self.reject_message(pairs, peer, sequence);
-            } else if self.matching.add_message(envelope, sequence) {
+            if self.matching.add_message(envelope, sequence) {
                 self.run_matching(pairs, envelope.context);
+            }
+            if self.is_closed {
+                self.reject_unmatched_messages(pairs);
             }
         }
         if !transfer.segments.is_empty() {
@@ -166,15 +167,17 @@ impl Receiver {
         pairs.resources.events.push_back(RankEvent::ReceiveCompleted { operation, result: Err(error), buffer });
     }
 
-    /// Cancels the unmatched receives, and rejects the present and future messages without one.
-    pub fn close_receiver(&mut self, pairs: &mut PairTable) {
-        self.is_closed = true;
+    /// Cancels the unmatched receives.
+    pub fn cancel_receives(&mut self, pairs: &mut PairTable) {
         for operation in self.list_operations() {
             self.matching.fail_receive(operation, Error::Cancelled, &mut pairs.resources.events);
         }
-        for (source, sequence) in self.matching.remove_messages(|_| true) {
-            self.reject_message(pairs, source, sequence);
-        }
+    }
+
+    /// Rejects the present and future messages without a receive.
+    pub fn close_receiver(&mut self, pairs: &mut PairTable) {
+        self.is_closed = true;
+        self.reject_unmatched_messages(pairs);
         pairs.resources.events.push_back(RankEvent::ProbeChanged);
     }
 
@@ -227,9 +230,11 @@ impl Receiver {
         self.matching.fail_receive(operation, error, &mut pairs.resources.events);
     }
 
-    fn reject_message(&mut self, pairs: &mut PairTable, peer: u32, sequence: u64) {
-        self.unreceived_message_count += 1;
-        self.update_inbound(pairs, peer, |inbound, resources| inbound.reject_message(resources, sequence));
+    fn reject_unmatched_messages(&mut self, pairs: &mut PairTable) {
+        for (peer, sequence) in self.matching.remove_messages(|_| true) {
+            self.unreceived_message_count += 1;
+            self.update_inbound(pairs, peer, |inbound, resources| inbound.reject_message(resources, sequence));
+        }
     }
 
     fn run_matching(&mut self, pairs: &mut PairTable, context: u64) {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use farlink_proto::{Claim, Envelope, Error, MatchGate, Pattern, RankEvent, RankSet, ReceiveRequest, SendMode};
+use farlink_proto::{
+    Cause, Claim, Envelope, Error, MatchGate, Pattern, RankEvent, RankSet, ReceiveRequest, SendMode, Verdict,
+};
 
 use crate::cluster::Cluster;
 
@@ -23,6 +25,20 @@ fn send_to_a_finalizing_rank_reports_its_rejection() {
             _ => None,
         });
         assert_eq!(errors.collect::<Vec<_>>(), [Error::PeerFinalized { rank: 2 }], "length {length}");
+    }
+}
+
+#[test]
+fn verdict_between_two_other_ranks_fails_finalize() {
+    let mut cluster = Cluster::join_with_budgets(4 << 20);
+    let (sites, timeout) = (["ocean", "ocean"].map(String::from), Duration::from_secs(1));
+    let cause = Cause::Unreachable { source: 0, destination: 1, sites, timeout };
+    cluster.ranks[0].report_verdict(cluster.now, Verdict { first: 0.into(), second: 1.into(), cause: cause.clone() });
+    (0..4).for_each(|rank| cluster.ranks[rank].begin_finalize(cluster.now));
+    cluster.run_for(Duration::from_secs(3));
+    for rank in &mut cluster.ranks {
+        let get_error = |event| if let RankEvent::Finalized(report) = event { Some(report.error) } else { None };
+        assert_eq!(from_fn(|| rank.poll_event()).find_map(get_error), Some(Some(Error::Failed(cause.clone().into()))));
     }
 }
 

@@ -108,6 +108,8 @@ pub(super) struct Inbox {
     pub replies: Vec<(u32, Reply)>,
     /// The number of messages that were rejected because this rank is finalizing.
     pub rejected_message_count: u64,
+    /// The first failed rank of which a message was discarded.
+    pub first_discarded_source: Option<u32>,
     is_closed: bool,
 }
 
@@ -135,9 +137,15 @@ impl Inbox {
         self.matcher.insert_receive(id, pattern, receive);
     }
 
-    pub(super) fn cancel_receive(&mut self, id: u64) {
+    /// Returns the receive `id` if it is unmatched.
+    pub(super) fn get_receive(&self, id: u64) -> Option<&Receive> {
+        self.matcher.get_receive(id)
+    }
+
+    /// Fails the receive `id` if it is unmatched.
+    pub(super) fn fail_receive(&mut self, id: u64, error: Error) {
         if let Some(receive) = self.matcher.remove_receive(id) {
-            receive.complete_receive(Err(Error::Cancelled));
+            receive.complete_receive(Err(error));
         }
     }
 
@@ -201,10 +209,6 @@ impl Inbox {
         if payload.len() as u64 > length || if is_pushed { length > PUSH_LIMIT } else { !payload.is_empty() } {
             return Err(io::Error::other(format!("envelope of {length} bytes has an invalid payload")));
         }
-        if self.is_closed {
-            self.reject_message((source, sequence));
-            return Ok(());
-        }
         let (key, charge) = ((source, sequence), compute_charge(length));
         let credit = (source, Reply::Credit { byte_count: charge });
         let mut message = IncomingMessage { envelope, received_length: 0, destination: Destination::Sender };
@@ -217,6 +221,9 @@ impl Inbox {
             }
             message.destination = Destination::Receive(receive);
             self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
+        } else if self.is_closed {
+            self.reject_message(key);
+            return Ok(());
         } else {
             let id = self.allocate_id();
             self.matcher.insert_message(id, envelope, sequence);
@@ -274,15 +281,11 @@ impl Inbox {
 
     /// Discards the messages from each rank for which `find_error` returns an error, and fails their receives.
     pub(super) fn discard_messages(&mut self, find_error: impl Fn(u32) -> Option<Error>) {
-        let messages = self.matcher.iter_messages();
-        let ids: Vec<u64> =
-            messages.filter(|entry| find_error(entry.1.source).is_some()).map(|entry| entry.0).collect();
-        for id in ids {
-            self.matcher.remove_message(id);
-        }
+        self.remove_unmatched_messages(|source| find_error(source).is_some());
         self.completion_order.retain(|entry| find_error(entry.0).is_none());
         self.deferred.retain(|(_, key)| find_error(key.0).is_none());
         for (key, message) in self.messages.extract_if(|key, _| find_error(key.0).is_some()) {
+            self.first_discarded_source.get_or_insert(key.0);
             match message.destination {
                 Destination::Budget(_) => self.free_budget += compute_charge(message.envelope.length),
                 Destination::Receive(receive) => receive.complete_receive(Err(find_error(key.0).expect("it failed"))),
@@ -291,15 +294,23 @@ impl Inbox {
         }
     }
 
-    /// Cancels the unmatched receives, and rejects every present and future message that has no receive.
+    /// Rejects every present and future message that has no receive.
     pub(super) fn close_inbox(&mut self) {
         self.is_closed = true;
-        self.fail_receives(|_, _| Some(Error::Cancelled));
-        self.matcher = Matcher::default();
+        self.remove_unmatched_messages(|_| true);
         self.deferred.clear();
         let unmatched = self.messages.extract_if(|_, message| !matches!(message.destination, Destination::Receive(_)));
         for key in unmatched.map(|(key, _)| key).collect::<Vec<_>>() {
             self.reject_message(key);
+        }
+    }
+
+    /// Removes the messages whose source `is_selected` from matching.
+    fn remove_unmatched_messages(&mut self, is_selected: impl Fn(u32) -> bool) {
+        let messages = self.matcher.iter_messages();
+        let ids: Vec<u64> = messages.filter(|entry| is_selected(entry.1.source)).map(|entry| entry.0).collect();
+        for id in ids {
+            self.matcher.remove_message(id);
         }
     }
 

@@ -10,7 +10,7 @@ use super::record::{Notice, Summary};
 
 /// The notices and summaries that a rank has received, and the sets that follow from them.
 ///
-/// In a large site, `closed` and `finished` are incomplete until the end: see [`Self::update_summary`].
+/// In a large site, `closed`, `settled` and `finished` are incomplete until the end: see [`Self::update_summary`].
 pub(super) struct Membership {
     rank: u32,
     site_name: String,
@@ -23,6 +23,8 @@ pub(super) struct Membership {
     failed: RankSet,
     closed: RankSet,
     /// Ranks that are settled or have failed.
+    settled: RankSet,
+    /// Those of `settled` that need no other rank any longer.
     finished: RankSet,
     summary: Summary,
     summary_version: u64,
@@ -43,6 +45,7 @@ impl Membership {
             observers: BTreeMap::new(),
             failed: RankSet::default(),
             closed: RankSet::default(),
+            settled: RankSet::default(),
             finished: RankSet::default(),
             summary: Summary::default(),
             summary_version: 0,
@@ -68,6 +71,7 @@ impl Membership {
             self.notices.push(Notice { ranks: range, observer: notice.observer });
         }
         self.failed.insert_all(&ranks);
+        self.settled.insert_all(&ranks);
         self.finished.insert_all(&ranks);
         self.is_summary_stale |= !ranks.is_empty();
         self.first_failure = self.first_failure.take().or_else(|| self.find_failure(ranks.iter_ranks().next()?));
@@ -77,17 +81,21 @@ impl Membership {
 
     /// Records a peer's summary, and returns whether anything in it is new.
     pub(super) fn add_summary(&mut self, summary: &Summary) -> bool {
-        let is_new = !self.closed.contains_all(&summary.closed) || !self.finished.contains_all(&summary.finished);
+        let is_new = !self.closed.contains_all(&summary.closed)
+            || !self.settled.contains_all(&summary.settled)
+            || !self.finished.contains_all(&summary.finished);
         self.closed.insert_all(&summary.closed);
+        self.settled.insert_all(&summary.settled);
         self.finished.insert_all(&summary.finished);
         self.is_summary_stale |= is_new;
         is_new
     }
 
-    /// Records that this rank is closed, and possibly settled. Returns whether that is new.
-    pub(super) fn add_own_progress(&mut self, is_settled: bool) -> bool {
-        let finished = if is_settled { self.rank.into() } else { RankSet::default() };
-        self.add_summary(&Summary { closed: self.rank.into(), finished })
+    /// Records that this rank is closed, and possibly settled and finished. Returns whether that is new.
+    pub(super) fn add_own_progress(&mut self, is_settled: bool, is_finished: bool) -> bool {
+        let create_set = |is_member: bool| if is_member { self.rank.into() } else { RankSet::default() };
+        let [closed, settled, finished] = [true, is_settled, is_finished].map(create_set);
+        self.add_summary(&Summary { closed, settled, finished })
     }
 
     pub(super) fn is_summary_stale(&self) -> bool {
@@ -103,7 +111,8 @@ impl Membership {
             true => set.clone(),
             false => set.iter_ranges().find(|ranks| ranks.contains(&self.rank)).unwrap_or_default().into(),
         };
-        let summary = Summary { closed: summarize(&self.closed), finished: summarize(&self.finished) };
+        let [closed, settled, finished] = [&self.closed, &self.settled, &self.finished].map(summarize);
+        let summary = Summary { closed, settled, finished };
         let has_changed = summary != self.summary;
         (self.summary, self.is_summary_stale) = (summary, false);
         self.summary_version += u64::from(has_changed);
@@ -170,7 +179,12 @@ impl Membership {
         }
     }
 
-    /// Returns the error of a new send to `peer`, or of a receive from it that no stored message matches.
+    #[inline]
+    pub(super) fn is_closed(&self, peer: u32) -> bool {
+        !self.closed.is_empty() && self.closed.contains(peer)
+    }
+
+    /// Returns the error of a receive from `peer` that no stored message matches.
     #[inline]
     pub(super) fn find_peer_error(&self, peer: u32) -> Option<Error> {
         if !self.has_failed(peer) && self.closed.is_empty() {
@@ -197,6 +211,11 @@ impl Membership {
         members.remove_all(&self.closed);
         let mut starts = members.iter_ranges().map(|ranks| ranks.start);
         starts.find(|start| *start > self.rank).or_else(|| members.iter_ranks().next())
+    }
+
+    /// Returns whether no message of the site is in transit any longer.
+    pub(super) fn is_site_settled(&self) -> bool {
+        self.own_failure.is_some() || self.settled.count_ranks() == self.site_ranks.len()
     }
 
     /// Returns whether no rank of the site needs this rank any longer.
@@ -233,7 +252,7 @@ mod tests {
         let (mut summary_count, mut max_range_count) = (0, 0);
         for step in 0..30 + 2 * RANK_COUNT.ilog2() as usize + 2 {
             for rank in order.chunks(RANK_COUNT as usize / 30).nth(step).unwrap_or_default() {
-                ranks[*rank].add_own_progress(true);
+                ranks[*rank].add_own_progress(true, true);
             }
             let is_changed = |rank: &usize| ranks[*rank].is_summary_stale() && ranks[*rank].update_summary();
             for rank in Vec::from_iter((0..RANK_COUNT as usize).filter(is_changed)) {

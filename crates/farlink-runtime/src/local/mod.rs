@@ -190,6 +190,21 @@ impl LocalEndpoint {
         }
     }
 
+    /// `request` is exhausted.
+    pub(crate) fn find_stall(&self, request: &Request) -> Option<Error> {
+        let id = request.get_receive_id(Path::Local)?;
+        self.core.lock_state().protocol.find_stall(id)
+    }
+
+    /// `request` is exhausted. Returns whether it has failed.
+    pub(crate) fn fail_stalled_receive(&self, request: &Request) -> bool {
+        let Some(id) = request.get_receive_id(Path::Local) else { return false };
+        let mut state = self.core.lock_state();
+        let has_failed = state.protocol.fail_stalled_receive(id);
+        self.core.release_state(state, has_failed);
+        has_failed
+    }
+
     /// Returns the envelope and the sequence number of the message that a receive would match now.
     pub(crate) fn probe_message(
         &self,
@@ -230,6 +245,20 @@ impl LocalEndpoint {
     pub(crate) fn begin_finalize(&self) {
         self.update_protocol(Protocol::begin_finalize);
         self.core.wake_thread();
+    }
+
+    pub(crate) fn begin_staged_finalize(&self) {
+        self.update_protocol(Protocol::begin_staged_finalize);
+        self.core.wake_thread();
+    }
+
+    pub(crate) fn end_staged_finalize(&self) {
+        self.update_protocol(Protocol::end_staged_finalize);
+        self.core.wake_thread();
+    }
+
+    pub(crate) fn find_discard_verdict(&self) -> Option<farlink_proto::Verdict> {
+        self.core.lock_state().protocol.find_discard_verdict()
     }
 
     pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {

@@ -129,6 +129,11 @@ impl Outbox {
         self.next_sequence != farlink_proto::INITIAL_SEQUENCE
     }
 
+    /// Returns the sequence number of the next message that is posted.
+    pub(super) fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
     pub(super) fn add_credit(&mut self, byte_count: u64) {
         self.credit = self.credit.saturating_add(byte_count);
     }

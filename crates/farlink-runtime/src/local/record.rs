@@ -106,6 +106,8 @@ pub(super) struct Summary {
     /// Ranks that are finalizing, and all of whose envelopes have arrived.
     pub closed: RankSet,
     /// Ranks that have failed, or that are settled: closed, with all of their messages arrived or rejected.
+    pub settled: RankSet,
+    /// Ranks that have failed, or that are settled and need no other rank any longer.
     pub finished: RankSet,
 }
 
@@ -154,7 +156,7 @@ pub(super) trait RecordWriter {
 
     /// Appends a control record, like `write_record`.
     fn write_control(&mut self, control: &Control) -> bool {
-        let mut bytes = [0; 16 + 20 * Summary::MAX_RANGE_COUNT];
+        let mut bytes = [0; 16 + 30 * Summary::MAX_RANGE_COUNT];
         let bytes = postcard::to_slice(control, &mut bytes).expect("a range has at most 10 bytes");
         self.write_record(HEADER_LENGTH + bytes.len(), |record| {
             encode_header(record, KIND_CONTROL, 0, 0, 0).copy_from_slice(bytes);

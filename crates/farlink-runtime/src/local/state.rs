@@ -159,11 +159,14 @@ impl State {
         self.verdict_reporter.take().map(|reporter| move || reporter(verdict))
     }
 
-    /// Returns the report once the site has finished. It stays available when other ranks' exits add notices.
+    /// Returns the protocol's report. Once the site has finished, it stays available when other ranks' exits add notices.
     ///
     /// The last summaries are written if they fit. A peer with a full connection may be paused for good, and nothing times
     /// it any longer. It is settled, so it loses nothing if it sees this rank's exit instead.
     pub(super) fn poll_finalize_report(&mut self) -> Option<FinalizeReport> {
+        if self.protocol.is_staged() {
+            return self.protocol.get_finalize_report();
+        }
         if self.finalize_report.is_none() {
             self.finalize_report = Some(self.protocol.get_finalize_report()?);
             self.write_output();

@@ -458,6 +458,7 @@ fn receives_from_finalized_ranks_fail_although_no_summary_lists_them() {
     let (request, pattern) = (Request::new(), Pattern { source: None, ..pattern });
     let (group, buffer) = (Some(Arc::new((1..100).step_by(2).chain([6]).collect())), Box::new(Vec::<u8>::new()));
     endpoints[6].post_receive(ReceiveRequest { pattern, group, gate: None, buffer }, Target::Request(request.clone()));
+    wait_until(|| request.is_exhausted() && endpoints[6].fail_stalled_receive(&request));
     assert_eq!(wait_result(&endpoints[6], &request), Err(Error::PeerFinalized { rank: 1 }));
 
     endpoints.iter().for_each(LocalEndpoint::begin_finalize);

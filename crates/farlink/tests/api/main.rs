@@ -6,6 +6,7 @@ mod collectives;
 mod deployment;
 mod elements;
 mod failures;
+mod finalize;
 mod point_to_point;
 mod scopes;
 

@@ -19,7 +19,7 @@ use std::{env, fs, io, thread};
 
 use farlink_config::limits::{FILE_SIZE, FiniteLimits, MEMORY_LIMITS, THREAD_LIMITS, add_limits};
 use farlink_config::preload::{
-    JOIN_MARKER_VARIABLE, JoinStage, get_lock_path, list_guarded_variables, read_join_marker,
+    JOIN_MARKER_VARIABLE, JoinStage, get_lock_path, has_finalized, list_guarded_variables, read_join_marker,
 };
 use farlink_config::{Job, RankEnvironment, Secret, print_diagnostic};
 use farlink_net::OperatorClient;
@@ -128,8 +128,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let stage = read_join_marker(&join_markers[&rank]);
             let is_early = stage != JoinStage::Joining;
             let is_outside_job = is_early && status.code().is_some();
-            // Status 0 is reported too: only the relays know whether the rank had finalized.
-            for relay in job.sites[site].relays.clone() {
+            // A relay that has missed a finalize would take the exit for a failure.
+            let needs_report = !has_finalized(&join_markers[&rank]);
+            for relay in job.sites[site].relays.clone().filter(|_| needs_report) {
                 let request = match is_early {
                     true => OperatorRequest::ReportEarlyExit { rank, status: status.to_string() },
                     false => {

@@ -8,6 +8,8 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeInclusiveSet;
+
 use self::credit::SendCredit;
 use self::frame::ChunkData;
 pub(super) use self::frame::{Batch, PlannedFrame};
@@ -136,6 +138,8 @@ pub(super) struct Outbound {
     unacknowledged_envelope_count: usize,
     /// The number of messages with a pipeline.
     compressible_count: usize,
+    /// The messages that the peer has rejected. A rejection may arrive more than once.
+    rejected: RangeInclusiveSet<u64>,
 }
 
 impl Outbound {
@@ -151,6 +155,7 @@ impl Outbound {
             backlog: 0,
             unacknowledged_envelope_count: 0,
             compressible_count: 0,
+            rejected: RangeInclusiveSet::new(),
         }
     }
 
@@ -283,6 +288,17 @@ impl Outbound {
             self.history.finish_message(sequence, *pipeline);
         }
         release_source(message.source, resources, result);
+    }
+
+    /// Fails a message that `peer` has finalized without receiving. It may have been stored and acknowledged before.
+    pub fn handle_rejection(&mut self, resources: &mut PairResources, peer: u32, sequence: u64) {
+        let error = Error::PeerFinalized { rank: peer };
+        if self.messages.contains_key(&sequence) {
+            self.remove_message(resources, sequence, Err(error));
+        } else if !self.rejected.contains(&sequence) {
+            resources.late_error.get_or_insert(error);
+        }
+        self.rejected.insert(sequence..=sequence);
     }
 
     pub fn finish_copy(&mut self, resources: &mut PairResources, copy: CopyTask) {

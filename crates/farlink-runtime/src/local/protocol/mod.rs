@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use farlink_config::Job;
 use farlink_proto::{
-    Contacts, Envelope, Error, FinalizeReport, MatchGate, OUTSTANDING_SEND_LIMIT, Pattern, RankSet, SendRequest,
+    Contacts, Envelope, Error, FinalizeReport, MatchGate, OUTSTANDING_SEND_LIMIT, Pattern, RankSet, SendMode,
+    SendRequest,
 };
 use rustc_hash::FxHashMap;
 
@@ -77,7 +78,7 @@ struct Subscription {
 enum Phase {
     Running,
     Finalizing,
-    /// All of this rank's messages have arrived. Later failures do not concern it: other ranks may exit at any time.
+    /// All of this rank's messages have arrived. `failure` is the site's first one, apart from exits that may be regular.
     Settled {
         failure: Option<Error>,
     },
@@ -95,6 +96,8 @@ pub(super) struct Protocol {
     monitor: Monitor,
     next_summary_time: Instant,
     phase: Phase,
+    /// Whether this rank needs the others also after it has settled, until `end_staged_finalize`.
+    is_staged: bool,
     first_rejection: Option<Error>,
     store_deadline: Option<Instant>,
     /// The result of `get_site_deadline` at the last call of `handle_timeout`.
@@ -126,6 +129,7 @@ impl Protocol {
             monitor: Monitor::new(rank, site_ranks.clone(), job.failure_timeout, now),
             next_summary_time: now,
             phase: Phase::Running,
+            is_staged: false,
             first_rejection: None,
             store_deadline: None,
             reported_deadline: now,
@@ -142,9 +146,13 @@ impl Protocol {
     }
 
     #[inline]
-    pub(super) fn post_send(&mut self, send: SendRequest, envelope: Envelope, request: Request) {
+    pub(super) fn post_send(&mut self, mut send: SendRequest, envelope: Envelope, request: Request) {
         let destination = send.destination;
-        let error = self.find_phase_error().or_else(|| self.membership.find_peer_error(destination)).or_else(|| {
+        if self.membership.is_closed(destination) {
+            // The peer may still have a receive for the message. Otherwise its rejection fails this send.
+            send.mode = SendMode::Synchronous;
+        }
+        let error = self.find_phase_error().or_else(|| self.membership.find_failure(destination)).or_else(|| {
             let is_full = self.get_peer(destination).outbox.count_sends() >= OUTSTANDING_SEND_LIMIT;
             is_full.then_some(Error::TooManySends { limit: OUTSTANDING_SEND_LIMIT })
         });
@@ -160,7 +168,7 @@ impl Protocol {
             return receive.complete_receive(Err(error));
         }
         if let Some(receive) = self.inbox.match_receive(&pattern, receive) {
-            match find_receive_error(&self.membership, &pattern, &receive) {
+            match check_unmatched_receive(&self.membership, &pattern, &receive) {
                 Some(error) => receive.complete_receive(Err(error)),
                 None => self.inbox.insert_receive(pattern, receive),
             }
@@ -221,7 +229,25 @@ impl Protocol {
     }
 
     pub(super) fn cancel_receive(&mut self, id: u64) {
-        self.inbox.cancel_receive(id);
+        self.inbox.fail_receive(id, Error::Cancelled);
+    }
+
+    /// Returns the error for the exhausted receive `id`, unless it has matched, or the envelope of a message that this
+    /// rank has sent to itself has yet to arrive.
+    pub(super) fn find_stall(&self, id: u64) -> Option<Error> {
+        let group = self.inbox.get_receive(id)?.group.as_deref();
+        let is_in_transit = |peer: &Peer| peer.outbox.get_next_sequence() != peer.next_incoming_sequence;
+        if self.peers.get(&self.rank).is_some_and(|peer| is_in_transit(peer)) {
+            return None;
+        }
+        // Without a group, every rank of the job is a source.
+        let sources = group.cloned().unwrap_or_else(|| (0..2).into());
+        sources.iter_ranks().find(|rank| *rank != self.rank).map(|rank| Error::PeerFinalized { rank })
+    }
+
+    /// Fails the exhausted receive `id` if it has stalled, and returns whether it has.
+    pub(super) fn fail_stalled_receive(&mut self, id: u64) -> bool {
+        self.find_stall(id).map(|error| self.inbox.fail_receive(id, error)).is_some()
     }
 
     /// Returns the envelope and the sequence number of the message that a receive would match now.
@@ -254,20 +280,39 @@ impl Protocol {
 
     pub(super) fn begin_finalize(&mut self) {
         if matches!(self.phase, Phase::Running) {
-            self.phase = Phase::Finalizing;
-            self.inbox.close_inbox();
-            self.queue_replies();
+            self.inbox.fail_receives(|_, _| Some(Error::Cancelled));
+            self.close_protocol();
         }
     }
 
-    /// Returns the report once every rank of the site has settled or failed.
+    /// Begins a finalize in which the posted receives still match, and no rank exits before `end_staged_finalize`.
+    pub(super) fn begin_staged_finalize(&mut self) {
+        if matches!(self.phase, Phase::Running) {
+            self.is_staged = true;
+            self.close_protocol();
+        }
+    }
+
+    pub(super) fn is_staged(&self) -> bool {
+        self.is_staged
+    }
+
+    fn close_protocol(&mut self) {
+        self.phase = Phase::Finalizing;
+        self.inbox.close_inbox();
+        self.queue_replies();
+    }
+
+    /// Returns the report once every rank of the site has finished, or during a staged finalize has settled.
     pub(super) fn get_finalize_report(&self) -> Option<FinalizeReport> {
         let failure = match &self.phase {
             Phase::Running => return None,
             Phase::Finalizing => Some(self.membership.get_own_failure()?),
             Phase::Settled { failure } => failure.as_ref(),
         };
-        self.membership.is_site_finished().then(|| FinalizeReport {
+        let is_ready =
+            if self.is_staged { self.membership.is_site_settled() } else { self.membership.is_site_finished() };
+        is_ready.then(|| FinalizeReport {
             error: failure.or(self.first_rejection.as_ref()).cloned(),
             unreceived_message_count: self.inbox.rejected_message_count,
         })
@@ -468,19 +513,21 @@ fn find_source_error(membership: &Membership, pattern: &Pattern, group: Option<&
     }
 }
 
-/// Returns the error of a receive that no stored message matches.
+/// Returns the error of a receive that no stored message matches, and marks a wildcard whose other sources at this site
+/// have all finalized. That stays posted, because this rank may still send to itself.
 #[inline]
-fn find_receive_error(membership: &Membership, pattern: &Pattern, receive: &Receive) -> Option<Error> {
+fn check_unmatched_receive(membership: &Membership, pattern: &Pattern, receive: &Receive) -> Option<Error> {
     let group = receive.group.as_deref();
     let error = find_source_error(membership, pattern, group);
     if error.is_some() || pattern.source.is_some() {
         return error;
     }
     let members = membership.list_other_members(group);
-    let closed_rank = membership.are_closed(&members).then(|| members.iter_ranks().next())?;
     match &receive.target {
-        // The receive stays posted while the other path can match it, because this rank may still send to itself.
-        Target::Wildcard(branch) if !branch.report_exhausted() => None,
-        _ => closed_rank.map(|rank| Error::PeerFinalized { rank }),
+        _ if !membership.are_closed(&members) => {}
+        Target::Wildcard(branch) => _ = branch.report_exhausted(),
+        Target::Request(request) if !members.is_empty() => request.set_exhausted(),
+        Target::Request(_) => {}
     }
+    None
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use farlink_proto::{Cause, Error, RankSet, Verdict};
 
-use super::{Peer, Phase, Protocol, Subscription, find_receive_error};
+use super::{Peer, Phase, Protocol, Subscription, check_unmatched_receive};
 use crate::local::contact_log::ContactLog;
 use crate::local::record::{Control, Notice};
 
@@ -90,11 +90,20 @@ impl Protocol {
         ranks
     }
 
-    /// Returns the first failure of a rank of the site. Once this rank has settled, an exit may be a regular one.
+    /// Returns the first failure of a rank of the site. Once this rank has finished, an exit may be a regular one.
     pub(in crate::local) fn get_site_failure(&self) -> Option<&Cause> {
-        let Error::Failed(cause) = self.membership.get_first_failure()? else { return None };
-        let is_expected = matches!((&self.phase, &**cause), (Phase::Settled { failure: None }, Cause::Exited { .. }));
-        (!is_expected).then_some(cause)
+        let failure = match &self.phase {
+            Phase::Settled { failure } => failure.as_ref(),
+            Phase::Running | Phase::Finalizing => self.membership.get_first_failure(),
+        };
+        if let Error::Failed(cause) = failure? { Some(cause) } else { None }
+    }
+
+    /// Returns a verdict between this rank and the first one whose messages it has discarded.
+    pub(in crate::local) fn find_discard_verdict(&self) -> Option<Verdict> {
+        let source = self.inbox.first_discarded_source?;
+        let Error::Failed(cause) = self.membership.find_failure(source)? else { return None };
+        Some(Verdict { first: self.rank.into(), second: source.into(), cause: Cause::clone(&cause) })
     }
 
     /// Returns the site's first failure as a verdict for the relays, if this rank has detected it by a timeout. They may
@@ -158,7 +167,12 @@ impl Protocol {
     }
 
     pub(super) fn add_notice(&mut self, notice: Notice) {
+        // Another rank exits regularly only after this one has finished.
+        let may_be_regular_exit = notice.observer.is_none() && !self.is_staged && !notice.ranks.contains(&self.rank);
         let ranks = self.membership.add_notice(notice);
+        if !may_be_regular_exit && let Phase::Settled { failure: failure @ None } = &mut self.phase {
+            *failure = ranks.iter_ranks().next().and_then(|rank| self.membership.find_failure(rank));
+        }
         self.has_new_failures |= !ranks.is_empty();
         ranks.iter_ranks().for_each(|rank| self.monitor.record_failure(rank));
     }
@@ -174,7 +188,7 @@ impl Protocol {
                 peer.has_connected || peer.is_in_backlog
             });
         }
-        self.inbox.fail_receives(|pattern, receive| find_receive_error(membership, pattern, receive));
+        self.inbox.fail_receives(|pattern, receive| check_unmatched_receive(membership, pattern, receive));
         if membership.is_site_finished() {
             self.publish_summary();
         } else if std::mem::take(&mut self.has_new_failures) {
@@ -199,10 +213,20 @@ impl Protocol {
         if is_settled {
             self.phase = Phase::Settled { failure: self.membership.get_first_failure().cloned() };
         }
-        if is_flushed && self.membership.add_own_progress(is_settled) {
+        if is_flushed && self.membership.add_own_progress(is_settled, is_settled && !self.is_staged) {
             self.publish_summary();
         }
         is_settled
+    }
+
+    /// Lets the other ranks exit once they have finished too.
+    pub(in crate::local) fn end_staged_finalize(&mut self) {
+        if std::mem::take(&mut self.is_staged)
+            && matches!(self.phase, Phase::Settled { .. })
+            && self.membership.add_own_progress(true, true)
+        {
+            self.publish_summary();
+        }
     }
 
     pub(super) fn subscribe_peer(&mut self, rank: u32) -> &mut Peer {

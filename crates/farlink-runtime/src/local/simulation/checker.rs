@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use farlink_proto::{Cause, Error};
+
 use super::program::{Operation, Program, create_payload};
 use super::scenario::{ERROR_MARGIN, Message, Scenario};
 
@@ -13,6 +15,8 @@ pub(super) enum Rule {
     Order,
     NoSpuriousError,
     ErrorInTime,
+    /// If a timeout fails the receive of a message that was sent, the sender's finalize does not succeed.
+    LossIsReported,
     /// Every rank that runs completes its operations and its finalize.
     NoHang,
 }
@@ -39,7 +43,15 @@ pub(super) fn check_results(scenario: &Scenario, programs: &[(Program, bool)]) -
             }
             match &operation.outcome {
                 None => require(Rule::NoHang, program.report.is_none())?,
-                Some((time, Err(_))) => {
+                Some((time, Err(error))) => {
+                    let is_timeout =
+                        matches!(error, Error::Failed(cause) if matches!(**cause, Cause::Unreachable { .. }));
+                    let is_loss = is_timeout && !operation.is_send && !message.has_wildcard_receive;
+                    let sender_report = programs[message.source].0.report.as_ref();
+                    require(
+                        Rule::LossIsReported,
+                        !is_loss || sender_report.is_none_or(|report| report.error.is_some()),
+                    )?;
                     // Any failure in the site fails a wildcard receive, and so leaves its message unreceived.
                     let ranks = [message.source, message.destination];
                     let is_excluded = |rank| scenario.exclusion_times.get(rank).is_some_and(|start| time >= start);
