@@ -15,6 +15,9 @@ use crate::quic::QuicListener;
 /// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
 /// most one chunk and a half.
 const BULK_UNSENT_LIMIT: u32 = 512 << 10;
+/// The same for a control connection on the LAN. The frames for a paused rank then wait in the relay's engine, which
+/// charges them to `relay_memory`, and not in a socket buffer of several megabytes.
+const LAN_CONTROL_UNSENT_LIMIT: u32 = 16 << 10;
 
 /// The environment variable that names a congestion control for wide-area connections to prefer to BBR. Unset by
 /// default: Reno costs a relay 15% less processor time, but is far slower under loss. Set it to measure a gateway that
@@ -126,10 +129,11 @@ fn connect_socket(socket: Socket, address: SocketAddr) -> io::Result<TcpStream> 
 
 pub(crate) fn tune_for_lane(stream: &TcpStream, network: Network, lane: Lane) {
     let socket = SockRef::from(stream);
-    match lane {
-        Lane::Control => drop(socket.set_tcp_thin_linear_timeouts(true)),
-        Lane::Bulk => drop(socket.set_tcp_notsent_lowat(BULK_UNSENT_LIMIT)),
+    if lane == Lane::Control {
+        drop(socket.set_tcp_thin_linear_timeouts(true));
     }
+    let is_lan_control = lane == Lane::Control && network == Network::Lan;
+    drop(socket.set_tcp_notsent_lowat(if is_lan_control { LAN_CONTROL_UNSENT_LIMIT } else { BULK_UNSENT_LIMIT }));
     if network == Network::Wan {
         set_wide_area_congestion_control(&socket);
     }

@@ -16,6 +16,24 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Traffic avoids a relay for this long for each corrupt frame that came from it, if there is another route.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(2);
 const MAX_QUARANTINE_DURATION: Duration = Duration::from_secs(8);
+/// The memory of a queued frame beside its bytes: its entry in a queue that doubles, and the headers and reference
+/// counts of its allocations.
+const FRAME_MEMORY_OVERHEAD: u64 = 2 * size_of::<(Frame, u64, u64)>() as u64 + 128;
+/// An empty queue keeps room for this many frames.
+const IDLE_QUEUE_CAPACITY: usize = 32;
+
+/// Returns the memory that a queued control frame occupies. It is several times the length of a short one.
+pub(crate) fn estimate_frame_memory(frame: &Frame) -> u64 {
+    frame.get_length() as u64 + FRAME_MEMORY_OVERHEAD
+}
+
+/// Removes the first entry of `queue`, and releases the memory of a burst that has ended.
+pub(crate) fn pop_and_shrink<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    if queue.capacity() > IDLE_QUEUE_CAPACITY.max(4 * queue.len()) {
+        queue.shrink_to(IDLE_QUEUE_CAPACITY.max(2 * queue.len()));
+    }
+    queue.pop_front()
+}
 
 /// Returns the end of a relay's quarantine after one more corrupt frame.
 pub(crate) fn extend_quarantine(now: Time, end: Time) -> Time {
@@ -30,8 +48,10 @@ pub(crate) struct Connection<R> {
     /// When a dialed connection sent the first message of its TLS handshake, or an accepted one finished that. The other
     /// end sends nothing but a hello before it has read later bytes, so this time dates its frames without a clock.
     handshake_time: Option<Time>,
-    queue: VecDeque<Frame>,
+    /// Each frame with its part of `charged_memory`.
+    queue: VecDeque<(Frame, u64)>,
     queued_bytes: u64,
+    charged_memory: u64,
 }
 
 /// An engine's connections, each with a role of type `R`.
@@ -39,12 +59,19 @@ pub(crate) struct ConnectionTable<R> {
     connections: FxHashMap<ConnectionId, Connection<R>>,
     next_id: u64,
     total_queued_bytes: u64,
+    total_charged_memory: u64,
     actions: VecDeque<Action>,
 }
 
 impl<R> Default for ConnectionTable<R> {
     fn default() -> Self {
-        Self { connections: FxHashMap::default(), next_id: 0, total_queued_bytes: 0, actions: VecDeque::new() }
+        Self {
+            connections: FxHashMap::default(),
+            next_id: 0,
+            total_queued_bytes: 0,
+            total_charged_memory: 0,
+            actions: VecDeque::new(),
+        }
     }
 }
 
@@ -55,7 +82,15 @@ impl<R> ConnectionTable<R> {
         let counts = ByteCounts::default();
         self.connections.insert(
             id,
-            Connection { role, counts, is_idle: false, handshake_time: None, queue: VecDeque::new(), queued_bytes: 0 },
+            Connection {
+                role,
+                counts,
+                is_idle: false,
+                handshake_time: None,
+                queue: VecDeque::new(),
+                queued_bytes: 0,
+                charged_memory: 0,
+            },
         );
         id
     }
@@ -88,10 +123,16 @@ impl<R> ConnectionTable<R> {
         self.total_queued_bytes
     }
 
+    /// Returns the memory of the frames that `try_send_charged_frame` has queued.
+    pub fn get_total_charged_memory(&self) -> u64 {
+        self.total_charged_memory
+    }
+
     /// Forgets the connection and tells the driver, which ignores a connection that has already ended.
     pub fn close_connection(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(&id) {
             self.total_queued_bytes -= connection.queued_bytes;
+            self.total_charged_memory -= connection.charged_memory;
             self.actions.push_back(Action::Close(id));
         }
     }
@@ -104,11 +145,17 @@ impl<R> ConnectionTable<R> {
 
     /// Queues a frame, and returns the byte count that the other end will have read after it.
     pub fn send_frame(&mut self, id: ConnectionId, frame: Frame) -> u64 {
+        self.queue_frame(id, frame, 0)
+    }
+
+    fn queue_frame(&mut self, id: ConnectionId, frame: Frame, memory: u64) -> u64 {
         self.wake_connection(id);
         let Some(connection) = self.connections.get_mut(&id) else { return 0 };
         connection.queued_bytes += frame.get_length() as u64;
         self.total_queued_bytes += frame.get_length() as u64;
-        connection.queue.push_back(frame);
+        connection.charged_memory += memory;
+        self.total_charged_memory += memory;
+        connection.queue.push_back((frame, memory));
         connection.counts.written + connection.queued_bytes
     }
 
@@ -121,9 +168,21 @@ impl<R> ConnectionTable<R> {
         has_room
     }
 
+    /// Like `try_send_frame`, with a limit on the memory of the frames that this method has queued.
+    pub fn try_send_charged_frame(&mut self, id: ConnectionId, frame: Frame, memory_limit: u64) -> bool {
+        let has_room = self.get_connection(id).is_some_and(|connection| connection.charged_memory < memory_limit);
+        if has_room {
+            let memory = estimate_frame_memory(&frame);
+            self.queue_frame(id, frame, memory);
+        }
+        has_room
+    }
+
     pub fn poll_frame(&mut self, id: ConnectionId) -> Option<Frame> {
         let connection = self.connections.get_mut(&id)?;
-        let frame = connection.queue.pop_front();
+        let (frame, memory) = pop_and_shrink(&mut connection.queue).unzip();
+        connection.charged_memory -= memory.unwrap_or(0);
+        self.total_charged_memory -= memory.unwrap_or(0);
         connection.is_idle = frame.is_none();
         let length = frame.as_ref().map_or(0, Frame::get_length) as u64;
         connection.queued_bytes -= length;

@@ -7,7 +7,9 @@ use super::api::{FinalizeReport, RankEvent};
 use super::connections::{Input, Loss};
 use super::finalizer::{Finalizer, SendProgress};
 use super::liveness::Liveness;
+use super::pair_table::Selection;
 use super::receiver::CREDIT_CHECK_INTERVAL;
+use super::site_progress::list_receipt_ages;
 use super::subscription::{MAX_RANGE_COUNT, create_subscription};
 use super::timers::Timer;
 use crate::defect::Defect;
@@ -65,11 +67,7 @@ impl RankEngine {
             }
             _ if Some(route.run_id) != self.connections.get_run_id() || self.run_state.check_peer(peer).is_err() => {}
             Body::Transfer(transfer) => {
-                let (has_progress, arrival) =
-                    self.receiver.handle_transfer(now, &mut self.pairs, (route, transfer, frame))?;
-                if has_progress {
-                    self.transmitter.record_progress(now, peer);
-                }
+                let arrival = self.receiver.handle_transfer(now, &mut self.pairs, (route, transfer, frame))?;
                 self.timers.schedule_timer(
                     Timer::Credit,
                     self.receiver.has_blocked_peers().then(|| now + CREDIT_CHECK_INTERVAL),
@@ -92,6 +90,8 @@ impl RankEngine {
         let send_time = status.timestamp.get_send_time(now);
         if let Some((liveness, send_time)) = liveness.zip(send_time) {
             self.timers.schedule_timer(Timer::Verdict, liveness.record_status(send_time, &status).then_some(now));
+            let sites = self.pairs.resources.site_progress.iter_mut().zip(&status.links);
+            sites.for_each(|(progress, report)| progress.record_report(send_time, report));
             // The next outage may begin before the usual heartbeat, and this rank would take its stall for a part of it.
             self.connections.advance_heartbeat(now, relay_index, liveness.find_stabilization_time(), &mut self.timers);
         }
@@ -127,7 +127,7 @@ impl RankEngine {
             self.pairs.resources.statistics.lost_connections += u64::from(is_closed && self.can_declare_failure());
             if may_have_lost_frames {
                 self.handle_disruption(now);
-                self.pairs.update_active_pairs(|peer, pair, _| {
+                self.pairs.update_active_pairs(Selection::Transmitting, |peer, pair, _| {
                     // What had already left the relay is acknowledged within a round trip.
                     let deadline = now + self.connections.get_link_report(peer).round_trip_time * 3 / 2;
                     pair.in_flight.handle_relay_loss(relay_index, deadline);
@@ -149,12 +149,8 @@ impl RankEngine {
     /// Reconsiders every waiting pair after a relay's routes changed.
     fn update_routes(&mut self, now: Time) {
         let restored = self.connections.update_reachable_ranks();
-        self.pairs.update_active_pairs(|peer, pair, _| {
-            if restored.contains(peer) {
-                pair.in_flight.reset_backoff(now);
-            }
-            self.timers.schedule_timer(Timer::Resend, now);
-        });
+        self.transmitter.handle_restored_routes(now, &mut self.pairs, &self.connections, &restored);
+        self.timers.schedule_timer(Timer::Resend, self.pairs.iter_active_pairs().next().map(|_| now));
         self.timers.schedule_timer(Timer::Join, self.joiner.handle_restored_routes(now, &restored));
     }
 
@@ -170,8 +166,14 @@ impl RankEngine {
             create_subscription(&self.identity, (&self.pairs, &self.receiver, &self.run_state), &missing)
         };
         let totals = self.meter.compute_totals(now, &self.pairs.resources.statistics);
+        let receipt_ages = list_receipt_ages(now, &self.pairs.resources.site_progress);
         for relay_index in relay_indexes {
-            self.connections.send_heartbeat(now, relay_index, (self.run_state.get_ledger(), &subscription, &totals));
+            self.connections.send_heartbeat(
+                now,
+                relay_index,
+                (self.run_state.get_ledger(), &subscription, &totals),
+                &receipt_ages,
+            );
         }
     }
 
@@ -199,9 +201,9 @@ impl RankEngine {
             }
             Timer::Resend => {
                 let Some(liveness) = &self.liveness else { return };
-                let Self { identity, transmitter, pairs, timers, .. } = self;
+                let Self { identity, transmitter, pairs, connections, timers, .. } = self;
                 let (source, timeout) = (identity.rank, identity.job.failure_timeout);
-                for destination in transmitter.run_resend_timer(now, pairs, liveness, timers) {
+                for destination in transmitter.run_resend_timer(now, pairs, (connections, liveness), timers) {
                     if self.can_declare_failure() && !self.run_state.get_ledger().confirmed.contains(destination) {
                         let sites = self.identity.list_link_sites(self.identity.job.find_site_of_rank(destination));
                         let cause = Cause::Unreachable { source, destination, sites, timeout };
@@ -210,6 +212,7 @@ impl RankEngine {
                 }
                 self.select_relays(now);
             }
+            Timer::ControlWindow => self.connections.wake_lane(Lane::Control),
             Timer::Credit => {
                 self.receiver.run_credit_timer(&mut self.pairs);
                 self.timers.schedule_timer(

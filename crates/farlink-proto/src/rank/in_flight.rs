@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::control_window::ControlCharge;
 use super::outbound::SegmentRange;
 use super::resend_timeout::{ResendTimeout, UNDISTURBED_MARGIN};
 use super::send_window::{LaneLoad, SendWindow};
@@ -22,6 +23,8 @@ pub(super) struct Transmission {
     /// The index of the only relay of this site that carried it, unless it was redundant.
     pub relay_index: Option<usize>,
     pub length: u64,
+    /// Present on the control lane, until the timer expires.
+    pub charge: Option<ControlCharge>,
     pub segment_ranges: Vec<SegmentRange>,
     pub notices: Vec<Notice>,
     pub send_time: Time,
@@ -97,6 +100,10 @@ impl InFlightFrames {
             && !state.has_waited(now)
     }
 
+    pub fn has_pending_frames(&self, lane: Lane) -> bool {
+        self.lanes[lane as usize].load.frame_count > 0
+    }
+
     /// Returns whether `lane` has a transmission without a receipt, in flight or expired.
     pub fn has_unacknowledged_frames(&self, lane: Lane) -> bool {
         let state = &self.lanes[lane as usize];
@@ -112,7 +119,7 @@ impl InFlightFrames {
         is_disrupted: bool,
     ) -> (Time, Time) {
         let LaneState { failure_count, timeout_count, .. } = self.lanes[lane as usize];
-        let early_deadline = now + self.timeout.compute_timeout(lane, expected_delay, failure_count, timeout_count > 0);
+        let early_deadline = now + self.timeout.compute_timeout(expected_delay, failure_count, timeout_count > 0);
         let is_loss_plausible = is_disrupted || failure_count > 0;
         (early_deadline, if is_loss_plausible { early_deadline } else { early_deadline + UNDISTURBED_MARGIN })
     }
@@ -121,6 +128,16 @@ impl InFlightFrames {
     pub fn handle_disruption(&mut self) {
         for transmission in self.pending.values_mut() {
             transmission.deadline = transmission.deadline.min(transmission.early_deadline);
+        }
+    }
+
+    /// Makes no transmission on `lane` wait longer than one that leaves now. Its deadline may rest on a far longer
+    /// `expected_delay`, of a link that has recovered since.
+    pub fn limit_deadlines(&mut self, now: Time, lane: Lane, expected_delay: Duration) {
+        let (early_deadline, deadline) = self.compute_deadlines(now, lane, expected_delay, false);
+        for transmission in self.pending.values_mut().filter(|transmission| transmission.lane == lane) {
+            transmission.early_deadline = transmission.early_deadline.min(early_deadline);
+            transmission.deadline = transmission.deadline.min(deadline);
         }
     }
 
@@ -186,8 +203,8 @@ impl InFlightFrames {
     }
 
     /// Passes each transmission whose timer has expired to `requeue`, and returns the next deadline.
-    pub fn expire_transmissions(&mut self, now: Time, mut requeue: impl FnMut(&Transmission)) -> Option<Time> {
-        for (number, transmission) in self.pending.extract_if(.., |_, transmission| transmission.deadline <= now) {
+    pub fn expire_transmissions(&mut self, now: Time, mut requeue: impl FnMut(&mut Transmission)) -> Option<Time> {
+        for (number, mut transmission) in self.pending.extract_if(.., |_, transmission| transmission.deadline <= now) {
             let state = &mut self.lanes[transmission.lane as usize];
             state.load.bytes -= transmission.length;
             state.load.frame_count -= 1;
@@ -198,7 +215,7 @@ impl InFlightFrames {
                 state.failed_relays = if state.failed_relays & bit == 0 { state.failed_relays | bit } else { bit };
                 state.last_timeout_time = now;
             }
-            requeue(&transmission);
+            requeue(&mut transmission);
             self.expired.insert(number, transmission);
         }
         while self.expired.len() > MAX_EXPIRED_COUNT {

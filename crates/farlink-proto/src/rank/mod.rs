@@ -12,6 +12,7 @@ mod attribution;
 mod byte_ranges;
 mod compression;
 mod connections;
+mod control_window;
 mod deferred_cache;
 mod events;
 pub(crate) mod failure_detector;
@@ -33,6 +34,7 @@ mod resources;
 mod run_state;
 mod send_window;
 mod sink;
+mod site_progress;
 pub(crate) mod stall_watchdog;
 mod subscription;
 mod task;
@@ -104,7 +106,7 @@ impl RankEngine {
             joiner: Joiner::new(now, identity.clone(), &options),
             liveness: None,
             run_state: RunState::new(identity.clone()),
-            pairs: PairTable::new(job.clone(), PairResources::new(&job, identity.site, options.byte_order)),
+            pairs: PairTable::new(job.clone(), PairResources::new(&job, options.rank, options.byte_order)),
             transmitter: Transmitter::new(identity.clone()),
             receiver: Receiver::default(),
             finalizer: None,

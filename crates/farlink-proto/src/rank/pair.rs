@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use super::arrival::{Arrival, ArrivedSegment};
 use super::compression::FramePolicy;
+use super::control_window::{Attempt, ControlCharge};
 use super::in_flight::{InFlightFrames, Transmission};
 use super::inbound::{Inbound, get_guaranteed_credit};
 use super::outbound::{Batch, Outbound, PlannedFrame, SEGMENT_OVERHEAD};
 use super::resources::PairResources;
-use super::stall_watchdog::StallWatchdog;
+use super::site_progress::SiteProgress;
+use super::stall_watchdog::{LaneWatchdog, Waiting};
 use crate::defect::Defect;
 use crate::wire::routed::{Notice, PROBING_FAILURE_COUNT, Receipt, RefusedData, Route, Transfer};
 use crate::{Frame, Lane, Time, WireError};
@@ -18,7 +20,7 @@ use crate::{Frame, Lane, Time, WireError};
 const CONTROL_FRAME_LENGTH: u64 = 16 << 10;
 /// On a slow link, a longer frame would outlast its resend timeout.
 const SLOW_CONTROL_FRAME_LENGTH: u64 = 1 << 10;
-/// A control frame with more envelopes is part of a flood, and is not copied to further relays and connections.
+/// More envelopes that wait together are a flood, whose frames are not copied to further relays and connections.
 const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
 const MAX_NOTICE_COUNT: usize = 4096;
 const MAX_UNROUTED_RECEIPT_COUNT: usize = 256;
@@ -37,9 +39,21 @@ pub(super) struct TransmitContext {
     pub is_disrupted: bool,
     /// Whether the link is so slow that its queue drops many packets.
     pub is_link_slow: bool,
+    /// The number of relays of this site that have a path to the peer.
+    pub path_count: usize,
+}
+
+/// A pair's turn in the [`ControlWindow`](super::control_window::ControlWindow).
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub attempt: Attempt,
+    /// The bytes of envelopes that its frame may have.
+    pub allowance: u64,
 }
 
 pub(super) struct Pair {
+    /// The site of the peer.
+    pub site: usize,
     pub outbound: Outbound,
     pub inbound: Inbound,
     pub in_flight: InFlightFrames,
@@ -48,19 +62,28 @@ pub(super) struct Pair {
     /// The highest `Route::failure_count` of the frames that `receipts` acknowledge. Earlier receipts may have been lost.
     receipt_failure_count: u32,
     recent_transmissions: VecDeque<u64>,
+    /// The turn for which the pair last began to wait in its window.
+    awaited_attempt: Option<Attempt>,
     /// For each lane, while something waits for it.
-    watchdogs: [Option<StallWatchdog>; 2],
+    watchdogs: [Option<LaneWatchdog>; 2],
+}
+
+/// Returns the bytes of a frame that need a receipt.
+fn compute_length(transfer: &Transfer, batch: &Batch) -> u64 {
+    batch.payload_length as u64 + (batch.segment_ranges.len() + transfer.notices.len()) as u64 * SEGMENT_OVERHEAD
 }
 
 impl Pair {
-    pub fn new(resources: &PairResources) -> Self {
+    pub fn new(resources: &PairResources, site: usize) -> Self {
         Self {
+            site,
             outbound: Outbound::new(get_guaranteed_credit(resources.receive_budget)),
             inbound: Inbound::new(),
             in_flight: InFlightFrames::default(),
             receipts: Vec::new(),
             recent_transmissions: VecDeque::new(),
             receipt_failure_count: 0,
+            awaited_attempt: None,
             watchdogs: [None, None],
         }
     }
@@ -76,13 +99,44 @@ impl Pair {
             || !self.outbound.history.releases.is_empty()
     }
 
-    pub fn has_control_output(&self) -> bool {
-        !self.receipts.is_empty() || (self.has_reliable_output() && self.in_flight.get_allowance(Lane::Control) > 0)
+    pub fn has_receipts(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
+    /// Returns the kind of turn that the pair needs, if its own window has room for notices or envelopes that wait.
+    fn find_control_attempt(&self) -> Option<Attempt> {
+        let attempt =
+            if self.in_flight.get_failure_count(Lane::Control) > 0 { Attempt::Resend } else { Attempt::First };
+        (self.has_reliable_output() && self.in_flight.get_allowance(Lane::Control) > 0).then_some(attempt)
+    }
+
+    /// Returns whether the pair has receipts, or needs a turn for which it does not wait yet.
+    pub fn has_new_control_output(&self) -> bool {
+        self.has_receipts() || self.find_control_attempt().is_some_and(|attempt| Some(attempt) != self.awaited_attempt)
+    }
+
+    /// Enters the pair into its window's rotation, if it needs a turn.
+    pub fn await_turn(&mut self, resources: &mut PairResources, peer: u32) {
+        if let Some(attempt) = self.find_control_attempt() {
+            self.awaited_attempt = Some(attempt);
+            resources.control_windows[self.site].add_peer(peer, attempt);
+        }
+    }
+
+    /// Ends the wait for `attempt`, and returns whether the pair still needs that turn.
+    pub fn begin_turn(&mut self, attempt: Attempt) -> bool {
+        self.awaited_attempt.take_if(|awaited| *awaited == attempt);
+        self.find_control_attempt() == Some(attempt)
+    }
+
+    /// Returns whether the pair has a frame in flight or a backlog.
+    pub fn is_transmitting(&self) -> bool {
+        self.outbound.get_backlog() > 0 || !self.in_flight.is_empty()
     }
 
     /// Returns whether anything waits for transmission or for a receipt. A deferred message does not count.
     pub fn is_active(&self) -> bool {
-        self.has_reliable_output() || self.outbound.get_backlog() > 0 || !self.in_flight.is_empty()
+        self.has_reliable_output() || self.is_transmitting()
     }
 
     /// Returns the `Route::failure_count` of the next frame on `lane`.
@@ -96,27 +150,28 @@ impl Pair {
         }
     }
 
-    /// Returns the longest time without a new acknowledgment on a lane for which something waits. It counts up to
-    /// `heard_time`, at which the peer and its link were last heard.
-    ///
-    /// `site_progress_time` is when any peer of that site last acknowledged payload. A backlog that waits for its turn
-    /// behind those pairs makes progress with them.
-    pub fn measure_stall(&mut self, now: Time, heard_time: Time, site_progress_time: Time) -> Duration {
-        let has_output = [self.has_reliable_output(), self.outbound.get_backlog() > 0];
-        let durations = [Lane::Control, Lane::Bulk].map(|lane| {
-            let (slot, is_sent) = (&mut self.watchdogs[lane as usize], self.in_flight.has_unacknowledged_frames(lane));
-            slot.take_if(|_| !is_sent && !has_output[lane as usize]);
-            if !is_sent && !has_output[lane as usize] {
-                return Duration::ZERO;
-            }
-            let watchdog = slot.get_or_insert_with(|| StallWatchdog::new(now));
-            watchdog.record_heard_time(heard_time);
-            if lane == Lane::Bulk && !is_sent {
-                watchdog.record_progress(site_progress_time);
-            }
-            watchdog.get_stall_duration()
-        });
-        durations[0].max(durations[1])
+    /// Returns whether `lane` has had no receipt for `stall_timeout`, although something waits for it. That counts up
+    /// to `heard_time`, at which the peer and its link were last heard. `has_path` is whether a relay reaches the peer.
+    pub fn detect_stall(
+        &mut self,
+        (now, heard_time): (Time, Time),
+        (lane, has_path): (Lane, impl FnOnce() -> bool),
+        progress: &SiteProgress,
+        stall_timeout: Duration,
+    ) -> bool {
+        let has_output = if lane == Lane::Bulk { self.outbound.get_backlog() > 0 } else { self.has_reliable_output() };
+        let is_sent = self.in_flight.has_unacknowledged_frames(lane);
+        if !has_output && !is_sent {
+            self.watchdogs[lane as usize] = None;
+            return false;
+        }
+        let waiting = match (has_path(), is_sent) {
+            (false, _) => Waiting::Path,
+            (true, false) => Waiting::Turn,
+            (true, true) => Waiting::Receipt { failure_count: self.in_flight.get_failure_count(lane) },
+        };
+        let watchdog = self.watchdogs[lane as usize].get_or_insert_with(|| LaneWatchdog::new(now, lane));
+        watchdog.detect_stall((now, heard_time), waiting, progress, stall_timeout)
     }
 
     /// Returns whether the transmission is a redundant copy of one that has just been handled.
@@ -124,19 +179,11 @@ impl Pair {
         self.recent_transmissions.contains(&transmission)
     }
 
-    /// Handles the receipts, notices and envelopes of a frame. Returns whether it acknowledges new bulk payload.
-    pub fn handle_metadata(
-        &mut self,
-        now: Time,
-        resources: &mut PairResources,
-        peer: u32,
-        transfer: &Transfer,
-    ) -> bool {
-        let mut has_progress = false;
-        transfer.receipts.iter().for_each(|receipt| has_progress |= self.handle_receipt(now, resources, peer, receipt));
+    /// Handles the receipts, notices and envelopes of a frame.
+    pub fn handle_metadata(&mut self, now: Time, resources: &mut PairResources, peer: u32, transfer: &Transfer) {
+        transfer.receipts.iter().for_each(|receipt| self.handle_receipt(now, resources, peer, receipt));
         transfer.notices.iter().for_each(|notice| self.handle_notice(resources, peer, *notice));
         transfer.segments.iter().for_each(|segment| self.inbound.add_envelope(peer, segment));
-        has_progress
     }
 
     /// Accepts the verified chunks of a frame. If one is damaged, the frame gets no receipt.
@@ -191,28 +238,31 @@ impl Pair {
         self.receipts.push(receipt);
     }
 
-    /// Returns whether the receipt newly acknowledges payload of the bulk lane.
-    fn handle_receipt(&mut self, now: Time, resources: &mut PairResources, peer: u32, receipt: &Receipt) -> bool {
+    fn handle_receipt(&mut self, now: Time, resources: &mut PairResources, peer: u32, receipt: &Receipt) {
         for refused in &receipt.refused {
             if let RefusedData::Rejected(sequence) = *refused {
                 self.handle_notice(resources, peer, Notice::Rejected(sequence));
             }
         }
         let sent = self.in_flight.acknowledge_transmission(now, receipt.transmission);
-        let (lane, mut is_new) =
-            sent.as_ref().map_or((Lane::Bulk, false), |sent| (sent.lane, !sent.notices.is_empty()));
+        if let Some(sent) = &sent {
+            // The frame has passed, even if its messages were acknowledged or deferred meanwhile.
+            self.watchdogs[sent.lane as usize] = None;
+            resources.site_progress[self.site].record_receipt(now, sent.lane);
+            if sent.lane == Lane::Control {
+                resources.control_windows[self.site].record_receipt(sent.charge, now - sent.send_time);
+            }
+        }
         for (index, segment_range) in sent.into_iter().flat_map(|sent| sent.segment_ranges).enumerate() {
             let is_deferred = receipt.refused.contains(&RefusedData::Deferred(segment_range.0));
             if let Some(&step_count @ 1..) = receipt.retained_step_counts.get(index).filter(|_| !is_deferred) {
                 self.outbound.confirm_block(&segment_range, step_count);
             }
-            is_new |= self.outbound.acknowledge_segment(resources, segment_range, is_deferred);
+            self.outbound.acknowledge_segment(resources, segment_range, is_deferred);
         }
         for sequence in &receipt.complete {
-            is_new |= self.outbound.acknowledge_segment(resources, (*sequence, 0..u64::MAX), false);
+            self.outbound.acknowledge_segment(resources, (*sequence, 0..u64::MAX), false);
         }
-        self.watchdogs[lane as usize].take_if(|_| is_new);
-        is_new && lane == Lane::Bulk
     }
 
     fn handle_notice(&mut self, resources: &mut PairResources, peer: u32, notice: Notice) {
@@ -230,6 +280,9 @@ impl Pair {
     pub fn expire_transmissions(&mut self, now: Time, resources: &mut PairResources) -> Option<Time> {
         let deadline = self.in_flight.expire_transmissions(now, |transmission| {
             resources.statistics.timed_out_frames += 1;
+            if let Some(charge) = transmission.charge.take() {
+                resources.control_windows[self.site].record_timeout(charge);
+            }
             transmission
                 .segment_ranges
                 .iter()
@@ -240,22 +293,25 @@ impl Pair {
         deadline
     }
 
-    /// Builds a frame of receipts, notices and envelopes. Returns it with its route and its resend deadline.
+    /// Builds a frame of receipts, and in a `turn` of notices and envelopes. Returns it with the number of relays that
+    /// carry it, and its resend deadline.
     pub fn build_control_frame(
         &mut self,
         resources: &mut PairResources,
         mut context: TransmitContext,
-    ) -> (Frame, Route, Option<Time>) {
+        turn: Option<Turn>,
+    ) -> (Frame, usize, Option<Time>) {
         let mut transfer = Transfer { receipts: std::mem::take(&mut self.receipts), ..Transfer::default() };
         let mut batch = Batch::default();
+        let envelope_count = turn.map_or(0, |_| self.outbound.get_queued_envelope_count());
         self.receipt_failure_count = 0;
-        if self.in_flight.get_allowance(Lane::Control) > 0 {
+        if let Some(Turn { allowance, .. }) = turn {
             let notices = &mut self.inbound.notices;
             notices.extend(self.outbound.history.releases.drain(..).map(Notice::Released));
             transfer.notices = notices.split_off(notices.len().saturating_sub(MAX_NOTICE_COUNT));
             let max_length = if context.is_link_slow { SLOW_CONTROL_FRAME_LENGTH } else { CONTROL_FRAME_LENGTH };
-            batch =
-                self.outbound.take_envelopes(resources, max_length.min(self.in_flight.get_allowance(Lane::Control)));
+            let capacity = max_length.min(allowance).min(self.in_flight.get_allowance(Lane::Control));
+            batch = self.outbound.take_envelopes(resources, capacity);
         }
         // Nothing waits for a receipt, so its copies pay only while losses are plausible.
         let is_urgent = !(batch.segment_ranges.is_empty() && transfer.notices.is_empty())
@@ -263,11 +319,15 @@ impl Pair {
             || context.is_link_slow
             || context.route.failure_count > 0;
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
-        context.route.is_redundant = context.route.failure_count >= PROBING_FAILURE_COUNT
-            || (is_urgent && batch.segment_ranges.len() <= MAX_REDUNDANT_SEGMENT_COUNT);
-        let (frame, deadline) = self.plan_frame(resources, context, transfer, batch);
-        let route = frame.route;
-        (frame.into_frame(resources), route, deadline)
+        let (is_searching, peer) = (context.route.failure_count >= PROBING_FAILURE_COUNT, context.route.destination);
+        context.route.is_redundant = is_searching || (is_urgent && envelope_count <= MAX_REDUNDANT_SEGMENT_COUNT);
+        let copy_count = if is_searching { context.path_count } else { 1 + usize::from(context.route.is_redundant) };
+        let charge = turn.map(|turn| {
+            let (window, length) = (&mut resources.control_windows[self.site], compute_length(&transfer, &batch));
+            window.add_frame(context.now, peer, turn.attempt, length, copy_count as u64)
+        });
+        let (frame, deadline) = self.plan_frame(resources, context, (transfer, batch), charge);
+        (frame.into_frame(resources), copy_count, deadline)
     }
 
     /// Plans a frame with at most `capacity` bytes of the backlog.
@@ -279,31 +339,32 @@ impl Pair {
         policy: FramePolicy,
     ) -> (PlannedFrame, Option<Time>) {
         let batch = self.outbound.take_chunks(resources, capacity, policy);
-        self.plan_frame(resources, context, Transfer::default(), batch)
+        self.plan_frame(resources, context, (Transfer::default(), batch), None)
     }
 
     fn plan_frame(
         &mut self,
         resources: &mut PairResources,
         TransmitContext { now, mut route, relay_index, expected_delay, load_allowance, is_disrupted, .. }: TransmitContext,
-        transfer: Transfer,
-        mut batch: Batch,
+        (transfer, mut batch): (Transfer, Batch),
+        charge: Option<ControlCharge>,
     ) -> (PlannedFrame, Option<Time>) {
+        let length = compute_length(&transfer, &batch);
         let segment_ranges = std::mem::take(&mut batch.segment_ranges);
         if Defect::FreeEarly.is_active() {
-            segment_ranges.iter().for_each(|segment_range| {
-                _ = self.outbound.acknowledge_segment(resources, segment_range.clone(), false)
-            });
+            segment_ranges
+                .iter()
+                .for_each(|segment_range| self.outbound.acknowledge_segment(resources, segment_range.clone(), false));
         }
-        let item_count = segment_ranges.len() + transfer.notices.len();
         let (early_deadline, deadline) =
             self.in_flight.compute_deadlines(now + load_allowance, route.lane, expected_delay, is_disrupted);
-        let deadline = (item_count > 0).then_some(deadline);
+        let deadline = (length > 0).then_some(deadline);
         route.transmission = deadline.map(|deadline| {
             self.in_flight.add_transmission(Transmission {
                 lane: route.lane,
                 relay_index: (!route.is_redundant).then_some(relay_index),
-                length: batch.payload_length as u64 + item_count as u64 * SEGMENT_OVERHEAD,
+                length,
+                charge,
                 segment_ranges,
                 notices: transfer.notices.clone(),
                 send_time: now,

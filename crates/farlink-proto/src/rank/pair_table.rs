@@ -8,9 +8,18 @@ use farlink_config::Job;
 
 use super::api::Error;
 use super::outbound::Outbound;
-use super::pair::Pair;
+use super::pair::{Pair, Turn};
 use super::resources::PairResources;
-use crate::Lane;
+use crate::{Lane, RankSet, Time};
+
+/// Which of the active pairs an update concerns.
+#[derive(Clone, Copy)]
+pub(super) enum Selection<'a> {
+    All,
+    /// Those with a frame in flight or a backlog.
+    Transmitting,
+    Among(&'a RankSet),
+}
 
 /// A pair changes only through its methods, so the queues always agree with the pairs.
 pub(super) struct PairTable {
@@ -19,7 +28,9 @@ pub(super) struct PairTable {
     pairs: BTreeMap<u32, Pair>,
     /// Pairs that may have something to transmit or to time out.
     active_peers: BTreeSet<u32>,
-    /// Pairs with output for the control lane.
+    /// Those that may have a frame in flight or a backlog. The others only wait for the control lane, and may be thousands.
+    transmitting_peers: BTreeSet<u32>,
+    /// Pairs with new output for the control lane.
     control_queue: BTreeSet<u32>,
     /// Pairs with demand for the bulk lane.
     bulk_queue: BTreeSet<u32>,
@@ -31,8 +42,19 @@ pub(super) struct PairTable {
 
 impl PairTable {
     pub fn new(job: Arc<Job>, resources: PairResources) -> Self {
-        let (pairs, active_peers, control_queue, bulk_queue, bulk_cursor, needs_wake) = Default::default();
-        Self { resources, job, pairs, active_peers, control_queue, bulk_queue, bulk_cursor, needs_wake }
+        let (pairs, active_peers, transmitting_peers, control_queue, bulk_queue, bulk_cursor, needs_wake) =
+            Default::default();
+        Self {
+            resources,
+            job,
+            pairs,
+            active_peers,
+            transmitting_peers,
+            control_queue,
+            bulk_queue,
+            bulk_cursor,
+            needs_wake,
+        }
     }
 
     pub fn get_pair(&self, peer: u32) -> Option<&Pair> {
@@ -63,7 +85,7 @@ impl PairTable {
     }
 
     pub fn open_pair(&mut self, peer: u32) {
-        self.pairs.entry(peer).or_insert_with(|| Pair::new(&self.resources));
+        self.pairs.entry(peer).or_insert_with(|| Pair::new(&self.resources, self.job.find_site_of_rank(peer)));
     }
 
     /// Applies `update` to the pair, if it exists, and enters it into the queues that its new state calls for.
@@ -73,7 +95,10 @@ impl PairTable {
         if pair.is_active() {
             self.active_peers.insert(peer);
         }
-        if pair.has_control_output() && self.control_queue.insert(peer) {
+        if pair.is_transmitting() {
+            self.transmitting_peers.insert(peer);
+        }
+        if pair.has_new_control_output() && self.control_queue.insert(peer) {
             self.needs_wake[Lane::Control as usize] = true;
         }
         if pair.get_bulk_demand() > 0 {
@@ -100,24 +125,62 @@ impl PairTable {
         Some(result)
     }
 
-    /// Applies `update` to each pair that has been active since the last call of `forget_inactive_pairs`.
-    pub fn update_active_pairs(&mut self, mut update: impl FnMut(u32, &mut Pair, &mut PairResources)) {
-        for peer in self.active_peers.clone() {
+    /// Applies `update` to each pair of `selection`. A pair belongs to it until the next call of `forget_inactive_pairs`.
+    pub fn update_active_pairs(
+        &mut self,
+        selection: Selection,
+        mut update: impl FnMut(u32, &mut Pair, &mut PairResources),
+    ) {
+        let peers: Vec<u32> = match selection {
+            Selection::All => self.active_peers.iter().copied().collect(),
+            Selection::Transmitting => self.transmitting_peers.iter().copied().collect(),
+            Selection::Among(ranks) => {
+                ranks.iter_ranges().flat_map(|range| self.active_peers.range(range)).copied().collect()
+            }
+        };
+        for peer in peers {
             self.update_pair(peer, |pair, resources| update(peer, pair, resources));
         }
     }
 
-    pub fn forget_inactive_pairs(&mut self) {
-        self.active_peers.retain(|peer| self.pairs[peer].is_active());
+    pub fn forget_inactive_pairs(&mut self, selection: Selection) {
+        self.transmitting_peers.retain(|peer| self.pairs[peer].is_transmitting());
+        if matches!(selection, Selection::All) {
+            self.active_peers.retain(|peer| self.pairs[peer].is_active());
+        }
     }
 
-    /// Gives each pair with control output to `transmit`. Output that
-    /// remains has no route, and is queued again by [`update_active_pairs`](Self::update_active_pairs).
-    pub fn serve_control_queue(&mut self, mut transmit: impl FnMut(u32, &mut Pair, &mut PairResources)) {
+    /// Makes the pairs with new notices or envelopes wait for their turns.
+    pub fn queue_control_turns(&mut self) {
+        for peer in &self.control_queue {
+            self.pairs.get_mut(peer).expect("a queued pair exists").await_turn(&mut self.resources, *peer);
+        }
+    }
+
+    /// Gives pairs to `transmit`, which returns whether it had a route: first in each turn that their window permits,
+    /// and then for the remaining receipts. Output without a route is queued again by
+    /// [`update_active_pairs`](Self::update_active_pairs).
+    pub fn serve_control_queue(
+        &mut self,
+        now: Time,
+        mut transmit: impl FnMut(u32, &mut Pair, &mut PairResources, Option<Turn>) -> bool,
+    ) {
+        for site in 0..self.resources.control_windows.len() {
+            while let Some((peer, attempt, allowance)) = self.resources.control_windows[site].take_turn(now) {
+                let Some(pair) = self.pairs.get_mut(&peer) else { continue };
+                if pair.begin_turn(attempt)
+                    && transmit(peer, pair, &mut self.resources, Some(Turn { attempt, allowance }))
+                {
+                    self.transmitting_peers.insert(peer);
+                    pair.await_turn(&mut self.resources, peer);
+                }
+            }
+        }
         while let Some(peer) = self.control_queue.pop_first() {
             let pair = self.pairs.get_mut(&peer).expect("a queued pair exists");
-            transmit(peer, pair, &mut self.resources);
-            self.active_peers.extend(pair.has_control_output().then_some(peer));
+            if pair.has_receipts() && !transmit(peer, pair, &mut self.resources, None) {
+                self.active_peers.insert(peer);
+            }
         }
     }
 
@@ -127,7 +190,10 @@ impl PairTable {
             let Err(error) = check_peer(*peer) else { return true };
             pair.outbound.fail_messages(&mut self.resources, &error);
             pair.inbound.fail_messages(&mut self.resources, &error);
-            for queue in [&mut self.active_peers, &mut self.control_queue, &mut self.bulk_queue] {
+            self.resources.control_windows[pair.site].remove_peer(*peer);
+            for queue in
+                [&mut self.active_peers, &mut self.transmitting_peers, &mut self.control_queue, &mut self.bulk_queue]
+            {
                 queue.remove(peer);
             }
             false
@@ -141,6 +207,9 @@ impl PairTable {
 
     /// Returns whether the connections of `lane` have had new output since the last call.
     pub fn take_wake(&mut self, lane: Lane) -> bool {
-        std::mem::take(&mut self.needs_wake[lane as usize])
+        let windows = self.resources.control_windows.iter_mut().filter(|_| lane == Lane::Control);
+        windows.fold(std::mem::take(&mut self.needs_wake[lane as usize]), |needs_wake, window| {
+            window.take_wake() | needs_wake
+        })
     }
 }

@@ -51,14 +51,13 @@ impl Receiver {
         sources
     }
 
-    /// Handles the metadata of a peer's frame. Returns whether it acknowledges new payload, and the segments, whose
-    /// acceptance produces the receipt.
+    /// Handles the metadata of a peer's frame. Returns the segments, whose acceptance produces the receipt.
     pub fn handle_transfer(
         &mut self,
         now: Time,
         pairs: &mut PairTable,
         (route, transfer, frame): (Route, Transfer, &Frame),
-    ) -> Result<(bool, Option<Arrival>), WireError> {
+    ) -> Result<Option<Arrival>, WireError> {
         let (peer, payload) = (route.source, &frame.payload);
         if pairs
             .get_pair(peer)
@@ -66,15 +65,14 @@ impl Receiver {
             .is_some_and(|(pair, number)| pair.is_recent_transmission(number))
         {
             pairs.resources.statistics.duplicate_bytes += payload.len() as u64;
-            return Ok((false, None));
+            return Ok(None);
         }
         let ranges = locate_chunks(&transfer.segments, payload.len()).ok_or(WireError("a chunk is out of bounds"))?;
         pairs.open_pair(peer);
         let mut envelopes = Vec::new();
-        let has_progress = pairs.update_pair(peer, |pair, resources| {
-            let has_progress = pair.handle_metadata(now, resources, peer, &transfer);
+        pairs.update_pair(peer, |pair, resources| {
+            pair.handle_metadata(now, resources, peer, &transfer);
             envelopes.extend(std::iter::from_fn(|| pair.inbound.take_next_envelope()));
-            has_progress
         });
         for (sequence, envelope) in envelopes {
             if self.matching.add_message(envelope, sequence) {
@@ -91,9 +89,9 @@ impl Receiver {
         let segments = pairs.update_pair(peer, |pair, _| {
             segments.map(|(segment, range)| pair.inbound.prepare_segment(segment, range)).collect::<Vec<_>>()
         });
-        let (has_progress, segments) = has_progress.zip(segments).expect("the pair is open");
+        let segments = segments.expect("the pair is open");
         let has_content = !segments.is_empty() || route.transmission.is_some();
-        Ok((has_progress, has_content.then(|| Arrival::new(&mut pairs.resources, frame.clone(), route, segments))))
+        Ok(has_content.then(|| Arrival::new(&mut pairs.resources, frame.clone(), route, segments)))
     }
 
     pub fn post_receive(

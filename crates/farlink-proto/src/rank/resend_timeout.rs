@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use crate::Lane;
 use crate::wire::routed::PROBING_FAILURE_COUNT;
 
 /// The part of the timeout that covers scheduling delays in ranks and relays.
@@ -10,9 +9,9 @@ pub(super) const TIMEOUT_MARGIN: Duration = Duration::from_millis(120);
 /// Added to the timeout while nothing suggests a loss. Relays report the usual causes of one, so a missing receipt is
 /// then far more likely to be late.
 pub(super) const UNDISTURBED_MARGIN: Duration = Duration::from_millis(800);
-/// Grants show how slow the link is now. So earlier delays count for a bulk frame only up to this multiple of its grant's
+/// Grants and statuses show how slow the link is now. So earlier delays count only up to this multiple of a frame's
 /// expected delay, plus `UNDISTURBED_MARGIN`.
-const MAX_BULK_DELAY_FACTOR: u32 = 4;
+const MAX_DELAY_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct ResendTimeout {
@@ -26,20 +25,12 @@ impl ResendTimeout {
     }
 
     /// Returns the timeout that applies once a loss is plausible, after `failure_count` timeouts without a receipt.
-    pub fn compute_timeout(
-        &self,
-        lane: Lane,
-        expected_delay: Duration,
-        failure_count: u32,
-        has_backoff: bool,
-    ) -> Duration {
-        let delay = match lane {
+    pub fn compute_timeout(&self, expected_delay: Duration, failure_count: u32, has_backoff: bool) -> Duration {
+        let delay = if failure_count >= PROBING_FAILURE_COUNT {
             // A longer interval would miss the gap between two outages. A late receipt still counts.
-            _ if failure_count >= PROBING_FAILURE_COUNT => expected_delay,
-            Lane::Control => self.peak_delay.max(expected_delay),
-            Lane::Bulk => {
-                self.peak_delay.clamp(expected_delay, MAX_BULK_DELAY_FACTOR * expected_delay + UNDISTURBED_MARGIN)
-            }
+            expected_delay
+        } else {
+            self.peak_delay.clamp(expected_delay, MAX_DELAY_FACTOR * expected_delay + UNDISTURBED_MARGIN)
         };
         delay * 3 / 2 + TIMEOUT_MARGIN * (1 + u32::from(has_backoff))
     }
@@ -52,8 +43,7 @@ mod tests {
     #[test]
     fn delay_of_a_slow_period_does_not_postpone_a_resend_on_a_fast_link() {
         let timeout = ResendTimeout { peak_delay: Duration::from_secs(12) };
-        let compute_timeout =
-            |milliseconds| timeout.compute_timeout(Lane::Bulk, Duration::from_millis(milliseconds), 0, false);
+        let compute_timeout = |milliseconds| timeout.compute_timeout(Duration::from_millis(milliseconds), 0, false);
         assert!(compute_timeout(100) < Duration::from_secs(2));
         assert!(compute_timeout(5000) > Duration::from_secs(18));
     }

@@ -8,8 +8,10 @@ use farlink_config::Job;
 
 use super::api::{Error, RankEvent, RankStatistics};
 use super::compression::{BlockPool, EncoderSchedule, StepPool};
+use super::control_window::ControlWindow;
 use super::deferred_cache::DeferredCache;
 use super::outbound::EndedSend;
+use super::site_progress::SiteProgress;
 use super::task::Task;
 
 /// A non-blocking send is copied at once up to this length, unless it waits behind a backlog. It also has priority over longer messages.
@@ -24,6 +26,9 @@ pub(super) struct PairResources {
     pub receive_budget: u64,
     pub deferred_cache: DeferredCache,
     pub outstanding_send_count: usize,
+    /// Indexed by site, like `site_progress`.
+    pub control_windows: Vec<ControlWindow>,
+    pub site_progress: Vec<SiteProgress>,
     /// The first failure of a send that had already completed.
     pub late_error: Option<Error>,
     pub events: VecDeque<RankEvent>,
@@ -40,14 +45,16 @@ pub(super) struct PairResources {
 }
 
 impl PairResources {
-    pub fn new(job: &Job, site: usize, byte_order: ByteOrder) -> Self {
-        let history_budget = job.get_compression_history(site) / 2;
+    pub fn new(job: &Job, rank: u32, byte_order: ByteOrder) -> Self {
+        let history_budget = job.get_compression_history(job.find_site_of_rank(rank)) / 2;
         Self {
             byte_order,
             send_budget: job.send_buffer,
             receive_budget: job.receive_buffer,
             deferred_cache: DeferredCache::new(job.receive_buffer / RESERVE_DIVISOR),
             outstanding_send_count: 0,
+            control_windows: (0..job.sites.len()).map(|site| ControlWindow::new(job, rank, site)).collect(),
+            site_progress: vec![SiteProgress::default(); job.sites.len()],
             late_error: None,
             events: VecDeque::new(),
             tasks: VecDeque::new(),

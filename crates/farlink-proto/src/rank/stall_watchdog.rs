@@ -3,18 +3,28 @@
 use std::time::Duration;
 
 use super::failure_detector::MAX_HEALTHY_AGE;
-use crate::Time;
+use super::site_progress::SiteProgress;
 use crate::wire::hop::RANK_HEARTBEAT_INTERVAL;
+use crate::{Lane, Time};
 
 /// Added to twice `failure_timeout`. It covers every recovery of the data plane, so a stall needs no exceptions.
 const STALL_MARGIN: Duration = Duration::from_secs(6);
+/// However much a relay underestimates the link, a frame gets about this many attempts before its pair is stalled.
+const MIN_ATTEMPT_COUNT: u32 = 8;
+/// While other pairs get receipts, a pair is stalled only after this many timeouts that no overflow of a relay explains.
+const CONCLUSIVE_FAILURE_COUNT: u32 = 3;
 
 /// Returns the duration of a pair's stall that is a failure.
 pub(crate) fn compute_stall_timeout(failure_timeout: Duration) -> Duration {
     2 * failure_timeout + STALL_MARGIN
 }
 
-/// Returns the same for a link that passes no full-size packet.
+/// Returns the longest time that an estimate of the link may put between two attempts of a frame.
+pub(super) fn compute_max_attempt_interval(failure_timeout: Duration) -> Duration {
+    compute_stall_timeout(failure_timeout) / MIN_ATTEMPT_COUNT
+}
+
+/// Returns the duration without a full-size packet that is a failure of the link.
 pub(crate) fn compute_link_stall_timeout(failure_timeout: Duration) -> Duration {
     compute_stall_timeout(failure_timeout)
 }
@@ -52,12 +62,86 @@ impl StallWatchdog {
     }
 }
 
+/// What a pair needs next on one lane.
+#[derive(Clone, Copy)]
+pub(super) enum Waiting {
+    /// No relay reaches the peer.
+    Path,
+    /// A grant, or room in the control window. All its earlier frames have their receipts.
+    Turn,
+    /// It has had `failure_count` timeouts since its last receipt.
+    Receipt { failure_count: u32 },
+}
+
+/// The watchdog of one lane of a pair, since its last receipt. Waiting for a link that serves other pairs is no stall.
+pub(super) struct LaneWatchdog {
+    lane: Lane,
+    watchdog: StallWatchdog,
+    /// The pair's failure count when a relay of this site last overflowed.
+    explained_failure_count: u32,
+}
+
+impl LaneWatchdog {
+    pub fn new(now: Time, lane: Lane) -> Self {
+        Self { lane, watchdog: StallWatchdog::new(now), explained_failure_count: 0 }
+    }
+
+    /// Counts up to `heard_time`, and returns whether the pair has been stalled for `stall_timeout`.
+    pub fn detect_stall(
+        &mut self,
+        (now, heard_time): (Time, Time),
+        waiting: Waiting,
+        progress: &SiteProgress,
+        stall_timeout: Duration,
+    ) -> bool {
+        self.watchdog.record_heard_time(heard_time);
+        let receipt_time = progress.get_receipt_time(self.lane);
+        match waiting {
+            Waiting::Path => {}
+            Waiting::Turn => receipt_time.into_iter().for_each(|time| self.watchdog.record_progress(time)),
+            Waiting::Receipt { failure_count } => {
+                if self.lane == Lane::Control && progress.is_overflowing(now) {
+                    self.explained_failure_count = failure_count;
+                }
+                if failure_count < self.explained_failure_count + CONCLUSIVE_FAILURE_COUNT
+                    && receipt_time.is_some_and(|time| now - time < stall_timeout)
+                {
+                    return false;
+                }
+            }
+        }
+        self.watchdog.get_stall_duration() >= stall_timeout
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::hop::LinkReport;
 
     fn create_time(milliseconds: u64) -> Time {
         Time(0) + Duration::from_millis(milliseconds)
+    }
+
+    /// Returns the first second in which a pair that has `failure_count` timeouts by then is stalled, for a timeout of 8 s.
+    fn find_stall_second(failure_count: fn(u32) -> u32, report: LinkReport) -> Option<u32> {
+        let (mut watchdog, mut progress) = (LaneWatchdog::new(Time(0), Lane::Control), SiteProgress::default());
+        (1..100).find(|second| {
+            let now = create_time(1000 * u64::from(*second));
+            progress.record_report(now, &report);
+            let waiting = Waiting::Receipt { failure_count: failure_count(*second) };
+            watchdog.detect_stall((now, now), waiting, &progress, Duration::from_secs(8))
+        })
+    }
+
+    #[test]
+    fn pair_is_stalled_beside_progress_only_after_timeouts_that_no_overflow_explains() {
+        let progress = LinkReport { receipt_ages: [Some(Duration::ZERO); 2], ..LinkReport::default() };
+        let overflow_age = Some(Duration::ZERO);
+        assert_eq!(find_stall_second(|second| second, progress), Some(8));
+        assert_eq!(find_stall_second(|second| second / 10, progress), Some(30));
+        assert_eq!(find_stall_second(|second| second, LinkReport { overflow_age, ..progress }), None);
+        assert_eq!(find_stall_second(|_| 1, LinkReport { overflow_age, ..LinkReport::default() }), Some(8));
     }
 
     #[test]

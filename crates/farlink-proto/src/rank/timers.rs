@@ -11,6 +11,8 @@ pub(super) enum Timer {
     Join,
     /// The earliest resend deadline. It also advances the pairs' stall watchdogs.
     Resend,
+    /// The rate limit permits the next resend on the control lane.
+    ControlWindow,
     /// Credit and demands for the peers that have used all their credit.
     Credit,
     /// The eviction of compression history that no message has used.
@@ -24,10 +26,11 @@ pub(super) enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Connections,
         Self::Join,
         Self::Resend,
+        Self::ControlWindow,
         Self::Credit,
         Self::History,
         Self::Encoder,

@@ -8,32 +8,34 @@ use super::identity::Identity;
 use super::inline_budget::InlineBudget;
 use super::liveness::Liveness;
 use super::pair::{Pair, TransmitContext};
-use super::pair_table::PairTable;
+use super::pair_table::{PairTable, Selection};
 use super::resources::PairResources;
-use super::stall_watchdog::compute_stall_timeout;
+use super::stall_watchdog::{compute_max_attempt_interval, compute_stall_timeout};
 use super::task::{MIN_TASK_LENGTH, Work};
 use super::timers::{Timer, Timers};
 use crate::load::compute_resend_allowance;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
-use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
-use crate::{ConnectionId, Lane, Time};
+use crate::wire::routed::Route;
+use crate::{ConnectionId, Lane, RankSet, Time};
 
 /// The remainder of a grant below this length is not used.
 const MIN_GRANT_LENGTH: u32 = 1024;
 /// A link is slow below this capacity, in bytes per second. See `TransmitContext::is_link_slow`.
 const MAX_SLOW_CAPACITY: u64 = 110_000;
+/// The shortest interval between two checks of the pairs that only wait for the control lane.
+const WAITING_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after a sign of failure in which further losses are plausible.
 const DISRUPTION_DURATION: Duration = Duration::from_secs(1);
-/// However much a relay underestimates the link, a frame gets about this many attempts before its pair is stalled.
-const MIN_ATTEMPT_COUNT: u32 = 8;
+/// A link may be in its slow state below this capacity. Its reported round trip then includes the control lane's queue.
+const MIN_FAST_CAPACITY: u64 = 200_000;
 
 pub(super) struct Transmitter {
     identity: Identity,
     inline_budget: InlineBudget,
     /// Until this time, transmissions get their early deadline.
     disruption_end: Time,
-    /// For each site, when one of its ranks last acknowledged new payload.
-    progress_times: Vec<Time>,
+    /// When the resend timer last checked every active pair.
+    check_time: Time,
 }
 
 fn compute_path_cost(
@@ -47,6 +49,10 @@ fn compute_path_cost(
     Some(PathCost { has_lost_frames: pair.in_flight.has_relay_failed(now, lane, relay_index), ..cost })
 }
 
+fn count_paths(now: Time, connections: &RelayConnections, lane: Lane, peer: u32) -> usize {
+    (0..connections.get_relay_count()).filter_map(|index| connections.compute_path_cost(now, index, lane, peer)).count()
+}
+
 /// Returns whether no relay is better than `relay_index` for the pair's payload.
 fn is_bulk_route(now: Time, connections: &RelayConnections, relay_index: usize, pair: (u32, &Pair)) -> bool {
     let compute_cost = |relay_index| compute_path_cost(now, connections, relay_index, Lane::Bulk, pair);
@@ -56,8 +62,7 @@ fn is_bulk_route(now: Time, connections: &RelayConnections, relay_index: usize, 
 
 impl Transmitter {
     pub fn new(identity: Identity) -> Self {
-        let progress_times = vec![Time(0); identity.job.sites.len()];
-        Self { identity, inline_budget: InlineBudget::default(), disruption_end: Time(0), progress_times }
+        Self { identity, inline_budget: InlineBudget::default(), disruption_end: Time(0), check_time: Time(0) }
     }
 
     pub fn add_message(
@@ -101,14 +106,15 @@ impl Transmitter {
             now,
             route,
             relay_index,
-            expected_delay: expected_delay.min(compute_stall_timeout(job.failure_timeout) / MIN_ATTEMPT_COUNT),
+            expected_delay: expected_delay.min(compute_max_attempt_interval(job.failure_timeout)),
             load_allowance: compute_resend_allowance(job, [*site, job.find_site_of_rank(peer)], route.failure_count),
             is_disrupted: now < self.disruption_end,
+            path_count: count_paths(now, connections, lane, peer),
             is_link_slow: (1..MAX_SLOW_CAPACITY).contains(&connections.get_link_report(peer).capacity),
         }
     }
 
-    /// Builds the control frames of all pairs. It runs when the driver polls, so consecutive posts share a frame.
+    /// Builds the control frames that the windows permit. It runs when the driver polls, so consecutive posts share a frame.
     pub fn flush_control_queue(
         &self,
         now: Time,
@@ -117,7 +123,15 @@ impl Transmitter {
         timers: &mut Timers,
     ) {
         let relay_count = connections.get_relay_count();
-        pairs.serve_control_queue(|peer, pair, resources| {
+        pairs.queue_control_turns();
+        for (site, window) in self.identity.job.sites.iter().zip(&mut pairs.resources.control_windows) {
+            if window.has_waiting_pairs() {
+                let report = connections.get_link_report(site.ranks.start);
+                let round_trip_time = (report.capacity >= MIN_FAST_CAPACITY).then_some(report.round_trip_time);
+                window.update_link(report.capacity, round_trip_time);
+            }
+        }
+        pairs.serve_control_queue(now, |peer, pair, resources, turn| {
             // Pairs start at different relays, and move on after a timeout.
             let rotation = (self.identity.rank ^ peer).wrapping_add(pair.get_failure_count(Lane::Control)) as usize;
             let create_candidate = |relay_index| {
@@ -127,20 +141,24 @@ impl Transmitter {
             let mut candidates: Vec<_> = (0..relay_count).filter_map(create_candidate).collect();
             candidates.sort_unstable();
             // The first frame after a peer's reconnection overtakes the report of its route.
-            let Some(&(_, _, relay_index)) = candidates.first() else { return pair.limit_receipts() };
-            let expected_delay = connections.get_link_report(peer).round_trip_time;
-            while pair.has_control_output() {
-                let context =
-                    self.create_context(now, connections, (relay_index, Lane::Control), (peer, pair), expected_delay);
-                let (frame, route, deadline) = pair.build_control_frame(resources, context);
-                let is_searching = route.failure_count >= PROBING_FAILURE_COUNT;
-                let copy_count = if is_searching { candidates.len() } else { 1 + usize::from(route.is_redundant) };
-                for (_, _, relay_index) in candidates.iter().take(copy_count) {
-                    connections.send_control_frame(now, *relay_index, frame.clone(), timers);
-                }
-                timers.schedule_timer(Timer::Resend, deadline);
+            let Some(&(_, _, relay_index)) = candidates.first() else {
+                pair.limit_receipts();
+                return false;
+            };
+            let expected_delay =
+                resources.control_windows[pair.site].estimate_delay(connections.get_link_report(peer).round_trip_time);
+            let context =
+                self.create_context(now, connections, (relay_index, Lane::Control), (peer, pair), expected_delay);
+            let (frame, copy_count, deadline) = pair.build_control_frame(resources, context, turn);
+            for (_, _, relay_index) in candidates.iter().take(copy_count) {
+                connections.send_control_frame(now, *relay_index, frame.clone(), timers);
             }
+            timers.schedule_timer(Timer::Resend, deadline);
+            true
         });
+        for window in &pairs.resources.control_windows {
+            timers.schedule_timer(Timer::ControlWindow, window.find_resend_time());
+        }
     }
 
     /// Queues the next frame of the oldest grant of the relay `relay_index`, and a report if its view is out of date.
@@ -222,33 +240,75 @@ impl Transmitter {
             .map(|(peer, _)| peer)
     }
 
-    /// Records that `peer` has acknowledged new payload.
-    pub fn record_progress(&mut self, now: Time, peer: u32) {
-        self.progress_times[self.identity.job.find_site_of_rank(peer)] = now;
+    /// Shortens the timers of the pair's frames on `lane` to that of a frame with `expected_delay` that leaves now.
+    fn limit_deadlines(&self, now: Time, pair: &mut Pair, lane: Lane, expected_delay: Duration) {
+        let (sites, failure_count) = ([self.identity.site, pair.site], pair.in_flight.get_failure_count(lane));
+        let start_time = now + compute_resend_allowance(&self.identity.job, sites, failure_count);
+        pair.in_flight.limit_deadlines(start_time, lane, expected_delay);
+    }
+
+    /// Ends the backoff toward the `restored` ranks, and shortens every timer of their pairs.
+    pub fn handle_restored_routes(
+        &self,
+        now: Time,
+        pairs: &mut PairTable,
+        connections: &RelayConnections,
+        restored: &RankSet,
+    ) {
+        for (site, window) in self.identity.job.sites.iter().zip(&mut pairs.resources.control_windows) {
+            let reachable = connections.get_reachable_ranks().intersect_with(&site.ranks.clone().into());
+            if !reachable.is_empty() && restored.contains_all(&reachable) {
+                window.reset_backoff();
+            }
+        }
+        pairs.update_active_pairs(Selection::Among(restored), |peer, pair, _| {
+            pair.in_flight.reset_backoff(now);
+            self.limit_deadlines(now, pair, Lane::Bulk, connections.get_link_report(peer).round_trip_time);
+        });
     }
 
     /// Applies the early resend deadlines, because frames or their receipts may have been lost.
     pub fn handle_disruption(&mut self, now: Time, pairs: &mut PairTable) {
         self.disruption_end = now + DISRUPTION_DURATION;
-        pairs.update_active_pairs(|_, pair, _| pair.in_flight.handle_disruption());
+        pairs.update_active_pairs(Selection::Transmitting, |_, pair, _| pair.in_flight.handle_disruption());
     }
 
     /// Requeues what has timed out, and returns the peers whose pairs are stalled.
     pub fn run_resend_timer(
-        &self,
+        &mut self,
         now: Time,
         pairs: &mut PairTable,
-        liveness: &Liveness,
+        (connections, liveness): (&RelayConnections, &Liveness),
         timers: &mut Timers,
     ) -> Vec<u32> {
-        let (job, mut stalled_peers) = (&self.identity.job, Vec::new());
-        pairs.update_active_pairs(|peer, pair, resources| {
+        let (stall_timeout, mut stalled_peers) = (compute_stall_timeout(self.identity.job.failure_timeout), Vec::new());
+        let mut selection = Selection::Transmitting;
+        if now - self.check_time >= WAITING_CHECK_INTERVAL {
+            (selection, self.check_time) = (Selection::All, now);
+        }
+        pairs.update_active_pairs(selection, |peer, pair, resources| {
+            if pair.in_flight.has_pending_frames(Lane::Control) {
+                let round_trip_time = connections.get_link_report(peer).round_trip_time;
+                self.limit_deadlines(
+                    now,
+                    pair,
+                    Lane::Control,
+                    resources.control_windows[pair.site].estimate_delay(round_trip_time),
+                );
+            }
             timers.schedule_timer(Timer::Resend, pair.expire_transmissions(now, resources));
-            let progress_time = self.progress_times[job.find_site_of_rank(peer)];
-            let duration = pair.measure_stall(now, liveness.find_path_heard_time(peer), progress_time);
-            stalled_peers.extend((duration >= compute_stall_timeout(job.failure_timeout)).then_some(peer));
+            let (times, progress) = ((now, liveness.find_path_heard_time(peer)), &resources.site_progress[pair.site]);
+            let are_stalled = [Lane::Control, Lane::Bulk].map(|lane| {
+                pair.detect_stall(
+                    times,
+                    (lane, || count_paths(now, connections, lane, peer) > 0),
+                    progress,
+                    stall_timeout,
+                )
+            });
+            stalled_peers.extend(are_stalled.contains(&true).then_some(peer));
         });
-        pairs.forget_inactive_pairs();
+        pairs.forget_inactive_pairs(selection);
         stalled_peers
     }
 }

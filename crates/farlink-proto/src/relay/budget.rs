@@ -14,7 +14,10 @@ pub(super) struct Budget {
     pub delivery: u64,
     /// Those frames and the windows that this relay advertises, together. The windows shrink as the frames grow.
     inbound: u64,
+    /// The memory of routed control frames on all connections, beyond which each has only a few.
     pub control: u64,
+    /// For each other site: the memory of routed control frames that wait for the rate limit.
+    pub control_lane: u64,
     link_count: u64,
 }
 
@@ -31,6 +34,7 @@ impl Budget {
             delivery: 11 * unit,
             inbound: 14 * unit,
             control: unit,
+            control_lane: unit / link_count,
             link_count,
         }
     }
@@ -41,6 +45,12 @@ impl Budget {
 
     pub fn compute_window(&self, has_long_round_trip: bool) -> u64 {
         self.wide_area_window + u64::from(has_long_round_trip) * self.transferable
+    }
+
+    /// Returns the memory that routed control frames may use on one connection, while they use `charged_memory` on all.
+    /// It is as much as remains free, so a connection that is not read leaves room for the others.
+    pub fn compute_control_limit(&self, charged_memory: u64) -> u64 {
+        self.control.saturating_sub(charged_memory)
     }
 
     /// Returns what each other site may have on its way here, while the ranks have not read `delivery_bytes`.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::RelayEngine;
-use super::ranks::send_rank_control;
+use super::ranks::deliver_control_frame;
 use crate::defect::Defect;
 use crate::wire::routed::{Body, Receipt, Route, Transfer, encode_routed_frame};
 use crate::{Frame, Lane, Time, WireError};
@@ -42,6 +42,7 @@ impl RelayEngine {
         let (context, link) = (&mut self.context, &mut self.links[index]);
         if route.lane == Lane::Control {
             link.forward_control_frame(now, context, route, frame);
+            self.record_held_bytes();
         } else if link.queue_bulk_frame(context, route, frame) {
             self.attachments.grants.record_frame(now, site, length + u64::from(route.saved_length), link.get_rate());
             context.statistics.saved_bytes += u64::from(route.saved_length);
@@ -62,11 +63,11 @@ impl RelayEngine {
         self.context.statistics.converted_bytes += frame.request_byte_order(attachment.get_identity().byte_order)?;
         if route.lane == Lane::Control {
             self.context.statistics.control_frames += 1;
-            send_rank_control(&mut self.context, connection, frame);
+            deliver_control_frame(&mut self.context, connection, frame);
         } else {
             self.attachments.deliver_bulk_frame(now, &mut self.context, connection, route, frame);
-            self.record_held_bytes();
         }
+        self.record_held_bytes();
         Ok(())
     }
 
@@ -87,7 +88,9 @@ impl RelayEngine {
     }
 
     pub(super) fn sum_held_bytes(&self) -> u64 {
-        self.links.iter().map(|link| link.sum_held_bytes()).sum::<u64>() + self.attachments.get_delivery_bytes()
+        self.links.iter().map(|link| link.sum_held_bytes()).sum::<u64>()
+            + self.attachments.get_delivery_bytes()
+            + self.context.table.get_total_charged_memory()
     }
 
     fn record_held_bytes(&mut self) {

@@ -147,8 +147,18 @@ impl ViewSources<'_> {
             let contact = lan.describe_remote_contact(now, site);
             let is_probe_overdue =
                 self.prober.find_stall_start(site).is_some_and(|time| now - time > OVERDUE_PROBE_AGE);
-            reports[site] =
-                LinkReport { round_trip_time, capacity, heard_age, full_size_age, is_probe_overdue, contact };
+            let receipt_ages = self.attachments.get_receipt_times(site).map(|time| time.map(|time| now - time));
+            let overflow_age = link.get_overflow_time().map(|time| now - time);
+            reports[site] = LinkReport {
+                round_trip_time,
+                capacity,
+                heard_age,
+                full_size_age,
+                is_probe_overdue,
+                receipt_ages,
+                overflow_age,
+                contact,
+            };
         }
         reports
     }

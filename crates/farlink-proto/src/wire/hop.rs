@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::rank_times::RankAges;
 use crate::time::Timestamp;
 use crate::wire::INITIAL_BYTE_COUNT;
-use crate::{ConnectError, Frame, Ledger, RankSet, RunTotals, Time};
+use crate::{ConnectError, Frame, Lane, Ledger, RankSet, RunTotals, Time};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
 pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +29,7 @@ pub(crate) enum RankMessage {
         run_id: Option<u64>,
         ledger: Ledger,
         totals: RunTotals,
+        receipt_ages: Box<[ReceiptAge]>,
         subscription: Box<Subscription>,
     },
     /// On the bulk connection, after the frames that used the finished grants.
@@ -50,6 +51,14 @@ pub(crate) enum RelayMessage {
     Grant(Grant),
     /// Follows a status whose `heard` would be long. The ages are relative to `time` in the relay's clock.
     HeardAges { time: Time, ages: RankAges },
+}
+
+/// The time since a frame to a rank of `site` got its receipt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ReceiptAge {
+    pub site: usize,
+    pub lane: Lane,
+    pub age: Duration,
 }
 
 /// What a rank needs in each [`Status`]. The sets are empty unless the last status was a summary.
@@ -157,6 +166,10 @@ pub(crate) struct LinkReport {
     pub full_size_age: Option<Duration>,
     /// Whether a full-size probe of this relay is overdue.
     pub is_probe_overdue: bool,
+    /// By lane, the least [`ReceiptAge`] of this relay's ranks.
+    pub receipt_ages: [Option<Duration>; 2],
+    /// The time since this relay had no room for a control frame toward the site.
+    pub overflow_age: Option<Duration>,
     /// The latest that any relay of the other site has reported.
     pub contact: ContactAges,
 }

@@ -6,6 +6,7 @@ mod contacts;
 mod finalize;
 mod flow_control;
 mod tasks;
+mod waiting;
 
 use std::any::Any;
 use std::ops::Range;

@@ -26,7 +26,7 @@ use crate::rank_times::RankAges;
 use crate::time::Timestamp;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{
-    Grant, JoinReport, LinkReport, RankMessage, RelayMessage, Status, Subscription, encode_hop_message,
+    Grant, JoinReport, LinkReport, RankMessage, ReceiptAge, RelayMessage, Status, Subscription, encode_hop_message,
 };
 use crate::wire::routed::{Body, JOIN_RUN_ID, JoinMessage, Route, encode_routed_frame};
 use crate::{
@@ -399,6 +399,7 @@ impl RelayConnections {
         now: Time,
         index: usize,
         (ledger, subscription, totals): (&Ledger, &Subscription, &RunTotals),
+        receipt_ages: &[ReceiptAge],
     ) {
         let session = &mut self.sessions[index];
         let Some(connection) = session.get_connection(Lane::Control) else { return };
@@ -413,6 +414,7 @@ impl RelayConnections {
             run_id: self.run_id,
             ledger,
             totals: RunTotals::clone(totals),
+            receipt_ages: receipt_ages.into(),
             subscription: Box::new(Subscription {
                 known_verdict_count,
                 ranks: subscription.ranks.clone(),

@@ -59,7 +59,7 @@ impl Outbound {
             return Err(length.min(self.backlog));
         }
         let mut ready_length = 0;
-        for (_, sequence) in &self.bulk_queue {
+        for sequence in self.bulk_queue.iter_messages() {
             let message = &self.messages[sequence];
             let (backlog, pipeline) = (message.get_backlog(), message.pipeline.as_ref());
             ready_length += pipeline.map_or(backlog, |pipeline| pipeline.get_ready_length(backlog, message.length));

@@ -1,5 +1,6 @@
 //! The messages that a rank sends to one peer: what to transmit next, and what is acknowledged.
 
+mod bulk_queue;
 mod credit;
 mod encoding;
 mod frame;
@@ -10,6 +11,7 @@ use std::ops::Range;
 
 use rangemap::RangeInclusiveSet;
 
+use self::bulk_queue::BulkQueue;
 use self::credit::SendCredit;
 use self::frame::ChunkData;
 pub(super) use self::frame::{Batch, PlannedFrame};
@@ -132,8 +134,7 @@ pub(super) struct Outbound {
     envelope_queue: BTreeSet<u64>,
     /// Earlier envelopes have been queued there. Later ones belong to small messages, and travel with their data.
     announced_end: u64,
-    /// Messages with a backlog, as `(is_large, sequence)`.
-    bulk_queue: BTreeSet<(bool, u64)>,
+    bulk_queue: BulkQueue,
     backlog: u64,
     unacknowledged_envelope_count: usize,
     /// The number of messages with a pipeline.
@@ -151,7 +152,7 @@ impl Outbound {
             credit: SendCredit::new(guaranteed_credit),
             envelope_queue: BTreeSet::new(),
             announced_end: 0,
-            bulk_queue: BTreeSet::new(),
+            bulk_queue: BulkQueue::default(),
             backlog: 0,
             unacknowledged_envelope_count: 0,
             compressible_count: 0,
@@ -165,6 +166,10 @@ impl Outbound {
 
     pub fn has_queued_envelopes(&self) -> bool {
         !self.envelope_queue.is_empty()
+    }
+
+    pub fn get_queued_envelope_count(&self) -> usize {
+        self.envelope_queue.len()
     }
 
     pub fn has_unacknowledged_envelopes(&self) -> bool {
@@ -257,12 +262,11 @@ impl Outbound {
         update(message, resources);
         let backlog = message.get_backlog();
         self.backlog = self.backlog - old_backlog + backlog;
-        let key = (message.length > SMALL_MESSAGE_LENGTH, sequence);
         match (old_backlog, backlog) {
-            (0, 1..) => self.bulk_queue.insert(key),
-            (1.., 0) => self.bulk_queue.remove(&key),
-            _ => false,
-        };
+            (0, 1..) => self.bulk_queue.add_message(sequence, message.length),
+            (1.., 0) => self.bulk_queue.remove_message(sequence),
+            _ => {}
+        }
         if message.is_envelope_acknowledged && !was_acknowledged {
             self.unacknowledged_envelope_count -= 1;
             self.envelope_queue.remove(&sequence);
@@ -278,7 +282,7 @@ impl Outbound {
     pub fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, result: Result<(), Error>) {
         let Some(message) = self.messages.remove(&sequence) else { return };
         self.backlog -= message.get_backlog();
-        self.bulk_queue.remove(&(message.length > SMALL_MESSAGE_LENGTH, sequence));
+        self.bulk_queue.remove_message(sequence);
         self.envelope_queue.remove(&sequence);
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
         resources.outstanding_send_count -= 1;
@@ -313,21 +317,13 @@ impl Outbound {
         }
     }
 
-    /// Returns whether the acknowledgment is new.
     pub fn acknowledge_segment(
         &mut self,
         resources: &mut PairResources,
         (sequence, range): SegmentRange,
         is_deferred: bool,
-    ) -> bool {
-        let mut is_new = false;
+    ) {
         self.update_message(resources, sequence, |message, resources| {
-            is_new = !message.is_envelope_acknowledged
-                || if is_deferred {
-                    !message.is_deferred && !message.is_matched
-                } else {
-                    message.unacknowledged.overlaps_range(&range)
-                };
             message.is_envelope_acknowledged = true;
             if is_deferred {
                 // The notice of the match can overtake this receipt.
@@ -346,7 +342,6 @@ impl Outbound {
                 message.unsent.remove_range(&range);
             }
         });
-        is_new
     }
 
     pub fn handle_match(&mut self, resources: &mut PairResources, sequence: u64) {
@@ -390,13 +385,14 @@ impl Outbound {
             && batch.payload_length as u64 + u64::from(batch.saved_length) + MAX_PAYLOAD_LENGTH as u64
                 <= MAX_DECODED_LENGTH
             && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
-            && let Some(&(_, sequence)) = self.bulk_queue.first()
+            && let Some(sequence) = self.bulk_queue.get_next_message()
         {
             let mut next = None;
             self.update_message(resources, sequence, |message, _| {
                 next = message.take_chunk(room, batch.segment_ranges.is_empty(), policy);
             });
             let Some((range, encoded)) = next else { break };
+            self.bulk_queue.record_chunk(sequence, self.messages[&sequence].length, range.end - range.start);
             self.append_segment(resources, &mut batch, (sequence, range), encoded);
             room = capacity
                 .saturating_sub(batch.payload_length as u64 + batch.segment_ranges.len() as u64 * SEGMENT_OVERHEAD);

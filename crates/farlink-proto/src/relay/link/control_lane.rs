@@ -6,13 +6,18 @@ use std::time::Duration;
 use super::estimate::LinkEstimate;
 use super::pacer::Pacer;
 use super::peer::Peer;
-use crate::relay::context::Context;
+use crate::connection::{ConnectionTable, estimate_frame_memory, pop_and_shrink};
+use crate::relay::context::{Context, Role};
 use crate::relay::timers::Timer;
 use crate::wire::routed::Route;
 use crate::{Frame, Time};
 
-/// Control frames for a connection that has this many bytes unwritten are dropped.
+/// Heartbeats and reports for a connection that has this many bytes unwritten are dropped.
 const CONNECTION_QUEUE_LIMIT: u64 = 4 << 20;
+/// The memory that routed frames on a connection may use when those of all connections exceed their budget.
+const MIN_CONNECTION_MEMORY_LIMIT: u64 = 128 << 10;
+/// A peer gets no copies while one of its connections has this many bytes unwritten.
+const MAX_REDUNDANT_QUEUE_LENGTH: u64 = 16 << 10;
 /// TCP counts its window in packets, so a packet for each small frame would exhaust it.
 const BATCH_INTERVAL: Duration = Duration::from_micros(750);
 /// A shorter link has as many batches in flight, so that batching adds the same share to its latency.
@@ -24,6 +29,8 @@ const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
 const MAX_WAIT: Duration = Duration::from_millis(800);
 const MIN_QUEUE_LIMIT: u64 = 1 << 10;
+/// A saturated lane has the link measured at this interval. The padding takes half of the link for a few seconds.
+const SATURATION_INTERVAL: Duration = Duration::from_secs(30);
 /// On a slow link a batch has the frames of this duration, and costs that much more for each peer: the headers of TLS and TCP, and TCP's acknowledgment.
 const SLOW_BATCH_DURATION: Duration = Duration::from_millis(300);
 const BATCH_OVERHEAD: u64 = 200;
@@ -41,6 +48,10 @@ pub(super) struct ControlLane {
     /// themselves, have the first queue: behind resends they would cause more of them.
     queues: [VecDeque<QueuedFrame>; 2],
     queued_bytes: [u64; 2],
+    queued_memory: [u64; 2],
+    /// Since when frames have waited without a break, and when one last had no room.
+    backlog_start: Option<Time>,
+    overflow_time: Option<Time>,
     flush_time: Time,
     pacer: Pacer,
     /// The number of the last frame that had copies.
@@ -48,28 +59,54 @@ pub(super) struct ControlLane {
 }
 
 impl ControlLane {
-    /// Adds a frame to the next batch, and returns whether the rate limit left room for it.
+    /// Adds a frame to the next batch, unless its queue exceeds `MAX_WAIT` or its memory budget. Returns whether it did.
     pub fn queue_frame(
         &mut self,
         now: Time,
-        estimate: &LinkEstimate,
+        (context, estimate): (&mut Context, &LinkEstimate),
         peer_index: usize,
         frame: Frame,
         route: Route,
     ) -> bool {
-        let is_limited = self.pacer.compute_send_time(estimate.get_control_rate()) > now;
         let priority = usize::from(route.transmission.is_some());
-        if is_limited && self.queued_bytes[priority] > estimate.convert_to_bytes(MAX_WAIT).max(MIN_QUEUE_LIMIT) {
+        let limit = ((estimate.get_control_rate() * MAX_WAIT.as_secs_f64()) as u64).max(MIN_QUEUE_LIMIT);
+        if self.queued_bytes[priority] > limit || self.queued_memory[priority] >= context.budget.control_lane / 2 {
+            self.record_overflow(now, context);
             return false;
         }
         self.queued_bytes[priority] += frame.get_length() as u64;
+        self.queued_memory[priority] += estimate_frame_memory(&frame);
         self.queues[priority].push_back(QueuedFrame { peer_index, frame, is_redundant: route.is_redundant });
+        self.backlog_start.get_or_insert(now);
         true
+    }
+
+    fn record_overflow(&mut self, now: Time, context: &mut Context) {
+        context.statistics.dropped_frames += 1;
+        self.overflow_time = Some(now);
+    }
+
+    pub fn get_overflow_time(&self) -> Option<Time> {
+        self.overflow_time
+    }
+
+    pub fn get_queued_memory(&self) -> u64 {
+        self.queued_memory.iter().sum()
+    }
+
+    /// Returns whether frames have waited for `MAX_WAIT` without a break, and again after each `SATURATION_INTERVAL`.
+    /// The ranks' windows then keep the queues from overflowing, even if the rate is far too low.
+    pub fn take_saturation(&mut self, now: Time) -> bool {
+        let is_saturated = self.backlog_start.is_some_and(|time| now - time > MAX_WAIT);
+        if is_saturated {
+            self.backlog_start = Some(now + SATURATION_INTERVAL);
+        }
+        is_saturated
     }
 
     /// Drops the frames that a far higher rate has admitted.
     pub fn start_slow_state(&mut self) {
-        *self = Self { hop_sequence: self.hop_sequence, ..Self::default() };
+        *self = Self { hop_sequence: self.hop_sequence, overflow_time: self.overflow_time, ..Self::default() };
     }
 
     /// Returns how long the rate limit delays a frame that is queued now.
@@ -94,11 +131,17 @@ impl ControlLane {
                 // A copy is worth its bytes only while no other frame has to wait for them.
                 let has_room = !estimate.is_slow() && self.compute_wait(estimate) < BURST_DURATION / 2;
                 let QueuedFrame { peer_index, frame, is_redundant } =
-                    self.queues[priority].pop_front().expect("the queue has a frame");
+                    pop_and_shrink(&mut self.queues[priority]).expect("the queue has a frame");
+                let mut ids = peers[peer_index].get_connections().iter_control_ids();
+                let has_room =
+                    has_room && ids.all(|id| context.table.get_queued_bytes(id) < MAX_REDUNDANT_QUEUE_LENGTH);
                 let (length, is_redundant) = (frame.get_length() as u64, is_redundant && has_room);
                 self.queued_bytes[priority] -= length;
+                self.queued_memory[priority] -= estimate_frame_memory(&frame);
                 self.pacer.add_bytes(now, length << u8::from(is_redundant), rate, BURST_DURATION);
-                self.send_frame(context, &peers[peer_index], frame, is_redundant);
+                if !self.send_frame(context, &peers[peer_index], frame, is_redundant) {
+                    self.record_overflow(now, context);
+                }
                 peer_indexes.extend((!peer_indexes.contains(&peer_index)).then_some(peer_index));
             }
             let overhead = if estimate.is_slow() { BATCH_OVERHEAD * peer_indexes.len() as u64 } else { 0 };
@@ -106,21 +149,32 @@ impl ControlLane {
             // A batch has a packet for each of its peers.
             self.flush_time = self.flush_time + interval * (peer_indexes.len() as u32).saturating_sub(1);
         }
-        if self.queued_bytes != [0; 2] {
+        if self.queued_bytes == [0; 2] {
+            self.backlog_start = None;
+        } else {
             context.timers.schedule_timer(Timer::Pacer, self.flush_time.max(self.pacer.compute_send_time(rate)));
         }
     }
 
-    /// Writes a frame to each control connection of `peer`, or with `is_redundant` false to the least busy one.
-    pub fn send_frame(&mut self, context: &mut Context, peer: &Peer, mut frame: Frame, is_redundant: bool) {
-        let (ids, table) = (peer.get_connections().iter_control_ids(), &mut context.table);
-        if is_redundant {
+    /// Writes a frame to each control connection of `peer`, or with `is_redundant` false to the least busy one. Returns
+    /// false if they are all full.
+    pub fn send_frame(&mut self, context: &mut Context, peer: &Peer, mut frame: Frame, is_redundant: bool) -> bool {
+        let charged_memory = context.table.get_total_charged_memory();
+        let (table, memory_limit) =
+            (&mut context.table, context.budget.compute_control_limit(charged_memory).max(MIN_CONNECTION_MEMORY_LIMIT));
+        let try_send_frame = |table: &mut ConnectionTable<Role>, id, frame: Frame| match frame.is_routed {
+            true => table.try_send_charged_frame(id, frame, memory_limit),
+            false => table.try_send_frame(id, frame, CONNECTION_QUEUE_LIMIT),
+        };
+        let ids = peer.get_connections().iter_control_ids();
+        let is_queued = if is_redundant {
             self.hop_sequence += 1;
             frame.hop_sequence = self.hop_sequence;
-            ids.for_each(|id| _ = table.try_send_frame(id, frame.clone(), CONNECTION_QUEUE_LIMIT));
-        } else if let Some(id) = ids.min_by_key(|id| table.get_queued_bytes(*id)) {
-            table.try_send_frame(id, frame, CONNECTION_QUEUE_LIMIT);
-        }
+            ids.map(|id| try_send_frame(table, id, frame.clone())).max()
+        } else {
+            ids.min_by_key(|id| table.get_queued_bytes(*id)).map(|id| try_send_frame(table, id, frame))
+        };
+        is_queued != Some(false)
     }
 }
 
@@ -130,23 +184,47 @@ mod tests {
     use crate::Lane;
     use crate::relay::link::sender::create_padding;
 
+    fn create_route(transmission: Option<u64>) -> Route {
+        Route {
+            run_id: 1,
+            source: 0,
+            destination: 4,
+            transmission,
+            lane: Lane::Control,
+            is_redundant: false,
+            failure_count: 0,
+            saved_length: 0,
+        }
+    }
+
+    /// Nothing is flushed while the link is down, and its rate is unlimited until it is measured.
+    #[test]
+    fn queue_that_is_not_flushed_stays_within_its_budget_and_its_wait() {
+        for is_slow in [false, true] {
+            let (mut context, mut lane) = (Context::create_example(), ControlLane::default());
+            let (mut estimate, now) = (LinkEstimate::new(&context, 1), Time(1_000_000_000));
+            if is_slow {
+                estimate.start_slow_state(false);
+            }
+            for number in 0..100_000 {
+                let route = create_route((number % 2 == 0).then_some(number));
+                lane.queue_frame(now, (&mut context, &estimate), 0, create_padding(100), route);
+            }
+            let entry_count: usize = lane.queues.iter().map(VecDeque::capacity).sum();
+            let memory = lane.queued_bytes.iter().sum::<u64>() + (entry_count * size_of::<QueuedFrame>()) as u64;
+            assert!(memory <= context.job.relay_memory / 32, "the queues use {memory} bytes");
+            assert!(lane.compute_wait(&estimate) < 3 * MAX_WAIT);
+        }
+    }
+
     #[test]
     fn flood_of_frames_on_a_slow_link_leaves_room_for_acknowledgments() {
         let (mut context, mut lane) = (Context::create_example(), ControlLane::default());
         let (mut estimate, now) = (LinkEstimate::new(&context, 1), Time(1_000_000_000));
         estimate.start_slow_state(false);
         let mut queue_frame = |transmission| {
-            let route = Route {
-                run_id: 1,
-                source: 0,
-                destination: 4,
-                transmission,
-                lane: Lane::Control,
-                is_redundant: false,
-                failure_count: 0,
-                saved_length: 0,
-            };
-            let is_queued = lane.queue_frame(now, &estimate, 0, create_padding(1000), route);
+            let is_queued =
+                lane.queue_frame(now, (&mut context, &estimate), 0, create_padding(1000), create_route(transmission));
             lane.flush_frames(now, &mut context, &estimate, &[Peer::new(2)]);
             is_queued
         };

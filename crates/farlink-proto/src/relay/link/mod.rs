@@ -121,7 +121,12 @@ impl SiteLink {
     }
 
     pub fn sum_held_bytes(&self) -> u64 {
-        self.bulk.get_queued_bytes() + self.sum_unconfirmed_bytes()
+        self.bulk.get_queued_bytes() + self.sum_unconfirmed_bytes() + self.control.get_queued_memory()
+    }
+
+    /// Returns when a control frame last had no room.
+    pub fn get_overflow_time(&self) -> Option<Time> {
+        self.control.get_overflow_time()
     }
 
     pub fn has_payload(&self) -> bool {
@@ -375,9 +380,9 @@ impl SiteLink {
         };
         let copy = second.map(|(_, index)| (index, frame.clone(), Route { is_redundant: true, ..route }));
         for (index, frame, route) in copy.into_iter().chain([(best, frame, route)]) {
-            if !self.control.queue_frame(now, &self.estimate, index, frame, route) {
+            let is_queued = self.control.queue_frame(now, (context, &self.estimate), index, frame, route);
+            if !is_queued || self.control.take_saturation(now) {
                 // Only bulk bytes can show that the rate is too low.
-                context.statistics.dropped_frames += 1;
                 self.bulk.padding.repeat_warm_up(&mut self.estimate);
             }
         }

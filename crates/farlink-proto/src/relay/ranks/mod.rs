@@ -18,7 +18,7 @@ use crate::load::{compute_batch_delay, compute_load_allowance};
 use crate::time::PeerClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::RankIdentity;
-use crate::wire::hop::{ByteCounts, RANK_HEARTBEAT_INTERVAL, RankMessage, RunReport, Subscription};
+use crate::wire::hop::{ByteCounts, RANK_HEARTBEAT_INTERVAL, RankMessage, ReceiptAge, RunReport, Subscription};
 use crate::wire::routed::Route;
 use crate::{ConnectionId, Frame, Lane, Ledger, RunTotals, Time, WireError};
 
@@ -32,6 +32,8 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_millis(150);
 const CONTROL_QUEUE_LIMIT: u64 = 1 << 20;
 /// The same limit while all queues together exceed their budget.
 const REDUCED_CONTROL_QUEUE_LIMIT: u64 = 4 << 10;
+/// The memory that routed control frames for a rank may use when those of all connections exceed their budget.
+const MIN_ROUTED_MEMORY_LIMIT: u64 = 16 << 10;
 
 /// The latest process of one rank. It outlives its connections, so that its supervisor can report its exit.
 pub(super) struct Attachment {
@@ -112,6 +114,8 @@ pub(super) struct Attachments {
     delivery_bytes: u64,
     /// When any rank last sent a message, or `delivery_bytes` last rose from zero.
     input_time: Time,
+    /// By site and lane, when any rank last got a receipt.
+    receipt_times: Vec<[Option<Time>; 2]>,
 }
 
 impl Attachments {
@@ -123,6 +127,7 @@ impl Attachments {
             grants: Grants::new(context),
             delivery_bytes: 0,
             input_time: Time(0),
+            receipt_times: vec![[None; 2]; context.job.sites.len()],
         }
     }
 
@@ -140,6 +145,10 @@ impl Attachments {
 
     pub fn get_delivery_bytes(&self) -> u64 {
         self.delivery_bytes
+    }
+
+    pub fn get_receipt_times(&self, site: usize) -> [Option<Time>; 2] {
+        self.receipt_times[site]
     }
 
     pub fn is_isolated(&self, now: Time) -> bool {
@@ -207,7 +216,7 @@ impl Attachments {
         let attachment = self.table.get_mut(&rank).expect("a rank's connection has an attachment");
         self.input_time = now;
         match frame.decode_message()? {
-            RankMessage::Heartbeat { timestamp, run_id, ledger, totals, subscription } => {
+            RankMessage::Heartbeat { timestamp, run_id, ledger, totals, receipt_ages, subscription } => {
                 attachment.subscription = *subscription;
                 attachment.subscription.ranks.insert(rank);
                 let now = context.clock.correct_time(timestamp.receiver_time);
@@ -215,6 +224,12 @@ impl Attachments {
                 context.clock.observe_timestamp(&mut attachment.clock, &timestamp);
                 attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));
                 (attachment.run_id, attachment.input_time) = (run_id, now);
+                for ReceiptAge { site, lane, age } in receipt_ages {
+                    let times =
+                        self.receipt_times.get_mut(site).ok_or(WireError("a heartbeat names an unknown site"))?;
+                    times[lane as usize] =
+                        times[lane as usize].max(timestamp.get_send_time(now).map(|time| time - age));
+                }
                 if previous != (run_id, attachment.is_heard(now)) {
                     context.invalidate_routes();
                 }
@@ -303,7 +318,14 @@ impl RelayEngine {
     }
 }
 
-/// Writes a frame to a rank's control connection, or drops it if the rank has not read the earlier ones.
+/// Writes a routed frame to a rank's control connection, or drops it.
+pub(super) fn deliver_control_frame(context: &mut Context, connection: ConnectionId, frame: Frame) {
+    let free_memory = context.budget.compute_control_limit(context.table.get_total_charged_memory());
+    let limit = free_memory.clamp(MIN_ROUTED_MEMORY_LIMIT, CONTROL_QUEUE_LIMIT);
+    context.statistics.dropped_frames += u64::from(!context.table.try_send_charged_frame(connection, frame, limit));
+}
+
+/// Writes a status to a rank's control connection, or drops it if the rank has not read the earlier frames.
 pub(super) fn send_rank_control(context: &mut Context, connection: ConnectionId, frame: Frame) {
     let is_within_budget = context.table.get_total_queued_bytes() < context.budget.delivery + context.budget.control;
     let limit = if is_within_budget { CONTROL_QUEUE_LIMIT } else { REDUCED_CONTROL_QUEUE_LIMIT };

@@ -1,0 +1,107 @@
+//! Small messages between thousands of pairs, and hundreds of ranks that wait in turn for one link.
+
+mod seeds;
+
+use std::time::Duration;
+
+use farlink_scenario::Report;
+
+use self::seeds::{run_seeds, simulate_text};
+
+/// Simulates one exchange in which each rank sends `message_count` messages of 64 bytes to each rank of the other site.
+fn simulate_all_pairs(seed: u64, rank_count: u32, message_count: u32, rate: &str, settings: &str) -> Report {
+    let pair_count = rank_count * rank_count;
+    let text = format!(
+        r#"{settings}
+        site = [{{ name = "ocean", ranks = {rank_count} }}, {{ name = "atmosphere", ranks = {rank_count} }}]
+        link = {{ rate = "{rate}" }}
+        [workload]
+        exchanges = 1
+        shape = "equal"
+        pairs = {pair_count}
+        messages_per_pair = {message_count}
+        bytes = {}
+        control_messages = 0"#,
+        pair_count * message_count * 64
+    );
+    simulate_text(seed, &text)
+}
+
+fn compute_resent_fraction(report: &Report) -> f64 {
+    let counters = &report.measurements.counters;
+    counters["rank.resent_bytes"] as f64 / counters["rank.sent_bytes"] as f64
+}
+
+#[test]
+fn flood_of_small_messages_does_not_fill_a_slow_link_with_resends() {
+    run_seeds(2, |seed| {
+        let fraction =
+            compute_resent_fraction(&simulate_all_pairs(seed, 32, 20, "5 Mbps", r#"failure_timeout = "1s""#));
+        assert!(fraction < 0.25, "seed {seed} resent {fraction} of its bytes");
+    });
+}
+
+#[test]
+fn one_message_between_all_pairs_of_hundreds_of_ranks_needs_few_resends() {
+    run_seeds(2, |seed| {
+        let fraction =
+            compute_resent_fraction(&simulate_all_pairs(seed, 120, 1, "50 Mbps", r#"failure_timeout = "1s""#));
+        assert!(fraction < 0.1, "seed {seed} resent {fraction} of its bytes");
+    });
+}
+
+#[test]
+fn all_pairs_recover_from_a_lost_relay_and_a_cut_without_a_flood_of_resends() {
+    let settings = r#"failure_timeout = "3s"
+        fault = [
+            { action = "kill", relay = "ocean-1", exchange = 1, progress = 0.2 },
+            { action = "cut", exchange = 1, progress = 0.5, duration = "2s" },
+        ]"#;
+    run_seeds(2, |seed| {
+        let report = simulate_all_pairs(seed, 64, 4, "100 Mbps", settings);
+        let fraction = compute_resent_fraction(&report);
+        assert!(fraction < 1.0, "seed {seed} resent {fraction} of its bytes");
+        assert!(report.duration < Duration::from_secs(8), "seed {seed} took {:?}", report.duration);
+    });
+}
+
+/// Two short cuts make the link slow, and the third begins before it is fast again.
+#[test]
+fn small_messages_arrive_soon_after_a_cut_of_a_slow_link_has_healed() {
+    let text = r#"failure_timeout = "10m"
+        site = [{ name = "ocean", ranks = 24 }, { name = "atmosphere", ranks = 24 }]
+        link = { rate = "100 Mbps" }
+        operations = { messages = 10000, duration = "10s", max_length = "64 B", pairs = 3000 }
+        fault = [
+            { action = "cut", at = "2s", duration = "1200ms", repeat = 2, period = "2s" },
+            { action = "cut", at = "5500ms", duration = "4s" },
+        ]"#;
+    run_seeds(4, |seed| {
+        let duration = simulate_text(seed, text).duration;
+        assert!(duration < Duration::from_secs(15), "seed {seed} took {duration:?}");
+    });
+}
+
+#[test]
+fn ranks_that_wait_in_turn_for_a_slow_link_are_not_stalled() {
+    let text = r#"failure_timeout = "1s"
+        site = [{ name = "ocean", ranks = 100 }, { name = "atmosphere", ranks = 100 }]
+        link = { rate = "1 Mbps" }
+        workload = { exchanges = 1, shape = "equal", pairs = 100, messages_per_pair = 1, bytes = 500000, control_messages = 0 }"#;
+    run_seeds(2, |seed| {
+        let duration = simulate_text(seed, text).duration;
+        assert!(duration > Duration::from_secs(12), "seed {seed} took {duration:?}, too little for a stall");
+    });
+}
+
+/// Pairs that wait for their turn must not take each other's resends for progress.
+#[test]
+fn stall_of_all_pairs_is_an_error_in_time() {
+    let settings = r#"failure_timeout = "1s"
+        expect = "fails"
+        fault = [{ action = "corrupt", relay = "all", probability = 1.0, exchange = 1, progress = 0.1 }]"#;
+    run_seeds(2, |seed| {
+        let report = simulate_all_pairs(seed, 24, 8, "10 Mbps", settings);
+        assert!(report.measurements.counters["verdict.unreachable"] > 0, "seed {seed}");
+    });
+}
