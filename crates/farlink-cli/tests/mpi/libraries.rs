@@ -154,3 +154,23 @@ test_libraries!(repeated_member_type_is_decoded_once, [open_mpi, mpich], |mpi| {
 test_libraries!(reduction_bits, |mpi| {
     Fixture::new([mpi; 2], "reduction_bits.c", &[]).expect_success("", &[]);
 });
+
+// Open MPI's own `MPI_Intercomm_create` uses the program's tags on a communicator within one site, and refuses an
+// intercommunicator as `peer_comm`.
+test_libraries!(intercommunicator_creation_leaves_the_programs_messages, |mpi| {
+    let arguments: &[&str] = if mpi.is_open_mpi() { &[] } else { &["also-native"] };
+    Fixture::new([mpi; 2], "leader_messages.c", &[]).expect_success("", arguments);
+});
+
+test_libraries!(datatype_handle_is_reused_after_a_delete_callback, |mpi| {
+    Fixture::new([mpi; 2], "datatype_reuse.c", &[]).expect_success("", &[]);
+});
+
+test_libraries!(graph_has_null_neighbors, |mpi| {
+    Fixture::new([mpi; 2], "null_neighbors.c", &[]).expect_success("", &[]);
+});
+
+// The C program stands for one of Intel Fortran: it has the bindings, and no gfortran runtime.
+test_libraries!(logicals_of_an_unknown_compiler_keep_their_bits, [intel], |mpi| {
+    Fixture::new([mpi; 2], "foreign_logicals.c", &["-Wl,--no-as-needed", "-lmpifort"]).expect_success("", &[]);
+});

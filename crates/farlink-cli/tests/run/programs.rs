@@ -182,7 +182,7 @@ fn every_process_of_a_paused_node_resumes() {
 #[test]
 fn exchange_that_max_rate_slows_is_no_hang() {
     let scenario = "failure_timeout = '1s'
-        link = { rate = '1 Gbps', max_rate = '10 Mbps' }
+        link = { rate = '10 Gbps', max_rate = '10 Mbps' }
         workload = { exchanges = 1, bytes = '45 MB', control_messages = 0 }";
     run_program(scenario, &[], 0);
 }

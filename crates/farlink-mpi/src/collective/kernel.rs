@@ -89,6 +89,17 @@ macro_rules! select_integer_kernel {
     };
 }
 
+/// A compiler whose `.true.` is -1 negates bitwise, so its `.not.` of another compiler's 1 is -2.
+macro_rules! select_logical_kernel {
+    ($function:expr, $type:ty) => {
+        select_kernel!($function, $type,
+            Function::LogicalAnd => |left, right| (!matches!(left, 0 | -2) && !matches!(right, 0 | -2)).into(),
+            Function::LogicalOr => |left, right| (!matches!(left, 0 | -2) || !matches!(right, 0 | -2)).into(),
+            Function::LogicalXor => |left, right| (matches!(left, 0 | -2) != matches!(right, 0 | -2)).into(),
+        )
+    };
+}
+
 /// A NaN operand of `MPI_MAX` or `MPI_MIN` gives NaN, whichever rank it comes from.
 macro_rules! select_float_kernel {
     ($function:expr, $type:ty) => {
@@ -142,14 +153,18 @@ pub fn find_kernel(op: Op, datatype: Datatype) -> Option<Kernel> {
     match (kind, native::get_type_size(datatype).ok()?) {
         (Boolean | Logical, _) if !is_logical => None,
         (Byte, _) if !is_bitwise => None,
+        (Logical, 1) => select_logical_kernel!(function, i8),
+        (Logical, 2) => select_logical_kernel!(function, i16),
+        (Logical, 4) => select_logical_kernel!(function, i32),
+        (Logical, 8) => select_logical_kernel!(function, i64),
         (Signed, 1) => select_integer_kernel!(function, i8),
         (Signed, 2) => select_integer_kernel!(function, i16),
         (Signed, 4) => select_integer_kernel!(function, i32),
         (Signed, 8) => select_integer_kernel!(function, i64),
-        (Unsigned | Boolean | Logical | Byte, 1) => select_integer_kernel!(function, u8),
-        (Unsigned | Logical, 2) => select_integer_kernel!(function, u16),
-        (Unsigned | Boolean | Logical, 4) => select_integer_kernel!(function, u32),
-        (Unsigned | Boolean | Logical, 8) => select_integer_kernel!(function, u64),
+        (Unsigned | Boolean | Byte, 1) => select_integer_kernel!(function, u8),
+        (Unsigned, 2) => select_integer_kernel!(function, u16),
+        (Unsigned | Boolean, 4) => select_integer_kernel!(function, u32),
+        (Unsigned | Boolean, 8) => select_integer_kernel!(function, u64),
         (Float, 4) => select_float_kernel!(function, f32),
         (Float, 8) => select_float_kernel!(function, f64),
         (Complex, 8) => select_complex_kernel!(function, f32),

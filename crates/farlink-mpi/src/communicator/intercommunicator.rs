@@ -1,13 +1,17 @@
 //! Creates and merges intercommunicators.
 
+use std::sync::Arc;
+
 use farlink_collective::Group;
 
-use super::constructors::{confirm_members, create_communicator, gather_choices};
-use super::{find_communicator, find_groups};
-use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi};
+use super::constructors::{confirm_members, create_communicator, create_native_comm, gather_choices};
+use super::native_creation::run_creation;
+use super::{Communicator, find_communicator, find_groups};
+use crate::abi::{Address, Array, Comm, ErrorClass, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::error::{Error, Result};
-use crate::point_to_point::{Data, STANDARD, post_receive, post_send};
+use crate::native::Variable;
+use crate::point_to_point::{Data, STANDARD, check_tag, post_receive, post_send};
 use crate::progress::{record_native_use, wait_operation, wait_until};
 use crate::request::{NativeOperation, Operation};
 use crate::session::{find_session, get_session};
@@ -17,17 +21,55 @@ use crate::{collective, group, native};
 const FORWARD_NATIVELY: u64 = u64::MAX;
 const LEADER_FAILED: u64 = u64::MAX - 1;
 
+/// Marks the context in which two leaders talk over a communicator that spans sites. No other context has both bits.
+const LEADER_CONTEXT_BITS: u64 = 3 << 61;
+
 /// Describes `words`, which are little-endian, as untyped bytes.
 fn describe_words(words: &mut [[u8; 8]]) -> Data {
     Data { address: Address::from_mutable(&mut words[..]), count: size_of_val(words) as i64, datatype: get_abi().byte }
 }
 
+/// Returns a communicator whose messages cannot match those of the program on `peer`, and the remote leader's rank in
+/// it. Calls with other values of `peer` or `tag` get other channels.
+fn open_leader_channel(
+    peer: &AnyCommunicator,
+    groups: (Group, Option<Group>),
+    remote_leader: i32,
+    tag: i32,
+) -> Result<(AnyCommunicator, i32)> {
+    let (session, (group, remote_group)) = (get_session(), groups);
+    let leaders = [session.rank, group::get_member(remote_group.as_ref().unwrap_or(&group), remote_leader)?];
+    check_tag(tag)?;
+    if leaders[0] == leaders[1] {
+        return Err(Error::new(ErrorClass::Rank, format!("remote_leader {remote_leader} is the local leader")));
+    }
+    if let Some(communicator) = &peer.spanning {
+        let channel = Communicator::new(peer.handle, communicator.context | LEADER_CONTEXT_BITS, group, remote_group);
+        return Ok((Arc::new(channel).into(), remote_leader));
+    }
+    // Only the native library can tell two native communicators apart.
+    let (handle, remote_rank) = if remote_group.is_some() {
+        let own_comm = create_native_comm(&leaders[..1], session.contexts.allocate_context())?;
+        let created = run_creation(&leaders, || native::create_intercomm(own_comm, 0, peer.handle, remote_leader, tag));
+        native::free_comm(&mut Variable::new(own_comm))?;
+        (created?, 0)
+    } else {
+        let own_rank = group.find_index(session.rank).expect("a process is a member of its communicators") as i32;
+        let mut ranks = Array::from_values([own_rank.min(remote_leader), own_rank.max(remote_leader)].into_iter());
+        let peer_group = native::get_comm_group(peer.handle)?;
+        let leader_group = native::include_ranks(peer_group, 2, &mut ranks)?;
+        let created = run_creation(&leaders, || native::create_comm(peer.handle, leader_group, tag));
+        [leader_group, peer_group].into_iter().try_for_each(group::free_native_group)?;
+        (created?, i32::from(remote_leader > own_rank))
+    };
+    Ok((AnyCommunicator { handle, spanning: None }, remote_rank))
+}
+
 /// Exchanges descriptions with the remote leader. A description is a context id, a member count and the members.
 fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32) -> Result<Vec<u64>> {
     let peer = AnyCommunicator { handle: peer, spanning: find_communicator(peer) };
-    if find_groups(&peer)?.is_none() {
-        return Ok(vec![FORWARD_NATIVELY, 0]);
-    }
+    let Some(groups) = find_groups(&peer)? else { return Ok(vec![FORWARD_NATIVELY, 0]) };
+    let (peer, remote_leader) = open_leader_channel(&peer, groups, remote_leader, tag)?;
     let exchange_words = |words: &[u64], incoming_count: usize| -> Result<Vec<u64>> {
         let mut outgoing: Vec<[u8; 8]> = words.iter().map(|word| word.to_le_bytes()).collect();
         let mut incoming = vec![[0; 8]; incoming_count];
@@ -39,12 +81,12 @@ fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32
     };
     let context = get_session().contexts.allocate_context();
     let mut description = exchange_words(&[context, group.get_size() as u64], 2)?;
-    if !(1..=get_session().endpoint.get_job().get_world_size().into()).contains(&description[1]) {
-        return Err(Error::new(ErrorClass::Tag, format!("another message with tag {tag} was pending on peer_comm")));
-    }
     let members: Vec<u64> = group.get_members().iter().copied().map(u64::from).collect();
     description.extend(exchange_words(&members, description[1] as usize)?);
     description[0] = description[0].min(context);
+    if peer.spanning.is_none() {
+        native::free_comm(&mut Variable::new(peer.handle))?;
+    }
     Ok(description)
 }
 

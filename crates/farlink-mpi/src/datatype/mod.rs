@@ -24,6 +24,9 @@ use crate::retention::defer_free;
 use crate::session::get_session;
 
 /// The datatypes that have crossed sites. Operations retain their own reference.
+///
+/// An entry can outlive its datatype, because a delete callback may use the type after `MPI_Type_free` has begun or
+/// returned. So the calls that make a handle usable remove its entry too.
 static TYPE_MAPS: HandleTable<Datatype, Arc<TypeMap>> = HandleTable::new();
 
 /// Returns the description of `datatype`, or an error if its values cannot cross the sites of this job.
@@ -60,6 +63,7 @@ impl PackedType {
         let mut lengths = Array::from_values(starts.clone().map(|start| (length - start).min(BLOCK_LENGTH) as i32));
         let (count, mut starts) = (starts.len() as i32, Array::from_values(starts.map(|start| start as i64)));
         let created = Self(native::create_indexed_type(count, &mut lengths, &mut starts, get_abi().packed)?);
+        TYPE_MAPS.remove(created.0);
         native::commit_type(&mut Variable::new(created.0)).map(|()| created)
     }
 }
@@ -72,9 +76,23 @@ impl Drop for PackedType {
     }
 }
 
-pub fn free_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
+pub fn commit_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
+    call.forward_natively()?;
     TYPE_MAPS.remove(datatype.read()?);
-    if defer_free(datatype.read()?) { datatype.write(get_abi().datatype_null) } else { call.forward_natively() }
+    Ok(())
+}
+
+/// The duplicate of a committed datatype is committed.
+pub fn duplicate_datatype(call: &Call, _original: Datatype, duplicate: Slot<Datatype>) -> Result<()> {
+    commit_datatype(call, duplicate)
+}
+
+pub fn free_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
+    let handle = datatype.read()?;
+    let result = if defer_free(handle) { datatype.write(get_abi().datatype_null) } else { call.forward_natively() };
+    // Open MPI can no longer describe a datatype to its delete callbacks, so they need the entry.
+    TYPE_MAPS.remove(handle);
+    result
 }
 
 /// Returns the packed bytes that a native `MPI_Pack` or `MPI_Unpack` passes over in `call`.

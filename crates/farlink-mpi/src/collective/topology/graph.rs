@@ -5,7 +5,7 @@ use farlink_collective::Payload;
 use super::{
     Topology, check_length, check_rank, create_kind_error, create_on_first_ranks, get_topology, map_rank, write_values,
 };
-use crate::abi::{Address, Array, Comm, ErrorClass, Slot, get_unweighted_address};
+use crate::abi::{Address, Array, Comm, ErrorClass, Slot, get_abi, get_unweighted_address};
 use crate::call::{Call, Spanning};
 use crate::collective::{describe_bytes, run_internal_call};
 use crate::communicator::Communicator;
@@ -63,7 +63,9 @@ pub(super) struct Edges {
 impl Edges {
     fn read_arguments(parent: &Communicator, count: usize, ranks: Slot<i32>, weights: Slot<i32>) -> Result<Self> {
         let ranks = ranks.read_all(count)?;
-        ranks.iter().try_for_each(|rank| check_rank(*rank, parent.group.get_size()).map(drop))?;
+        // MPICH's family accepts the `MPI_PROC_NULL` that `MPI_Cart_shift` returns at a boundary.
+        let mut members = ranks.iter().filter(|rank| **rank != get_abi().proc_null);
+        members.try_for_each(|rank| check_rank(*rank, parent.group.get_size()).map(drop))?;
         Ok(Self { ranks, weights: if is_weighted(weights) { weights.read_all(count)? } else { vec![1; count] } })
     }
 }
@@ -194,6 +196,7 @@ pub fn create_from_edges(
         edge_sources.extend(std::iter::repeat_n(check_rank(sources.read_at(index)?, size)?, degree));
     }
     let edges = Edges::read_arguments(&parent, edge_sources.len(), destinations, weights)?;
+    edges.ranks.iter().try_for_each(|rank| check_rank(*rank, size).map(drop))?;
     // A record is a flag for an outgoing edge, the rank at the other end, and the weight.
     let mut records = vec![Vec::new(); size];
     for ((source, destination), weight) in edge_sources.into_iter().zip(edges.ranks).zip(edges.weights) {

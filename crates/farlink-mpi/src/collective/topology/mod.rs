@@ -34,9 +34,8 @@ impl Topology {
     /// Returns the sources and the destinations of `rank`. Edges between the same two ranks match in list order.
     pub fn list_neighbors(&self, rank: usize) -> (Vec<Neighbor>, Vec<Neighbor>) {
         let number_blocks = |ranks: &[i32]| {
-            Vec::from_iter(
-                ranks.iter().enumerate().map(|(block_index, rank)| Neighbor { block_index, rank: *rank as usize }),
-            )
+            let neighbors = ranks.iter().enumerate().filter(|(_, rank)| **rank != get_abi().proc_null);
+            Vec::from_iter(neighbors.map(|(block_index, rank)| Neighbor { block_index, rank: *rank as usize }))
         };
         match self {
             Self::Cartesian(grid) => grid.list_neighbors(rank),
