@@ -17,9 +17,20 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 MODES = ("native", "sites", "faults")
 
 OPEN_MPI_OPTIONS = "--allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
-# By the suffix of a library's tools: the options of its launcher, and the features that it lacks.
+OFI_OPTIONS = "--mca pml cm --mca mtl ofi --mca mtl_ofi_provider_include 'tcp;ofi_rxm' -x FI_TCP_IFACE=lo"
+UCX_OPTIONS = "--mca pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any -x UCX_TLS=self,sm"
+MPI_4_FEATURES = {"isendrecv", "persistent_collectives"}
+# By the suffix of a library's tools, which a transport may follow: the options of its launcher, and the features that it
+# lacks.
 LIBRARIES = {
-    "openmpi": (f"{OPEN_MPI_OPTIONS} --mca btl self,vader --mca pml ob1", {"isendrecv", "persistent_collectives"}),
+    "openmpi": (f"{OPEN_MPI_OPTIONS} --mca btl self,vader --mca pml ob1", MPI_4_FEATURES),
+    # Without Farlink, this transport's probes leave the cancelled flag undefined, its matched receives lose
+    # non-contiguous data, and programs with persistent requests get wrong data.
+    "openmpi-ofi": (
+        f"{OPEN_MPI_OPTIONS} {OFI_OPTIONS}",
+        MPI_4_FEATURES | {"probes", "matched_probes", "persistent_requests"},
+    ),
+    "openmpi-ucx": (f"{OPEN_MPI_OPTIONS} {UCX_OPTIONS}", MPI_4_FEATURES),
     "openmpi5": (f"{OPEN_MPI_OPTIONS} --mca pml ob1", set()),
     "mpich": ("", set()),
     "mpich5": ("", set()),
@@ -34,6 +45,10 @@ FAULTS = [
 ]
 
 
+def remove_transport(library: str) -> str:
+    return library.partition("-")[0]
+
+
 @dataclass(frozen=True)
 class Launcher:
     library: str
@@ -46,11 +61,11 @@ class Launcher:
         directory = self.interpreter.parent
         directory.mkdir()
         sources = [SOURCE_DIRECTORY / name for name in ("interpreter.c", "arguments.c")]
-        subprocess.run([f"mpicc.{self.library}", "-O2", "-g", "-c", *sources], cwd=directory, check=True)
+        subprocess.run([f"mpicc.{remove_transport(self.library)}", "-O2", "-g", "-c", *sources], cwd=directory, check=True)
         objects = [SOURCE_DIRECTORY / "sentinels.f90", "interpreter.o", "arguments.o"]
         # The interpreter finds the Fortran bindings with dlsym, so the linker must keep their libraries.
         command = [
-            f"mpifort.{self.library}",
+            f"mpifort.{remove_transport(self.library)}",
             "-w",
             "-pthread",
             "-rdynamic",
@@ -62,7 +77,7 @@ class Launcher:
         subprocess.run(command, cwd=directory, check=True)
 
     def build_command(self, job: Job, mode: str, seed: int, directory: Path, program_count: int) -> list[str]:
-        mpirun = f"mpirun.{self.library} {LIBRARIES[self.library][0]} -np"
+        mpirun = f"mpirun.{remove_transport(self.library)} {LIBRARIES[self.library][0]} -np"
         program = [str(self.interpreter), "multiple" if job.has_threads else "single", str(self.timeout)]
         # The interpreter's own timeout ends a program that hangs. This one is for the start and the exit.
         timeout = f"{60 + self.timeout + program_count}s"

@@ -18,7 +18,7 @@ from itertools import groupby
 from pathlib import Path
 
 from generator import BATCH_SIZE, Plan, create_plan, generate_program, get_job
-from launcher import LIBRARIES, MODES, SOURCE_DIRECTORY, Launcher
+from launcher import LIBRARIES, MODES, SOURCE_DIRECTORY, Launcher, remove_transport
 from native_defects import NATIVE_DEFECTS
 from program import Violation
 from shrinker import shrink_plan
@@ -112,7 +112,7 @@ def test_library(library: str, directory: Path, arguments: argparse.Namespace) -
 
 def list_plans(library: str, arguments: argparse.Namespace) -> list[Plan]:
     seeds = range(arguments.seed, arguments.seed + arguments.count * arguments.stride, arguments.stride)
-    defects = {name for name, defect in NATIVE_DEFECTS.items() if library in defect.libraries}
+    defects = {name for name, defect in NATIVE_DEFECTS.items() if remove_transport(library) in defect.libraries}
     known_defects = frozenset(defects.difference(arguments.keep_defects))
     plans = [create_plan(seed, frozenset(LIBRARIES[library][1]), known_defects) for seed in seeds]
     if arguments.steps is not None:
