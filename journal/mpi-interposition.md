@@ -14,7 +14,7 @@ call that is forwarded unchanged acts on one site and returns success.
 | Two ABIs | One library; every argument is a machine word, decoded by the handler's parameter type | One build for each MPI: it needs their headers at build time, and `farlink exec` cannot know which one a program loads |
 | Coverage | One table generates the exports, and a test compares it with both headers | Hand-written exports, where an omission is invisible |
 | Datatypes | Decoded from `MPI_Type_get_contents` on first wide-area use, into a tree that copies any packed range | Native `MPI_Pack`: it copies the whole message first, and the progress thread may not call it. Decoding in `MPI_Type_commit` would charge programs for types that never cross |
-| Requests | Local ones stay native; ours use a generalized request only as a handle | Letting the native Wait complete them: that needs `MPI_THREAD_MULTIPLE` for the progress thread |
+| Requests | Those of site-local communicators stay native; ours use a generalized request only as a handle | Letting the native Wait complete them: that needs `MPI_THREAD_MULTIPLE` for the progress thread |
 | Mixed byte orders | Big-endian ranks convert to little-endian themselves | Conversion in the relay, as the Rust API has it. A receiver cannot tell whether `MPI_PACKED` data was converted, so a packed send to a typed receive, or the reverse, gave no correct rule |
 
 The rejected options were ruled out by reasoning, not built.

@@ -52,7 +52,7 @@ The profile of `MPI_Test` on the general path shows the allocator (four arrays a
 
 | Option for `MPI_Waitany` | Result |
 | --- | --- |
-| Test growing ranges around the last result | 10,000 receives in order take 0.13 s instead of 4.4 s, but a random index still costs most of the array. Kept for native requests under `MPI_THREAD_MULTIPLE` |
+| Test growing ranges around the last result | 10,000 receives in order take 0.13 s instead of 4.4 s, but a random index still costs most of the array |
 | A queue of completed requests | It also holds those of other arrays, and has no indexes. Not built |
 | A table of pending handles, which each completion clears (`request/pending.rs`) | **Chosen.** One load for each request. A collision only costs a look-up |
 | One native `MPI_Testany` on the program's own array | **Chosen for native requests.** Farlink's handles are pending generalized requests there. It frees a handle before Farlink's table drops it, so concurrent threads cannot use it |

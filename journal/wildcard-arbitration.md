@@ -2,7 +2,7 @@
 
 ## Problem
 
-A wildcard receive can match a message of its own site, which the native library carries, or one from the wide area.
+A wildcard receive can match a message of its own site, or one from the wide area.
 Exactly one may take it. It must keep MPI's order with named receives and probes. And both kinds of sender must advance
 while the program blocks in a native call: `progress.c` crosses 6 outstanding operations with 11 blocking calls.
 
@@ -11,67 +11,54 @@ The first design posted the receive on both paths, and cancelled the native half
 matched. Programs with two threads and a wildcard lost messages in 15 of 15 runs under 4.1.4, and also failed under
 5.0.11 and with UCX. A program without Farlink that cancels shows the same.
 
+The second design held wildcards in a queue of Farlink's, and took native messages with matched probes: from a callback of
+Open MPI's progress loop, or from a thread under MPICH, which exports no hook and so had to run with `MPI_THREAD_MULTIPLE`.
+It depended on native code that the program had not asked for. It [lost data](bug-wildcard-data-loss.md) and
+[hung](bug-wildcard-deadlock.md) under libfabric, and [ran user operations on that thread](bug-user-operation-thread.md).
+
 ## Design
 
-`point_to_point/held.rs` keeps wildcard receives in a queue of Farlink's, under every library. Nothing is cancelled natively.
+Farlink's endpoint carries every point-to-point message of a spanning communicator, so the native library has no candidate
+for a wildcard. The sender cannot know whether the receiver will use one, so named messages go the same way.
 
-- **Local messages.** `MPI_Iprobe` finds an envelope, and the queue gives the earliest receive that matches it.
-  `MPI_Improbe` with that source and *the receive's* tag claims the message: with `MPI_ANY_TAG`, the sender's first
-  message need not be the one that was found. One probe covers a communicator, unless it finds a message that no
-  receive matches; then up to 64 patterns are probed in a pass.
-- **Remote messages.** The engine removes the receive from the queue by itself. It waits only during a native claim.
-- **Order.** A named local receive, persistent or not, is held too if its pattern overlaps a held one. Otherwise it
-  stays native. A probe first lets the held receives take their messages.
-- **Lifetime.** A held receive defers the native free of its datatype and communicator (`retention.rs`).
-- **Ready sends** are standard sends, because their receive may not be posted natively.
-- **The only member at a site** sends to itself on Farlink's local path: MPICH 4.0 crashes in a matched receive there.
-  Such a send drains that path before it returns, because mpi4py's tests expect the posted receive to be complete.
+- **Matching.** The endpoint posts a wildcard on the local path and on the wide area, and the first to claim it completes it.
+  Both paths have a thread, which never calls the native library.
+- **Refused buffers and datatypes** worked within a site, and still do. The native library copies them to or from host memory
+  in a message of the rank to itself (`point_to_point/staging.rs`). The test stands in for a GPU with protected pages; no GPU was used.
+- **Cancelled sends.** A site-local send is no longer cancelled. Natively, none of the six tested libraries cancelled one either.
+- **A send to the rank itself** drains the local path before it returns, because mpi4py's tests expect the posted receive to be complete.
+- **A thread that sleeps on watched requests** hands the local path to its thread, which would otherwise serve it once a millisecond.
 
 ## Options
 
 | Option | Result |
 | --- | --- |
-| Post on both paths, and cancel | Loses messages under Open MPI. Under MPICH it is correct |
-| Keep that for MPICH or for one thread | Two designs, and the common one would hide the faults of the other. Not built |
+| Post natively and on the wide area, and cancel | Loses messages under Open MPI. Under MPICH it is correct |
 | Probe, then post a named native receive | A concurrent thread can take the message in between, and the receive is then no wildcard. Not built |
 | Acknowledge the remote message at once, and requeue it if the native half has matched | Wrong: the completed `MPI_Ssend` may cause a local message, which then takes the receive. Not built |
-| Hold the receive, and use matched probes | **Chosen.** No wrong message in 5 runs of 64,000 receives with 2 to 8 threads |
+| Poll the non-blocking form of each native call | The two forms of a collective do not match, and windows and files have none |
+| Hold the receive, and use matched probes | Wrong under libfabric and under MPICH, as above |
+| Keep that for the transports that are known to be right | Only Open MPI's `ob1` and UCX remained. Two designs, and the common one would hide the faults of the other. Not built |
+| Carry the communicator's messages on the local path | **Chosen** |
 
-Who probes while the program blocks natively:
+## Cost
 
-| Option | Result |
-| --- | --- |
-| Poll the non-blocking form of each collective | The two forms do not match, and windows and files have none |
-| A callback in the native progress loop (`opal_progress_register`) | **Chosen for Open MPI.** `MPI_THREAD_MULTIPLE` would add 60 to 120 ns to each message there |
-| A thread, with `MPI_THREAD_MULTIPLE` | **Chosen for MPICH**, which exports no hook. It pauses for 10 µs after a match, doubling to 1 ms for each rank on a processor, and sleeps without held receives. Point-to-point calls poll instead of blocking meanwhile |
+One-way times in µs between two pinned ranks of one host on `MPI_COMM_WORLD`, with release builds. Each cell is the range of three
+alternating runs, each the median of 101 loops. Other cores were busy, and in MPICH's third pair the processors shared a cache.
 
-Site-local times in µs, as the best of 5 loops. The 32 cores had 45 to 70 runnable threads, so a factor of 2 is noise:
-
-| | Open MPI 4.1.4: native | Cancel | Held | MPICH 4.0.2: native | Cancel | Held |
-| --- | --- | --- | --- | --- | --- | --- |
-| Round trip with wildcards | 1.0 | 3.4 | 8.1 | 1.4 | 7.3 | 7.8 |
-| Named round trip beside an idle wildcard | 5.1 | 3.6 | 1.7 | 2.4 | 3.7 | 3.4 |
-| `MPI_Ssend` to a wildcard, whose rank is in a native barrier | 1.6 | 4.1 | 6.4 | 2.5 | 19 | 110 |
-
-Under MPICH the last row's message waits for the thread, at first for up to 2 ms.
-20,000 posted wildcards, with the idle ranks in `MPI_Finalize`, take 0.23 s instead of 21 s, because a match no longer
-suspends and resumes the engine.
-
-Two later changes, in µs on an idle machine, as the ranges of three runs of `tests/mpi_clients/run.py operations`:
-
-| Change | Operation | Native | Before | After |
+| Message | Open MPI 4.1.4: held | Local path | MPICH 4.0.2: held | Local path |
 | --- | --- | --- | --- | --- |
-| A blocking receive is a matched probe for its first 20 µs, and is held only then | Round trip, Open MPI | 0.3–0.9 | 2.5–2.9 | 1.6–1.7 |
-| | … MPICH | 0.3–1.3 | 2.3–3.3 | 2.1–2.5 |
-| The thread polls for 50 µs after a match: its shortest sleep took 60 µs | `MPI_Ssend` into a barrier, MPICH | 0.3–1.2 | 101–125 | 4.5–5.3 |
+| 8 B, `MPI_Recv` | 0.42–0.43 | 0.84–1.05 | 0.23–0.73 | 0.62–1.27 |
+| 8 B, `MPI_Irecv` | 0.42–0.44 | 1.14–1.65 | 0.23–0.69 | 0.90–1.32 |
+| 8 B, wildcard `MPI_Recv` | 0.88–1.08 | 1.54–1.65 | 0.76–1.32 | 1.40–2.24 |
+| 8 B, wildcard `MPI_Irecv` | 2.10–2.57 | 1.89–2.34 | 2.04–3.31 | 1.64–2.03 |
+| 64 KiB | 13.7–18.6 | 9.6–12.9 | 9.7–16.2 | 6.8–9.8 |
+| 1 MiB | 156–237 | 105–110 | 98–199 | 70–111 |
+| 8 B on a site-local communicator | 0.42–0.45 | 0.42–0.44 | 0.21–0.74 | 0.18–0.65 |
 
-`MPI_Irecv` must be posted in the engine at once, so its round trip stays at 3 to 6 µs. With pinned ranks it took 5.7 to 6.2,
-against 3.0 to 3.8 for the first design; `MPI_Recv` took 1.7 to 3.2, against 2.1 to 3.0. Once a wait no longer probed
-three times in each pass, it took 4.6 instead of 5.7 under Open MPI (one run each). Posting and cancelling in the engine remain.
-
-Polling native requests, so that the program's own thread matches, failed with persistent collectives. `MPI_Testall` returns
-an error for them in MPICH 5 and Intel MPI, and `MPI_Testsome` reports them without end in MPICH 4.0. So waits block natively
-once a program has started a native persistent request.
+With more ranks than processors a wait sleeps, where the native one spun. In one run that only pretended to have one processor, 8 B
+took 55 µs instead of 0.2, and 1 MiB 157 instead of 97. Between hosts the messages use TCP instead of the native interconnect; that was
+not measured, for want of such hardware.
 
 ## Fairness
 
@@ -80,9 +67,8 @@ A saturated manager has 3 local and 4 remote workers. Natively each gets the sam
 | Who looks first | Requests served for a local worker ÷ a remote one |
 | --- | --- |
 | The first design, `MPI_Recv` and `MPI_Probe` | 0.30 and 3.2 |
-| Turns in proportion to the senders | 0.64: the first native probe after a pause examines its queue before it advances |
-| The same, with a second probe on a local turn | 1.0 for both calls and both libraries |
+| The second, with turns in proportion to the senders | 1.0 for both calls and both libraries |
 
-The turns follow multiples of the golden ratio. Strict alternation would starve one side of a program that probes
-twice for each receive. A wildcard receive after a wildcard probe looks first where the probe found its message. That
-failed once under load, when MPICH's thread matched between the two postings, so matching now pauses for them.
+The turns remain, because the endpoint always looks at its own site first. On the other sites' turn, a receive first claims a
+message of the wide area. The turns follow multiples of the golden ratio. Strict alternation would starve one side of a program that
+probes twice for each receive. A wildcard receive after a wildcard probe looks first where the probe found its message.

@@ -23,6 +23,10 @@ test_libraries!(callbacks_may_call_mpi, |mpi| run_case(mpi, "calls_in_callbacks"
 test_libraries!(delete_callback_may_release_a_wildcard, |mpi| run_case(mpi, "delete_callback"));
 test_libraries!(delete_callback_sees_every_site, |mpi| run_case(mpi, "late_delete_callback"));
 test_libraries!(device_buffers_work_within_a_site, |mpi| run_case(mpi, "device_buffers"));
+test_libraries!(persistent_receive_forgets_a_failed_one, [open_mpi, mpich], |mpi| run_case(mpi, "reused_handle"));
+test_libraries!(session_may_precede_initialization, [mpich, mpich_5], |mpi| {
+    run_program(mpi, "", "early_session.c", &[]);
+});
 
 macro_rules! test_transports {
     ($($name:ident: $source:literal $($argument:literal)?;)*) => {$(

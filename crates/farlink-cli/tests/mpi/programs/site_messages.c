@@ -94,6 +94,30 @@ static void check_truncation(void) {
     cancel_receive(&wildcard);
 }
 
+/* Open MPI 4 frees a native persistent request that fails, and gives its handle to the next one. */
+static void check_reused_handle(void) {
+    int sent[2] = { 1, 2 }, truncated, received = 0, wildcard_value = 0;
+    MPI_Request request, wildcard;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank % 2) {
+        MPI_Send(sent, 2, MPI_INT, partner, 0, WORLD);
+        MPI_Barrier(site);
+        MPI_Send(&sent[0], 1, MPI_INT, 0, 0, site);
+        for (int index = 0; index < 2; index++) MPI_Send(&sent[1], 1, MPI_INT, partner, 0, WORLD);
+        return;
+    }
+    MPI_Recv_init(&truncated, 1, MPI_INT, partner, 0, WORLD, &request), MPI_Start(&request);
+    CHECK(get_error_class(MPI_Wait(&request, MPI_STATUS_IGNORE)) == MPI_ERR_TRUNCATE);
+    if (request != MPI_REQUEST_NULL) MPI_Request_free(&request);
+    MPI_Recv_init(&received, 1, MPI_INT, 1, 0, site, &request);
+    MPI_Irecv(&wildcard_value, 1, MPI_INT, MPI_ANY_SOURCE, 0, WORLD, &wildcard);
+    MPI_Start(&request);
+    MPI_Barrier(site);
+    MPI_Wait(&request, MPI_STATUS_IGNORE), MPI_Wait(&wildcard, MPI_STATUS_IGNORE), MPI_Request_free(&request);
+    CHECK(received == 1 && wildcard_value == 2);
+    MPI_Recv(&received, 1, MPI_INT, partner, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
 static int callback_count;
 
 static void read_name(MPI_Comm *comm, int *code, ...) {
@@ -210,7 +234,7 @@ int main(int argument_count, char **arguments) {
         { "synchronous_send", check_synchronous_send }, { "user_operation", check_user_operation },
         { "truncation", check_truncation }, { "calls_in_callbacks", check_calls_in_callbacks },
         { "delete_callback", check_delete_callback }, { "late_delete_callback", check_late_delete_callback },
-        { "device_buffers", check_device_buffers },
+        { "device_buffers", check_device_buffers }, { "reused_handle", check_reused_handle },
     };
     size_t index = 0;
     start_test(MPI_THREAD_SINGLE);
