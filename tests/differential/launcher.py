@@ -61,7 +61,9 @@ class Launcher:
         directory = self.interpreter.parent
         directory.mkdir()
         sources = [SOURCE_DIRECTORY / name for name in ("interpreter.c", "arguments.c")]
-        subprocess.run([f"mpicc.{remove_transport(self.library)}", "-O2", "-g", "-c", *sources], cwd=directory, check=True)
+        subprocess.run(
+            [f"mpicc.{remove_transport(self.library)}", "-O2", "-g", "-c", *sources], cwd=directory, check=True
+        )
         objects = [SOURCE_DIRECTORY / "sentinels.f90", "interpreter.o", "arguments.o"]
         # The interpreter finds the Fortran bindings with dlsym, so the linker must keep their libraries.
         command = [
