@@ -275,3 +275,11 @@ fn death_inside_the_native_creation_ends_only_its_site() {
         assert_eq!(count_checkpoints(&fixture), 2, "{constructor}: {}", outcome.output);
     }
 }
+
+#[test]
+fn group_creation_fails_although_its_first_member_never_enters() {
+    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "group_after_verdict.c", &[]);
+    fixture.timeout = "60s";
+    let outcome = fixture.run_program(&format!("expect = 'fails'\n{CUT}"), &[]);
+    assert_eq!(count_checkpoints(&fixture), 4, "{}", outcome.output);
+}

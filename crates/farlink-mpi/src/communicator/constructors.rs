@@ -269,21 +269,26 @@ pub fn create_among_group(
         return output.write(get_abi().comm_null);
     }
     let (leader, others) = group.get_members().split_first().expect("the group contains this process");
-    let (agreement_context, tag) = (parent.context | CREATE_GROUP_BIT, tag as u32);
+    // A call that fails may leave its message behind, which a later call with another group must not take.
+    let agreement_tag = farlink_codec::compute_crc(&Vec::from_iter(
+        group.get_members().iter().chain([&(tag as u32)]).flat_map(|word| word.to_le_bytes()),
+    ));
+    let agreement_context = parent.context | CREATE_GROUP_BIT;
     let context = if *leader == session.rank {
         let context = session.contexts.allocate_context();
-        others
-            .iter()
-            .try_for_each(|member| send_bytes(*member, agreement_context, tag, context.to_le_bytes().into()))?;
+        others.iter().try_for_each(|member| {
+            send_bytes(*member, agreement_context, agreement_tag, context.to_le_bytes().into())
+        })?;
         context
     } else {
-        read_context(&receive_bytes(Pattern { source: Some(*leader), context: agreement_context, tag: Some(tag) })?)
+        let pattern = Pattern { source: Some(*leader), context: agreement_context, tag: Some(agreement_tag) };
+        read_context(&receive_bytes(pattern, group.get_members())?)
     };
     confirm_members(context, &group, None)?;
     // Open MPI creates communicators in the order of their parents. With the private parent, this call would deadlock
     // against an MPI_Comm_idup that only some members have started. MPICH 4.0 needs the parent's group to exist.
     group::free_native_group(native::get_comm_group(parent.handle)?)?;
-    let handle = create_native_subset(parent.handle, group.get_site_members(session.site), tag as i32)?;
+    let handle = create_native_subset(parent.handle, group.get_site_members(session.site), tag)?;
     output.write(adopt_handle(parent.handle, Communicator::new(handle, context, group, None))?)
 }
 
