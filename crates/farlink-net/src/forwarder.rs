@@ -31,7 +31,10 @@ impl ForwarderHost {
         site: usize,
         credentials: &Credentials,
     ) -> Result<UnixTransport, ConnectionError> {
-        let identity = (credentials.fingerprint, job.compute_digest(), site, geteuid().as_raw());
+        // The digest omits the addresses, in which alone the job files of an ensemble may differ.
+        let addresses =
+            Vec::from_iter(job.relays[job.sites[site].relays.clone()].iter().map(|relay| &relay.lan_address));
+        let identity = (credentials.fingerprint, job.compute_digest(), site, addresses, geteuid().as_raw());
         let address =
             SockAddr::unix(format!("\0farlink-forwarder-{:016x}", rustc_hash::FxBuildHasher.hash_one(identity)))?;
         let create_socket = || Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None);
