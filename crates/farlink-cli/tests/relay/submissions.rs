@@ -1,13 +1,15 @@
-//! Two submissions of one site, as real processes under each kind of launch.
+//! Processes that must not meet in one run: two submissions of a site under each kind of launch, and two similar jobs.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use farlink_config::Attachment;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::fixture::{Deployment, FARLINK, assert_contains, expect_output, wait_until};
+use crate::ranks::{Rank, complete_finalize, finalize_ranks, join_ranks};
 
 /// Each starts the command in its arguments as three ranks.
 const OWN_RANKS: &str = r#"exec "$@" -n 3 -- sh -c "$RANK_SCRIPT""#;
@@ -181,5 +183,35 @@ fn each_launcher_gives_one_id_to_the_ranks_of_a_launch() {
         let [first, second] = [(); 2].map(|()| list_submission_ids(&deployment, &launcher));
         assert_eq!([&first, &second], [&vec![first[0].clone(); 3], &vec![second[0].clone(); 3]], "{launcher}");
         assert_ne!(first, second, "{launcher}");
+    }
+}
+
+#[test]
+fn next_process_of_a_rank_waits_for_the_exit_of_the_previous_first_rank() {
+    let deployment = Deployment::new([2, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let mut previous = join_ranks(&deployment);
+    complete_finalize(&previous);
+    previous.truncate(1);
+    let early = Rank::start(&deployment, 1);
+    wait_until(|| deployment.get_status(0).startup.started.contains(1));
+    // It sends its request twice a second.
+    std::thread::sleep(Duration::from_secs(1));
+    drop(previous);
+    let ranks = vec![early, Rank::start(&deployment, 0), Rank::start(&deployment, 2)];
+    ranks.iter().for_each(Rank::wait_for_join);
+    finalize_ranks(ranks);
+}
+
+#[test]
+fn jobs_that_differ_only_in_their_addresses_have_separate_forwarders() {
+    let mut deployments = [(); 2].map(|()| Deployment::new([2, 1], [1, 1]));
+    (deployments[1].secret, deployments[1].job.secret_file) =
+        (deployments[0].secret.clone(), deployments[0].job.secret_file.clone());
+    deployments.iter_mut().for_each(|deployment| deployment.job.attachment = Some(Attachment::Shared));
+    let _relays = deployments.each_ref().map(Deployment::start_relays);
+    for ranks in deployments.each_ref().map(join_ranks).into_iter().rev() {
+        ranks[1].transfer_message(&ranks[2]);
+        finalize_ranks(ranks);
     }
 }

@@ -14,7 +14,7 @@ use super::subscription::{MAX_RANGE_COUNT, create_subscription};
 use super::timers::Timer;
 use crate::defect::Defect;
 use crate::wire::hop::{Status, Subscription};
-use crate::wire::routed::{Body, Route};
+use crate::wire::routed::{Body, JoinMessage, Route};
 use crate::{Cause, ConnectionId, Frame, Lane, Ledger, RankSet, Time, Verdict, WireError};
 
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
@@ -61,6 +61,8 @@ impl RankEngine {
             return Err(WireError("the frame is misrouted"));
         }
         match body {
+            // It is from that rank's process for the next run, which this leader must not exclude.
+            Body::Join(JoinMessage::Request { .. }) if self.run_state.get_ledger().settled.contains(peer) => {}
             Body::Join(message) => {
                 self.joiner.handle_message(now, &mut self.connections, (peer, relay_index, message));
                 self.apply_join_progress(now);
