@@ -184,3 +184,20 @@ fn failed_run_neither_delays_nor_displaces_the_next_submission() {
     assert_eq!(relay.connect_process(create_member(1, 0, true)), Err(Refusal::RankInUse { rank: 0 }));
     assert_eq!(relay.list_connected(), [200, 201]);
 }
+
+/// No relay can tell these processes from one launch on two nodes.
+#[test]
+fn known_issue_halves_of_two_submissions_without_an_id_are_attached_together() {
+    let mut relay = Relay::new();
+    relay.connect_launch(1, &[0, 1], false);
+    relay.connect_launch(2, &[2, 3], false);
+    assert_eq!(relay.list_connected(), [100, 101, 202, 203]);
+}
+
+/// No relay can tell this member from one of an earlier run that has failed.
+#[test]
+fn known_issue_run_that_began_at_a_restarted_relay_keeps_the_number_of_an_absent_member() {
+    let mut relay = Relay::new();
+    relay.connect_process(RankIdentity { run_id: Some(RUN_ID + 1), ..create_process(2, 1, true) }).unwrap();
+    assert_eq!(relay.connect_process(create_member(1, 1, true)), Err(Refusal::RankInUse { rank: 1 }));
+}
