@@ -17,6 +17,7 @@ mod rank;
 mod rank_set;
 mod rank_times;
 mod relay;
+mod run_clock;
 mod summary;
 mod time;
 mod totals;

@@ -19,8 +19,6 @@ use crate::wire::hop::{ContactAges, RANK_HEARTBEAT_INTERVAL};
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(600);
 /// A rank answers a push that needs a heartbeat within this time.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
-/// A heartbeat of a peer on a fast link arrives at least this often, also if TCP retransmits it.
-const MAX_PEER_HEARTBEAT_GAP: Duration = Duration::from_millis(350);
 
 #[derive(Clone, Default)]
 struct SiteTimes {
@@ -98,12 +96,6 @@ impl LanMonitor {
     /// Returns whether a report to a peer may have heard ranks, if its last message was sent at `send_time`.
     pub fn may_report_ranks(&self, send_time: Option<Time>) -> bool {
         send_time >= self.recovery_time
-    }
-
-    /// Returns whether this relay cannot have been suspended since the last heartbeat of a peer's previous process. The
-    /// next process has no bound that would correct this relay's clock, but a rank's heartbeat has.
-    pub fn has_run_since(&self, peer_heartbeat_time: Option<Time>) -> bool {
-        self.heartbeat_time >= peer_heartbeat_time.map(|time| time + MAX_PEER_HEARTBEAT_GAP)
     }
 
     /// Returns whether a status would tell the ranks much more than the answer to their last heartbeat.

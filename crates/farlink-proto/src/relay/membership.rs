@@ -92,15 +92,26 @@ impl Membership {
         time: Option<Time>,
         (contact, reports): (ContactAges, Vec<RunReport>),
     ) {
-        if let Some(time) = time {
-            let has_rank = reports.iter().any(|report| !report.heard.is_empty());
-            self.lan.record_report(context.job.relays[relay].site, time, has_rank, contact);
-        }
         for (run_id, report) in reports.iter().filter_map(|report| Some((report.run_id?, report))) {
             let is_new = |run: &RunState| !run.ledger.includes_ledger(&report.ledger);
             if !report.heard.is_empty() || self.runs.get_run(run_id).is_some_and(is_new) {
                 self.runs.merge_ledger(now, context, run_id, &report.ledger);
             }
+            if let Some(run_time) = report.run_time.filter(|_| self.runs.get_run(run_id).is_some()) {
+                self.runs.observe_run_time(context, run_id, run_time, time);
+            }
+        }
+        // The sender may not have noticed a suspension of its gateway yet.
+        let latest_times = reports.iter().filter(|report| !report.heard.is_empty()).filter_map(|report| {
+            let clock = self.runs.get_run(report.run_id?)?.clock.as_ref()?;
+            Some(clock.find_latest_time(context.clock.get_time(), report.run_time?))
+        });
+        let time = time.map(|time| latest_times.fold(time, Time::min));
+        if let Some(time) = time {
+            let has_rank = reports.iter().any(|report| !report.heard.is_empty());
+            self.lan.record_report(context.job.relays[relay].site, time, has_rank, contact);
+        }
+        for (run_id, report) in reports.iter().filter_map(|report| Some((report.run_id?, report))) {
             self.runs.record_heard_ranks(context, run_id, &report.heard, time);
             if !self.heard.contains_all(&report.heard) {
                 context.invalidate_routes();
@@ -120,7 +131,8 @@ impl Membership {
         send_time: Time,
         report: ProbeReport,
     ) {
-        let create_report = |(run_id, heard, ledger)| RunReport { run_id, heard, ledger, ..RunReport::default() };
+        let create_report =
+            |(run_id, run_time, heard, ledger)| RunReport { run_id, run_time, heard, ledger, ..RunReport::default() };
         self.handle_reports(
             now,
             context,
@@ -152,7 +164,8 @@ impl Membership {
                     Some(run_id) => self.runs.get_run(run_id).is_some_and(is_recent),
                     None => !own.ledger.verdicts.is_empty(),
                 };
-            is_active.then(|| (own.run_id, select_ranges(&heard, now), shorten_ledger(&own.ledger)))
+            let run_time = self.runs.find_run_time(context, own.run_id, oldest_time);
+            is_active.then(|| (own.run_id, run_time, select_ranges(&heard, now), shorten_ledger(&own.ledger)))
         };
         let contact = self.lan.describe_contact(oldest_time, context.job.relays[peer].site);
         ProbeReport {
@@ -192,7 +205,11 @@ impl Membership {
             old_reports.any(|old| old.heard.contains_all(&new.heard) && old.ledger == new.ledger)
         };
         let has_grown = !reports.iter().filter(|report| report.run_id.is_some()).all(is_known);
+        self.reports.iter_mut().for_each(|report| report.run_time = None);
         let is_report_due = now >= self.next_report_time || reports != self.reports;
+        for report in &mut reports {
+            report.run_time = self.runs.find_run_time(context, report.run_id, self.report_time);
+        }
         if is_report_due {
             self.next_report_time = now + REPORT_INTERVAL;
         }

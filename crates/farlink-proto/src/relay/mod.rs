@@ -188,7 +188,8 @@ impl RelayEngine {
             }
             Role::Rank { rank, .. } if frame.is_routed => self.forward_frame(now, frame, Some(rank))?,
             Role::Rank { rank, .. } => {
-                let input = self.attachments.handle_message(now, &mut self.context, rank, &frame)?;
+                let input =
+                    self.attachments.handle_message(now, &mut self.context, &mut self.membership.runs, rank, &frame)?;
                 self.handle_rank_input(self.context.clock.get_time(), rank, input);
             }
             Role::Peer(role) => {
@@ -212,17 +213,7 @@ impl RelayEngine {
         let (message, context) = (frame.decode_message::<ProbeMessage>()?, &mut self.context);
         let own_time = message.get_receiver_time().filter(|(incarnation, _)| *incarnation == context.incarnation);
         let now = context.clock.correct_time(own_time.map(|(_, time)| time));
-        let create_report = |context: &Context, relay| {
-            let mut report = self.membership.create_probe_report(now, context, relay);
-            let find_predecessor_time = |peer: &Peer| match own_time {
-                Some(_) => peer.get_session().get_predecessor_time(),
-                None => peer.get_session().get_heartbeat_time(),
-            };
-            if !self.membership.lan.has_run_since(find_peer(&self.links, relay).and_then(find_predecessor_time)) {
-                report.runs.iter_mut().for_each(|(_, heard, _)| *heard = Default::default());
-            }
-            report
-        };
+        let create_report = |context: &Context, relay| self.membership.create_probe_report(now, context, relay);
         let estimate_time = |clock: &Clock, relay| estimate_peer_time(&self.links, clock, relay);
         let answer = self.prober.handle_message(now, context, id, message, create_report, estimate_time);
         if let Some(Answer { relay, send_time, report }) = answer {

@@ -1,9 +1,11 @@
 //! The recent runs of which a relay has heard: their facts, their totals, and when each rank was last heard.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::api::RelayEvent;
 use super::context::Context;
+use crate::run_clock::RelayRunClock;
 use crate::summary::HeardTimes;
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
@@ -20,6 +22,8 @@ pub(super) struct RunState {
     failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
     pub heard_times: Option<HeardTimes>,
+    /// Absent until a message of known age has had the run time.
+    pub clock: Option<RelayRunClock>,
     /// The last totals of each rank of this site.
     pub totals: BTreeMap<u32, RunTotals>,
 }
@@ -74,6 +78,30 @@ impl Runs {
             let oldest = self.runs.iter().min_by_key(|(_, run)| run.active_time).map(|(run_id, _)| *run_id);
             self.runs.retain(|run_id, _| Some(*run_id) != oldest);
         }
+    }
+
+    /// Corrects the relay's time by the `run_time` of a message that was sent at `send_time` or later.
+    pub fn observe_run_time(
+        &mut self,
+        context: &mut Context,
+        run_id: u64,
+        run_time: Duration,
+        send_time: Option<Time>,
+    ) {
+        let (run, now) = (self.runs.entry(run_id).or_default(), context.clock.get_time());
+        let (reading, max_delay) = (context.clock.convert_to_reading(now), send_time.map(|time| now - time));
+        match &mut run.clock {
+            Some(clock) => {
+                context.clock.correct_time(Some(now + clock.observe_run_time(now, reading, run_time, max_delay)));
+            }
+            None => run.clock = max_delay.map(|delay| RelayRunClock::new(now, reading, run_time, delay)),
+        }
+    }
+
+    /// Returns the run time at the relay's `time`, which is not in the future.
+    pub fn find_run_time(&self, context: &Context, run_id: Option<u64>, time: Time) -> Option<Duration> {
+        let (now, clock) = (context.clock.get_time(), self.runs.get(&run_id?)?.clock.as_ref()?);
+        Some(clock.get_run_time(context.clock.convert_to_reading(now)).saturating_sub(now - time))
     }
 
     pub fn record_totals(&mut self, run_id: u64, rank: u32, totals: RunTotals) {

@@ -237,6 +237,7 @@ impl Views {
         let status = Status {
             timestamp,
             run_id,
+            run_time: sources.membership.runs.find_run_time(context, run_id, now),
             routes: view.routes,
             disruption_count: view.disruption_count,
             heard,

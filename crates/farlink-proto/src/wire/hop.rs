@@ -27,6 +27,8 @@ pub(crate) enum RankMessage {
     Heartbeat {
         timestamp: Timestamp,
         run_id: Option<u64>,
+        /// See `crate::run_clock`. It is zero without `run_id`.
+        run_time: Duration,
         ledger: Ledger,
         totals: RunTotals,
         receipt_ages: Box<[ReceiptAge]>,
@@ -126,6 +128,8 @@ pub(crate) struct Status {
     pub is_answer: bool,
     /// The run of the rank's last heartbeat, to which `routes`, `heard` and `ledger` refer.
     pub run_id: Option<u64>,
+    /// See `crate::run_clock`.
+    pub run_time: Option<Duration>,
     pub routes: Routes,
     /// Changes whenever the relay learns that another relay went silent, which may have lost frames.
     pub disruption_count: u64,
@@ -300,6 +304,8 @@ pub(crate) struct SourceReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunReport {
     pub run_id: Option<u64>,
+    /// The run time at which the report was made. See `crate::run_clock`.
+    pub run_time: Option<Duration>,
     /// Ranks to which the relay can deliver.
     pub attached: RankSet,
     /// Ranks whose last heartbeat is recent.

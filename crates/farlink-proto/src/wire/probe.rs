@@ -53,6 +53,6 @@ pub(crate) struct ProbeReport {
     /// The time since the newest answered full-size probe of any relay, indexed by the sender's `Direction`.
     pub full_size_ages: [Option<Duration>; 2],
     pub contact: ContactAges,
-    /// Each run id, with heard ranks of the sender's site and with facts of the run.
-    pub runs: Vec<(Option<u64>, RankSet, Ledger)>,
+    /// Each run id, with the run time of that report, heard ranks of the sender's site and facts of the run.
+    pub runs: Vec<(Option<u64>, Option<Duration>, RankSet, Ledger)>,
 }

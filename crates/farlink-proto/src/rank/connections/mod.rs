@@ -23,6 +23,7 @@ use crate::connection::{ConnectionTable, extend_quarantine};
 use crate::defect::Defect;
 use crate::forwarder::{ChannelMessage, decode_channel_message};
 use crate::rank_times::RankAges;
+use crate::run_clock::RunClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{
@@ -78,6 +79,8 @@ pub(super) struct RelayConnections {
     process: RankIdentity,
     job_digest: u64,
     run_id: Option<u64>,
+    /// Present from the first heartbeat of the run.
+    run_clock: Option<RunClock>,
     table: ConnectionTable<ConnectionRole>,
     sessions: Vec<RelaySession>,
     /// The ranks that some relay reaches.
@@ -104,6 +107,7 @@ impl RelayConnections {
             process: RankIdentity { rank, incarnation, submission, run_id: None, supervisor, byte_order },
             job_digest: job.compute_digest(),
             run_id: None,
+            run_clock: None,
             table: ConnectionTable::default(),
             sessions: job.sites[*site].relays.clone().enumerate().map(create_session).collect(),
             reachable: RankSet::default(),
@@ -341,6 +345,9 @@ impl RelayConnections {
         }
         let (is_recovering, is_current) =
             (self.is_recovering(now), self.run_id.is_some() && status.run_id == self.run_id);
+        if let Some((clock, run_time)) = self.run_clock.as_mut().zip(status.run_time.filter(|_| is_current)) {
+            clock.observe_run_time(now, run_time);
+        }
         let session = &mut self.sessions[index];
         let bulk = session.get_connection(Lane::Bulk);
         let is_bulk_stalled =
@@ -409,9 +416,11 @@ impl RelayConnections {
         }
         let status = session.status.as_ref().filter(|status| status.run_id == self.run_id);
         let known_verdict_count = status.map_or(0, |status| status.ledger.verdicts.len());
+        self.run_clock = self.run_clock.or(self.run_id.map(|_| RunClock::new(now, Duration::ZERO)));
         let heartbeat = RankMessage::Heartbeat {
             timestamp: session.record_heartbeat(now, self.process.incarnation),
             run_id: self.run_id,
+            run_time: self.run_clock.map_or(Duration::ZERO, |clock| clock.get_run_time(now)),
             ledger,
             totals: RunTotals::clone(totals),
             receipt_ages: receipt_ages.into(),

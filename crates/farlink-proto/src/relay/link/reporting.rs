@@ -110,9 +110,7 @@ impl Reporter<'_> {
         let (timestamp, echo_time) =
             (peer.get_session().create_timestamp(&self.context.clock), peer.get_session().get_echo());
         let send_time = peer.get_session().get_heartbeat().and_then(|heartbeat| heartbeat.timestamp.receiver_time);
-        if !self.local.lan.may_report_ranks(send_time)
-            || !self.local.lan.has_run_since(peer.get_session().get_predecessor_time())
-        {
+        if !self.local.lan.may_report_ranks(send_time) {
             runs.iter_mut().for_each(|run| run.heard = Default::default());
         }
         let contact = self.local.lan.describe_contact(self.local.report_time, site);

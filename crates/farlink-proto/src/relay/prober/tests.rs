@@ -49,7 +49,7 @@ fn add_fact(frame: &Frame) -> Frame {
     let mut message = frame.decode_message::<ProbeMessage>().unwrap();
     if let ProbeMessage::Answer { report, .. } | ProbeMessage::Confirmation { report, .. } = &mut message {
         let ledger = Ledger { closed: 4.into(), ..Ledger::default() };
-        *report = ProbeReport { runs: vec![(Some(RUN_ID), 4.into(), ledger)], ..ProbeReport::default() };
+        *report = ProbeReport { runs: vec![(Some(RUN_ID), None, 4.into(), ledger)], ..ProbeReport::default() };
     }
     encode_hop_message(&message)
 }

@@ -13,6 +13,7 @@ pub(super) use self::grants::{GrantPlan, Grants};
 use self::table::RankTable;
 use super::RelayEngine;
 use super::context::Context;
+use super::runs::Runs;
 use super::unconfirmed::Unconfirmed;
 use crate::load::{compute_batch_delay, compute_load_allowance};
 use crate::time::PeerClock;
@@ -210,16 +211,19 @@ impl Attachments {
         &mut self,
         now: Time,
         context: &mut Context,
+        runs: &mut Runs,
         rank: u32,
         frame: &Frame,
     ) -> Result<RankInput, WireError> {
         let attachment = self.table.get_mut(&rank).expect("a rank's connection has an attachment");
         self.input_time = now;
         match frame.decode_message()? {
-            RankMessage::Heartbeat { timestamp, run_id, ledger, totals, receipt_ages, subscription } => {
+            RankMessage::Heartbeat { timestamp, run_id, run_time, ledger, totals, receipt_ages, subscription } => {
                 attachment.subscription = *subscription;
                 attachment.subscription.ranks.insert(rank);
-                let now = context.clock.correct_time(timestamp.receiver_time);
+                context.clock.correct_time(timestamp.receiver_time);
+                run_id.inspect(|run_id| runs.observe_run_time(context, *run_id, run_time, timestamp.receiver_time));
+                let now = context.clock.get_time();
                 let previous = (attachment.run_id, attachment.is_heard(now));
                 context.clock.observe_timestamp(&mut attachment.clock, &timestamp);
                 attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));

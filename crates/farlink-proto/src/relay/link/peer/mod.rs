@@ -261,7 +261,7 @@ impl Peer {
         if self.session.get_incarnation() != identity.incarnation {
             self.connections.disconnect_peer(now, context);
             self.handle_disconnection(now, context);
-            self.session = self.session.create_successor(identity.incarnation);
+            self.session = Session::new(identity.incarnation);
         }
         self.connections.adopt_connection(now, context, id, role, stream_id);
         if role.lane == Lane::Control {

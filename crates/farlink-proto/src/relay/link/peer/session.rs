@@ -15,8 +15,6 @@ const HEARTBEAT_BURST_GAP: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(in crate::relay) struct Session {
     incarnation: u64,
-    /// When the last heartbeat of the previous process arrived.
-    predecessor_time: Option<Time>,
     clock: PeerClock,
     delay: DelayFilter,
     delivery: DeliveryFilter,
@@ -37,12 +35,8 @@ pub(in crate::relay) struct Session {
 }
 
 impl Session {
-    pub fn create_successor(&self, incarnation: u64) -> Self {
-        Self { incarnation, predecessor_time: self.get_heartbeat_time(), ..Self::default() }
-    }
-
-    pub fn get_predecessor_time(&self) -> Option<Time> {
-        self.predecessor_time
+    pub fn new(incarnation: u64) -> Self {
+        Self { incarnation, ..Self::default() }
     }
 
     pub fn get_incarnation(&self) -> u64 {
