@@ -48,6 +48,8 @@ pub(crate) struct FullSizeSchedule {
     unanswered_times: [Option<Time>; 2],
     /// The time that the link must be heard until the next probe is due.
     delays: [Duration; 2],
+    /// The time that the link has been heard since the newest answered probe.
+    stall_durations: [Duration; 2],
     /// Counts the time in which the link is heard, from its first answer.
     watchdog: Option<StallWatchdog>,
 }
@@ -63,6 +65,7 @@ impl FullSizeSchedule {
             answered_times,
             unanswered_times,
             delays: [SPACING + stagger; 2],
+            stall_durations: [Duration::ZERO; 2],
             watchdog: None,
         }
     }
@@ -74,6 +77,7 @@ impl FullSizeSchedule {
         watchdog.record_heard_time(heard_time);
         let elapsed = watchdog.get_stall_duration() - previous_duration;
         self.delays = self.delays.map(|delay| delay.saturating_sub(elapsed));
+        self.stall_durations = self.stall_durations.map(|duration| duration + elapsed);
     }
 
     pub fn is_due(&self) -> bool {
@@ -84,7 +88,9 @@ impl FullSizeSchedule {
     pub fn start_probe(&mut self, now: Time) -> Option<Direction> {
         let direction = Direction::ALL.into_iter().find(|direction| self.delays[*direction as usize].is_zero())?;
         self.delays = self.delays.map(|delay| delay.max(SPACING));
-        self.delays[direction as usize] = self.failure_timeout / RETRY_DIVISOR + 2 * SPACING;
+        // Beyond `failure_timeout`, one more stall could exhaust a rank's allowance, so no gap before it may be missed.
+        let remainder = self.failure_timeout.saturating_sub(self.stall_durations[direction as usize]);
+        self.delays[direction as usize] = (self.failure_timeout / RETRY_DIVISOR).min(remainder) + 2 * SPACING;
         self.unanswered_times[direction as usize].get_or_insert(now);
         Some(direction)
     }
@@ -96,6 +102,7 @@ impl FullSizeSchedule {
         if is_new {
             let interval = self.failure_timeout / INTERVAL_DIVISOR + MIN_INTERVAL;
             (self.answered_times[index], self.unanswered_times[index]) = (Some(send_time), None);
+            self.stall_durations[index] = self.stall_durations[index].min(now - send_time);
             self.delays[index] = interval.saturating_sub(now - send_time).max(SPACING) + self.stagger;
         }
         is_new
