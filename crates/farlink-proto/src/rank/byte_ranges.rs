@@ -36,6 +36,13 @@ impl ByteRanges {
         self.0[self.find_overlaps(range)].iter().map(|own| own.start.max(range.start)..own.end.min(range.end))
     }
 
+    /// Returns the longest range around `offset` that is outside the set, or `None` if the set has `offset`.
+    pub fn find_gap(&self, offset: u64) -> Option<Range<u64>> {
+        let (earlier, later) = self.0.split_at(self.0.partition_point(|own| own.end <= offset));
+        let gap = earlier.last().map_or(0, |own| own.end)..later.first().map_or(u64::MAX, |own| own.start);
+        gap.contains(&offset).then_some(gap)
+    }
+
     pub fn insert_range(&mut self, range: Range<u64>) {
         if !range.is_empty() {
             let indexes = self.find_overlaps(&(range.start.saturating_sub(1)..range.end.saturating_add(1)));
@@ -80,6 +87,8 @@ mod tests {
                 let overlap: Vec<_> = range.clone().filter(|offset| expected.contains(offset)).collect();
                 prop_assert_eq!(actual.overlaps_range(&range), !overlap.is_empty());
                 prop_assert_eq!(actual.iter_overlaps(&range).flatten().collect::<Vec<_>>(), overlap);
+                let gap = expected.gaps(&(0..u64::MAX)).find(|gap| gap.contains(&start));
+                prop_assert_eq!(actual.find_gap(start), gap);
                 if is_insertion { actual.insert_range(range.clone()) } else { actual.remove_range(&range) }
                 if length > 0 {
                     if is_insertion { expected.insert(range) } else { expected.remove(range) }

@@ -156,9 +156,9 @@ impl Inbound {
         Some((self.next_sequence - 1, envelope))
     }
 
-    /// Returns whether a message whose envelope has arrived needs no further data.
-    pub fn has_all_data(&self, sequence: u64) -> bool {
-        self.messages.get(&sequence).is_none_or(|message| message.missing.is_empty())
+    /// Returns the longest range around `offset` that needs no further data, of a message whose envelope has arrived.
+    pub fn find_held_range(&self, sequence: u64, offset: u64) -> Option<Range<u64>> {
+        self.messages.get(&sequence).map_or(Some(0..u64::MAX), |message| message.missing.find_gap(offset))
     }
 
     /// Accepts the verified `data` of a message from `offset`, and stores it unless it `is_written` to the receive.

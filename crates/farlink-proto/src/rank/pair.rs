@@ -190,7 +190,7 @@ impl Pair {
     pub fn accept_chunks(&mut self, resources: &mut PairResources, arrival: Arrival) -> Result<(), WireError> {
         let Arrival { route, segments, result, codec, .. } = arrival;
         resources.decoders.extend(codec.map(|(decoder, _)| decoder));
-        let (mut refused, mut complete, mut retained_step_counts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut refused, mut held, mut retained_step_counts) = (Vec::new(), Vec::new(), Vec::new());
         for (index, ArrivedSegment { segment, sink, mut values, earlier_steps, .. }) in segments.into_iter().enumerate()
         {
             if self.inbound.is_late_duplicate(&segment) {
@@ -198,6 +198,7 @@ impl Pair {
                 values.clear();
             }
             let (sequence, offset) = (segment.sequence, segment.chunk.as_ref().map_or(0, |chunk| chunk.offset));
+            let is_resend = route.failure_count > 0 || self.inbound.find_held_range(sequence, offset).is_some();
             if self.inbound.is_rejected(sequence) {
                 refused.push(RefusedData::Rejected(sequence));
             } else if !self.inbound.accept_data(resources, sequence, (offset, &values), sink.is_some()) {
@@ -213,12 +214,13 @@ impl Pair {
                 retained_step_counts.resize(index, 0);
                 retained_step_counts.push(step_count);
             }
-            let is_resend = route.failure_count > 0 && segment.chunk.is_some();
-            complete.extend((is_resend && self.inbound.has_all_data(sequence)).then_some(sequence));
+            if is_resend && segment.chunk.is_some() {
+                held.extend(self.inbound.find_held_range(sequence, offset).map(|range| (sequence, range)));
+            }
         }
         result.expect("the chunks are verified")?;
         if let Some(transmission) = route.transmission {
-            self.add_receipt(Receipt { transmission, refused, complete, retained_step_counts }, route.failure_count);
+            self.add_receipt(Receipt { transmission, refused, held, retained_step_counts }, route.failure_count);
         }
         Ok(())
     }
@@ -260,8 +262,8 @@ impl Pair {
             }
             self.outbound.acknowledge_segment(resources, segment_range, is_deferred);
         }
-        for sequence in &receipt.complete {
-            self.outbound.acknowledge_segment(resources, (*sequence, 0..u64::MAX), false);
+        for segment_range in &receipt.held {
+            self.outbound.acknowledge_segment(resources, segment_range.clone(), false);
         }
     }
 
@@ -317,7 +319,8 @@ impl Pair {
         let is_urgent = !(batch.segment_ranges.is_empty() && transfer.notices.is_empty())
             || context.is_disrupted
             || context.is_link_slow
-            || context.route.failure_count > 0;
+            || context.route.failure_count > 0
+            || transfer.receipts.iter().any(|receipt| !receipt.held.is_empty());
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
         let (is_searching, peer) = (context.route.failure_count >= PROBING_FAILURE_COUNT, context.route.destination);
         context.route.is_redundant = is_searching || (is_urgent && envelope_count <= MAX_REDUNDANT_SEGMENT_COUNT);

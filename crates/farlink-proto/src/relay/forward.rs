@@ -32,7 +32,7 @@ impl RelayEngine {
                 let receipts = vec![Receipt {
                     transmission,
                     refused: Vec::new(),
-                    complete: Vec::new(),
+                    held: Vec::new(),
                     retained_step_counts: Vec::new(),
                 }];
                 Body::Transfer(Transfer { receipts, ..Transfer::default() })
