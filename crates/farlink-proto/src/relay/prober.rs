@@ -1,6 +1,7 @@
 //! Sends and answers liveness probes, each on a TCP connection of its own, so that none waits for TCP's backoff.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,9 @@ const MIN_PADDING_LENGTH: usize = 6000;
 const MAX_PADDING_LENGTH: usize = 9216;
 /// The schedule of the full-size probes is checked this often.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// While a link has been unheard for this long, the cause may be the traffic of the gateway's other links.
+const NEW_OUTAGE_AGES: Range<Duration> = Duration::from_millis(800)..Duration::from_secs(4);
 
 static PADDING: [u8; MAX_PADDING_LENGTH] = [0; MAX_PADDING_LENGTH];
 
@@ -75,6 +79,10 @@ struct ProbedLink {
     /// The round trip of the last answered small probe, and the least of any probe or of its handshake.
     round_trip_time: Duration,
     min_round_trip_time: Duration,
+    /// The least time from a dialed probe's request to its answer.
+    min_exchange_duration: Duration,
+    /// By how much the last such time exceeded `min_round_trip_time`, until the data plane has read it.
+    dialed_delay: Option<Duration>,
     /// The heard time and the full-size time that other relays of this site have reported.
     sibling_times: [Option<Time>; 2],
 }
@@ -110,6 +118,8 @@ impl Prober {
                 probe_count: context.relay,
                 round_trip_time: Duration::ZERO,
                 min_round_trip_time: Duration::MAX,
+                min_exchange_duration: Duration::MAX,
+                dialed_delay: None,
                 sibling_times: [None; 2],
             }
         };
@@ -127,6 +137,13 @@ impl Prober {
         self.links[site].monitor.is_up(now)
     }
 
+    /// Returns whether the link to a site other than `site` has just gone down.
+    pub fn has_new_outage_elsewhere(&self, now: Time, site: usize) -> bool {
+        (0..self.links.len())
+            .filter(|other| *other != site && !self.is_up(now, *other))
+            .any(|other| self.get_answered_times(other)[0].is_some_and(|time| NEW_OUTAGE_AGES.contains(&(now - time))))
+    }
+
     /// Returns the round trip of the last answered probe to `site`, or 0.
     pub fn get_round_trip_time(&self, site: usize) -> Duration {
         self.links[site].round_trip_time
@@ -135,6 +152,12 @@ impl Prober {
     /// Returns by how much that round trip exceeded the least one: the time in queues and in transmission.
     pub fn get_probe_delay(&self, site: usize) -> Duration {
         self.links[site].round_trip_time.saturating_sub(self.links[site].min_round_trip_time)
+    }
+
+    /// Returns that delay once for each answered probe that this relay has dialed. The least round trip is then that of a
+    /// handshake, so the delay includes the transmission of the probe's messages.
+    pub fn take_dialed_delay(&mut self, site: usize) -> Option<Duration> {
+        self.links[site].dialed_delay.take()
     }
 
     /// Returns the least round trip to `site`, without any queue, or 0.
@@ -257,8 +280,13 @@ impl Prober {
         estimate_time: impl FnOnce(&Clock, usize) -> ReceiverTime,
     ) {
         let Some(&Probe { relay: Some(destination), start_time, .. }) = self.probes.get(&id) else { return };
-        // One open exchange for each peer bounds what TCP retransmits.
-        if let Some((other_id, other)) = self.probes.iter().find(|(_, other)| other.is_open_exchange(destination, true))
+        // A forwarded port completes the handshake itself, so the handshake then says nothing about the exchange.
+        let may_be_forwarded =
+            now - start_time < self.links[context.job.relays[destination].site].min_exchange_duration / 2;
+        // One open exchange for each peer bounds what TCP retransmits. Otherwise their deadlines do.
+        if !may_be_forwarded
+            && let Some((other_id, other)) =
+                self.probes.iter().find(|(_, other)| other.is_open_exchange(destination, true))
         {
             let is_lost = other.send_time.is_some_and(|time| now - time >= compute_exchange_timeout(now - start_time));
             let closed_id = if is_lost { *other_id } else { id };
@@ -388,6 +416,10 @@ impl Prober {
             link.round_trip_time = now - send_time;
         }
         link.min_round_trip_time = link.min_round_trip_time.min(now - send_time);
+        if probe.is_dialed {
+            link.min_exchange_duration = link.min_exchange_duration.min(now - send_time);
+            link.dialed_delay = Some(now - send_time - link.min_round_trip_time);
+        }
         self.results[relay] = Some((now, ProbeResult::Answered));
         self.replaced_peers.remove(&relay);
         let (relays, is_dialed, full_size) =

@@ -19,6 +19,8 @@ const MIN_SLOW_GAIN: f64 = 0.5;
 const MAX_SLOW_GAIN: f64 = 4.0;
 /// A lower bound of the bytes that cross the link until the dialer has authenticated its peer.
 const HANDSHAKE_LENGTH: f64 = 500.0;
+/// The same for the bytes by which the request and the answer of a probe exceed its TCP handshake.
+const PROBE_LENGTH: f64 = 150.0;
 /// The part of a slow link that bulk frames may use, and again control frames. The remainder is for probes.
 const SLOW_UTILIZATION: f64 = 0.3;
 /// On a slow link a chunk takes this long, within these limits of its length, so that no packet delays a probe much.
@@ -195,8 +197,17 @@ impl LinkEstimate {
     /// Raises the estimate of a slow link by a TLS handshake that took `duration` longer than a round trip. Frames could
     /// do so only on a stream, and the estimate spaces the dials.
     pub fn handle_handshake(&mut self, duration: Duration) {
+        self.raise_slow_capacity(HANDSHAKE_LENGTH, duration);
+    }
+
+    /// The same for a probe. Lost probes lower the estimate, and at its minimum frames and dials are seconds apart.
+    pub fn handle_probe(&mut self, duration: Duration) {
+        self.raise_slow_capacity(PROBE_LENGTH, duration);
+    }
+
+    fn raise_slow_capacity(&mut self, length: f64, duration: Duration) {
         let raise = |capacity: f64| {
-            (HANDSHAKE_LENGTH / duration.as_secs_f64()).min(MAX_SLOW_GAIN * capacity).min(SLOW_CAPACITY).max(capacity)
+            (length / duration.as_secs_f64()).min(MAX_SLOW_GAIN * capacity).min(SLOW_CAPACITY).max(capacity)
         };
         self.slow_capacity = self.slow_capacity.map(raise);
     }
@@ -339,6 +350,15 @@ mod tests {
     #[test]
     fn three_frames_show_that_a_link_is_fast() {
         assert!(measure_slow_link(1e9, 2).is_rate_low() && !measure_slow_link(1e9, 3).is_rate_low());
+    }
+
+    #[test]
+    fn quick_probes_raise_the_least_estimate_and_those_of_64_kbps_do_not_exceed_it() {
+        for (delay_milliseconds, expected_capacity) in [(1, SLOW_CAPACITY), (25, 6e3)] {
+            let mut estimate = measure_slow_link(MIN_CAPACITY, 20);
+            (0..3).for_each(|_| estimate.handle_probe(Duration::from_millis(delay_milliseconds)));
+            assert_eq!(estimate.estimate_capacity().round(), expected_capacity);
+        }
     }
 
     #[test]

@@ -430,6 +430,7 @@ impl SiteLink {
     pub fn run_timers(&mut self, now: Time, context: &mut Context, prober: &mut Prober) {
         self.estimate.record_probe_round_trip(prober.get_round_trip_time(self.site));
         self.update_state(now, context, prober);
+        prober.take_dialed_delay(self.site).inspect(|delay| self.estimate.handle_probe(*delay));
         let (state, live_count) = (self.state.get_state(), self.peers.iter().filter(|peer| peer.is_live()).count());
         let dial = match state {
             LinkState::Fast => None,
@@ -483,12 +484,16 @@ impl SiteLink {
         let feedback_timeout = FEEDBACK_TIMEOUT + 4 * round_trip_time + 2 * self.estimate.get_heartbeat_period();
         let is_feedback_overdue =
             !are_peers_slow && now - self.echo_time.max(self.state.get_change_time()) > feedback_timeout;
+        // The links of a relay share its gateway, so one that loses packets may be displacing the probes of another.
+        let is_displacing = prober.has_new_outage_elsewhere(now, self.site)
+            && self.peers.iter().any(|peer| peer.is_losing_packets(now));
         let observation = Observation {
             is_up: prober.is_up(now, self.site),
             echo_time: self.echo_time,
             is_probe_delayed: prober.get_probe_delay(self.site) > MAX_FAST_PROBE_DELAY,
             overload: (std::mem::take(&mut self.is_blocked).then_some(LinkReason::BlockedStreams))
-                .or(is_feedback_overdue.then_some(LinkReason::OverdueFeedback)),
+                .or(is_feedback_overdue.then_some(LinkReason::OverdueFeedback))
+                .or(is_displacing.then_some(LinkReason::SharedGateway)),
             low_rate: (self.estimate.is_rate_low().then_some(LinkReason::LowOutboundRate))
                 .or(are_peers_slow.then_some(LinkReason::LowInboundRate)),
         };

@@ -41,6 +41,8 @@ pub enum LinkReason {
     BlockedStreams,
     /// No peer has echoed a recent heartbeat.
     OverdueFeedback,
+    /// The link loses packets while another link of this relay has just gone down.
+    SharedGateway,
     /// This relay has measured too low a rate toward the other site.
     LowOutboundRate,
     /// Every live relay of the other site has measured too low a rate toward this one.

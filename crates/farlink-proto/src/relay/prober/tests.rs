@@ -147,3 +147,23 @@ fn recorded_requests_hold_a_bounded_number_of_connections_and_do_not_stop_probes
     assert!(dial_count >= 4, "{dial_count} probes in 4 s");
     assert_eq!(get_heard_time(&engine), None);
 }
+
+/// The handshake with a forwarded port takes no time, and the exchange takes two round trips of 250 ms.
+#[test]
+fn probe_through_a_forwarded_port_outlives_the_next_probes() {
+    for earlier_exchange_milliseconds in [None, Some(90)] {
+        let [mut dialer, mut acceptor] = create_engines();
+        for (start, duration) in
+            earlier_exchange_milliseconds.map(|duration| (10, duration)).into_iter().chain([(5000, 500)])
+        {
+            let mut dials =
+                (start..start + 2000).filter_map(|time| Some((time, dial_probe(&mut dialer, create_time(time), 3)?)));
+            let (send_time, (connection, request)) = dials.next().unwrap();
+            (send_time + 1..send_time + duration).for_each(|time| _ = dial_probe(&mut dialer, create_time(time), 3));
+            acceptor.handle_timeout(create_time(send_time));
+            let (_, answer) = accept_frame(&mut acceptor, create_time(send_time + duration / 4), &request);
+            deliver_frame(&mut dialer, create_time(send_time + duration), connection, &answer.unwrap());
+            assert_eq!(get_heard_time(&dialer), Some(create_time(send_time)), "{earlier_exchange_milliseconds:?}");
+        }
+    }
+}

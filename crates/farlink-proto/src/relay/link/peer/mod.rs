@@ -185,6 +185,14 @@ impl Peer {
         self.round_trip_time.is_some() && !self.is_live() && !self.is_draining() && !is_sending
     }
 
+    /// Returns whether the connected peer's heartbeats, or its confirmation of a stream's bytes, are overdue.
+    pub(super) fn is_losing_packets(&self, now: Time) -> bool {
+        let timeout = SUSPICION_TIMEOUT + 2 * self.get_round_trip_time();
+        self.connections.is_connected()
+            && self.round_trip_time.is_some()
+            && (!self.is_live() || !self.connections.streams.list_stalled_streams(now, timeout).is_empty())
+    }
+
     /// Returns what this relay tells the peer's site about the peer.
     pub(super) fn describe_source(&self, now: Time) -> SourceReport {
         let heartbeat = self.session.get_heartbeat().filter(|_| self.is_live());
