@@ -22,6 +22,8 @@ use crate::wire::routed::{Notice, Segment, Selector};
 /// The receive budget allows one unmatched envelope for this many bytes.
 const BYTES_PER_ENVELOPE: u64 = 512;
 const MAX_CREDIT_WINDOW: u64 = 1 << 16;
+/// Bounds the time of [`Inbound::find_held_end`] while many stored messages wait for their receives.
+const MAX_HELD_SCAN_COUNT: usize = 32;
 
 /// Returns the most unmatched envelopes of all peers together, beyond each peer's guaranteed credit.
 pub(super) fn get_envelope_limit(receive_budget: u64) -> u64 {
@@ -159,6 +161,14 @@ impl Inbound {
     /// Returns the longest range around `offset` that needs no further data, of a message whose envelope has arrived.
     pub fn find_held_range(&self, sequence: u64, offset: u64) -> Option<Range<u64>> {
         self.messages.get(&sequence).map_or(Some(0..u64::MAX), |message| message.missing.find_gap(offset))
+    }
+
+    /// Returns a sequence number below which no message is rejected or needs further data.
+    pub fn find_held_end(&self) -> u64 {
+        let mut messages = self.messages.iter().enumerate();
+        let first = messages.find(|(index, (_, message))| *index == MAX_HELD_SCAN_COUNT || !message.missing.is_empty());
+        let ends = [first.map(|(_, (sequence, _))| *sequence), self.rejected.first().map(|range| range.start)];
+        ends.into_iter().flatten().fold(self.next_sequence, u64::min)
     }
 
     /// Accepts the verified `data` of a message from `offset`, and stores it unless it `is_written` to the receive.

@@ -183,6 +183,7 @@ impl Pair {
     pub fn handle_metadata(&mut self, now: Time, resources: &mut PairResources, peer: u32, transfer: &Transfer) {
         transfer.receipts.iter().for_each(|receipt| self.handle_receipt(now, resources, peer, receipt));
         transfer.notices.iter().for_each(|notice| self.handle_notice(resources, peer, *notice));
+        transfer.held_end.inspect(|end| self.outbound.acknowledge_messages(resources, *end));
         transfer.segments.iter().for_each(|segment| self.inbound.add_envelope(peer, segment));
     }
 
@@ -304,6 +305,7 @@ impl Pair {
         turn: Option<Turn>,
     ) -> (Frame, usize, Option<Time>) {
         let mut transfer = Transfer { receipts: std::mem::take(&mut self.receipts), ..Transfer::default() };
+        transfer.held_end = (!transfer.receipts.is_empty()).then(|| self.inbound.find_held_end());
         let mut batch = Batch::default();
         let envelope_count = turn.map_or(0, |_| self.outbound.get_queued_envelope_count());
         self.receipt_failure_count = 0;

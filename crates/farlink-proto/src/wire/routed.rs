@@ -55,6 +55,8 @@ pub(crate) fn encode_routed_frame(route: Route, body: &Body, payload: Bytes) -> 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub receipts: Vec<Receipt>,
+    /// Beside receipts: the receiver has all data of the messages below this sequence number, whatever receipts were lost.
+    pub held_end: Option<u64>,
     pub notices: Vec<Notice>,
     /// The payload is the data of these segments, in order.
     #[serde(with = "delta_encoding")]

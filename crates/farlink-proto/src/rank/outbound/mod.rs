@@ -344,6 +344,16 @@ impl Outbound {
         });
     }
 
+    /// Acknowledges the messages below `end`. One that awaits only its match ends the pass, so none is visited repeatedly.
+    pub fn acknowledge_messages(&mut self, resources: &mut PairResources, end: u64) {
+        while let Some(&sequence) = self.messages.keys().next().filter(|sequence| **sequence < end) {
+            self.acknowledge_segment(resources, (sequence, 0..u64::MAX), false);
+            if self.messages.contains_key(&sequence) {
+                return;
+            }
+        }
+    }
+
     pub fn handle_match(&mut self, resources: &mut PairResources, sequence: u64) {
         self.update_message(resources, sequence, |message, _| {
             (message.is_matched, message.is_deferred) = (true, false)
