@@ -215,7 +215,7 @@ impl Pair {
                 retained_step_counts.resize(index, 0);
                 retained_step_counts.push(step_count);
             }
-            if is_resend && segment.chunk.is_some() {
+            if is_resend && segment.chunk.is_some_and(|chunk| u64::from(chunk.length) < segment.message_length) {
                 held.extend(self.inbound.find_held_range(sequence, offset).map(|range| (sequence, range)));
             }
         }

@@ -68,8 +68,8 @@ pub(crate) struct Transfer {
 pub(crate) struct Receipt {
     pub transmission: u64,
     pub refused: Vec<RefusedData>,
-    /// For each chunk that was a resend or a duplicate: its message, and the range around it that the receiver holds. The
-    /// receipts of that range may have been lost.
+    /// For each resent or duplicate chunk of a longer message: that message, and the range around the chunk that the
+    /// receiver holds. The receipts of that range may have been lost.
     pub held: Vec<(u64, Range<u64>)>,
     /// For each segment, the number of steps in the block that its chunk has become. Trailing zeros are omitted.
     pub retained_step_counts: Vec<u8>,
