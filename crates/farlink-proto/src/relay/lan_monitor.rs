@@ -24,6 +24,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
 struct SiteTimes {
     /// The link time that this site's ranks get until one follows `LanMonitor::recovery_time`.
     earlier_link_time: Option<Time>,
+    /// The link time when the last heartbeat arrived.
+    heartbeat_link_time: Option<Time>,
     /// The time of the site's last report that had a rank.
     report_time: Option<Time>,
     /// The times of [`ContactAges`] that this relay sends, and the latest that any relay of the site has sent.
@@ -45,6 +47,8 @@ impl SiteTimes {
 pub(super) struct LanMonitor {
     /// When the last heartbeat of any rank arrived.
     heartbeat_time: Option<Time>,
+    /// The time of the first check. A relay can start during an outage of the LAN.
+    start_time: Option<Time>,
     is_interrupted: bool,
     /// Since when the ranks have been asked for a heartbeat, and whether that is too long.
     request_time: Option<Time>,
@@ -61,7 +65,8 @@ impl LanMonitor {
 
     /// Call it regularly. The relay has run since `resume_time`.
     pub fn check_silence(&mut self, now: Time, resume_time: Time) {
-        self.is_interrupted |= self.heartbeat_time.is_some_and(|time| now - time.max(resume_time) > MAX_HEARTBEAT_GAP);
+        let silence_start = self.heartbeat_time.unwrap_or(*self.start_time.get_or_insert(now));
+        self.is_interrupted |= now - silence_start.max(resume_time) > MAX_HEARTBEAT_GAP;
         self.is_answer_overdue = self.request_time.is_some_and(|time| now - time >= ANSWER_TIMEOUT);
     }
 
@@ -77,8 +82,11 @@ impl LanMonitor {
         for site in 0..self.sites.len() {
             let link_time = get_link_time(site);
             if self.is_interrupted {
-                self.sites[site].earlier_link_time = self.filter_link_time(site, link_time);
+                // A link that was down when the outage began has not ended an outage by returning within it.
+                let limit = self.sites[site].heartbeat_link_time.map(|time| time + RANK_HEARTBEAT_INTERVAL);
+                self.sites[site].earlier_link_time = self.filter_link_time(site, link_time).min(limit);
             }
+            self.sites[site].heartbeat_link_time = link_time;
             self.sites[site].contact_time = self.sites[site].find_heard_time(link_time);
         }
         if std::mem::take(&mut self.is_interrupted) {
