@@ -40,10 +40,10 @@ fn large_message_does_not_starve_behind_later_small_ones() {
 
 #[test]
 fn stream_of_deferred_messages_is_no_stall() {
-    let mut cluster = join_cluster("1 Gbps", 1 << 20);
+    let mut cluster = join_cluster("50 Mbps", 2 << 20);
     // For ten seconds, some chunk is always in flight when its message is deferred.
     for _ in 0..2500 {
-        cluster.post_send((0, 0), SendMode::Standard, vec![0; 70_000]);
+        cluster.post_send((0, 0), SendMode::Standard, vec![0; 200_000]);
         cluster.run_for(Duration::from_millis(4));
     }
     assert!(cluster.ranks[2].get_statistics().deferred_messages > 2000);
