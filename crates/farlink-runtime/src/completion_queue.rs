@@ -13,6 +13,8 @@ use crate::Request;
 pub struct CompletionQueue<T> {
     values: Slab<T>,
     completed_keys: Arc<Mutex<VecDeque<usize>>>,
+    /// The key at which the last search has ended.
+    search_key: usize,
 }
 
 struct KeyWaker {
@@ -44,6 +46,13 @@ impl<T> CompletionQueue<T> {
         self.values.len()
     }
 
+    /// Returns a value that `is_selected`. It resumes the last search, so repeated calls do not pass the same vacant keys.
+    pub fn find_value(&mut self, is_selected: impl Fn(&T) -> bool) -> Option<&T> {
+        let mut keys = (self.search_key..self.values.capacity()).chain(0..self.search_key);
+        self.search_key = keys.find(|key| self.values.get(*key).is_some_and(&is_selected))?;
+        self.values.get(self.search_key)
+    }
+
     /// Iterates over the values in no particular order.
     pub fn iter_values(&self) -> impl Iterator<Item = &T> {
         self.values.iter().map(|(_, value)| value)
@@ -52,6 +61,6 @@ impl<T> CompletionQueue<T> {
 
 impl<T> Default for CompletionQueue<T> {
     fn default() -> Self {
-        Self { values: Slab::new(), completed_keys: Arc::default() }
+        Self { values: Slab::new(), completed_keys: Arc::default(), search_key: 0 }
     }
 }

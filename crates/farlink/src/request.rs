@@ -169,15 +169,14 @@ impl<K, B> RequestSet<K, B> {
         let mut entry = None;
         let endpoint = self.communicator.as_ref()?.get_endpoint();
         endpoint.wait_until(deadline, || {
-            let mut operations = self.queue.iter_values().map(|(_, request)| &request.operation);
-            if deadline.is_none()
-                && let Some(first) = operations.next().filter(|first| first.is_exhausted())
-                && operations.all(|operation| endpoint.find_stall(operation).is_some())
-            {
-                endpoint.fail_stalled_receive(first);
-            }
-            drop(operations);
             entry = entry.take().or_else(|| self.queue.pop_completed());
+            if entry.is_none()
+                && deadline.is_none()
+                && self.queue.find_value(|(_, request)| endpoint.find_stall(&request.operation).is_none()).is_none()
+            {
+                self.queue.find_value(|(_, request)| endpoint.fail_stalled_receive(&request.operation));
+                entry = self.queue.pop_completed();
+            }
             entry.is_some()
         });
         entry.map(|(key, request)| (key, request.wait_completion()))
