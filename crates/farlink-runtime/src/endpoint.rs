@@ -368,16 +368,9 @@ impl Endpoint {
         let wide_area = self.wide_area.get_finalize_report()?;
         let local = self.local.get_finalize_report()?;
         let unreceived_message_count = local.unreceived_message_count + wide_area.unreceived_message_count;
-        let mut errors = Vec::from_iter(local.error.into_iter().chain(wide_area.error));
-        errors.extend(self.send_failures.list_errors());
-        // A failure is the cause of the rejections that follow it, even one between other ranks: it ends collectives
-        // whose messages are then never received.
-        if !errors.is_empty() || unreceived_message_count > 0 {
-            errors.extend(
-                self.wide_area.get_verdicts().first().map(|verdict| Error::Failed(verdict.cause.clone().into())),
-            );
-        }
-        let error = errors.into_iter().min_by_key(|error| !matches!(error, Error::Failed(_)));
+        let errors = local.error.into_iter().chain(wide_area.error).chain(self.send_failures.list_errors());
+        // A failure is the cause of the rejections that follow it.
+        let error = errors.min_by_key(|error| !matches!(error, Error::Failed(_)));
         Some(FinalizeReport { error, unreceived_message_count })
     }
 
