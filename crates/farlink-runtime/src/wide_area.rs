@@ -221,11 +221,6 @@ impl WideAreaEndpoint {
         }
     }
 
-    /// Continues matching in `context` after a gate answered [`Claim::Pending`](farlink_proto::Claim::Pending).
-    pub fn resume_matching(&self, context: u64) {
-        self.driver.with_engine(|engine, now| engine.resume_matching(now, context));
-    }
-
     /// Returns the envelope that a receive with these parameters would match now.
     pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
         self.run_probe(pattern, |engine| engine.probe_message(pattern, group))

@@ -129,7 +129,7 @@ fn post_endpoint_receive(
     communicator: &Spanning,
 ) -> Result<Box<dyn Operation>> {
     memory.start_receive(|buffer| match source {
-        Some(_) => Receive::post_receive(buffer, source, tag, communicator, None),
+        Some(_) => Receive::post_receive(buffer, source, tag, communicator),
         None => wildcard::post_receive(buffer, tag, communicator),
     })
 }

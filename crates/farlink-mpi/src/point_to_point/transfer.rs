@@ -4,9 +4,7 @@ use std::sync::{Arc, Once};
 use std::task::Waker;
 
 use farlink_codec::Layout;
-use farlink_proto::{
-    MatchGate, Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest, describe_truncation,
-};
+use farlink_proto::{Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest, describe_truncation};
 use farlink_runtime::{ClaimedMessage, Request};
 
 use super::source::{CopyBudget, Source};
@@ -104,17 +102,11 @@ pub struct Receive {
 
 impl Receive {
     /// Receives from the world rank `source`, or from any member.
-    pub fn post_receive(
-        buffer: Buffer,
-        source: Option<u32>,
-        tag: i32,
-        communicator: &Spanning,
-        gate: Option<Arc<dyn MatchGate>>,
-    ) -> Self {
+    pub fn post_receive(buffer: Buffer, source: Option<u32>, tag: i32, communicator: &Spanning) -> Self {
         let (pattern, group) =
             (create_pattern(communicator, source, tag), source.is_none().then(|| communicator.member_set.clone()));
         Self::start_request(buffer, communicator, |buffer| {
-            get_session().endpoint.post_receive(ReceiveRequest { pattern, group, gate, buffer })
+            get_session().endpoint.post_receive(ReceiveRequest { pattern, group, gate: None, buffer })
         })
     }
 

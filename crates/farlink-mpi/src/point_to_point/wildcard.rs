@@ -41,6 +41,6 @@ pub fn post_receive(buffer: Buffer, tag: i32, communicator: &Spanning) -> Receiv
     match claim_message(communicator, &pattern, communicator.wildcard_turn.is_receive_local()) {
         Ok(Some(message)) => Receive::post_claimed(buffer, &message, communicator),
         // The posted receive reports the error.
-        Ok(None) | Err(_) => Receive::post_receive(buffer, None, tag, communicator, None),
+        Ok(None) | Err(_) => Receive::post_receive(buffer, None, tag, communicator),
     }
 }
