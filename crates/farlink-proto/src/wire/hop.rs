@@ -30,7 +30,7 @@ pub(crate) enum RankMessage {
         /// See `crate::run_clock`. It is zero without `run_id`.
         run_time: Duration,
         ledger: Ledger,
-        totals: RunTotals,
+        totals: Box<RunTotals>,
         receipt_ages: Box<[ReceiptAge]>,
         subscription: Box<Subscription>,
     },

@@ -422,7 +422,7 @@ impl RelayConnections {
             run_id: self.run_id,
             run_time: self.run_clock.map_or(Duration::ZERO, |clock| clock.get_run_time(now)),
             ledger,
-            totals: RunTotals::clone(totals),
+            totals: Box::new(RunTotals::clone(totals)),
             receipt_ages: receipt_ages.into(),
             subscription: Box::new(Subscription {
                 known_verdict_count,

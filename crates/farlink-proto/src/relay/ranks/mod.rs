@@ -237,7 +237,7 @@ impl Attachments {
                 if previous != (run_id, attachment.is_heard(now)) {
                     context.invalidate_routes();
                 }
-                Ok(RankInput::Heartbeat(run_id.map(|run_id| (run_id, ledger, totals))))
+                Ok(RankInput::Heartbeat(run_id.map(|run_id| (run_id, ledger, *totals))))
             }
             RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
                 let backlogs = backlogs.into_iter().filter(|(site, _)| *site != context.site);
