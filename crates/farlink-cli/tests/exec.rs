@@ -1,5 +1,10 @@
 //! `farlink exec` with shell commands as ranks. No relay runs.
 
+#[path = "exec/known_issues.rs"]
+mod known_issues;
+#[path = "exec/terminal.rs"]
+mod terminal;
+
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Read};
 use std::os::unix::fs::PermissionsExt;
@@ -205,18 +210,27 @@ fn send_signals(supervisor: u32, recipients: Recipients, signals: &[i32]) {
     assert!(Command::new("bash").args(["-c", &script.join(" && ")]).status().unwrap().success());
 }
 
-/// Sends `signals` twice to a `farlink exec` with `arguments`, whose ranks run `print_signals.c`.
-fn expect_each_signal_once(arguments: &[&str], rank_count: usize, recipients: Recipients, signals: &[i32]) {
-    let fixture = Fixture::new();
+/// Compiles `print_signals.c` to `model`.
+fn compile_signal_printer(fixture: &Fixture) {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/print_signals.c");
     assert!(
         Command::new("cc").current_dir(&fixture.directory).args(["-o", "model", source]).status().unwrap().success()
     );
-    let mut child = start_ranks(fixture.build_command(arguments).env("PMIX_RANK", "0"), rank_count);
+}
+
+fn wait_for_witness(supervisor: &Child) {
     // The supervisor starts its threads last.
-    while fs::read_dir(format!("/proc/{}/task", child.id())).unwrap().count() < 2 {
+    while fs::read_dir(format!("/proc/{}/task", supervisor.id())).unwrap().count() < 2 {
         thread::sleep(Duration::from_millis(10));
     }
+}
+
+/// Sends `signals` twice to a `farlink exec` with `arguments`, whose ranks run `print_signals.c`.
+fn expect_each_signal_once(arguments: &[&str], rank_count: usize, recipients: Recipients, signals: &[i32]) {
+    let fixture = Fixture::new();
+    compile_signal_printer(&fixture);
+    let mut child = start_ranks(fixture.build_command(arguments).env("PMIX_RANK", "0"), rank_count);
+    wait_for_witness(&child);
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(|line| line.unwrap().parse().unwrap());
     let mut expected = signals.repeat(rank_count);
     expected.sort();

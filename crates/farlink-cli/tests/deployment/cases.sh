@@ -18,6 +18,8 @@ fi
 source "${0%/*}/output.sh"
 # shellcheck source=network.sh
 source "${0%/*}/network.sh"
+# shellcheck source=known_issues.sh
+source "${0%/*}/known_issues.sh"
 
 create_ipv4_job() {
   create_job 10.1.0.1,10.1.0.2 10.2.0.1,10.2.0.2

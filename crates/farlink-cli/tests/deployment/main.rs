@@ -47,3 +47,14 @@ test_cases!(
     exit_before_initialization,
     rank_missing_from_native_initialization
 );
+
+test_cases!(
+    known_issue_name_server_outage_hides_an_exit,
+    known_issue_failure_of_one_of_two_networks_ends_the_job,
+    known_issue_resets_from_a_firewall_look_like_an_exit,
+    known_issue_dead_addresses_prolong_an_outage_beyond_the_timeout,
+    known_issue_tools_miss_lost_large_packets_on_the_lan,
+    known_issue_tools_miss_lost_large_packets_at_one_gateway,
+    known_issue_status_without_site_misses_a_gateway_without_lan,
+    known_issue_check_passes_what_exec_cannot_start
+);

@@ -4,9 +4,12 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use farlink_net::OperatorClient;
+use farlink_proto::{Network, OperatorRequest};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::fixture::{Deployment, RelayProcess, assert_contains, expect_output, wait_until};
+use crate::fixture::{Deployment, RelayProcess, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
 
 const METRICS_OPTIONS: [&str; 2] = ["--metrics", "0"];
 
@@ -73,4 +76,24 @@ fn failed_start_fires_its_alert() {
     deployment.report_early_exit(0, "exit status: 3");
     wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_start_failed") == 1.0));
     assert_alerts(&relays, "FarlinkStartFailed", &[json!("{alertname=\"FarlinkStartFailed\"}")]);
+}
+
+/// The alert should fire for as long as `status` says `FAILED`.
+#[test]
+fn known_issue_restart_of_one_relay_clears_the_start_alert() {
+    let deployment = Deployment::new([1, 1], [2, 1]);
+    let start_relay = |relay| deployment.start_relay_with(&deployment.job, relay, &METRICS_OPTIONS);
+    let mut relays = [0, 1, 2].map(start_relay);
+    let client = OperatorClient::new(&deployment.job, &deployment.secret, TEST_TIMEOUT);
+    let request = OperatorRequest::ReportEarlyExit { rank: 0, status: "exit status: 3".into() };
+    for relay in [0, 1] {
+        client.send_request(relay, Network::Lan, request.clone()).unwrap();
+    }
+    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_start_failed") == 1.0));
+
+    relays[0].stop_with_signal(Signal::KILL);
+    relays[0] = start_relay(0);
+    wait_until(|| deployment.get_status(0).peers[0].is_live && deployment.get_status(0).uptime.as_secs() >= 3);
+    deployment.wait_for_report("FAILED: rank 0 of site ocean ended (exit status: 3) before it joined");
+    assert_alerts(&relays, "FarlinkStartFailed", &[]);
 }

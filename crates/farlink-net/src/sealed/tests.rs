@@ -231,3 +231,36 @@ fn section_may_arrive_with_the_last_record_of_the_handshake() {
     while !read_available(&mut socket, &mut records).unwrap() {}
     assert_eq!((records.len(), socket.count_missing_bytes()), (0, MIN_SEALED_LENGTH - 1000));
 }
+
+/// Makes `splice` fail with `EPERM` on the calling thread, as the seccomp filter of a hardened service does.
+#[allow(unsafe_code)]
+fn forbid_splice() {
+    let create_instruction = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut instructions = [
+        // The number of the system call is at offset 0.
+        create_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        create_instruction(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_splice as u32, 1),
+        create_instruction(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32, 0),
+        create_instruction(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    // SAFETY: the kernel only reads `program` and its instructions, which outlive the call.
+    unsafe {
+        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize), 0);
+        assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER as usize, &program), 0);
+    }
+}
+
+/// A relay should copy the ciphertext instead, as a rank does. Each such error closes a connection.
+#[test]
+fn known_issue_refused_splice_ends_the_connection_of_a_relay() {
+    let receive_without_splice = || {
+        let mut frames = [create_frame(MAX_PAYLOAD_LENGTH)];
+        let wire = send_frames(&mut frames);
+        forbid_splice();
+        receive_frames(&mut frames.clone(), &wire, 16 << 10, false).unwrap();
+        receive_frames(&mut frames, &wire, 16 << 10, true)
+    };
+    let error = std::thread::spawn(receive_without_splice).join().unwrap().unwrap_err();
+    assert!(matches!(&error, ConnectionError::Io(error) if error.raw_os_error() == Some(libc::EPERM)), "{error}");
+}

@@ -18,6 +18,8 @@ mod clock;
 mod context;
 mod drain;
 mod forward;
+#[cfg(test)]
+mod known_issues;
 mod lan_monitor;
 mod link;
 mod listener;

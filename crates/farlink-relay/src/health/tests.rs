@@ -239,3 +239,11 @@ fn waiting_ranks_behind_a_cut_have_not_failed() {
     });
     assert_eq!(health.condition, Condition::Stalled);
 }
+
+/// A payload stall can last for 2 `failure_timeout` + 10 s, so the countdown should not end after one.
+#[test]
+fn known_issue_countdown_ends_early_in_a_payload_stall() {
+    let health = evaluate_view(|status| status.links[0].progress_age = Some(create_job().failure_timeout));
+    assert_eq!((health.condition, health.ranks.phase), (Condition::Stalled, "running"));
+    assert!(health.summary.contains(", 0s before failure_timeout; small packets pass"), "{}", health.summary);
+}

@@ -1,0 +1,165 @@
+# shellcheck shell=bash
+# Cases of open bugs. Each passes while its bug shows, and its comment states the right outcome.
+
+set_failure_timeout() {
+  sed -i "s/^#* *failure_timeout.*//; 1i failure_timeout = \"$1\"" ./*/job.toml
+}
+
+# Applies the nftables rule $2 to the packets that the host $1 receives.
+add_input_rule() {
+  run_on "$1" nft "add table inet fault
+    add chain inet fault input { type filter hook input priority filter; }
+    add rule inet fault input $2"
+}
+
+delete_input_rules() {
+  run_on "$1" nft delete table inet fault
+}
+
+# Checks that the job completes no step within $1 seconds.
+expect_no_progress() {
+  cp ocean.log earlier-steps
+  sleep "$1"
+  expect_status 0 diff <(grep verified earlier-steps) <(grep verified ocean.log)
+}
+
+# Makes /etc/hosts the only source of addresses: no name server listens on a host's loopback interface.
+disable_name_server() {
+  echo 'nameserver 127.0.0.1' > resolv.conf
+  mount --bind resolv.conf /etc/resolv.conf
+}
+
+# The exit should fail the run at once. The ocean has one rank, because a second one would report the exit.
+test_known_issue_name_server_outage_hides_an_exit() {
+  disable_name_server
+  cp hosts hosts-without-gateway
+  echo '10.1.0.1 gw1.ocean.test' >> hosts
+  create_job gw1.ocean.test 10.2.0.1
+  sed -i '0,/^ranks = 2/s//ranks = 1/' ./*/job.toml
+  start_relay ocean-1
+  start_relay atmosphere-1
+  start_site atmosphere
+  run_farlink ocean-compute1 exec --site ocean -n 1 -- sh -c 'echo $$ > pid; exec ./model stop' > ocean.log 2>&1 &
+  local supervisor=$!
+  wait_for_output 'rank 0 of 3 verified step 3$' cat ocean.log
+  cat hosts-without-gateway > hosts
+  kill -KILL "$(< pid)"
+  expect_status 137 wait $supervisor
+  wait_for_output '^STALLED: no relay hears rank 0 of site ocean' run_farlink atmosphere-compute1 status --site atmosphere
+}
+
+# The ranks should connect again over eth0, and the job should continue.
+test_known_issue_failure_of_one_of_two_networks_ends_the_job() {
+  ip -netns ocean-compute1 link add management up type veth peer name management netns ocean-compute2
+  local node
+  for node in 1 2; do
+    ip -netns ocean-compute$node link set management up
+    ip -netns ocean-compute$node address add 10.7.0.$node/24 dev management
+    # Until the job has started, this leaves only the management network between the nodes.
+    add_input_rule ocean-compute$node 'ip saddr { 10.1.0.11, 10.1.0.12 } iifname eth0 drop'
+    add_input_rule ocean-compute$node 'meta nfproto ipv6 meta l4proto tcp iifname eth0 drop'
+  done
+  create_ipv4_job
+  set_failure_timeout 5s
+  start_relays
+  start_job
+  wait_for_output '10\.7\.0\.2' run_on ocean-compute1 ss --numeric --tcp state established
+  for node in 1 2; do
+    delete_input_rules ocean-compute$node
+    add_input_rule ocean-compute$node 'iifname management drop'
+  done
+  wait_for_output 'rank [01] of site "ocean" was unreachable from rank [01] ' cat ocean.log
+}
+
+# Resets for less than failure_timeout, which is 10 minutes, should only delay the job.
+test_known_issue_resets_from_a_firewall_look_like_an_exit() {
+  create_ipv4_job
+  start_relays
+  start_job
+  add_input_rule ocean-compute2 'iifname eth0 meta l4proto tcp tcp sport != 7400 reject with tcp reset'
+  wait_for_output 'rank [01] of site "ocean" ended without finalizing \(a site-local connection' cat ocean.log
+}
+
+# An outage of 2 s at a failure_timeout of 10 s should only delay the job. Each dead address costs the ranks 4 s.
+test_known_issue_dead_addresses_prolong_an_outage_beyond_the_timeout() {
+  local number node
+  for number in 1 {101..108}; do echo "10.1.0.$number gw1.ocean.test"; done >> hosts
+  for node in ocean-compute1 ocean-compute2; do
+    for number in {101..108}; do
+      ip -netns $node neighbor add "10.1.0.$number" lladdr 02:00:00:00:00:01 dev eth0
+    done
+  done
+  create_job gw1.ocean.test/10.1.0.1 10.2.0.1
+  set_failure_timeout 10s
+  start_relay ocean-1
+  start_relay atmosphere-1
+  start_job
+  stop_relay ocean-1 KILL
+  sleep 2
+  start_relay ocean-1
+  wait_for_output 'for longer than failure_timeout \(10s\)' cat atmosphere.log
+}
+
+# `check` should fail, and `status` should say STALLED.
+test_known_issue_tools_miss_lost_large_packets_on_the_lan() {
+  create_job 10.1.0.1 10.2.0.1
+  add_input_rule ocean-gw1 'tcp dport 7400 meta length > 1400 drop'
+  start_relay ocean-1
+  start_relay atmosphere-1
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
+  start_site ocean
+  start_site atmosphere
+  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean
+  expect_no_progress 5
+  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean
+  expect_status 1 grep 'rank 0 of 4 verified' ocean.log
+  delete_input_rules ocean-gw1
+  finish_job
+}
+
+# `check` and `status` should name the gateway.
+test_known_issue_tools_miss_lost_large_packets_at_one_gateway() {
+  create_ipv4_job
+  add_input_rule ocean-gw1 'ip saddr 10.2.0.0/24 meta length > 1400 counter drop'
+  start_relays
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
+  wait_for_output 'counter packets [1-9]' run_on ocean-gw1 nft list ruleset
+  wait_for_output '^HEALTHY' run_farlink ocean-compute1 status --site ocean
+}
+
+# `status` should say DEGRADED while ocean-2 has no LAN, and STALLED when ocean-1 has also lost its WAN.
+test_known_issue_status_without_site_misses_a_gateway_without_lan() {
+  create_ipv4_job
+  start_relays
+  start_job
+  add_input_rule ocean-gw2 'tcp dport 7400 drop'
+  wait_for_output '^DEGRADED: relay ocean-2 gives no status' run_farlink ocean-compute1 status --site ocean
+  wait_for_progress
+  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status
+
+  add_input_rule ocean-gw1 'ip saddr 10.2.0.0/24 drop'
+  wait_for_output '^STALLED' run_farlink ocean-compute1 status --site ocean
+  expect_no_progress 4
+  wait_for_output '^exit status 0$' run_on ocean-compute1 sh -c 'farlink status --config ocean/job.toml; echo "exit status $?"'
+  expect_output '^DEGRADED'
+}
+
+# `check` should fail wherever `exec` does.
+test_known_issue_check_passes_what_exec_cannot_start() {
+  create_job 10.1.0.1 10.2.0.1
+  start_relay ocean-1
+  start_relay atmosphere-1
+  local rank=(run_on ocean-compute1 env FARLINK_RANK=0 farlink exec --config ocean/job.toml --site ocean -- ./model stop)
+  mkdir read-only
+  mount -t tmpfs -o mode=0700 tmpfs read-only
+  export TMPDIR=$PWD/read-only
+  chmod -x model
+  expect_status 0 farlink check --program ./model
+  expect_status 126 "${rank[@]}"
+
+  chmod +x model
+  mount -o remount,ro read-only
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean --program ./model
+  expect_status 1 "${rank[@]}"
+  expect_output 'Read-only file system'
+}

@@ -1,0 +1,34 @@
+//! Open bugs of the relay's engine. Each test passes while its bug shows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use farlink_config::Job;
+
+use crate::{Engine, OperatorRequest, RelayEngine, Time};
+
+/// The report in a probe has room for some of the waiting ranks, and should not displace the others.
+#[test]
+fn known_issue_probe_report_hides_waiting_ranks() {
+    let mut job = Job::new("test", "unused");
+    for site in ["ocean", "atmosphere"] {
+        let address = || "127.0.0.1:7400".parse().unwrap();
+        job.add_site(site, 200);
+        job.add_relay(format!("{site}-1"), address(), address());
+    }
+    let (job, now) = (Arc::new(job), Time(0) + Duration::from_millis(500));
+    let [mut sender, mut receiver] =
+        [0, 1].map(|relay| RelayEngine::new(Time(0), job.clone(), relay, relay as u64 + 1));
+    for rank in (0..200).step_by(2) {
+        sender.handle_request(now, OperatorRequest::ReportInitialization { rank });
+    }
+    sender.handle_timeout(now);
+    let count_waiting_ranks = |engine: &RelayEngine| engine.membership.describe_startup(now).started.count_ranks();
+
+    let reports = (Default::default(), sender.membership.get_reports().1.to_vec());
+    receiver.membership.handle_reports(now, &mut receiver.context, 0, Some(now - Duration::from_millis(400)), reports);
+    assert_eq!(count_waiting_ranks(&receiver), 100);
+    let report = sender.membership.create_probe_report(now, &sender.context, 1);
+    receiver.membership.handle_probe_report(now, &mut receiver.context, 0, now, report);
+    assert!((1..100).contains(&count_waiting_ranks(&receiver)));
+}
