@@ -85,6 +85,8 @@ limit, a relay resumed from a long pause at its former rate, and two outages at 
 
 ## Open
 
+Later fixes cover [shared gateways](bug-links-displace-probes.md), [many relays](bug-late-finalize-on-slow-link.md) and [the gaps between stalls](bug-stalls-add-up.md).
+
 - **Two jumbo packets from before a slowdown to 64 kbps take 2.2 s.** A cut of almost `T` that follows at once makes one outage of more than `T`.
 - **With five or more relays at 64 to 200 kbps, probes take most of the link**, which then alternates between `Slow` and `Down`.
   Each relay probes for itself. To share that work, a site's relays must hear each other during an outage, and only those of large sites do.

@@ -50,6 +50,8 @@ That verdict now also needs an overdue probe: 0 of 40.
 
 ## Open
 
+The late errors after a suspension have since been [fixed](bug-suspended-gateway-renews-dead-rank.md), as have [two more holes](bug-link-heard-within-lan-outage.md) in the rules.
+
 Of 35,000 new generated seeds, from 9000000, three fail. None is traced.
 
 - 9002550 has a late error, while the gateways of a site lose their carrier for 12 ms in every 450.

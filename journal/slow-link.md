@@ -195,4 +195,4 @@ The round trip makes the fast direction of an asymmetric link seem slow. That is
 acknowledgment in the slow direction. No gain came from single copies of the heartbeats, or from merging lost segments in the simulator's TCP, as Linux does.
 
 **Still open.** If the slowdown loses the receipts of a long message, its sender repeats all of it in chunks of 1 KiB. The receiver acknowledges each
-duplicate, and has no way to name the bytes that it already holds. Nothing new then arrives for minutes.
+duplicate, and has no way to name the bytes that it already holds. Nothing new then arrives for minutes. [Receipts now name them](bug-late-finalize-on-slow-link.md).

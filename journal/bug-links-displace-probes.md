@@ -1,0 +1,19 @@
+# Links that shared a slow gateway displaced each other's probes
+
+**Found by** the developers' scenario `probes-fill-slow-gateways`: 3 of 600 seeds. All figures are simulated.
+
+**Symptom.** With four sites, and every gateway slowed to 2 Mbps, a healthy job got a link verdict at `T` = 1 s.
+
+**Cause.** A link that is down writes nothing, so that its probes pass. But the relay's other links use the same gateway. They stayed `Fast`, mostly with the warm-up's
+padding, because one echo from any of their peers counts as feedback. TCP's retransmissions kept a queue of one jumbo packet full, and the probes were lost for over 3 s.
+
+**Fix.** While one link has been unheard for 0.8 to 4 s, any other link of that relay counts as overloaded if a peer's heartbeats or a stream's confirmations are overdue. It
+closes its connections and becomes `Slow`, and its peers follow. A link without such losses ignores the cut of another.
+
+**Wrong guess.** Slowing every link whose estimate was below 8 Mbps failed 10 of 1,000 seeds. The estimates dated from before the slowdown, and open connections went on retransmitting.
+
+**Cost.** A link that loses a peer in the first seconds of another link's cut reconnects, and measures its rate again.
+
+**Result.** That scenario failed none of 800 seeds, and none of 3,000 before other changes of the protocol. With gateways at 1 Mbps, 2 of 1,500 seeds still fail, against 27 of 300.
+
+**Test.** The scenario `links-overload-their-shared-gateways` failed under 4 of 100 seeds before, and under none of 1,000 now.
