@@ -8,6 +8,7 @@ mod exports;
 mod failures;
 mod finalize;
 mod full_strength;
+mod known_issues;
 mod libraries;
 mod oversubscription;
 mod preload;

@@ -2,6 +2,7 @@
 //! `/dev/net/tun`.
 
 mod cleanup;
+mod known_issues_memory;
 mod privileges;
 mod programs;
 mod scenarios;

@@ -5,6 +5,9 @@ mod compression;
 mod contacts;
 mod finalize;
 mod flow_control;
+mod known_issues_credit;
+mod known_issues_rate;
+mod memory;
 mod tasks;
 mod waiting;
 

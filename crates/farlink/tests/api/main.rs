@@ -7,6 +7,7 @@ mod deployment;
 mod elements;
 mod failures;
 mod finalize;
+mod known_issues;
 mod point_to_point;
 mod scopes;
 

@@ -124,4 +124,26 @@ mod tests {
         assert!(pool.0.lock().free.is_empty());
         assert!(pool.0.lock().slot_counts.is_empty());
     }
+
+    fn read_resident_bytes() -> u64 {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        status.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap().parse::<u64>().unwrap() << 10
+    }
+
+    /// Returns the resident bytes that remain after the release of 256 MiB in steps of `length` bytes, except the last.
+    fn measure_retained_bytes(length: usize) -> u64 {
+        let (pool, initial_bytes) = (StepPool::default(), read_resident_bytes());
+        let mut steps: Vec<_> = (0..(256 << 20) / length).map(|_| pool.concatenate_parts([], length)).collect();
+        steps.drain(..steps.len() - 1);
+        pool.release_slabs();
+        read_resident_bytes().saturating_sub(initial_bytes)
+    }
+
+    /// An expected failure. The shorter blocks of a slower link should return to the system too.
+    #[test]
+    fn known_issue_released_short_steps_stay_resident() {
+        let [slot_bytes, heap_bytes] = [SLOT_LENGTH, MAX_BLOCK_LENGTH as usize / 2].map(measure_retained_bytes);
+        assert!(slot_bytes < 64 << 20, "{slot_bytes} bytes");
+        assert!(heap_bytes > 128 << 20, "{heap_bytes} bytes");
+    }
 }

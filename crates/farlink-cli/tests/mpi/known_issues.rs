@@ -1,0 +1,94 @@
+//! Expected failures: each test passes only while its defect shows, and its comment states the correct behavior.
+
+use crate::SMALL_BUDGETS;
+use crate::fixture::{Fixture, Mpi, Outcome};
+
+const EXHAUSTED_REQUESTS: &str = "req != NULL";
+
+fn create_fixture(mpi: Mpi) -> Fixture {
+    let mut fixture = Fixture::new([mpi; 2], "known_issues.c", &[]);
+    // A quarter of the usual stack overflows with a quarter of the datatype's levels, which are slow to create.
+    fixture.prologue = "ulimit -c 0; ulimit -s 2048";
+    fixture
+}
+
+/// Checks that `case` passes without its trigger, and that with it the job fails and prints each of `symptoms`.
+#[track_caller]
+fn expect_symptoms(mpi: Mpi, scenario_head: &str, case: &str, symptoms: &[&str]) {
+    let fixture = create_fixture(mpi);
+    fixture.expect_success(scenario_head, &[case, "control"]);
+    let outcome = fixture.run_program(scenario_head, &[case]);
+    assert!(symptoms.iter().all(|symptom| outcome.output.contains(symptom)), "{}", outcome.output);
+    assert_ne!(outcome.get_exit_status("ocean"), 0, "{}", outcome.output);
+}
+
+/// A rank that computes in a signal handler should stay reachable.
+#[test]
+fn known_issue_long_signal_handler_inside_a_send_makes_its_rank_unreachable() {
+    let symptoms = ["the handler runs", "rank 0 of site \"ocean\"", "failure_timeout"];
+    expect_symptoms(Mpi::OpenMpi, "failure_timeout = '3s'", "long_handler", &symptoms);
+}
+
+/// The other site should learn the code, as it does if the handler interrupts no MPI call.
+#[test]
+fn known_issue_abort_from_a_signal_handler_inside_a_send_loses_its_code() {
+    let fixture = create_fixture(Mpi::OpenMpi);
+    let has_code = |outcome: &Outcome| outcome.count_lines("rank 0 of site \"ocean\" aborted the job with code 7") > 0;
+    let control = fixture.run_program("expect = 'fails'", &["aborting_handler", "control"]);
+    assert!(has_code(&control), "{}", control.output);
+    let outcome = fixture.run_program("expect = 'fails'", &["aborting_handler"]);
+    assert_eq!(outcome.count_lines("the handler runs"), 1, "{}", outcome.output);
+    assert!(!has_code(&outcome) && outcome.output.contains("ended without finalizing"), "{}", outcome.output);
+}
+
+/// `MPI_Comm_split` should return the error under `MPI_ERRORS_RETURN`.
+#[test]
+fn known_issue_native_error_in_a_split_aborts_the_job() {
+    expect_symptoms(Mpi::Mpich, "", "split_error", &["no context id is free", "Too many communicators"]);
+}
+
+/// `MPI_Waitall` should advance every request of its array.
+#[test]
+fn known_issue_waitall_hangs_on_a_collective_write_beside_a_cross_site_request() {
+    expect_symptoms(Mpi::Mpich, "", "file_request", &["MPI_Waitall hangs"]);
+}
+
+/// The reduction should complete before the other ranks start the duplication.
+#[test]
+fn known_issue_first_user_operation_hangs_beside_a_pending_duplication() {
+    expect_symptoms(Mpi::OpenMpi, "", "first_user_operation", &["MPI_Allreduce hangs"]);
+}
+
+/// Splits of different communicators should be independent.
+#[test]
+fn known_issue_concurrent_splits_with_one_native_tag_hang() {
+    expect_symptoms(Mpi::OpenMpi, "", "concurrent_splits", &["the concurrent splits hang"]);
+}
+
+/// A rank should be able to have 4,194,304 outstanding sends.
+#[test]
+fn known_issue_many_sends_exhaust_the_requests_of_mpich() {
+    expect_symptoms(Mpi::Mpich, SMALL_BUDGETS, "many_sends", &[EXHAUSTED_REQUESTS]);
+}
+
+/// Completed requests should return their native request objects.
+#[test]
+fn known_issue_completed_requests_keep_the_requests_of_mpich() {
+    expect_symptoms(Mpi::Mpich, "", "request_phases", &["the first requests have completed", EXHAUSTED_REQUESTS]);
+}
+
+/// A datatype that the native library can send should work across sites.
+#[test]
+fn known_issue_deeply_nested_datatype_overflows_the_stack() {
+    expect_symptoms(Mpi::OpenMpi, "", "nested_datatype", &["the datatype is committed", "the stack overflows"]);
+}
+
+/// A rank should store one unmatched envelope for each 512 bytes of `receive_buffer`.
+#[test]
+fn known_issue_unmatched_envelopes_within_a_site_have_no_limit() {
+    let fixture = create_fixture(Mpi::OpenMpi);
+    for (arguments, expected_count) in [(&["local_envelopes", "control"][..], 0), (&["local_envelopes"], 1)] {
+        let outcome = fixture.expect_success(SMALL_BUDGETS, arguments);
+        assert_eq!(outcome.count_lines("the receiver exceeds its budget"), expected_count, "{}", outcome.output);
+    }
+}

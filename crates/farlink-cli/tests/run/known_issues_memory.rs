@@ -1,0 +1,25 @@
+//! An expected failure: the test passes only while its defect shows.
+
+use std::fs;
+
+use farlink_scenario::Promise;
+use tempfile::TempDir;
+
+use crate::{create_run_command, expect_report};
+
+const SCENARIO: &str = "relay_memory = '16 MiB'
+link = { rate = '1 Gbps', round_trip = '45ms' }
+workload = { exchanges = 2, bytes = '100 MB', pairs = 16 }";
+
+/// A relay should stay within every `relay_memory` that the job file accepts.
+#[test]
+fn known_issue_relay_exceeds_the_least_relay_memory() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("scenario.toml");
+    fs::write(&path, SCENARIO).unwrap();
+    let report = expect_report(&mut create_run_command(&[], &path), 1);
+    for verdict in &report.check.verdicts {
+        assert_eq!(verdict.violation_count > 0, verdict.promise == Promise::BoundedMemory, "{verdict:?}");
+        assert!(verdict.violations.iter().all(|violation| violation.message.starts_with("relay ")), "{verdict:?}");
+    }
+}

@@ -1,0 +1,126 @@
+//! Expected failures of envelope credit: each test passes only while its defect shows, and its comment states the
+//! correct behavior.
+
+use std::iter::from_fn;
+use std::ops::Range;
+use std::time::Duration;
+
+use farlink_codec::Layout;
+use farlink_config::Job;
+use farlink_proto::{Pattern, RankEvent, ReceiveRequest, SendMode, SendRequest};
+
+use crate::cluster::{Cluster, RANK_COUNT};
+
+const BUDGET: u64 = 1 << 20;
+const ENVELOPE_LIMIT: u64 = BUDGET / 512;
+/// The envelopes that each peer may have beyond the limit.
+const GUARANTEED_COUNT: u64 = ENVELOPE_LIMIT / 256;
+const AWAITED_PATTERN: Pattern = Pattern { source: Some(0), context: 1, tag: Some(0) };
+
+/// Returns a cluster in which rank 0 has used its credit with rank 2.
+fn create_blocked_cluster() -> Cluster {
+    let mut cluster = Cluster::join_with_budgets(BUDGET);
+    for _ in 0..2 * ENVELOPE_LIMIT {
+        cluster.post_send((0, 0), SendMode::Standard, vec![0; 8]);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    cluster
+}
+
+fn post_byte(cluster: &mut Cluster, sender: usize, destination: u32) {
+    let (layout, mode, buffer) = (Layout::BYTES, SendMode::Standard, Box::new(vec![0]));
+    cluster.ranks[sender].post_send(cluster.now, SendRequest { destination, context: 0, tag: 0, layout, mode, buffer });
+}
+
+fn list_relay_indexes(cluster: &Cluster) -> Range<usize> {
+    RANK_COUNT..RANK_COUNT + cluster.relays.len()
+}
+
+/// Like the blocking probe of the Rust API, rank 2 probes once, and again after each of its events. Returns whether it
+/// finds the message within 30 s. The relays pause for `outage` before the first probe, and as long after it.
+fn wait_in_probe(outage: Duration) -> bool {
+    let mut cluster = create_blocked_cluster();
+    cluster.post_send((1, 0), SendMode::Standard, vec![1]);
+    cluster.paused.extend(list_relay_indexes(&cluster));
+    // The unacknowledged message keeps the probe's demand from leaving during the outage.
+    post_byte(&mut cluster, 2, 0);
+    cluster.run_for(outage);
+    let (outage_end, mut is_woken) = (cluster.now + outage, true);
+    while cluster.ranks[2].poll_event().is_some() {}
+    while cluster.now < outage_end + Duration::from_secs(30) {
+        if is_woken && cluster.ranks[2].probe_message(&AWAITED_PATTERN, None).unwrap().is_some() {
+            return true;
+        }
+        if cluster.now >= outage_end {
+            cluster.paused.clear();
+        }
+        cluster.run_step(|_| {});
+        is_woken = from_fn(|| cluster.ranks[2].poll_event()).count() > 0;
+    }
+    false
+}
+
+/// The probe should return once the link has healed.
+#[test]
+fn known_issue_blocking_probe_hangs_after_a_cut_at_the_envelope_limit() {
+    assert!(wait_in_probe(Duration::ZERO));
+    assert!(!wait_in_probe(Duration::from_secs(3)));
+}
+
+/// Rank 2 posts `receive_count` receives with distinct tags, and rank 0 then sends the message of the first. Returns
+/// whether that arrives within 20 s. The relays run every 50 ms, which lengthens the round trip.
+fn wait_for_first_receive(receive_count: u32) -> bool {
+    let mut cluster = create_blocked_cluster();
+    for tag in 0..receive_count {
+        let pattern = Pattern { tag: Some(tag), ..AWAITED_PATTERN };
+        let request = ReceiveRequest { pattern, group: None, gate: None, buffer: Box::new(Vec::new()) };
+        cluster.ranks[2].post_receive(cluster.now, request);
+    }
+    (0..440).any(|index| {
+        if index == 40 {
+            cluster.post_send((1, 0), SendMode::Standard, vec![1]);
+        }
+        cluster.paused.extend(list_relay_indexes(&cluster));
+        cluster.run_for(Duration::from_millis(48));
+        cluster.paused.clear();
+        cluster.run_step(|_| {});
+        from_fn(|| cluster.ranks[2].poll_event()).any(|event| match event {
+            RankEvent::ReceiveCompleted { result, .. } => result.unwrap().tag == 0,
+            _ => false,
+        })
+    })
+}
+
+/// An awaited message should pass unreceived ones, whatever the number of posted receives.
+#[test]
+fn known_issue_many_posted_receives_deadlock_at_the_envelope_limit() {
+    assert!(wait_for_first_receive(100));
+    assert!(!wait_for_first_receive(150_000));
+}
+
+/// Returns the number of envelopes that a rank accepts from `sender_count` ranks without any receive. Each sender
+/// opens its pair with one message before any sends more.
+fn count_unmatched_envelopes(sender_count: usize) -> u64 {
+    let mut job = Job::new("envelopes", "unused");
+    (job.receive_buffer, job.compression) = (BUDGET, false);
+    let mut cluster = Cluster::from_sites(job, "1 Gbps", [(3, 1), (1, 1)]);
+    cluster.run_for(Duration::from_secs(1));
+    for message_count in [1, 2 * ENVELOPE_LIMIT] {
+        for sender in 0..sender_count {
+            for _ in 0..message_count {
+                post_byte(&mut cluster, sender, 3);
+            }
+            cluster.run_for(Duration::from_secs(1));
+        }
+    }
+    cluster.ranks[..sender_count].iter().map(|sender| sender.get_statistics().sent_bytes).sum()
+}
+
+/// All peers together should stay within the limit and their guaranteed credit.
+#[test]
+fn known_issue_several_senders_exceed_the_envelope_limit() {
+    let single_count = count_unmatched_envelopes(1);
+    assert!((ENVELOPE_LIMIT..=ENVELOPE_LIMIT + GUARANTEED_COUNT).contains(&single_count), "{single_count} envelopes");
+    let total_count = count_unmatched_envelopes(3);
+    assert!(total_count > ENVELOPE_LIMIT + 3 * GUARANTEED_COUNT, "{total_count} envelopes");
+}
