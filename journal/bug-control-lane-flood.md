@@ -25,6 +25,16 @@ Grants for the control lane were rejected. They would add a LAN round trip to ea
 - The window cut a flood into frames of under 16 envelopes, which were all copied. Copies now depend on the envelopes that wait.
 - A relay measured its link again after an overflow, which windows prevent. Doing so whenever the lane was saturated gave half of the link to padding; it now happens every 30 s.
 
+**Result.** Real processes of the development build, 480 + 480 Open MPI ranks on 20 cores that compilers also used. Every message was verified.
+
+| Program | All pairs (s) | Peak relay memory (MiB) |
+| --- | --- | --- |
+| The first case, whose finished ranks spin in a reduction | 41, 88 | 121, 97 |
+| Finished ranks sleep; three exchanges in one run | 21, 19, 20 | 103 |
+
+The processors were the limit. A third run of the first case spent most of its 150 s in the startup, and was ended. The built-in workload with all
+pairs had delivered 56% after 56 s, with relays at 27 MiB; its profile was flat, and it was not run to its end. The 2,304 pairs took relays to 23 MiB.
+
 **Cost.** A burst to hundreds of peers takes several round trips. Simulated, one message between all pairs of 120 + 120 ranks on an unmeasured
 50 Mbps link takes 4.8 s instead of 0.85 s.
 

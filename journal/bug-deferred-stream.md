@@ -11,4 +11,4 @@ chunks changed nothing, and some chunk was always in flight.
 
 **Cost.** None.
 
-**Test.** `stream_of_deferred_messages_is_no_stall`.
+**Test.** `stream_of_deferred_messages_is_no_stall`. Its first version passed without the fix, because the envelope limit ended the stream just before the verdict.

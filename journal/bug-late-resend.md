@@ -12,6 +12,8 @@ its length, divided by about 1 kB/s, as the round trip. Ranks set their timers b
 - No control frame waits longer than one that leaves now, by the newest report. A restored route does the same for bulk frames.
 - A pair's earlier delays count only up to four times the reported round trip plus 0.8 s, as they did for bulk frames.
 
+**Result.** In one real run of the first case, the last message arrived 11 s after the last cut, and 9 s after the last send. That time was not traced.
+
 **Cost.** None measured.
 
 **Test.** `small_messages_arrive_soon_after_a_cut_of_a_slow_link_has_healed`, which took 52 s of simulated time. A cut at another moment does not show
