@@ -4,17 +4,21 @@ use std::mem::MaybeUninit;
 use std::thread::JoinHandle;
 use std::{io, ptr};
 
-/// Starts a thread that blocks every signal. Its panic aborts the process, because operations would otherwise hang.
+/// Starts a thread that blocks every signal but its own faults. Its panic aborts the process, because operations would otherwise hang.
 pub fn spawn_progress_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     spawn_with_blocked_signals(|| farlink_net::spawn_thread(name.into(), body))
 }
 
-/// Runs `spawn` with every signal blocked, so that the threads it starts inherit that mask.
+/// Runs `spawn` with signals blocked, so that the threads it starts inherit that mask.
+///
+/// A blocked fault would kill the process, although the program's handler may make its buffer accessible.
 pub(crate) fn spawn_with_blocked_signals<T>(spawn: impl FnOnce() -> T) -> T {
     let (mut all, mut previous) = (MaybeUninit::uninit(), MaybeUninit::uninit());
-    // SAFETY: `sigfillset` initializes `all` before it is read. With a valid `how`, neither call can fail.
+    // SAFETY: `sigfillset` initializes `all` before it is read. With a valid `how`, no call can fail.
     unsafe {
         libc::sigfillset(all.as_mut_ptr());
+        libc::sigdelset(all.as_mut_ptr(), libc::SIGSEGV);
+        libc::sigdelset(all.as_mut_ptr(), libc::SIGBUS);
         libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), previous.as_mut_ptr());
     }
     let result = spawn();

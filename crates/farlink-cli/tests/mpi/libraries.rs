@@ -155,8 +155,7 @@ test_libraries!(reduction_bits, |mpi| {
     Fixture::new([mpi; 2], "reduction_bits.c", &[]).expect_success("", &[]);
 });
 
-// Open MPI's own `MPI_Intercomm_create` uses the program's tags on a communicator within one site, and refuses an
-// intercommunicator as `peer_comm`.
+// Open MPI's own `MPI_Intercomm_create` uses the program's tags on a communicator within one site.
 test_libraries!(intercommunicator_creation_leaves_the_programs_messages, |mpi| {
     let arguments: &[&str] = if mpi.is_open_mpi() { &[] } else { &["also-native"] };
     Fixture::new([mpi; 2], "leader_messages.c", &[]).expect_success("", arguments);
@@ -173,4 +172,8 @@ test_libraries!(graph_has_null_neighbors, |mpi| {
 // The C program stands for one of Intel Fortran: it has the bindings, and no gfortran runtime.
 test_libraries!(logicals_of_an_unknown_compiler_keep_their_bits, [intel], |mpi| {
     Fixture::new([mpi; 2], "foreign_logicals.c", &["-Wl,--no-as-needed", "-lmpifort"]).expect_success("", &[]);
+});
+
+test_libraries!(handler_of_the_program_serves_a_fault_in_a_receive_buffer, [open_mpi, mpich], |mpi| {
+    Fixture::new([mpi; 2], "tracked_buffer.c", &[]).expect_success("", &[]);
 });

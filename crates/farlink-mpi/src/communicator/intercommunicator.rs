@@ -7,7 +7,7 @@ use farlink_collective::Group;
 use super::constructors::{confirm_members, create_communicator, create_native_comm, gather_choices};
 use super::native_creation::run_creation;
 use super::{Communicator, find_communicator, find_groups};
-use crate::abi::{Address, Array, Comm, ErrorClass, Slot, get_abi};
+use crate::abi::{Address, Array, Comm, ErrorClass, Family, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
 use crate::error::{Error, Result};
 use crate::native::Variable;
@@ -31,6 +31,9 @@ fn describe_words(words: &mut [[u8; 8]]) -> Data {
 
 /// Returns a communicator whose messages cannot match those of the program on `peer`, and the remote leader's rank in
 /// it. Calls with other values of `peer` or `tag` get other channels.
+///
+/// Open MPI has no such channel beside a native communicator: its own constructors send with the program's tags. The
+/// result is then `peer` itself.
 fn open_leader_channel(
     peer: &AnyCommunicator,
     groups: (Group, Option<Group>),
@@ -46,6 +49,9 @@ fn open_leader_channel(
     if let Some(communicator) = &peer.spanning {
         let channel = Communicator::new(peer.handle, communicator.context | LEADER_CONTEXT_BITS, group, remote_group);
         return Ok((Arc::new(channel).into(), remote_leader));
+    }
+    if get_abi().family == Family::OpenMpi {
+        return Ok((AnyCommunicator { handle: peer.handle, spanning: None }, remote_leader));
     }
     // Only the native library can tell two native communicators apart.
     let (handle, remote_rank) = if remote_group.is_some() {
@@ -66,8 +72,8 @@ fn open_leader_channel(
 }
 
 /// Exchanges descriptions with the remote leader. A description is a context id, a member count and the members.
-fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32) -> Result<Vec<u64>> {
-    let peer = AnyCommunicator { handle: peer, spanning: find_communicator(peer) };
+fn exchange_descriptions(group: &Group, peer_comm: Comm, remote_leader: i32, tag: i32) -> Result<Vec<u64>> {
+    let peer = AnyCommunicator { handle: peer_comm, spanning: find_communicator(peer_comm) };
     let Some(groups) = find_groups(&peer)? else { return Ok(vec![FORWARD_NATIVELY, 0]) };
     let (peer, remote_leader) = open_leader_channel(&peer, groups, remote_leader, tag)?;
     let exchange_words = |words: &[u64], incoming_count: usize| -> Result<Vec<u64>> {
@@ -81,10 +87,13 @@ fn exchange_descriptions(group: &Group, peer: Comm, remote_leader: i32, tag: i32
     };
     let context = get_session().contexts.allocate_context();
     let mut description = exchange_words(&[context, group.get_size() as u64], 2)?;
+    if !(1..=get_session().endpoint.get_job().get_world_size().into()).contains(&description[1]) {
+        return Err(Error::new(ErrorClass::Tag, format!("another message with tag {tag} was pending on peer_comm")));
+    }
     let members: Vec<u64> = group.get_members().iter().copied().map(u64::from).collect();
     description.extend(exchange_words(&members, description[1] as usize)?);
     description[0] = description[0].min(context);
-    if peer.spanning.is_none() {
+    if peer.handle != peer_comm {
         native::free_comm(&mut Variable::new(peer.handle))?;
     }
     Ok(description)

@@ -35,6 +35,14 @@ int main(int argc, char **argv) {
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &pair_comm);
     create_beside_traffic(pair_comm, 1 - rank % 2, argc > 1);
     MPI_Intercomm_create(MPI_COMM_SELF, 0, pair_comm, 1 - rank % 2, TAG, &intercomm);
-    if (argc > 1) create_beside_traffic(intercomm, 0, 1);
+    create_beside_traffic(intercomm, 0, argc > 1);
+
+    /* One leader has started a duplication of peer_comm, and the other has not. */
+    MPI_Comm duplicate;
+    MPI_Request request;
+    if (rank % 2 == 0) MPI_Comm_idup(pair_comm, &duplicate, &request);
+    MPI_Intercomm_create(MPI_COMM_SELF, 0, pair_comm, 1 - rank % 2, TAG, &intercomm);
+    if (rank % 2 == 1) MPI_Comm_idup(pair_comm, &duplicate, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
     return finish_test();
 }
