@@ -1,5 +1,6 @@
 //! The production engines in virtual time.
 
+mod known_issues;
 mod seeds;
 
 use std::path::Path;

@@ -3,6 +3,7 @@
 //! `FARLINK_LOCAL_SEEDS=A..B` replaces the seeds of each family.
 
 mod checker;
+mod known_issues;
 mod network;
 mod program;
 mod scenario;

@@ -1,0 +1,137 @@
+//! Open bugs that the simulator shows. Each test passes only while its bug shows.
+//!
+//! A test searches so many seeds that it does not depend on one trace. Its comment has the measured share of seeds.
+
+use farlink_scenario::{Promise, Report, Scenario};
+use farlink_sim::{Serialization, simulate_with_serialization};
+use rayon::prelude::*;
+
+use crate::seeds::simulate_text;
+
+const SEED_COUNT: u64 = 400;
+
+fn simulate_seed(seed: u64, text: &str) -> Report {
+    let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+    simulate_with_serialization(&scenario, Serialization::CorruptedFrames).unwrap()
+}
+
+/// Requires a seed under which `text` violates `promise` with a message that has every one of `symptoms`. No earlier
+/// seed may violate another promise.
+#[track_caller]
+fn expect_violation(text: &str, promise: Promise, symptoms: &[&str]) {
+    let has_symptoms = |seed| {
+        let report = simulate_seed(seed, text);
+        let mut violated = report.check.verdicts.iter().filter(|verdict| verdict.violation_count > 0);
+        violated.clone().for_each(|verdict| assert_eq!(verdict.promise, promise, "seed {seed}: {verdict:?}"));
+        let is_expected = |message: &str| symptoms.iter().all(|symptom| message.contains(symptom));
+        violated.any(|verdict| verdict.violations.iter().any(|violation| is_expected(&violation.message)))
+    };
+    assert!((0..SEED_COUNT).any(has_symptoms), "no seed violates {promise:?} with {symptoms:?}");
+}
+
+/// Correct: a cut shorter than `failure_timeout` only delays. One seed in three has the error.
+#[test]
+fn known_issue_cut_of_almost_the_timeout_ends_a_job_at_64_kbps() {
+    let text = r#"failure_timeout = "60s"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 1, relays = 3 }, { name = "atmosphere", ranks = 1, relays = 1 }]
+        link = { rate = "10 Mbps", round_trip = "250ms", mtu = 9000 }
+        operations = { messages = 100, duration = "70s", max_length = "512 KiB" }
+        fault = [
+            { action = "slow", rate = "64 kbps", at = "1s", duration = "80s" },
+            { action = "cut", at = "1s", random_delay = "3s", duration = "59s 990ms" },
+        ]"#;
+    expect_violation(text, Promise::NoSpuriousErrors, &["the link between", "made no progress"]);
+}
+
+/// Correct: stalls shorter than `failure_timeout` only delay, given 0.5 s and six round trips between them. One seed
+/// in four has the error.
+#[test]
+fn known_issue_separate_stalls_add_up_at_64_kbps() {
+    let text = r#"failure_timeout = "60s"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 1, relays = 4 }, { name = "atmosphere", ranks = 1, relays = 4 }]
+        link = { rate = "10 Mbps", round_trip = "10ms", mtu = 9000 }
+        operations = { messages = 30, duration = "250s", max_length = "64 KiB" }
+
+        [[fault]]
+        action = "slow"
+        rate = "64 kbps"
+
+        [[fault]]
+        action = "drop_large_packets"
+        max_packet_size = 1400
+        at = "5s"
+        duration = "59s 990ms"
+        repeat = 4
+        period = "60s 570ms""#;
+    expect_violation(text, Promise::NoSpuriousErrors, &["no full-size packet"]);
+}
+
+/// The simulator reports a hang once no new byte was sent and no operation has ended for 2 `failure_timeout` + 20 s.
+///
+/// Correct: the messages keep arriving, or fail by the deadline of a stall. One seed in ten has neither.
+#[test]
+fn known_issue_drop_to_64_kbps_gives_neither_progress_nor_an_error() {
+    let text = r#"failure_timeout = "2500ms"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 1, relays = 3 }, { name = "atmosphere", ranks = 5, relays = 1 }]
+        link = { rate = "10 Mbps" }
+        operations = { messages = 300, duration = "150ms", max_length = "1 KiB", pairs = 2, burst = 0.9 }
+        fault = [{ action = "slow", rate = "64 kbps", at = "120ms" }]"#;
+    expect_violation(text, Promise::ErrorsNeverHangs, &["never completed"]);
+}
+
+/// The link passes packets for 0.2 s between its cuts, while one site's gateway is off its LAN.
+///
+/// Correct: the three faults are one outage, which is an error by 14 s. Nine seeds in ten have it 5 s later.
+#[test]
+fn known_issue_return_of_the_link_within_a_lan_outage_restarts_the_timeout() {
+    let text = r#"failure_timeout = "10s"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 1, relays = 1 }, { name = "atmosphere", ranks = 1, relays = 1 }]
+        link = { rate = "1 Gbps", mtu = 1500 }
+        operations = { messages = 20, duration = "2s", max_length = "64 KiB" }
+        fault = [
+            { action = "cut", at = "1s", duration = "9s" },
+            { action = "cut_lan", gateway = "atmosphere", at = "9900ms", duration = "1200ms" },
+            { action = "cut", from = "ocean", to = "atmosphere", at = "10200ms", duration = "9s" },
+        ]"#;
+    expect_violation(text, Promise::ErrorsNeverHangs, &["failed at 19.", "expected it to complete by 14."]);
+}
+
+/// Correct: the faults are one outage, which is an error by 33.85 s. Two seeds in three have it about 0.7 s later.
+#[test]
+fn known_issue_overlapping_outages_of_both_lans_give_a_late_error() {
+    let text = r#"failure_timeout = "30s"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 1, relays = 1 }, { name = "atmosphere", ranks = 2, relays = 1 }]
+        link = { rate = "100 Mbps", round_trip = "100ms" }
+        operations = { messages = 4, duration = "6s", max_length = "0 B", synchronous = 0.5 }
+        fault = [
+            { action = "cut_lan", gateway = "atmosphere", from_launch = true, at = "850ms", duration = "1450ms" },
+            { action = "cut_lan", gateway = "ocean", at = "1400ms" },
+            { action = "cut_lan", gateway = "atmosphere", at = "2200ms" },
+        ]"#;
+    expect_violation(text, Promise::ErrorsNeverHangs, &["reached no relay", "expected it to complete by 33.850 s"]);
+}
+
+/// Correct: the relays add streams until the exchange takes a few times the floor. Nine seeds in ten take over 20 times.
+#[test]
+fn known_issue_lossy_link_with_one_relay_stays_far_below_its_capacity() {
+    let compute_floor_ratio = |seed, loss: f64| {
+        let text = format!(
+            r#"site = [
+                {{ name = "ocean", ranks = 4, relays = 1, start_delay = "4s" }},
+                {{ name = "atmosphere", ranks = 4, relays = 1, start_delay = "4s" }},
+            ]
+            link = {{ rate = "1 Gbps", loss = {loss:?}, jitter = "2ms" }}
+            workload = {{ exchanges = 2, bytes = "100 MB", pairs = 8, control_messages = 0 }}"#
+        );
+        let exchange = simulate_text(seed, &text).measurements.exchanges[1];
+        exchange.duration.unwrap().div_duration_f64(exchange.floor)
+    };
+    let lossless_ratio = compute_floor_ratio(2, 0.0);
+    assert!(lossless_ratio < 2.0, "{lossless_ratio}");
+    assert!((2..22).into_par_iter().any(|seed| compute_floor_ratio(seed, 0.01) > 15.0));
+}
