@@ -22,9 +22,9 @@ fn open_terminal() -> (File, File) {
     }
 }
 
-/// The rank should get no SIGTSTP after the SIGCONT of `fg`, because nothing would continue it again.
+/// Nothing would undo a SIGTSTP that reached the rank after the SIGCONT of `fg`.
 #[test]
-fn known_issue_rank_is_stopped_again_after_a_suspension() {
+fn rank_is_not_stopped_again_after_a_suspension() {
     let (fixture, (mut master, slave)) = (Fixture::new(), open_terminal());
     compile_signal_printer(&fixture);
     let mut launcher = Command::new("setsid");
@@ -46,6 +46,5 @@ fn known_issue_rank_is_stopped_again_after_a_suspension() {
     send_signals(child.id(), Recipients::DirectChild, &[libc::SIGRTMAX()]);
     signals.extend(lines.map(|line| line.parse::<i32>().unwrap()));
     child.wait().unwrap();
-    // A stop signal discards a SIGCONT that is still pending.
-    assert!(signals.ends_with(&[libc::SIGTSTP, libc::SIGRTMAX()]), "{signals:?}");
+    assert_eq!(signals, [libc::SIGCONT, libc::SIGRTMAX()]);
 }

@@ -45,6 +45,14 @@ pub fn take_signal(set: &sigset_t, timeout: Option<Duration>) -> Option<siginfo_
     }
 }
 
+fn is_signal_pending(signal: c_int) -> bool {
+    // SAFETY: all zeros is a valid set, which `sigpending` writes and `sigismember` reads.
+    unsafe {
+        let mut set = mem::zeroed();
+        libc::sigpending(&mut set) == 0 && libc::sigismember(&set, signal) == 1
+    }
+}
+
 /// A signal that the supervisor has received.
 pub struct Delivery {
     pub signal: c_int,
@@ -89,6 +97,10 @@ impl SignalQueue {
             // Without a witness every signal is forwarded: twice is better than never.
             Some(Err(_)) => self.witness = None,
             Some(Ok(false)) | None => {}
+        }
+        // This process may have been stopped and continued since `add_signal`. The witness has then lost `signal`.
+        if STOP_SIGNALS.contains(&signal) && is_signal_pending(SIGCONT) {
+            return None;
         }
         let is_shared = self.confirmation_times.get(&signal).is_some_and(|time| arrival_time < *time + FORWARD_DELAY);
         Some(Delivery { signal, is_shared })
