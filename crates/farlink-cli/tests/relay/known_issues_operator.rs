@@ -111,13 +111,14 @@ fn known_issue_rank_behind_a_script_outlives_exec() {
 
 /// `status` should say `FAILED`, and name the cause.
 #[test]
-fn known_issue_start_that_exec_ends_shows_the_previous_run() {
+fn known_issue_start_with_a_wrong_rank_count_shows_the_previous_run() {
     let deployment = Deployment::new([1, 1], [1, 1]);
     let _relays = deployment.start_relays();
     finalize_ranks(join_ranks(&deployment));
     deployment.wait_for_report("HEALTHY: finished");
-    let command = create_exec_command(&deployment, &deployment.job, 0, &["./missing"]);
-    assert_contains(&expect_output(command, 127), "cannot run \"./missing\"");
+    fs::write(deployment.directory.path().join("job.toml"), deployment.job.to_toml()).unwrap();
+    let command = create_command(&deployment, &["exec", "--config=job.toml", "--site=ocean", "-n", "2", "true"]);
+    assert_contains(&expect_output(command, 2), "-n is 2");
     sleep(Duration::from_secs(1));
     deployment.wait_for_report("HEALTHY: finished");
 }

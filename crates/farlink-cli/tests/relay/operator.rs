@@ -3,14 +3,14 @@
 use std::fs;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use farlink_config::{Job, Secret};
 use farlink_testbed::{Host, LinkSettings, Network, NetworkOptions};
 use serde_json::Value;
 
-use crate::fixture::{Deployment, assert_contains, expect_output, wait_until};
-use crate::ranks::{Rank, join_ranks};
+use crate::fixture::{Deployment, FARLINK, assert_contains, expect_output, wait_until};
+use crate::ranks::{Rank, finalize_ranks, join_ranks};
 
 #[test]
 fn status_names_missing_ranks_dead_relays_silent_ranks_and_outages() {
@@ -41,6 +41,25 @@ fn status_names_missing_ranks_dead_relays_silent_ranks_and_outages() {
     assert_eq!(report["condition"], "stalled");
     assert_eq!(report["ranks"]["silent"], serde_json::json!([[1, 1]]));
     assert!((400..600).contains(&report["links"][0]["seconds_left"].as_u64().unwrap()), "{report}");
+}
+
+#[test]
+fn status_reports_a_start_that_exec_ends() {
+    for (program, temporary_directory, exit_code) in
+        [("./missing", "", 127), ("./job.toml", "", 126), ("true", "job.toml", 1)]
+    {
+        let deployment = Deployment::new([1, 1], [1, 1]);
+        let _relays = deployment.start_relays();
+        finalize_ranks(join_ranks(&deployment));
+        deployment.wait_for_report("HEALTHY: finished");
+        fs::write(deployment.directory.path().join("job.toml"), deployment.job.to_toml()).unwrap();
+        let mut command = Command::new(FARLINK);
+        command.args(["exec", "--config=job.toml", "--site=atmosphere", program]).current_dir(&deployment.directory);
+        command.env("TMPDIR", deployment.directory.path().join(temporary_directory));
+        expect_output(command, exit_code);
+        let cause = format!("rank 1 of site atmosphere (its rank 0) ended (exit status: {exit_code}) before it joined");
+        deployment.wait_for_report(&format!("FAILED: {cause}"));
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `farlink exec`: starts ranks with the MPI library preloaded, and reports their exits to the relays.
 
+mod exit_report;
 mod initialization;
 mod launcher;
 pub mod library;
@@ -22,10 +23,10 @@ use farlink_config::preload::{
     JOIN_MARKER_VARIABLE, JoinStage, get_lock_path, has_finalized, list_guarded_variables, read_join_marker,
 };
 use farlink_config::{Job, RankEnvironment, Secret, print_diagnostic};
-use farlink_net::OperatorClient;
-use farlink_proto::{Network, OperatorRequest};
+use farlink_proto::OperatorRequest;
 use tempfile::TempPath;
 
+use self::exit_report::{ExitReporter, PendingStart};
 use self::supervisor::Supervisor;
 
 const EXAMPLES: &str = "\
@@ -72,6 +73,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let launch = launcher::plan_launch(&job.sites[site], arguments.rank_count)?;
     let mut supervisor = Supervisor::new();
+    let reporter = &ExitReporter::new(&job, &secret, site);
+    let mut start = PendingStart { reporter, rank: job.sites[site].ranks.start + launch.ranks.start, exit_code: 1 };
     let library_path = library::extract_library()?;
     let mut preload = library_path.clone().into_os_string();
     // Libraries that the user preloads come first, so that a profiler's PMPI_ calls reach Farlink.
@@ -93,6 +96,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             supervisor: Some(supervisor_id),
         };
         let world_rank = environment.find_world_rank(&job)?;
+        start.rank = world_rank;
         let mut command = Command::new(&arguments.program[0]);
         command.env_remove("FARLINK_SUBMISSION");
         command.args(&arguments.program[1..]).envs(environment.to_variables()).env("LD_PRELOAD", &preload);
@@ -109,15 +113,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let is_exhausted = matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::OutOfMemory);
             let limits = FiniteLimits(if is_exhausted { THREAD_LIMITS } else { &[] });
             print_diagnostic(&format!("cannot run {:?}: {error}{limits}", arguments.program[0]));
-            return Ok(ExitCode::from(if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }));
+            start.exit_code = if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 };
+            return Ok(ExitCode::from(start.exit_code));
         }
     }
 
     supervisor.signals.start_witness().map_err(|error| add_limits(error, "start a process", THREAD_LIMITS))?;
     let markers = join_markers.iter().map(|(rank, marker)| (*rank, marker.to_path_buf())).collect();
     initialization::start_reporting(job.clone(), secret.clone(), site, markers)?;
+    start.mark_complete();
 
-    let client = &OperatorClient::new(&job, &secret, REPORT_TIMEOUT);
     thread::scope(|scope| {
         let (mut exit_code, mut has_reported_preload) = (0, false);
         while let Some((rank, status)) = supervisor.wait_for_exit()? {
@@ -129,24 +134,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let is_early = stage != JoinStage::Joining;
             let is_outside_job = is_early && status.code().is_some();
             // A relay that has missed a finalize would take the exit for a failure.
-            let needs_report = !has_finalized(&join_markers[&rank]);
-            for relay in job.sites[site].relays.clone().filter(|_| needs_report) {
+            if !has_finalized(&join_markers[&rank]) {
                 let request = match is_early {
                     true => OperatorRequest::ReportEarlyExit { rank, status: status.to_string() },
                     false => {
                         OperatorRequest::ReportExit { rank, supervisor: supervisor_id, status: status.to_string() }
                     }
                 };
-                let relay_name = &job.relays[relay].name;
-                let send_report = move || {
-                    // Without the report the other ranks still fail, after `failure_timeout`.
-                    if let Err(error) = client.send_request(relay, Network::Lan, request) {
-                        tracing::debug!(rank, relay = relay_name, %error, "the exit report failed");
-                    }
-                };
-                if thread::Builder::new().spawn_scoped(scope, send_report.clone()).is_err() {
-                    send_report();
-                }
+                reporter.send_report(scope, rank, &request);
             }
             if is_outside_job && !std::mem::replace(&mut has_reported_preload, true) {
                 // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.

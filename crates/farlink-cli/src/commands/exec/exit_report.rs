@@ -1,0 +1,59 @@
+//! Tells the relays of a site that one of its ranks has ended.
+
+use std::thread::{self, Scope};
+
+use farlink_config::{Job, Secret};
+use farlink_net::OperatorClient;
+use farlink_proto::{Network, OperatorRequest};
+
+use super::REPORT_TIMEOUT;
+
+pub struct ExitReporter<'a> {
+    job: &'a Job,
+    site: usize,
+    client: OperatorClient<'a>,
+}
+
+impl<'a> ExitReporter<'a> {
+    pub fn new(job: &'a Job, secret: &Secret, site: usize) -> Self {
+        Self { job, site, client: OperatorClient::new(job, secret, REPORT_TIMEOUT) }
+    }
+
+    /// Sends `request`, which reports the exit of `rank`, to every relay of the site on threads of `scope`.
+    pub fn send_report<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rank: u32, request: &OperatorRequest) {
+        for relay in self.job.sites[self.site].relays.clone() {
+            let request = request.clone();
+            let send_request = move || {
+                // Without the report the other ranks still fail, after `failure_timeout`.
+                if let Err(error) = self.client.send_request(relay, Network::Lan, request) {
+                    tracing::debug!(rank, relay = self.job.relays[relay].name, %error, "the exit report failed");
+                }
+            };
+            if thread::Builder::new().spawn_scoped(scope, send_request.clone()).is_err() {
+                send_request();
+            }
+        }
+    }
+}
+
+/// A start that is in progress. Dropping it reports that the world rank `rank` has ended with `exit_code`.
+pub struct PendingStart<'a> {
+    pub reporter: &'a ExitReporter<'a>,
+    pub rank: u32,
+    pub exit_code: u8,
+}
+
+impl PendingStart<'_> {
+    /// Ends the start without a report.
+    pub fn mark_complete(self) {
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for PendingStart<'_> {
+    fn drop(&mut self) {
+        let (rank, status) = (self.rank, format!("exit status: {}", self.exit_code));
+        let request = OperatorRequest::ReportEarlyExit { rank, status };
+        thread::scope(|scope| self.reporter.send_report(scope, rank, &request));
+    }
+}
