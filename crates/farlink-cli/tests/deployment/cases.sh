@@ -182,6 +182,28 @@ test_gateway_replacement_with_shared_connections() {
   finish_replaced_job
 }
 
+# The ocean's ranks are connected by a management network, which fails for good.
+test_failure_of_one_of_two_networks() {
+  ip -netns ocean-compute1 link add management up type veth peer name management netns ocean-compute2
+  local node
+  for node in 1 2; do
+    ip -netns ocean-compute$node link set management up
+    ip -netns ocean-compute$node address add 10.7.0.$node/24 dev management
+    # Until the job has started, this leaves only the management network between the nodes.
+    add_input_rule ocean-compute$node 'ip saddr { 10.1.0.11, 10.1.0.12 } iifname eth0 drop'
+    add_input_rule ocean-compute$node 'meta nfproto ipv6 meta l4proto tcp iifname eth0 drop'
+  done
+  create_ipv4_job
+  start_relays
+  start_job
+  wait_for_output '10\.7\.0\.2' run_on ocean-compute1 ss --numeric --tcp state established
+  for node in 1 2; do
+    delete_input_rules ocean-compute$node
+    add_input_rule ocean-compute$node 'iifname management drop'
+  done
+  finish_job
+}
+
 test_wrong_secret() {
   block_dialing atmosphere
   create_ipv4_job

@@ -1,21 +1,6 @@
 # shellcheck shell=bash
 # Cases of open bugs. Each passes while its bug shows, and its comment states the right outcome.
 
-set_failure_timeout() {
-  sed -i "s/^#* *failure_timeout.*//; 1i failure_timeout = \"$1\"" ./*/job.toml
-}
-
-# Applies the nftables rule $2 to the packets that the host $1 receives.
-add_input_rule() {
-  run_on "$1" nft "add table inet fault
-    add chain inet fault input { type filter hook input priority filter; }
-    add rule inet fault input $2"
-}
-
-delete_input_rules() {
-  run_on "$1" nft delete table inet fault
-}
-
 # Checks that the job completes no step within $1 seconds.
 expect_no_progress() {
   cp ocean.log earlier-steps
@@ -46,29 +31,6 @@ test_known_issue_name_server_outage_hides_an_exit() {
   kill -KILL "$(< pid)"
   expect_status 137 wait $supervisor
   wait_for_output '^STALLED: no relay hears rank 0 of site ocean' run_farlink atmosphere-compute1 status --site atmosphere
-}
-
-# The ranks should connect again over eth0, and the job should continue.
-test_known_issue_failure_of_one_of_two_networks_ends_the_job() {
-  ip -netns ocean-compute1 link add management up type veth peer name management netns ocean-compute2
-  local node
-  for node in 1 2; do
-    ip -netns ocean-compute$node link set management up
-    ip -netns ocean-compute$node address add 10.7.0.$node/24 dev management
-    # Until the job has started, this leaves only the management network between the nodes.
-    add_input_rule ocean-compute$node 'ip saddr { 10.1.0.11, 10.1.0.12 } iifname eth0 drop'
-    add_input_rule ocean-compute$node 'meta nfproto ipv6 meta l4proto tcp iifname eth0 drop'
-  done
-  create_ipv4_job
-  set_failure_timeout 5s
-  start_relays
-  start_job
-  wait_for_output '10\.7\.0\.2' run_on ocean-compute1 ss --numeric --tcp state established
-  for node in 1 2; do
-    delete_input_rules ocean-compute$node
-    add_input_rule ocean-compute$node 'iifname management drop'
-  done
-  wait_for_output 'rank [01] of site "ocean" was unreachable from rank [01] ' cat ocean.log
 }
 
 # Resets for less than failure_timeout, which is 10 minutes, should only delay the job.

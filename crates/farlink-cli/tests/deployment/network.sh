@@ -70,6 +70,21 @@ create_job() {
   cp -p job.toml job.secret atmosphere
 }
 
+set_failure_timeout() {
+  sed -i "s/^#* *failure_timeout.*//; 1i failure_timeout = \"$1\"" ./*/job.toml
+}
+
+# Applies the nftables rule $2 to the packets that the host $1 receives.
+add_input_rule() {
+  run_on "$1" nft "add table inet fault
+    add chain inet fault input { type filter hook input priority filter; }
+    add rule inet fault input $2"
+}
+
+delete_input_rules() {
+  run_on "$1" nft delete table inet fault
+}
+
 # Runs `farlink` on the host $1, with the files of that host's site.
 run_farlink() {
   run_on "$1" farlink "$2" --config "${1%-*}/job.toml" "${@:3}"

@@ -34,7 +34,7 @@ pub(crate) type RelayLookup = Box<dyn Fn(&[u32]) -> Vec<(u32, Vec<u8>)> + Send>;
 /// A result of the connector.
 pub(super) enum Outcome {
     Established(Handshake),
-    /// Each address of the rank refused the connection or belongs to another process.
+    /// The rank's confirmed address, or each of its addresses, refused the connection or belongs to another process.
     Refused(u32),
 }
 
@@ -304,7 +304,11 @@ impl Connector {
         }
         if let Some(dial) = self.dials.get_mut(&handshake.peer).filter(|dial| !dial.targets.is_empty()) {
             let mut targets = std::mem::take(&mut dial.targets);
-            targets.retain(|target| !target.attempts.contains(&token));
+            let confirmed = self.directory.find_confirmed_address(handshake.peer);
+            let refused = targets.extract_if(.., |target| target.attempts.contains(&token)).next();
+            if refused.is_some_and(|target| Some(target.address) == confirmed) {
+                targets.clear();
+            }
             self.update_dial(handshake.peer, targets);
         }
     }

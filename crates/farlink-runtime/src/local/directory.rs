@@ -44,13 +44,17 @@ impl Directory {
         &self.contacts[&self.rank]
     }
 
-    /// Returns only the confirmed address if there is one, so that a refusal there proves the exit of `rank` at once.
+    /// Returns the address at which `rank` last authenticated itself. A refusal there proves its exit.
+    pub(super) fn find_confirmed_address(&self, rank: u32) -> Option<SockAddr> {
+        Some(SocketAddr::new(*self.confirmed_addresses.get(&rank)?, self.contacts[&rank].port).into())
+    }
+
+    /// Returns the confirmed address of `rank` first. The others are for a failure of that network.
     pub(super) fn list_addresses(&self, rank: u32) -> Vec<SockAddr> {
-        let contact = &self.contacts[&rank];
-        match self.confirmed_addresses.get(&rank) {
-            Some(address) => vec![SocketAddr::new(*address, contact.port).into()],
-            None => contact.list_addresses(self.get_own_contact()),
-        }
+        let confirmed = self.find_confirmed_address(rank);
+        let mut addresses = self.contacts[&rank].list_addresses(self.get_own_contact());
+        addresses.retain(|address| Some(address) != confirmed.as_ref());
+        confirmed.into_iter().chain(addresses).collect()
     }
 
     /// Records a completed handshake with `rank` at `address`. A dialer has sent its `contact`.
