@@ -49,7 +49,13 @@ impl ReceiveBuffer for Vec<u8> {
     }
 
     fn begin_message(&mut self, envelope: &Envelope) {
-        self.resize(envelope.length as usize, 0);
+        let length = envelope.length as usize;
+        // The caller holds a lock that heartbeats need. Zeroing gigabytes takes seconds; a zeroed allocation is lazy.
+        if length > self.capacity() {
+            *self = vec![0; length];
+        } else {
+            self.resize(length, 0);
+        }
     }
 
     fn write_range(&mut self, offset: u64, source: &[u8]) {

@@ -99,12 +99,11 @@ impl ArrivedSegment {
         }
         self.sink.iter().for_each(|sink| sink.write_range(chunk.offset, values));
         self.values = own_values.unwrap_or_else(|| {
-            if self.sink.is_some() || length + length / 8 >= payload.len() {
-                return payload.slice(self.range.clone());
+            if self.sink.is_some() || length + length / 8 >= PooledBuffer::compute_capacity(payload.len()) {
+                payload.slice(self.range.clone())
+            } else {
+                Bytes::copy_from_slice(received)
             }
-            let mut copy = PooledBuffer::allocate(length);
-            copy.as_mut().copy_from_slice(received);
-            copy.into_bytes()
         });
         Ok(())
     }

@@ -201,6 +201,10 @@ impl Receiver {
             self.update_inbound(pairs, peer, |inbound, _| inbound.clear_demands());
         }
         let mut patterns = self.probed_patterns.take();
+        if !patterns.is_empty() {
+            // The next check discards a demand that has not left, so a blocking probe must repeat its call.
+            pairs.resources.events.push_back(RankEvent::ProbeChanged);
+        }
         if self.has_blocked_peers() {
             patterns.extend(self.iter_receives().map(|request| request.pattern));
             patterns.into_iter().for_each(|pattern| self.demand_messages(pairs, pattern));

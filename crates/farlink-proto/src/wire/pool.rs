@@ -74,6 +74,11 @@ impl PooledBuffer {
         Self { storage: recycled.unwrap_or_else(|| vec![0; MIN_POOLED_LENGTH << class]), length }
     }
 
+    /// Returns the memory that a buffer of `length` bytes takes.
+    pub(crate) fn compute_capacity(length: usize) -> usize {
+        find_class(length).map_or(length, |class| MIN_POOLED_LENGTH << class)
+    }
+
     /// Returns a buffer with the contents of `slices`, one after another.
     pub fn concatenate_slices(slices: &[&[u8]]) -> Self {
         let mut buffer = Self::allocate(slices.iter().map(|slice| slice.len()).sum());

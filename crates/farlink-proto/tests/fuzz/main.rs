@@ -3,9 +3,9 @@
 mod cluster;
 mod compression;
 mod contacts;
+mod envelope_limit;
 mod finalize;
 mod flow_control;
-mod known_issues_credit;
 mod known_issues_rate;
 mod memory;
 mod tasks;

@@ -1,5 +1,5 @@
-//! Expected failures of envelope credit: each test passes only while its defect shows, and its comment states the
-//! correct behavior.
+//! Senders at the envelope limit. A test named `known_issue_` passes only while its defect shows, and its comment states
+//! the correct behavior.
 
 use std::iter::from_fn;
 use std::ops::Range;
@@ -60,11 +60,10 @@ fn wait_in_probe(outage: Duration) -> bool {
     false
 }
 
-/// The probe should return once the link has healed.
 #[test]
-fn known_issue_blocking_probe_hangs_after_a_cut_at_the_envelope_limit() {
+fn blocking_probe_returns_after_a_cut_at_the_envelope_limit() {
     assert!(wait_in_probe(Duration::ZERO));
-    assert!(!wait_in_probe(Duration::from_secs(3)));
+    assert!(wait_in_probe(Duration::from_secs(3)));
 }
 
 /// Rank 2 posts `receive_count` receives with distinct tags, and rank 0 then sends the message of the first. Returns
