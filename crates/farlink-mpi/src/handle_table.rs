@@ -1,7 +1,7 @@
 //! Farlink's state for native handles.
 
 use std::hash::Hash;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -9,18 +9,23 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 /// A map that is shared between threads. A look-up in an empty table takes no lock.
 pub struct HandleTable<K, V> {
     entries: Mutex<FxHashMap<K, V>>,
-    is_empty: AtomicBool,
+    count: AtomicUsize,
 }
 
 impl<K: Eq + Hash, V: Clone> HandleTable<K, V> {
     pub const fn new() -> Self {
-        Self { entries: Mutex::new(FxHashMap::with_hasher(FxBuildHasher)), is_empty: AtomicBool::new(true) }
+        Self { entries: Mutex::new(FxHashMap::with_hasher(FxBuildHasher)), count: AtomicUsize::new(0) }
     }
 
     /// A handle reaches another thread only through the program's own synchronization, so relaxed order suffices.
     #[inline]
+    pub fn get_count(&self) -> usize {
+        self.count.load(Ordering::Relaxed)
+    }
+
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.is_empty.load(Ordering::Relaxed)
+        self.get_count() == 0
     }
 
     #[inline]
@@ -41,7 +46,7 @@ impl<K: Eq + Hash, V: Clone> HandleTable<K, V> {
     pub fn update<T>(&self, change: impl FnOnce(&mut FxHashMap<K, V>) -> T) -> T {
         let mut entries = self.entries.lock();
         let result = change(&mut entries);
-        self.is_empty.store(entries.is_empty(), Ordering::Relaxed);
+        self.count.store(entries.len(), Ordering::Relaxed);
         result
     }
 }

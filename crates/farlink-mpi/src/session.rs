@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use farlink_codec::ByteOrder;
 use farlink_collective::{ContextAllocator, Group, WORLD_CONTEXT};
 use farlink_runtime::{Endpoint, JoinOptions};
+use parking_lot::Mutex;
 
 use crate::abi::{Address, Comm, ErrorClass, GroupHandle, Slot, clear_weak_references, get_abi};
 use crate::call::Call;
@@ -28,6 +29,9 @@ pub struct Session {
     pub site_group: GroupHandle,
     /// A duplicate of the native `MPI_COMM_WORLD`, whose errors are always fatal.
     pub private_world: Comm,
+    /// A duplicate of `MPI_COMM_SELF`, whose errors return. It exists from the start, because Open MPI would order a
+    /// later creation behind a pending `MPI_Comm_idup`.
+    pub validation_comm: Mutex<Comm>,
 
     pub contexts: ContextAllocator,
     /// Whether the program may make MPI calls from several threads at once.
@@ -118,6 +122,8 @@ fn join_job() -> Result<()> {
     native::exchange_messages(Address::NULL, 0, byte, null, 0, Address::NULL, 0, byte, null, 0, world)?;
     let private_world = native::duplicate_comm(world)?;
     options.submission = Some(crate::submission::broadcast_submission(private_world)?);
+    let validation_comm = native::duplicate_comm(get_abi().comm_self)?;
+    native::set_error_handler(validation_comm, get_abi().get_errors_return())?;
     let session = Session {
         rank,
         site,
@@ -125,6 +131,7 @@ fn join_job() -> Result<()> {
         // MPICH 4.0 crashes in MPI_Comm_create_group unless the parent's group has been requested.
         site_group: native::get_comm_group(private_world)?,
         private_world,
+        validation_comm: Mutex::new(validation_comm),
         contexts: ContextAllocator::new(rank),
         has_concurrent_calls: native::get_thread_level()? == get_abi().thread_multiple,
         agreement: OnceLock::new(),

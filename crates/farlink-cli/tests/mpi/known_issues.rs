@@ -3,8 +3,6 @@
 use crate::SMALL_BUDGETS;
 use crate::fixture::{Fixture, Mpi, Outcome};
 
-const EXHAUSTED_REQUESTS: &str = "req != NULL";
-
 fn create_fixture(mpi: Mpi) -> Fixture {
     let mut fixture = Fixture::new([mpi; 2], "known_issues.c", &[]);
     // A quarter of the usual stack overflows with a quarter of the datatype's levels, which are slow to create.
@@ -47,16 +45,10 @@ fn known_issue_native_error_in_a_split_aborts_the_job() {
     expect_symptoms(Mpi::Mpich, "", "split_error", &["no context id is free", "Too many communicators"]);
 }
 
-/// `MPI_Waitall` should advance every request of its array.
+/// The callback should be able to communicate, as it can natively.
 #[test]
-fn known_issue_waitall_hangs_on_a_collective_write_beside_a_cross_site_request() {
-    expect_symptoms(Mpi::Mpich, "", "file_request", &["MPI_Waitall hangs"]);
-}
-
-/// The reduction should complete before the other ranks start the duplication.
-#[test]
-fn known_issue_first_user_operation_hangs_beside_a_pending_duplication() {
-    expect_symptoms(Mpi::OpenMpi, "", "first_user_operation", &["MPI_Allreduce hangs"]);
+fn known_issue_delete_callback_of_the_world_cannot_communicate_under_open_mpi_4() {
+    expect_symptoms(Mpi::OpenMpi, "", "world_callback", &["the callback runs", "has begun to finalize"]);
 }
 
 /// Splits of different communicators should be independent.
@@ -67,14 +59,8 @@ fn known_issue_concurrent_splits_with_one_native_tag_hang() {
 
 /// A rank should be able to have 4,194,304 outstanding sends.
 #[test]
-fn known_issue_many_sends_exhaust_the_requests_of_mpich() {
-    expect_symptoms(Mpi::Mpich, SMALL_BUDGETS, "many_sends", &[EXHAUSTED_REQUESTS]);
-}
-
-/// Completed requests should return their native request objects.
-#[test]
-fn known_issue_completed_requests_keep_the_requests_of_mpich() {
-    expect_symptoms(Mpi::Mpich, "", "request_phases", &["the first requests have completed", EXHAUSTED_REQUESTS]);
+fn known_issue_many_pending_sends_exhaust_the_requests_of_mpich() {
+    expect_symptoms(Mpi::Mpich, SMALL_BUDGETS, "many_sends", &["req != NULL"]);
 }
 
 /// A datatype that the native library can send should work across sites.

@@ -4,12 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use farlink_proto::SendBuffer;
-use parking_lot::Mutex;
 
 use super::kernel::{Kernel, find_kernel};
 use crate::abi::{Address, Comm, Datatype, ErrorClass, Op, Slot, get_abi};
 use crate::call::Call;
-use crate::communicator::constructors::create_native_comm;
 use crate::datatype::{Buffer, TypeMap, get_type_map};
 use crate::error::{Error, Result};
 use crate::handle_table::HandleTable;
@@ -137,19 +135,10 @@ impl Drop for RetainedOp {
 ///
 /// It reduces nothing on a private communicator, because `MPI_Reduce_local` would invoke the wrong error handler.
 fn validate_operation(op: Op, datatype: Datatype) -> Result<()> {
-    static VALIDATION_COMM: Mutex<Option<Comm>> = Mutex::new(None);
-    let mut guard = VALIDATION_COMM.lock();
-    let comm = match *guard {
-        Some(comm) => comm,
-        None => {
-            let comm = create_native_comm(&[get_session().rank], get_session().contexts.allocate_context())?;
-            native::set_error_handler(comm, get_abi().get_errors_return())?;
-            *guard.insert(comm)
-        }
-    };
+    let comm = get_session().validation_comm.lock();
     let operands = [0u8; 2];
     let [input, output] = operands.each_ref().map(Address::from_reference);
-    reduce_to_all(input, output, 0, datatype, op, comm)
+    reduce_to_all(input, output, 0, datatype, op, *comm)
         .map_err(|_| Error::new(ErrorClass::Operation, "op is not defined for datatype, or datatype is not committed"))
 }
 

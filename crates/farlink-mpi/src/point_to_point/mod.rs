@@ -197,7 +197,18 @@ pub fn start_send<const MODE: usize>(
     output: Slot<Request>,
 ) -> Result<()> {
     let Route::Endpoint(communicator, _) = route_send(&comm, destination, tag)? else { return call.forward_natively() };
-    let operation = post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, false)?;
+    let mut operation = post_send(MODE, Data::new(address, count, datatype), destination, tag, &comm, false)?;
+    // Natively, a send that succeeds at once takes none of the library's limited requests, and nor does one to
+    // MPI_PROC_NULL. A native request slows the waits for its array, so it serves only beyond the usual counts.
+    if request::has_many_requests()
+        && let Some(completion) = operation.poll_completion()
+    {
+        if completion.result.is_ok() {
+            let (abi, no_data) = (get_abi(), Data { address: Address::NULL, count: 0, datatype: get_abi().byte });
+            return output.write(native_calls::start_send(STANDARD, no_data, abi.proc_null, 0, abi.comm_self)?);
+        }
+        operation = Box::new(completion);
+    }
     request::create_request(communicator.clone(), operation, output)
 }
 

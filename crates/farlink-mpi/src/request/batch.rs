@@ -49,7 +49,7 @@ pub struct Batch<'a> {
     own: Vec<(usize, Arc<OwnRequest>)>,
     /// Whether the array also has requests that are known to be pending, which a selection of some can ignore.
     has_omitted_requests: bool,
-    /// Those that a wait for all has removed from `own` before its end.
+    /// Those that a wait for all has removed from `own`, or has completed natively, before its end.
     retired: Completions,
     /// The time from which it looks for more of them.
     sweep_time: Time,
@@ -126,7 +126,14 @@ impl<'a> Batch<'a> {
             progress::record_native_use();
         }
         if selection == Selection::All {
-            progress::wait_for_last_request(|| batch.retire_and_watch());
+            let mut result = Ok(());
+            progress::wait_for_last_request(|| {
+                result = batch.retire_native_requests();
+                result.is_ok() && batch.retire_and_watch()
+            });
+            if let Err(error) = result {
+                return batch.restore_handles().and(Err(error));
+            }
         }
         let has_native_part =
             !batch.native_entries.is_empty() || batch.own.iter().any(|(_, request)| request.has_native_part());
@@ -139,6 +146,16 @@ impl<'a> Batch<'a> {
         };
         let result = progress::wait_until(has_native_part, || poll().transpose());
         batch.restore_handles().and(result).map(Some)
+    }
+
+    /// Retires the completed native requests of a wait for all. Those of MPICH's collective I/O advance only when they
+    /// are tested, and Farlink's own may depend on them. MPICH's `MPI_Testall` fails on a persistent collective.
+    fn retire_native_requests(&mut self) -> Result<()> {
+        if !self.native_entries.is_empty() {
+            let completions = progress::run_without_yield(|| self.poll_native(Selection::Some, false))?;
+            self.retired.extend(completions.into_iter().flatten());
+        }
+        Ok(())
     }
 
     /// Retires the requests that have succeeded, so that little of that work follows the last completion. Returns whether
@@ -188,7 +205,7 @@ impl<'a> Batch<'a> {
             return Ok(Some(completions));
         }
         let is_all_native = self.own.is_empty() && !self.has_omitted_requests;
-        let native = self.poll_native(is_blocking && is_all_native)?;
+        let native = self.poll_native(self.selection, is_blocking && is_all_native)?;
         let is_inactive = is_all_native && native.is_some();
         let is_stalled = |(_, request): &(usize, Arc<OwnRequest>)| request.find_stall().is_some();
         if is_blocking
@@ -215,13 +232,20 @@ impl<'a> Batch<'a> {
             !request.poll_is_pending() && matches!(request.get_completion().result, Err(Error::Failed(_)))
         };
         let is_failed = get_session().has_verdict() && self.own.iter().any(has_failed);
-        let native = if is_finished || is_failed { self.poll_native(is_blocking && !is_failed)? } else { None };
+        if !is_finished && !is_failed {
+            if is_blocking {
+                self.retire_native_requests()?;
+            }
+            return Ok(None);
+        }
+        let native = self.poll_native(Selection::All, is_blocking && !is_failed)?;
         let create_pending = |index: usize| (index, Err(Error::Reported(ErrorClass::Pending.get_code())).into());
         let mut completions = match native {
             Some(completions) => completions,
             None if is_failed => self.native_entries.iter().copied().map(create_pending).collect(),
             None => return Ok(None),
         };
+        // These come later, and so replace the entries above for native requests that were retired before.
         completions.append(&mut self.retired);
         for (index, request) in &self.own {
             let is_pending = is_failed && request.poll_is_pending();
@@ -234,8 +258,8 @@ impl<'a> Batch<'a> {
         Ok(Some(completions))
     }
 
-    /// Applies the selection to the native requests. `may_block` says that nothing else in this call is pending.
-    fn poll_native(&mut self, may_block: bool) -> Result<Option<Completions>> {
+    /// Applies `selection` to the native requests. `may_block` says that nothing else in this call is pending.
+    fn poll_native(&mut self, selection: Selection, may_block: bool) -> Result<Option<Completions>> {
         let count = self.native_entries.len() as i32;
         if count == 0 {
             return Ok(Some(Vec::new()));
@@ -244,8 +268,8 @@ impl<'a> Batch<'a> {
         self.native_indexes.set(0, undefined);
         let (requests, indexes, statuses) = (&mut self.native, &mut self.native_indexes, &mut self.native_statuses);
         // A flag, or the number of completed requests.
-        let mut output = Variable::new(i32::from(self.selection != Selection::Some));
-        let result = match (self.selection, may_block) {
+        let mut output = Variable::new(i32::from(selection != Selection::Some));
+        let result = match (selection, may_block) {
             (Selection::Any, true) => wait_native_any(count, requests, indexes, statuses),
             (Selection::Any, false) => test_native_any(count, requests, indexes, &mut output, statuses),
             (Selection::All, true) => wait_native_all(count, requests, statuses),
@@ -256,16 +280,16 @@ impl<'a> Batch<'a> {
         if output.get() == 0 && result.is_ok() {
             return Ok(None);
         }
-        let completed_count = match self.selection {
+        let completed_count = match selection {
             Selection::Any => i32::from(indexes.get(0) != undefined),
             Selection::All => count,
             Selection::Some => output.get().max(0),
         };
         let create_completion = |position: usize| {
-            let entry_index = if self.selection == Selection::All { position } else { indexes.get(position) as usize };
+            let entry_index = if selection == Selection::All { position } else { indexes.get(position) as usize };
             let (index, status) = (self.native_entries[entry_index], statuses.get(position));
             let result = match &result {
-                Err(_) if self.selection != Selection::Any => crate::error::check_code(status.get_error()),
+                Err(_) if selection != Selection::Any => crate::error::check_code(status.get_error()),
                 result => result.clone(),
             };
             (index, Completion { status, result })

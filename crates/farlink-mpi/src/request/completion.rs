@@ -71,6 +71,18 @@ pub(super) fn write_statuses(
     if has_error { Err(Error::Reported(ErrorClass::InStatus.get_code())) } else { Ok(()) }
 }
 
+/// Ends an `MPI_Testall` whose array has a request of Farlink's, and is not complete.
+///
+/// The requests of MPICH's collective I/O advance only when they are tested. The native call does that, and writes 0 to
+/// `flag`, because Farlink's requests stay pending in the native library.
+fn report_incomplete_array(call: &Call, count: i32, handles: Slot<Request>, flag: Slot<i32>) -> Result<()> {
+    if get_abi().is_open_mpi || scan::is_array_pending(handles, count) {
+        flag.write(0)
+    } else {
+        call.forward_natively()
+    }
+}
+
 fn complete_all(
     call: &Call,
     count: i32,
@@ -84,13 +96,13 @@ fn complete_all(
         && !get_session().has_verdict()
     {
         advance_requests();
-        return flag.write(0);
+        return report_incomplete_array(call, count, handles, flag);
     }
     if is_array_native(count, handles) {
         return call.forward_natively();
     }
     let Some(completions) = Batch::complete_requests(call, Selection::All, count, handles, flag.is_none())? else {
-        return flag.map_or(Ok(()), |flag| flag.write(0));
+        return flag.map_or(Ok(()), |flag| report_incomplete_array(call, count, handles, flag));
     };
     let pending = ErrorClass::Pending.get_code();
     let is_complete = !completions

@@ -208,6 +208,11 @@ pub fn create_persistent_request(communicator: Spanning, starter: Starter, outpu
     OwnRequest::create_request(communicator, Kind::Persistent(starter), output).map(drop)
 }
 
+/// Returns whether the program has more requests than the pool of handles keeps.
+pub fn has_many_requests() -> bool {
+    REQUESTS.get_count() >= handle_pool::MAX_FREE_HANDLE_COUNT
+}
+
 #[inline(always)]
 pub fn has_registered_requests() -> bool {
     !REQUESTS.is_empty()

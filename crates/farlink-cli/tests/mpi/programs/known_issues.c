@@ -10,7 +10,6 @@
 enum { HANG_TIMEOUT_SECONDS = 4, PAGE_LENGTH = 4096 };
 
 static int is_control;
-static MPI_Comm site;
 
 static void write_line(const char *line) { (void)!write(STDERR_FILENO, line, strlen(line)); }
 
@@ -84,60 +83,16 @@ static void run_split_error(void) {
     while (comm_count > 0) MPI_Comm_free(&comms[--comm_count]);
 }
 
-/* Rank 0 waits for its part of a collective write, and for a message that rank 2 forwards from rank 1. Rank 1 sends
- * that after its own part. The control completes the write first. */
-static void run_file_request(void) {
-    enum { VALUE_COUNT = 256 };
-    int values[VALUE_COUNT] = {0};
-    if (rank == 2) {
-        MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        MPI_Send(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
-    }
-    if (rank >= 2) return;
-    MPI_File file;
-    MPI_Datatype alternating;
-    MPI_Request requests[2];
-    MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &alternating);
-    MPI_Type_commit(&alternating);
-    CHECK(MPI_File_open(site, "values", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file) == MPI_SUCCESS);
-    CHECK(MPI_File_set_view(file, rank * sizeof(int), MPI_INT, alternating, "native", MPI_INFO_NULL) == MPI_SUCCESS);
-    CHECK(MPI_File_iwrite_all(file, values, VALUE_COUNT, MPI_INT, &requests[0]) == MPI_SUCCESS);
-    if (rank == 0) {
-        MPI_Irecv(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, &requests[1]);
-        if (is_control) MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
-        start_hang_timer("MPI_Waitall hangs\n");
-        MPI_Waitall(2, requests, (MPI_Status[2]){0});
-        alarm(0);
-    } else {
-        MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
-        MPI_Send(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD);
-    }
-    MPI_File_close(&file);
-    MPI_Type_free(&alternating);
+static int exchange_within_site(MPI_Comm comm, int key, void *attribute, void *state) {
+    write_line("the callback runs\n");
+    return MPI_Sendrecv_replace(&key, 1, MPI_INT, rank ^ 1, 0, rank ^ 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
-static void add_values(void *input, void *output, int *count, MPI_Datatype *datatype) {
-    for (int index = 0; index < *count; index++) ((int *)output)[index] += ((int *)input)[index];
-}
-
-/* Only rank 0 starts to duplicate the world before the reduction. The control reduces with MPI_SUM. */
-static void run_first_user_operation(void) {
-    MPI_Comm reduction_comm, duplicate;
-    MPI_Request request;
-    MPI_Op operation = MPI_SUM;
-    int sum = 1;
-    MPI_Comm_dup(MPI_COMM_WORLD, &reduction_comm);
-    if (!is_control) MPI_Op_create(add_values, 1, &operation);
-    if (rank == 0) {
-        MPI_Comm_idup(MPI_COMM_WORLD, &duplicate, &request);
-        MPI_Test(&request, &(int){0}, MPI_STATUS_IGNORE);
-        start_hang_timer("MPI_Allreduce hangs\n");
-    }
-    MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, operation, reduction_comm);
-    alarm(0);
-    if (rank != 0) MPI_Comm_idup(MPI_COMM_WORLD, &duplicate, &request);
-    MPI_Wait(&request, MPI_STATUS_IGNORE);
-    CHECK(sum == size);
+/* MPI_Finalize deletes the attribute. The control attaches it to MPI_COMM_SELF. */
+static void run_world_callback(void) {
+    int key;
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, exchange_within_site, &key, NULL);
+    MPI_Comm_set_attr(is_control ? MPI_COMM_SELF : MPI_COMM_WORLD, key, NULL);
 }
 
 static MPI_Comm split_parents[2];
@@ -177,38 +132,19 @@ static void run_concurrent_splits(void) {
 /* MPICH 4.0 has 262,144 request objects. */
 static MPI_Request many_requests[300000];
 
-/* Rank 2 receives these messages only after the last MPI_Isend. Most sends then wait for credit, which makes
+/* Rank 2 receives these messages only after the last MPI_Issend. Most sends then wait for credit, which makes
  * their posting quick. */
 static void run_many_sends(void) {
     int send_count = is_control ? 1000 : 300000;
     if (rank == 0) {
         for (int index = 0; index < send_count; index++)
-            MPI_Isend(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, &many_requests[index]);
+            MPI_Issend(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, &many_requests[index]);
         MPI_Send(NULL, 0, MPI_INT, 2, 1, MPI_COMM_WORLD);
         for (int index = 0; index < send_count; index++) MPI_Wait(&many_requests[index], MPI_STATUS_IGNORE);
     }
     if (rank == 2) MPI_Recv(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     for (int index = 0; rank == 2 && index < send_count; index++)
         MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-}
-
-static void post_and_cancel_receives(int receive_count, int source, MPI_Comm comm) {
-    for (int index = 0; index < receive_count; index++)
-        MPI_Irecv(NULL, 0, MPI_INT, source, 0, comm, &many_requests[index]);
-    for (int index = 0; index < receive_count; index++) {
-        MPI_Cancel(&many_requests[index]);
-        MPI_Wait(&many_requests[index], MPI_STATUS_IGNORE);
-    }
-}
-
-/* At most 200,000 requests exist at a time. In the control, those of the first phase are native too. */
-static void run_request_phases(void) {
-    if (rank == 0) {
-        post_and_cancel_receives(200000, is_control ? 0 : 2, is_control ? MPI_COMM_SELF : MPI_COMM_WORLD);
-        write_line("the first requests have completed\n");
-        post_and_cancel_receives(100000, 0, MPI_COMM_SELF);
-    }
-    MPI_Barrier(MPI_COMM_WORLD);
 }
 
 static char *stack_end;
@@ -273,11 +209,9 @@ static const struct {
     {"long_handler", run_long_handler},
     {"aborting_handler", run_aborting_handler},
     {"split_error", run_split_error},
-    {"file_request", run_file_request},
-    {"first_user_operation", run_first_user_operation},
+    {"world_callback", run_world_callback},
     {"concurrent_splits", run_concurrent_splits},
     {"many_sends", run_many_sends},
-    {"request_phases", run_request_phases},
     {"nested_datatype", run_nested_datatype},
     {"local_envelopes", run_local_envelopes},
 };
@@ -285,7 +219,7 @@ static const struct {
 int main(int argument_count, char **arguments) {
     is_control = argument_count > 2;
     start_test(strcmp(arguments[1], "concurrent_splits") == 0 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
-    MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site);
+    MPI_Barrier(MPI_COMM_WORLD);
     size_t index = 0;
     while (strcmp(CASES[index].name, arguments[1]) != 0) CHECK(++index < sizeof CASES / sizeof *CASES);
     CASES[index].run_case();

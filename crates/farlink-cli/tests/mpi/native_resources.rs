@@ -1,0 +1,18 @@
+//! Farlink's own requests and communicators in the native library, beside the program's.
+
+use crate::fixture::{Fixture, Mpi};
+
+fn run_case(mpi: Mpi, case: &str) {
+    Fixture::new([mpi; 2], "native_resources.c", &[]).expect_success("", &[case]);
+}
+
+test_libraries!(waitall_and_testall_advance_a_collective_write, [mpich, mpich_5, mvapich, intel], |mpi| run_case(
+    mpi,
+    "file_request"
+));
+test_libraries!(first_user_operation_passes_a_pending_duplication, [open_mpi, mpich, open_mpi_5], |mpi| {
+    run_case(mpi, "first_user_operation")
+});
+test_libraries!(completed_requests_return_to_the_library, |mpi| run_case(mpi, "request_phases"));
+test_libraries!(completed_sends_take_no_request_of_the_library, |mpi| run_case(mpi, "completed_sends"));
+test_libraries!(waitall_keeps_the_status_of_a_native_request, |mpi| run_case(mpi, "early_native_request"));
