@@ -189,7 +189,7 @@ fn offloaded_udp_datagrams_are_lost_one_by_one() {
 }
 
 /// The first packet should arrive after its 0.2 s on the link. The proxy passes a whole read at once, which blocks every
-/// stream for up to 8 s, so `scenarios/cut-on-slowest-link.toml` fails under it.
+/// stream for up to 8 s.
 #[test]
 fn known_issue_proxy_delivers_nothing_for_seconds_on_a_slow_link() {
     let link = LinkSettings { rate: 64_000, ..create_link() };
