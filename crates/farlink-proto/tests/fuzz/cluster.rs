@@ -20,7 +20,11 @@ const MAX_OUTPUT_COUNT: usize = 100_000;
 /// The index of an engine, with the ranks before the relays, and one of its connections.
 type Endpoint = (usize, ConnectionId);
 
+/// Takes the indexes of a frame's source and destination, and the frame.
+pub type FrameFilter = fn(usize, usize, &Frame) -> bool;
+
 pub struct Cluster {
+    pub job: Arc<Job>,
     pub now: Time,
     pub ranks: Vec<RankEngine>,
     pub relays: Vec<RelayEngine>,
@@ -30,6 +34,10 @@ pub struct Cluster {
     pub tasks: Option<Vec<(usize, Task)>>,
     /// The indexes of the engines that do not run. Their input waits.
     pub paused: BTreeSet<usize>,
+    /// Selects the frames that the network drops. As with TCP, nothing behind such a frame arrives either.
+    pub is_dropped: FrameFilter,
+    /// The destinations of the dropped frames.
+    stalled: BTreeSet<Endpoint>,
     peers: BTreeMap<Endpoint, Endpoint>,
     writable: BTreeSet<Endpoint>,
     /// Frames by destination. `None` is the close of the connection.
@@ -47,7 +55,7 @@ impl Cluster {
         Self::from_sites(job, max_rate, [(2, 2), (2, 1)])
     }
 
-    /// The same with the rank count and the relay count of each site. The rank counts must add up to [`RANK_COUNT`].
+    /// The same with the rank count and the relay count of each site.
     pub fn from_sites(mut job: Job, max_rate: &str, sites: [(u32, usize); 2]) -> Self {
         for (site, (rank_count, relay_count)) in ["ocean", "atmosphere"].into_iter().zip(sites) {
             job.add_site(site, rank_count);
@@ -64,7 +72,7 @@ impl Cluster {
                 rank,
                 incarnation: rank.into(),
                 submission: Some(0),
-                supervisor: None,
+                supervisor: Some(rank.into()),
                 byte_order,
                 contact: vec![],
             };
@@ -72,13 +80,16 @@ impl Cluster {
         };
         Self {
             now,
-            ranks: (0..RANK_COUNT as u32).map(create_rank).collect(),
+            ranks: (0..job.get_world_size()).map(create_rank).collect(),
             relays: (0..job.relays.len())
                 .map(|relay| RelayEngine::new(now, job.clone(), relay, relay as u64))
                 .collect(),
+            job,
             encoder: Some(Encoder::default()),
             tasks: None,
             paused: BTreeSet::new(),
+            is_dropped: |_, _, _| false,
+            stalled: BTreeSet::new(),
             peers: BTreeMap::new(),
             writable: BTreeSet::new(),
             in_flight: VecDeque::new(),
@@ -123,7 +134,7 @@ impl Cluster {
                 None => engine.handle_closed(now, connection, CloseReason::Transport("closed".to_owned())),
             }
         }
-        for index in 0..RANK_COUNT + self.relays.len() {
+        for index in 0..self.ranks.len() + self.relays.len() {
             if self.paused.contains(&index) {
                 continue;
             }
@@ -137,7 +148,10 @@ impl Cluster {
             let Some(&peer) = self.peers.get(&endpoint) else { continue };
             while let Some(mut frame) = self.get_engine(index).poll_frame(now, connection) {
                 frame.convert_payload();
-                self.in_flight.push_back((peer, Some(frame)));
+                if (self.is_dropped)(index, peer.0, &frame) {
+                    self.stalled.insert(peer);
+                }
+                self.transmit_frame(peer, Some(frame));
                 assert!(self.in_flight.len() < MAX_OUTPUT_COUNT, "engine {index} produces frames without end");
             }
             while let (Some(encoder), Some(rank)) = (&mut self.encoder, self.ranks.get_mut(index))
@@ -152,8 +166,28 @@ impl Cluster {
         }
     }
 
+    /// Stops the engine with `index` for good, and closes its connections.
+    pub fn kill_engine(&mut self, index: usize) {
+        self.paused.insert(index);
+        let endpoints = Vec::from_iter(self.peers.keys().copied().filter(|endpoint| endpoint.0 == index));
+        endpoints.into_iter().for_each(|endpoint| self.close_connection(endpoint));
+    }
+
+    fn transmit_frame(&mut self, destination: Endpoint, frame: Option<Frame>) {
+        if !self.stalled.contains(&destination) {
+            self.in_flight.push_back((destination, frame));
+        }
+    }
+
+    fn close_connection(&mut self, endpoint: Endpoint) {
+        if let Some(peer) = self.peers.remove(&endpoint) {
+            self.peers.remove(&peer);
+            self.transmit_frame(peer, None);
+        }
+    }
+
     fn get_engine(&mut self, index: usize) -> &mut dyn Engine {
-        match index.checked_sub(RANK_COUNT) {
+        match index.checked_sub(self.ranks.len()) {
             Some(relay) => &mut self.relays[relay],
             None => &mut self.ranks[index],
         }
@@ -175,19 +209,14 @@ impl Cluster {
             match self.get_engine(index).poll_action() {
                 Some(Action::Connect { connection, relay, network, .. }) => {
                     let accepted = self.relays[relay].handle_accepted(now, network, None);
-                    self.connect_endpoints((index, connection), (RANK_COUNT + relay, accepted));
+                    self.connect_endpoints((index, connection), (self.ranks.len() + relay, accepted));
                 }
                 Some(Action::ConnectProbe { connection, relay }) => {
                     let accepted = self.relays[relay].handle_probe_accepted(now, None).unwrap();
-                    self.connect_endpoints((index, connection), (RANK_COUNT + relay, accepted));
+                    self.connect_endpoints((index, connection), (self.ranks.len() + relay, accepted));
                 }
                 Some(Action::Wake(connection)) => self.writable.extend([(index, connection)]),
-                Some(Action::Close(connection)) => {
-                    if let Some(peer) = self.peers.remove(&(index, connection)) {
-                        self.peers.remove(&peer);
-                        self.in_flight.push_back((peer, None));
-                    }
-                }
+                Some(Action::Close(connection)) => self.close_connection((index, connection)),
                 Some(_) => {}
                 None => return,
             }

@@ -7,6 +7,7 @@ mod envelope_limit;
 mod finalize;
 mod flow_control;
 mod known_issues_rate;
+mod known_issues_verdicts;
 mod memory;
 mod tasks;
 mod waiting;
