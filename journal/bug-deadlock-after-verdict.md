@@ -14,7 +14,7 @@ around the site, past the ranks that have finalized. If it returns, the site end
 it may wait for another that computes.
 
 **Limit.** A rank that polls, or that waits in a function that Farlink does not intercept, counts as active, so its site waits as it would
-natively.
+natively. [A later fix](bug-checkpoint-taken-for-deadlock.md) requires more evidence.
 
 **Cost.** Two stores and a call of `pthread_self` in each MPI call, and no tail call into the native library. Not timed.
 

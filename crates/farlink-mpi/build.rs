@@ -17,6 +17,22 @@ const FORTRAN_PARAMETERS: [(&str, &str); 9] = [
     ("neighborhood::exchange_typed", "Buffer Array Array DestinationTypes Buffer Array Array SourceTypes Comm"),
 ];
 
+/// The name prefixes of the functions that may work for any time: they run the program's attribute callbacks, access
+/// files, or wait for processes outside the job. Time in them is no evidence of a deadlock.
+const UNTRACKED_PREFIXES: [&str; 11] = [
+    "MPI_Finalize",
+    "MPI_Comm_dup",
+    "MPI_Comm_idup",
+    "MPI_Comm_free",
+    "MPI_Comm_disconnect",
+    "MPI_Comm_spawn",
+    "MPI_Comm_accept",
+    "MPI_Comm_connect",
+    "MPI_Type_",
+    "MPI_File_",
+    "MPI_Win_",
+];
+
 /// One row of the table.
 struct Function<'a> {
     name: &'a str,
@@ -95,7 +111,11 @@ impl Function<'_> {
         // Tools, Open MPI's Fortran bindings and MPICH's `mpi_f08` call the profiling names.
         let public_symbol = has_profiling_name.then(|| (&name, format_tool_call(&native_name, &words)));
         for (symbol, tool_call) in public_symbol.into_iter().chain([(&native_name, String::new())]) {
-            let body = format!("{tool_call}\ncall_activity::track_call(|| {{ {attempt} serve_{name}({words}) }})");
+            let mut body = format!("{attempt} serve_{name}({words})");
+            if !UNTRACKED_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
+                body = format!("call_activity::track_call(|| {{ {body} }})");
+            }
+            let body = format!("{tool_call}\n{body}");
             write_export(code, symbol, &parameters, &body);
             writeln!(exports, "({symbol} as *const (), &{name}_NATIVE),").unwrap();
         }

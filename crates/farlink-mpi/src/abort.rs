@@ -138,6 +138,7 @@ fn notify_watcher(event: Event) {
 pub fn start_watching() -> Result<()> {
     // SAFETY: `pthread_self` has no precondition.
     MAIN_THREAD.get_or_init(|| unsafe { libc::pthread_self() });
+    crate::call_activity::record_main_thread();
     let (session, (sender, receiver)) = (get_session(), channel());
     farlink_runtime::spawn_progress_thread("farlink-abort", move || run_watcher(session, &receiver))
         .map_err(|error| Error::new(ErrorClass::Other, error.to_string()))?;
@@ -217,10 +218,9 @@ fn schedule_site_end(session: &Session, cause: Cause) {
 
 /// Ends the site if its ranks wait for one that has finalized after the verdict with `cause`.
 fn watch_for_deadlock(session: &'static Session, cause: Cause) {
-    let main_thread = *MAIN_THREAD.get().expect("it is set before the watcher starts") as usize;
     let timeout = session.endpoint.get_job().failure_timeout.max(NATIVE_TIMEOUT);
     let watch = move || {
-        let Ok(finalized_rank) = wait_for_deadlock(session, main_thread, timeout) else { return };
+        let Some(finalized_rank) = wait_for_deadlock(session, timeout) else { return };
         print_line(&format!(
             "deadlock after a failure: rank {finalized_rank} has called MPI_Finalize, and each rank of the site that has \
              not has been in one MPI call for {timeout:?}"

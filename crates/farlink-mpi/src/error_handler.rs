@@ -10,11 +10,11 @@ use farlink_config::UnsupportedCalls;
 use parking_lot::Mutex;
 
 use crate::abi::{Comm, ErrorClass, ErrorHandler, Slot, get_abi};
-use crate::abort;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::native::{self, Variable};
 use crate::session::find_session;
+use crate::{abort, call_activity};
 
 /// The most error codes with a text of their own. The native library has a limit, which the program shares.
 const MAX_CODE_COUNT: usize = 256;
@@ -133,7 +133,12 @@ pub fn raise_error(function: &str, comm: Comm, error: Error) -> i32 {
 pub fn set_handler(call: &Call, comm: Comm, handler: ErrorHandler) -> Result<()> {
     match FATAL_HANDLER.get() {
         Some(fatal) if handler == get_abi().errors_are_fatal => native::set_error_handler(comm, fatal.handler),
-        _ => call.forward_natively().inspect(|()| abort::record_error_handler()),
+        _ => call.forward_natively().inspect(|()| {
+            abort::record_error_handler();
+            if ![get_abi().get_errors_return(), get_abi().errors_are_fatal].contains(&handler) {
+                call_activity::record_custom_handler();
+            }
+        }),
     }
 }
 

@@ -42,3 +42,4 @@ mod retention;
 mod session;
 mod shortcut;
 mod submission;
+mod thread_activity;

@@ -16,7 +16,7 @@ use crate::error::{Error, Result, check_code};
 use crate::native::{self, Variable};
 use crate::progress;
 use crate::request::{complete_freed_requests, handle_pool};
-use crate::{abort, collective, environment, error_handler, exports};
+use crate::{abort, collective, deadlock, environment, error_handler, exports, thread_activity};
 
 /// This process's part in the job.
 pub struct Session {
@@ -189,6 +189,7 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
 /// Waits until the job's messages have arrived, which includes those for receives whose requests the program has freed.
 extern "C-unwind" fn leave_job() -> i32 {
     let endpoint = &get_session().endpoint;
+    deadlock::consent_to_site_end(get_session());
     endpoint.begin_staged_finalize();
     let report = progress::wait_until(false, || endpoint.get_finalize_report());
     HAS_LEFT_JOB.store(true, Ordering::Relaxed);
@@ -217,7 +218,7 @@ pub fn initialize_session(call: &Call) -> Result<()> {
     hide_missing_functions();
     native::remove_initialization_guard();
     farlink_config::preload::mark_initialization();
-    call.forward_natively()?;
+    thread_activity::record_native_threads(|| call.forward_natively())?;
     // A spawned process may inherit the environment, but is not a rank of the job.
     if is_launched() && native::get_parent()? == get_abi().comm_null {
         join_job().unwrap_or_else(|error| abort::abort_with_error(call.name, &error));

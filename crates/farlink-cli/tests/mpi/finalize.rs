@@ -77,6 +77,70 @@ fn rank_that_computes_after_a_verdict_outlives_the_finalize_of_another() {
     assert!(has_checkpoints && outcome.count_lines("deadlock") == 0, "{}", outcome.output);
 }
 
+/// Runs the program's mode "work" with `variant`, and returns the number of checkpoints.
+fn run_work_variant(variant: &str) -> (Outcome, usize) {
+    let fixture = create_fixture([Mpi::OpenMpi, Mpi::Mpich]);
+    let outcome = fixture.run_program(CUT, &["work", variant]);
+    let has_checkpoint = |rank: &u32| fixture.directory.path().join(format!("checkpoint-{rank}")).exists();
+    (outcome, (0..4).filter(has_checkpoint).count())
+}
+
+#[track_caller]
+fn expect_checkpoints(variant: &str) {
+    let (outcome, checkpoint_count) = run_work_variant(variant);
+    assert_eq!((checkpoint_count, outcome.count_lines("deadlock")), (2, 0), "{}", outcome.output);
+}
+
+#[test]
+fn checkpoint_in_an_error_handler_is_no_deadlock() {
+    expect_checkpoints("handler");
+}
+
+#[test]
+fn checkpoint_after_a_jump_from_an_error_handler_is_no_deadlock() {
+    expect_checkpoints("jump");
+}
+
+#[test]
+fn checkpoint_in_a_delete_callback_is_no_deadlock() {
+    expect_checkpoints("callback");
+}
+
+#[test]
+fn checkpoint_in_a_signal_handler_is_no_deadlock() {
+    expect_checkpoints("signal");
+}
+
+#[test]
+fn checkpoint_on_a_second_thread_is_no_deadlock() {
+    expect_checkpoints("threads");
+}
+
+#[test]
+fn checkpoint_on_a_second_thread_of_a_finalized_rank_is_no_deadlock() {
+    expect_checkpoints("finalized-threads");
+}
+
+#[test]
+fn parked_thread_that_has_made_a_call_does_not_hide_a_deadlock() {
+    let (outcome, _) = run_work_variant("parked-threads");
+    SITES.iter().for_each(|site| expect_site_end(&outcome, site, "deadlock after a failure"));
+}
+
+/// The handler never runs, so both sites should end as deadlocked. The waiting ranks end by their own alarms, 5 s after that.
+#[test]
+fn known_issue_site_with_a_custom_error_handler_waits_for_a_rank_that_has_finalized() {
+    expect_checkpoints("unused-handler");
+}
+
+/// The query callback of a generalized request works inside `MPI_Wait`. Both checkpoints should be written.
+#[test]
+fn known_issue_long_work_inside_a_wait_is_taken_for_a_deadlock() {
+    let (outcome, checkpoint_count) = run_work_variant("query");
+    SITES.iter().for_each(|site| expect_site_end(&outcome, site, "deadlock after a failure"));
+    assert_eq!(checkpoint_count, 0, "{}", outcome.output);
+}
+
 /// Farlink does not intercept `MPI_Win_fence`. The rank that waits there ends by its own alarm, 6 s after its site should have.
 #[test]
 fn known_issue_site_waits_in_a_window_collective_for_a_rank_that_has_finalized_after_a_verdict() {

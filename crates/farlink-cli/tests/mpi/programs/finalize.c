@@ -1,5 +1,6 @@
 /* Operations and failures around MPI_Finalize. The first argument names the case. */
 #include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
 
 #include "check.h"
@@ -153,10 +154,77 @@ static int finalize_after_verdict(void) {
     return MPI_Finalize() == MPI_SUCCESS;
 }
 
+static MPI_Comm site_comm;
+static jmp_buf recovery_point;
+static pthread_mutex_t held_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+/* It takes longer than the 5 s after which a deadlock ends the site. */
+static void write_slow_checkpoint(void) { sleep(9), write_checkpoint(); }
+
+static void save_in_handler(MPI_Comm *comm, int *code, ...) { write_slow_checkpoint(), _exit(1); }
+
+static void jump_from_handler(MPI_Comm *comm, int *code, ...) { longjmp(recovery_point, 1); }
+
+static void save_on_signal(int signal_number) { write_slow_checkpoint(), _exit(1); }
+
+static int save_on_delete(MPI_Comm comm, int key, void *value, void *state) { return write_slow_checkpoint(), MPI_SUCCESS; }
+
+static void *save_on_thread(void *unused) { write_slow_checkpoint(), _exit(1); }
+
+static int save_on_query(void *state, MPI_Status *status) { sleep(10), write_slow_checkpoint(), _exit(1); }
+
+/* Makes one call while the main thread waits, and then parks as an idle worker does. */
+static void *call_and_park(void *unused) {
+    int flag;
+    sleep(1);
+    MPI_Iprobe(0, 0, MPI_COMM_SELF, &flag, MPI_STATUS_IGNORE);
+    pthread_mutex_lock(&held_mutex);
+    return NULL;
+}
+
+static int is_variant(const char *name) { return strcmp(variant, name) == 0; }
+
+/* Each site's first rank finalizes after its error. `variant` says what the program does beside the MPI calls of the site. */
+static int work_beside_calls(void) {
+    int key, is_first = rank % (size / 2) == 0;
+    pthread_t thread;
+    MPI_Errhandler handler;
+    MPI_Request request;
+    MPI_Comm_split(MPI_COMM_WORLD, rank < size / 2, 0, &site_comm);
+    if (!is_first && (is_variant("handler") || is_variant("jump"))) {
+        MPI_Comm_create_errhandler(is_variant("jump") ? jump_from_handler : save_in_handler, &handler);
+        MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
+        if (setjmp(recovery_point)) write_slow_checkpoint(), _exit(1);
+    }
+    if (!is_first && is_variant("unused-handler")) {
+        MPI_Comm_create_errhandler(jump_from_handler, &handler);
+        MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);
+    }
+    int code = MPI_Recv(NULL, 0, MPI_INT, (rank + size / 2) % size, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    CHECK(has_error_text(code, "failure_timeout"));
+    if (is_variant(is_first ? "finalized-threads" : "threads")) pthread_create(&thread, NULL, save_on_thread, NULL);
+    if (is_first) return MPI_Finalize(), 0;
+    if (is_variant("callback")) {
+        MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, save_on_delete, &key, NULL);
+        MPI_Comm_set_attr(MPI_COMM_SELF, key, NULL);
+        return MPI_Finalize(), 0;
+    }
+    if (is_variant("query")) {
+        MPI_Grequest_start(save_on_query, NULL, NULL, NULL, &request);
+        MPI_Grequest_complete(request);
+        MPI_Wait(&request, &(MPI_Status){0});
+    }
+    if (is_variant("signal")) sigaction(SIGALRM, &(struct sigaction){.sa_handler = save_on_signal}, NULL), alarm(1);
+    if (is_variant("parked-threads")) pthread_mutex_lock(&held_mutex), pthread_create(&thread, NULL, call_and_park, NULL);
+    if (is_variant("unused-handler")) signal(SIGALRM, end_wait), alarm(10);
+    MPI_Barrier(site_comm);
+    return 1;
+}
+
 int main(int argument_count, char **arguments) {
     const char *mode = arguments[1];
     variant = argument_count > 2 ? arguments[2] : "";
-    int has_threads = strcmp(variant, "threads") == 0;
+    int has_threads = strstr(variant, "threads") != NULL;
     start_test(has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     if (strcmp(mode, "freed") == 0) return receive_with_freed_requests();
@@ -164,6 +232,7 @@ int main(int argument_count, char **arguments) {
     if (strcmp(mode, "limit") == 0) return exceed_send_limit();
     if (strcmp(mode, "pause") == 0) return pause_while_waiting();
     if (strcmp(mode, "native") == 0) return finalize_with_callback();
+    if (strcmp(mode, "work") == 0) return work_beside_calls();
     CHECK(strcmp(mode, "verdict") == 0);
     return finalize_after_verdict();
 }

@@ -1,0 +1,64 @@
+//! Reads from `/proc` whether the program can make progress beside an MPI call of its main thread.
+//!
+//! A thread whose state cannot be read counts as active.
+
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+use std::{fs, io};
+
+struct KnownThreads {
+    main_id: u32,
+    /// The threads that the native `MPI_Init` has started.
+    native_ids: BTreeSet<u32>,
+}
+
+static KNOWN_THREADS: OnceLock<KnownThreads> = OnceLock::new();
+
+fn list_thread_ids() -> io::Result<BTreeSet<u32>> {
+    let parse_id = |entry: fs::DirEntry| entry.file_name().to_string_lossy().parse().map_err(io::Error::other);
+    fs::read_dir("/proc/self/task")?.map(|entry| parse_id(entry?)).collect()
+}
+
+fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
+    fs::read_to_string(format!("/proc/self/task/{thread_id}/{name}")).ok()
+}
+
+/// Runs the native `MPI_Init`, and records the calling thread and the threads that start meanwhile.
+pub fn record_native_threads<T>(initialize: impl FnOnce() -> T) -> T {
+    let earlier_ids = list_thread_ids();
+    let result = initialize();
+    let main_id = fs::read_link("/proc/thread-self").ok().and_then(|path| path.file_name()?.to_str()?.parse().ok());
+    if let (Ok(earlier_ids), Ok(thread_ids), Some(main_id)) = (earlier_ids, list_thread_ids(), main_id) {
+        KNOWN_THREADS.get_or_init(|| KnownThreads { main_id, native_ids: &thread_ids - &earlier_ids });
+    }
+    result
+}
+
+/// Returns whether only another thread of the process can wake this one, as with the idle workers of OpenMP.
+fn is_parked(thread_id: u32) -> Option<bool> {
+    // The file has "running", or the number of a system call and its arguments.
+    let text = read_thread_file(thread_id, "syscall")?;
+    let [number, _address, operation, _value, timeout, ..] = Vec::from_iter(text.split(' '))[..] else { return None };
+    let operation = u64::from_str_radix(operation.strip_prefix("0x")?, 16).ok()? as i32 & !libc::FUTEX_CLOCK_REALTIME;
+    let private_waits = [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].map(|wait| wait | libc::FUTEX_PRIVATE_FLAG);
+    Some(number.parse() == Ok(libc::SYS_futex) && private_waits.contains(&operation) && timeout == "0x0")
+}
+
+/// A signal is blocked while its handler runs, unless that has `SA_NODEFER`.
+fn is_outside_signal_handlers(thread_id: u32) -> Option<bool> {
+    let text = read_thread_file(thread_id, "status")?;
+    let parse_mask = |key| u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(key))?.trim(), 16).ok();
+    Some(parse_mask("SigBlk:")? & parse_mask("SigCgt:")? == 0)
+}
+
+/// Returns whether the main thread runs no signal handler, and every other thread of the program is parked.
+pub fn is_program_idle() -> bool {
+    let (Some(known), Ok(thread_ids)) = (KNOWN_THREADS.get(), list_thread_ids()) else { return false };
+    thread_ids.difference(&known.native_ids).all(|&thread_id| {
+        if thread_id == known.main_id {
+            return is_outside_signal_handlers(thread_id) == Some(true);
+        }
+        read_thread_file(thread_id, "comm").is_some_and(|name| name.starts_with("farlink-"))
+            || is_parked(thread_id) == Some(true)
+    })
+}
