@@ -18,7 +18,7 @@ use crate::{Element, Error, Result};
 pub struct Communicator(pub(crate) Arc<CommunicatorState>);
 
 pub(crate) struct CommunicatorState {
-    process: Arc<Process>,
+    pub process: Arc<Process>,
     pub context: u64,
     pub participant: Participant,
     pub channel: CollectiveChannel,

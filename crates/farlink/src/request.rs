@@ -104,12 +104,14 @@ pub struct RequestSet<K, B> {
     queue: CompletionQueue<(K, Request<B>)>,
     /// Any communicator of the session.
     communicator: Option<Communicator>,
+    /// Whether every request has been found stalled since the last insertion, which spares the next failure that search.
+    is_stalled: bool,
 }
 
 impl<K, B> RequestSet<K, B> {
     /// Creates an empty set.
     pub fn new() -> Self {
-        Self { queue: CompletionQueue::default(), communicator: None }
+        Self { queue: CompletionQueue::default(), communicator: None, is_stalled: false }
     }
 
     /// Adds `request`. Keys need not be unique.
@@ -120,6 +122,7 @@ impl<K, B> RequestSet<K, B> {
     pub fn insert(&mut self, key: K, request: Request<B>) {
         let endpoint = self.communicator.get_or_insert_with(|| request.communicator.clone()).get_endpoint();
         assert!(std::ptr::eq(endpoint, request.communicator.get_endpoint()), "request belongs to another session");
+        self.is_stalled = false;
         self.queue.insert_request(&request.operation.clone(), (key, request));
     }
 
@@ -170,12 +173,18 @@ impl<K, B> RequestSet<K, B> {
         let endpoint = self.communicator.as_ref()?.get_endpoint();
         endpoint.wait_until(deadline, || {
             entry = entry.take().or_else(|| self.queue.pop_completed());
-            if entry.is_none()
-                && deadline.is_none()
-                && self.queue.find_value(|(_, request)| endpoint.find_stall(&request.operation).is_none()).is_none()
-            {
-                self.queue.find_value(|(_, request)| endpoint.fail_stalled_receive(&request.operation));
-                entry = self.queue.pop_completed();
+            if entry.is_some() || deadline.is_some() {
+                return entry.is_some();
+            }
+            self.is_stalled = self.is_stalled
+                || self.queue.find_value(|(_, request)| endpoint.find_stall(&request.operation).is_none()).is_none();
+            if self.is_stalled {
+                // A receive that this rank's own message has matched since the search completes first.
+                endpoint.drain_local_input();
+                entry = self.queue.pop_completed().or_else(|| {
+                    self.queue.find_value(|(_, request)| endpoint.fail_stalled_receive(&request.operation));
+                    self.queue.pop_completed()
+                });
             }
             entry.is_some()
         });

@@ -1,7 +1,8 @@
 //! What finalize reports, and operations beside ranks that have finalized.
 
 use std::sync::{Barrier, Mutex};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use farlink::{Communicator, Error, RequestSet, Source, Tag, open_scope};
 use farlink_proto::OUTSTANDING_SEND_LIMIT;
@@ -142,6 +143,65 @@ fn every_blocking_wildcard_call_fails_after_all_others_have_finalized() {
         let mut errors = Vec::from_iter(errors);
         errors.sort_by_key(|entry| entry.0);
         assert_eq!(errors, [(0, expected.clone()), (1, None), (2, expected)]);
+    });
+}
+
+#[test]
+fn wildcard_probe_of_a_second_thread_gets_a_later_message_of_its_rank() {
+    run_last_rank(|world| {
+        thread::scope(|scope| {
+            let listener = scope.spawn(|| world.probe_message(Source::Any, 0));
+            thread::sleep(Duration::from_millis(300));
+            world.send_message(0, 0, &[1u8]).unwrap();
+            assert_eq!(listener.join().unwrap().map(|status| status.source), Ok(0));
+        });
+        world.receive_message(0, 0, &mut [0u8]).unwrap();
+    });
+}
+
+/// The receive should wait, and get the message that the main thread sends after at most 10 s.
+#[test]
+fn known_issue_wildcard_receive_fails_before_a_later_send_of_another_thread() {
+    run_last_rank(|world| {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let result = thread::scope(|scope| {
+            scope.spawn(|| sender.send(world.receive_message(Source::Any, 0, &mut [0u8])).unwrap());
+            let result = receiver.recv_timeout(Duration::from_secs(10));
+            world.send_message(0, 0, &[1u8]).unwrap();
+            result
+        });
+        assert_eq!(result, Ok(Err(Error::PeerFinalized { world_rank: 1 })));
+        world.receive_message(0, 0, &mut [0u8]).unwrap();
+    });
+}
+
+/// A search of the whole set for each error takes minutes.
+#[test]
+fn stalled_wildcards_of_a_large_set_fail_in_linear_time() {
+    run_last_rank(|world| {
+        let mut receives = RequestSet::new();
+        (0..50_000).for_each(|key| receives.insert(key, world.start_receive(Source::Any, key, vec![0u64]).unwrap()));
+        let deadline = Instant::now() + Duration::from_secs(20);
+        let mut expect_error = || {
+            assert_eq!(receives.wait_any().unwrap().1.result, Err(Error::PeerFinalized { world_rank: 1 }));
+            assert!(Instant::now() < deadline);
+        };
+        (0..50_000).for_each(|_| expect_error());
+    });
+}
+
+#[test]
+fn own_message_completes_before_the_next_stalled_wildcard_fails() {
+    run_last_rank(|world| {
+        let mut receives = RequestSet::new();
+        for key in 0..3 {
+            receives.insert(key, world.start_receive(Source::Any, 0, vec![0u64; UNBUFFERED_COUNT]).unwrap());
+        }
+        assert!(receives.wait_any().unwrap().1.result.is_err());
+        for _ in 0..2 {
+            drop(world.start_send(0, 0, generate_words(0, UNBUFFERED_COUNT)).unwrap());
+            receives.wait_any().unwrap().1.result.unwrap();
+        }
     });
 }
 
