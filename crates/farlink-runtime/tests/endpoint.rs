@@ -370,6 +370,20 @@ fn cut_between_two_hosts_reaches_the_relays_and_spares_other_pairs() {
     }
 }
 
+/// Finalize should fail at the second site too. That has its outcome long before the cut reaches `failure_timeout`.
+#[test]
+fn known_issue_cut_between_two_hosts_shortly_before_finalize_fails_it_only_at_their_site() {
+    let deployment = Deployment::start_relays(&[4, 2], |job| job.failure_timeout = Duration::from_secs(8));
+    // The first site's two hosts cannot reach each other at loopback's broadcast address.
+    let addresses = Some(vec![[127, 255, 255, 255].into()]);
+    let join = |rank: &u32| {
+        Endpoint::join(JoinOptions { local_addresses: addresses.clone(), ..deployment.create_options(*rank) }).unwrap()
+    };
+    let reports = finalize_ranks(&map_in_parallel(&[0, 1, 2, 3, 4, 5], join));
+    assert!(reports[..4].iter().all(|report| matches!(report.error, Some(Error::Failed(_)))), "{reports:?}");
+    assert!(reports[4..].iter().all(|report| report.error.is_none()), "{reports:?}");
+}
+
 #[test]
 fn last_two_ranks_of_a_large_site_reach_each_other_without_relays() {
     let use_subsets = |job: &mut farlink_config::Job| job.attachment = Some(farlink_config::Attachment::Subset);
