@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::local::{Listeners, LocalEndpoint};
 use crate::notifier::Notifier;
+use crate::request::Path;
 use crate::send_failures::SendFailures;
 use crate::wildcard::{Target, split_receive};
 use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
@@ -165,19 +166,41 @@ impl Endpoint {
         if !uses_local || receive.gate.is_some() {
             return self.wide_area.post_receive(receive);
         }
-        let request = Request::new();
-        if !uses_wide_area {
-            self.local.post_receive(receive, Target::Request(request.clone()));
-            return request;
+        if uses_wide_area {
+            return self.post_split_receive(receive, [Path::Local, Path::WideArea]);
         }
+        let request = Request::new();
+        self.local.post_receive(receive, Target::Request(request.clone()));
+        request
+    }
+
+    /// Like [`post_receive`](Self::post_receive), but a message that has arrived from another site precedes a site-local one.
+    pub fn post_remote_first_receive(&self, receive: ReceiveRequest) -> Request {
+        let (pattern, group) = (&receive.pattern, receive.group.as_deref());
+        // After an error of the wide area, a site-local message still matches.
+        if self.select_paths(pattern, group) != (true, true)
+            || !matches!(self.wide_area.probe_message(pattern, group), Ok(Some(_)))
+        {
+            return self.post_receive(receive);
+        }
+        self.post_split_receive(receive, [Path::WideArea, Path::Local])
+    }
+
+    fn post_split_receive(&self, receive: ReceiveRequest, paths: [Path; 2]) -> Request {
         self.remove_decided_wildcards();
-        let [local, wide_area] = split_receive(receive, &request, self.decided_wildcards.0.clone());
-        self.local.post_receive(local.0, Target::Wildcard(local.1.clone()));
-        if !local.1.is_decided() {
-            self.wide_area.post_targeted_receive(wide_area.0, Target::Wildcard(wide_area.1));
-            if local.1.is_decided() {
-                // Another thread may have drained `decided_wildcards` before the receive had its wide-area id.
-                self.wide_area.cancel_receive(&request);
+        let request = Request::new();
+        let branches = split_receive(receive, &request, paths, self.decided_wildcards.0.clone());
+        for (index, (path, (receive, branch))) in paths.into_iter().zip(branches).enumerate() {
+            match path {
+                Path::Local => self.local.post_receive(receive, Target::Wildcard(branch.clone())),
+                Path::WideArea => self.wide_area.post_targeted_receive(receive, Target::Wildcard(branch.clone())),
+            }
+            if branch.is_decided() {
+                if index > 0 {
+                    // Another thread may have drained `decided_wildcards` before the receive had its id on this path.
+                    self.cancel_receive(&request);
+                }
+                break;
             }
         }
         request

@@ -32,10 +32,11 @@ pub(crate) struct Branch {
     path: Path,
 }
 
-/// Returns the receives to post on the local and the wide-area path for `request`.
+/// Returns the receives to post on the two `paths` for `request`.
 pub(crate) fn split_receive(
     receive: ReceiveRequest,
     request: &Request,
+    paths: [Path; 2],
     decided_requests: Sender<Request>,
 ) -> [(ReceiveRequest, Branch); 2] {
     let wildcard = Arc::new(Wildcard {
@@ -46,7 +47,7 @@ pub(crate) fn split_receive(
         buffer: Mutex::new(Some(receive.buffer)),
         decided_requests,
     });
-    [Path::Local, Path::WideArea].map(|path| {
+    paths.map(|path| {
         let branch = Branch { wildcard: wildcard.clone(), path };
         let branch_receive = ReceiveRequest {
             pattern: receive.pattern,

@@ -114,7 +114,7 @@ impl Receive {
         Self::start_request(buffer, communicator, |buffer| get_session().endpoint.post_claimed_receive(message, buffer))
     }
 
-    fn start_request(
+    pub(super) fn start_request(
         buffer: Buffer,
         communicator: &Spanning,
         post: impl FnOnce(Box<dyn ReceiveBuffer>) -> Request,

@@ -1,6 +1,6 @@
 //! Receives and probes from `MPI_ANY_SOURCE`. The endpoint looks at this site first, so the other sites get their turns here.
 
-use farlink_proto::{Envelope, Error, Pattern};
+use farlink_proto::{Envelope, Error, Pattern, ReceiveRequest};
 use farlink_runtime::ClaimedMessage;
 
 use super::create_pattern;
@@ -36,11 +36,13 @@ pub fn claim_message(
     endpoint.claim_message(pattern, group)
 }
 
+/// The receive is an ordinary one. A claimed message would complete before the earlier ones of its channel.
 pub fn post_receive(buffer: Buffer, tag: i32, communicator: &Spanning) -> Receive {
-    let pattern = create_pattern(communicator, None, tag);
-    match claim_message(communicator, &pattern, communicator.wildcard_turn.is_receive_local()) {
-        Ok(Some(message)) => Receive::post_claimed(buffer, &message, communicator),
-        // The posted receive reports the error.
-        Ok(None) | Err(_) => Receive::post_receive(buffer, None, tag, communicator),
+    if communicator.wildcard_turn.is_receive_local() {
+        return Receive::post_receive(buffer, None, tag, communicator);
     }
+    let (pattern, group) = (create_pattern(communicator, None, tag), Some(communicator.member_set.clone()));
+    Receive::start_request(buffer, communicator, |buffer| {
+        get_session().endpoint.post_remote_first_receive(ReceiveRequest { pattern, group, gate: None, buffer })
+    })
 }

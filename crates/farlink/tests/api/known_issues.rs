@@ -71,7 +71,7 @@ fn transfer_grid() {
 /// The message should arrive. The test runs itself in a child process, which crashes.
 #[test]
 fn known_issue_large_element_overflows_the_stack_of_a_library_thread() {
-    const SIGSEGV: i32 = 11;
+    const SIGABRT: i32 = 6;
     const CHILD_VARIABLE: &str = "FARLINK_TEST_IS_CHILD";
     if std::env::var_os(CHILD_VARIABLE).is_some() {
         return transfer_grid();
@@ -82,5 +82,5 @@ fn known_issue_large_element_overflows_the_stack_of_a_library_thread() {
     let output = command.output().unwrap();
     let text = String::from_utf8_lossy(&output.stderr);
     assert!(text.contains("the transfer begins") && !text.contains("thread 'program'"), "{text}");
-    assert_eq!(output.status.signal(), Some(SIGSEGV), "{text}");
+    assert!(text.contains("has overflowed its stack") && output.status.signal() == Some(SIGABRT), "{text}");
 }
