@@ -2,13 +2,14 @@
 #![allow(unsafe_code)]
 
 use farlink_codec::{ByteOrder, Layout, copy_to_cold_memory};
-use farlink_proto::{ReceiveBuffer, SendBuffer};
+use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
 
 use super::copy::{Side, copy_runs};
 use super::shape::Runs;
 use super::{Shape, TypeMap, access, get_type_map};
 use crate::abi::{Address, Datatype, ErrorClass, get_abi};
 use crate::error::{Error, Result, check_count};
+use crate::session::get_session;
 
 /// `count` elements of a datatype in the program's memory.
 ///
@@ -18,6 +19,8 @@ pub struct Buffer {
     address: Address,
     shape: Shape,
     layout: Layout,
+    /// Whether a stored `LOGICAL` gets this rank's `.true.`. That of a site-local message keeps its bits.
+    converts_logicals: bool,
 }
 
 impl Buffer {
@@ -36,7 +39,12 @@ impl Buffer {
     }
 
     pub fn create_empty() -> Self {
-        Self { address: Address::NULL, shape: Shape::create_contiguous(0), layout: Layout::BYTES }
+        Self {
+            address: Address::NULL,
+            shape: Shape::create_contiguous(0),
+            layout: Layout::BYTES,
+            converts_logicals: true,
+        }
     }
 
     /// Checks only the first byte: programs post receives whose count exceeds their memory.
@@ -64,7 +72,8 @@ impl Buffer {
         let shape = map.shape.repeat(count as u64, map.extent);
         // A type without a layout is refused in jobs that need one.
         let layout = map.layout.as_ref().ok().filter(|layout| layout.get_size() > 0);
-        Self { address, shape, layout: layout.map_or(Layout::BYTES, |layout| layout.get_period().clone()) }
+        let layout = layout.map_or(Layout::BYTES, |layout| layout.get_period().clone());
+        Self { address, shape, layout, converts_logicals: true }
     }
 
     /// Returns the packed size in bytes.
@@ -130,7 +139,7 @@ impl Buffer {
     fn store_range(&self, offset: u64, source: &[u8]) {
         let offset = offset.min(self.get_size());
         let length = (source.len() as u64).min(self.get_size() - offset);
-        self.shape.visit_stores(offset, &source[..length as usize], &mut |runs, packed| {
+        self.shape.visit_stores(offset, &source[..length as usize], self.converts_logicals, &mut |runs, packed| {
             let source = (packed.as_ptr().cast_mut(), runs.length as isize);
             // SAFETY: the runs are part of the program's buffer, and `packed` has their size.
             unsafe { copy_runs(source, self.locate_runs(runs), runs.length, runs.count) };
@@ -158,6 +167,10 @@ impl SendBuffer for Buffer {
 impl ReceiveBuffer for Buffer {
     fn get_capacity(&self) -> u64 {
         u64::MAX
+    }
+
+    fn begin_message(&mut self, envelope: &Envelope) {
+        self.converts_logicals = !get_session().endpoint.is_local(envelope.source);
     }
 
     fn write_range(&mut self, offset: u64, source: &[u8]) {

@@ -123,11 +123,19 @@ impl Shape {
 
     /// Calls `store` with runs and the bytes that belong there, given the packed bytes from `offset`.
     ///
-    /// A `LOGICAL` is stored whole, with the range that has its least significant byte.
-    pub fn visit_stores(&self, offset: u64, mut packed: &[u8], store: &mut impl FnMut(Runs, &[u8])) {
+    /// If `converts_logicals`, a `LOGICAL` is stored whole, with the range that has its least significant byte.
+    pub fn visit_stores(
+        &self,
+        offset: u64,
+        mut packed: &[u8],
+        converts_logicals: bool,
+        store: &mut impl FnMut(Runs, &[u8]),
+    ) {
         self.visit_leaves(offset, packed.len() as u64, &mut |leaf, offset, runs| {
             let bytes = packed.split_off(..runs.get_size()).expect("the runs have the length of the range");
-            let Some(Node::Logical(true_value)) = leaf.node.as_deref() else { return store(runs, bytes) };
+            let Some(Node::Logical(true_value)) = leaf.node.as_deref().filter(|_| converts_logicals) else {
+                return store(runs, bytes);
+            };
             let size = leaf.size as usize;
             let (low_index, range) = if cfg!(target_endian = "big") { (size - 1, 8 - size..8) } else { (0, 0..size) };
             if let Some(byte) = low_index.checked_sub(offset as usize).and_then(|index| bytes.get(index)) {
@@ -231,7 +239,7 @@ mod tests {
         for (true_value, split) in [1, -1].into_iter().flat_map(|value| (0..16).map(move |split| (value, split))) {
             let (shape, mut memory) = (Shape::create_logical(4, true_value).repeat(4, 4), [7; 16]);
             for (offset, part) in [(split, &packed[split..]), (0, &packed[..split])] {
-                shape.visit_stores(offset as u64, part, &mut |runs, bytes| {
+                shape.visit_stores(offset as u64, part, true, &mut |runs, bytes| {
                     memory[runs.start as usize..][..bytes.len()].copy_from_slice(bytes);
                 });
             }

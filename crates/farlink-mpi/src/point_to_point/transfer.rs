@@ -143,6 +143,7 @@ impl Operation for Receive {
             Err(error) => return Some(Err(error.into()).into()),
         };
         if let Ok(bytes) = completion.buffer.downcast::<Vec<u8>>() {
+            self.buffer.begin_message(&envelope);
             self.buffer.unpack_portable(*bytes);
         }
         let (source, capacity) = (self.communicator.get_peer_rank(envelope.source), self.buffer.get_size());

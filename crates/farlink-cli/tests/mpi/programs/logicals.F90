@@ -30,6 +30,15 @@ program logicals
   call MPI_Unpack(packed, size(packed), position, values, 1, record_type, MPI_COMM_WORLD, error)
   call check(values(1) == expected(1) .and. values(2) == -1, 'MPI_Unpack of a LOGICAL and an INTEGER')
 
+  ! Within a site the bits are unchanged, also for a wildcard receive.
+  expected = [(index - 3, index = 1, count)]
+  do index = 1, 2
+    values = 7
+    call MPI_Sendrecv(expected, count, MPI_LOGICAL, ieor(rank, 1), 1, values, count, MPI_LOGICAL, &
+                      merge(ieor(rank, 1), MPI_ANY_SOURCE, index == 1), 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE, error)
+    call check(all(values == expected), 'MPI_Sendrecv within a site')
+  end do
+
   call MPI_Finalize(error)
   print '(a, i0, a)', 'rank ', rank, ' passed'
 
