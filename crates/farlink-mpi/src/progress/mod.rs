@@ -92,7 +92,7 @@ fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: imp
 fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeup: Wakeup) -> T {
     let mut poll = || {
         background::poll_requests();
-        poll()
+        poll().inspect(|_| background::poll_preceding_requests())
     };
     if let Some(value) = poll() {
         return value;
@@ -130,7 +130,7 @@ pub fn test_once<T>(poll: impl FnOnce() -> Option<T>) -> Option<T> {
         endpoint.poll_progress();
     }
     background::poll_requests();
-    let value = poll();
+    let value = poll().inspect(|_| background::poll_preceding_requests());
     // As natively, a loop of polls yields if the library is configured to. That must not delay a call that succeeds.
     if is_spinning && value.is_none() {
         advance_library();

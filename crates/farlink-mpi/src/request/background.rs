@@ -29,3 +29,10 @@ pub fn poll_requests() {
         }
     }
 }
+
+/// Call this after observing a completion, and before reporting it. A freed receive on the same channel has completed
+/// earlier, possibly since the last poll, and only a poll copies a staged or converted message to the program's buffer.
+#[inline]
+pub fn poll_preceding_requests() {
+    poll_requests();
+}

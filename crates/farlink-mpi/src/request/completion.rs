@@ -3,7 +3,7 @@
 use super::batch::{Batch, Completions, Selection};
 use super::query::write_status;
 use super::scan::{self, Search};
-use super::{Completion, is_array_native};
+use super::{Completion, background, is_array_native};
 use crate::abi::{ErrorClass, Request, Slot, Status, get_abi};
 use crate::call::{Call, Statuses};
 use crate::error::{Error, Result};
@@ -36,6 +36,7 @@ fn complete_any(
         advance_requests();
         None
     } else if let Search::Ready(ready) = search {
+        background::poll_preceding_requests();
         Some(Some(ready))
     } else if is_array_native(count, handles) {
         return call.forward_natively();
