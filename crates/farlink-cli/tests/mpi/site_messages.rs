@@ -1,7 +1,7 @@
 //! Messages within a site on a communicator that spans sites, also under Open MPI's other transports.
 
-use crate::RETURNED_REFUSALS;
 use crate::fixture::{Fixture, Mpi};
+use crate::{RETURNED_REFUSALS, SMALL_BUDGETS};
 
 /// Open MPI fails to start if it cannot use the selected transport.
 const OFI_OPTIONS: &str = "--mca pml cm --mca mtl ofi --mca mtl_ofi_provider_include 'tcp;ofi_rxm' -x FI_TCP_IFACE=lo";
@@ -27,6 +27,31 @@ test_libraries!(persistent_receive_forgets_a_failed_one, [open_mpi, mpich], |mpi
 test_libraries!(session_may_precede_initialization, [mpich, mpich_5], |mpi| {
     run_program(mpi, "", "early_session.c", &[]);
 });
+test_libraries!(freed_device_receive_precedes_a_later_one, [open_mpi, mpich], |mpi| run_case(
+    mpi,
+    "freed_device_receive"
+));
+
+#[track_caller]
+fn expect_lines(scenario_head: &str, case: &str, lines: &[&str]) {
+    let outcome = Fixture::new([Mpi::OpenMpi; 2], "site_messages.c", &[]).expect_success(scenario_head, &[case]);
+    assert!(lines.iter().all(|line| outcome.count_lines(line) == 1), "{}", outcome.output);
+}
+
+#[test]
+fn one_sender_may_fill_more_than_half_of_receive_buffer() {
+    expect_lines("", "unreceived_messages", &["150000 sends are buffered"]);
+}
+
+/// The sends that exceed `receive_buffer` fit `send_buffer`, so they should return.
+#[test]
+fn known_issue_small_sends_within_a_site_wait_once_receive_buffer_is_full() {
+    expect_lines(
+        SMALL_BUDGETS,
+        "full_receive_buffer",
+        &["4000 sends are buffered", "9000 sends wait for their receives"],
+    );
+}
 
 macro_rules! test_transports {
     ($($name:ident: $source:literal $($argument:literal)?;)*) => {$(

@@ -32,7 +32,7 @@ fn is_send_buffered(destination: u32, length: usize, timeout: Duration) -> bool 
 /// Both budgets are 4 MiB, so each of these sends should return without a receive.
 #[test]
 fn known_issue_blocking_send_that_fits_the_budgets_waits_for_its_receive() {
-    for (destination, length) in [(1, 2 << 20), (3, 15 << 18)] {
+    for (destination, length) in [(1, 3 << 20), (3, 15 << 18)] {
         assert!(is_send_buffered(destination, 1 << 20, Duration::from_secs(60)), "rank {destination}");
         assert!(!is_send_buffered(destination, length, Duration::from_secs(2)), "rank {destination}");
     }

@@ -228,6 +228,52 @@ static void check_device_buffers(void) {
     }
 }
 
+/* Receives of one channel complete in order, so a freed one has its data once a later one is complete. */
+static void check_freed_device_receive(void) {
+    enum { WAIT, TEST, WAIT_ALL, KIND_COUNT };
+    is_main_thread = 1;
+    sigaction(SIGSEGV, &(struct sigaction){ .sa_sigaction = unprotect_page, .sa_flags = SA_SIGINFO }, NULL);
+    for (int kind = 0; kind < KIND_COUNT; kind++) {
+        int *received = create_device_buffer(-6), last_value, is_complete = 0;
+        MPI_Request request;
+        if (rank % 2) {
+            MPI_Irecv(received, 1, MPI_INT, partner, 0, WORLD, &request), MPI_Request_free(&request);
+            MPI_Irecv(&last_value, 1, MPI_INT, partner, 0, WORLD, &request);
+        }
+        MPI_Barrier(site);
+        /* The receiver is in a native call until the second message has matched. */
+        if (rank % 2 == 0) MPI_Send(&rank, 1, MPI_INT, partner, 0, WORLD), MPI_Ssend(NULL, 0, MPI_INT, partner, 0, WORLD);
+        MPI_Barrier(site);
+        if (rank % 2 == 0) continue;
+        if (kind == WAIT) MPI_Wait(&request, MPI_STATUS_IGNORE);
+        if (kind == WAIT_ALL) MPI_Waitall(1, &request, MPI_STATUSES_IGNORE);
+        while (kind == TEST && !is_complete) MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
+        CHECK(*received == partner);
+    }
+}
+
+/* Rank 0 sends `count` integers, and then a message that rank 1 awaits for `timeout` seconds before it receives any. */
+static void send_before_receives(int count, double timeout) {
+    enum { FIRST_TAG, LAST_TAG };
+    if (rank == 0) {
+        for (int index = 0; index < count; index++) MPI_Send(&index, 1, MPI_INT, 1, FIRST_TAG, WORLD);
+        MPI_Send(NULL, 0, MPI_INT, 1, LAST_TAG, WORLD);
+    } else if (rank == 1) {
+        int is_complete = 0, value;
+        MPI_Request request;
+        MPI_Irecv(NULL, 0, MPI_INT, 0, LAST_TAG, WORLD, &request);
+        MPI_Probe(0, FIRST_TAG, WORLD, MPI_STATUS_IGNORE);
+        for (double deadline = MPI_Wtime() + timeout; !is_complete && MPI_Wtime() < deadline;) MPI_Test(&request, &is_complete, MPI_STATUS_IGNORE);
+        printf("%d sends %s\n", count, is_complete ? "are buffered" : "wait for their receives");
+        for (int index = 0; index < count; index++) MPI_Recv(&value, 1, MPI_INT, 0, FIRST_TAG, WORLD, MPI_STATUS_IGNORE), CHECK(value == index);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+    }
+}
+
+static void check_unreceived_messages(void) { send_before_receives(150000, 40); }
+
+static void check_full_receive_buffer(void) { send_before_receives(4000, 40), send_before_receives(9000, 2); }
+
 int main(int argument_count, char **arguments) {
     const struct { const char *name; void (*check)(void); } cases[] = {
         { "strided_receives", check_strided_receives }, { "blocking_sends", check_blocking_sends },
@@ -235,6 +281,8 @@ int main(int argument_count, char **arguments) {
         { "truncation", check_truncation }, { "calls_in_callbacks", check_calls_in_callbacks },
         { "delete_callback", check_delete_callback }, { "late_delete_callback", check_late_delete_callback },
         { "device_buffers", check_device_buffers }, { "reused_handle", check_reused_handle },
+        { "freed_device_receive", check_freed_device_receive }, { "unreceived_messages", check_unreceived_messages },
+        { "full_receive_buffer", check_full_receive_buffer },
     };
     size_t index = 0;
     start_test(MPI_THREAD_SINGLE);

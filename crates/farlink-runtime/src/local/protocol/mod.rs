@@ -112,13 +112,16 @@ pub(super) struct Protocol {
 impl Protocol {
     pub(super) fn new(job: &Job, rank: u32, contacts: &Contacts, now: Instant) -> io::Result<Self> {
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
-        let rank_count = site_ranks.len();
+        let rank_count = site_ranks.len() as u64;
+        // Up to a quarter of `receive_buffer` is divided among the senders as credit. The rest is the inbox's budget,
+        // which any one sender can fill. It is at least half, also if the minimum credits exceed the other half.
+        let credit_window = (job.receive_buffer / 4 / rank_count).clamp(16 << 10, 4 << 20);
+        let budget = job.receive_buffer - (credit_window * rank_count).min(job.receive_buffer / 2);
         let mut protocol = Self {
             rank,
-            // Half of `receive_buffer` is divided among the senders as credit, and half is the inbox's budget.
-            credit_window: (job.receive_buffer / 2 / rank_count as u64).clamp(16 << 10, 4 << 20),
+            credit_window,
             peers: FxHashMap::default(),
-            inbox: Inbox::new(job.receive_buffer / 2),
+            inbox: Inbox::new(budget),
             contacts: ContactLog::new(site_ranks.clone()),
             membership: Membership::new(
                 rank,
