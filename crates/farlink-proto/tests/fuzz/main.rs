@@ -8,6 +8,7 @@ mod finalize;
 mod flow_control;
 mod known_issues_rate;
 mod known_issues_verdicts;
+mod known_issues_waiting;
 mod memory;
 mod tasks;
 mod waiting;

@@ -135,3 +135,27 @@ fn known_issue_lossy_link_with_one_relay_stays_far_below_its_capacity() {
     assert!(lossless_ratio < 2.0, "{lossless_ratio}");
     assert!((2..22).into_par_iter().any(|seed| compute_floor_ratio(seed, 0.01) > 15.0));
 }
+
+/// There is no fault, and the payload takes the link for less than 2 s.
+///
+/// Correct: every message arrives, and finalize succeeds. Six seeds of six have the error.
+#[test]
+fn known_issue_small_messages_between_all_pairs_end_a_job_at_1_mbps() {
+    let text = r#"failure_timeout = "3s"
+        expect = "either"
+        site = [
+            { name = "ocean", ranks = 32, relays = 3, ranks_per_node = 16 },
+            { name = "atmosphere", ranks = 32, relays = 3, ranks_per_node = 16 },
+        ]
+        link = { rate = "1 Mbps", round_trip = "45ms", mtu = 1500 }
+
+        [workload]
+        exchanges = 1
+        shape = "equal"
+        pairs = 1024
+        messages_per_pair = 1
+        bytes = 204800
+        control_messages = 0
+        local_messages = 0"#;
+    expect_violation(text, Promise::NoSpuriousErrors, &["was unreachable from rank", "no fault justifies"]);
+}

@@ -1,0 +1,102 @@
+//! Open bugs of pairs that wait for their turn. Each test passes only while its bug shows.
+
+use std::iter::from_fn;
+use std::ops::Range;
+use std::time::Duration;
+
+use farlink_codec::Layout;
+use farlink_config::Job;
+use farlink_proto::{Cause, Error, Pattern, RankEvent, ReceiveRequest, SendMode, SendRequest};
+
+use crate::cluster::Cluster;
+
+/// Returns two sites of `rank_counts` ranks, each with two relays, whose ranks have joined.
+fn join_cluster(failure_timeout: Duration, max_rate: &str, rank_counts: [u32; 2]) -> Cluster {
+    let mut job = Job::new("turns", "unused");
+    (job.failure_timeout, job.compression) = (failure_timeout, false);
+    let mut cluster = Cluster::from_sites(job, max_rate, rank_counts.map(|rank_count| (rank_count, 2)));
+    cluster.run_for(Duration::from_secs(4));
+    for rank in &mut cluster.ranks {
+        assert!(from_fn(|| rank.poll_event()).any(|event| matches!(event, RankEvent::Joined { .. })));
+    }
+    cluster
+}
+
+/// Posts the send and the receive of `length` bytes.
+fn post_message(cluster: &mut Cluster, source: usize, destination: usize, length: usize) {
+    let pattern = Pattern { source: Some(source as u32), context: 0, tag: Some(0) };
+    let request = ReceiveRequest { pattern, group: None, gate: None, buffer: Box::new(Vec::new()) };
+    cluster.ranks[destination].post_receive(cluster.now, request);
+    let (layout, mode, buffer) = (Layout::BYTES, SendMode::Standard, Box::new(vec![1; length]));
+    let request = SendRequest { destination: destination as u32, context: 0, tag: 0, layout, mode, buffer };
+    cluster.ranks[source].post_send(cluster.now, request);
+}
+
+/// Returns how many receives of `ranks` have succeeded since the last call, and how many have failed as unreachable.
+fn take_receive_counts(cluster: &mut Cluster, ranks: Range<usize>) -> (usize, usize) {
+    let (mut success_count, mut error_count) = (0, 0);
+    for event in cluster.ranks[ranks].iter_mut().flat_map(|rank| from_fn(|| rank.poll_event())) {
+        let RankEvent::ReceiveCompleted { result, .. } = event else { continue };
+        match result {
+            Ok(_) => success_count += 1,
+            Err(Error::Failed(cause)) if matches!(*cause, Cause::Unreachable { .. }) => error_count += 1,
+            Err(error) => panic!("a receive failed for another cause: {error}"),
+        }
+    }
+    (success_count, error_count)
+}
+
+const STALLED_PEERS: Range<usize> = 3..35;
+
+/// The LAN drops the frames of rank 0 above 1,400 bytes, and it sends to each of `STALLED_PEERS`. If `has_progress`,
+/// rank 1 keeps sending to rank 2. Returns the number of errors by the deadline of a stall, and by twice that time.
+fn count_stall_errors(has_progress: bool) -> [usize; 2] {
+    let (failure_timeout, interval) = (Duration::from_secs(3), Duration::from_millis(500));
+    let deadline = 2 * failure_timeout + Duration::from_secs(10);
+    let mut cluster = join_cluster(failure_timeout, "10 Mbps", [2, 1 + STALLED_PEERS.len() as u32]);
+    cluster.is_dropped = |source, _, frame| source == 0 && frame.get_length() > 1400;
+    STALLED_PEERS.for_each(|peer| post_message(&mut cluster, 0, peer, 1_000_000));
+    let mut error_count = 0;
+    [(); 2].map(|()| {
+        for _ in 0..deadline.div_duration_f64(interval) as u32 {
+            if has_progress {
+                post_message(&mut cluster, 1, 2, 200_000);
+            }
+            cluster.run_for(interval);
+        }
+        assert!(matches!(take_receive_counts(&mut cluster, 2..3), (count, 0) if (count > 0) == has_progress));
+        error_count += take_receive_counts(&mut cluster, STALLED_PEERS).1;
+        error_count
+    })
+}
+
+/// Correct: every receive fails within 2 `failure_timeout` + 10 s, whatever the other ranks of the site send.
+#[test]
+fn known_issue_stall_of_a_node_is_reported_late_beside_progress_of_its_site() {
+    assert_eq!(count_stall_errors(false), [STALLED_PEERS.len(); 2]);
+    let [timely_count, final_count] = count_stall_errors(true);
+    assert_eq!(final_count, STALLED_PEERS.len());
+    assert!(timely_count < final_count, "every error was in time");
+}
+
+/// Rank 0 sends eight short messages to each of 32 peers, then one to rank 16. Returns whether that one arrives in 0.9 s.
+fn is_message_timely(are_peers_paused: bool) -> bool {
+    let (mut cluster, peers) = (join_cluster(Duration::from_secs(60), "2 Mbps", [16, 64]), 17..49);
+    cluster.paused.extend(peers.clone().filter(|_| are_peers_paused));
+    peers.flat_map(|peer| [peer; 8]).for_each(|peer| post_message(&mut cluster, 0, peer, 128));
+    cluster.run_for(Duration::from_millis(10));
+    post_message(&mut cluster, 0, 16, 64);
+    let [timely_count, late_count] = [900, 10_000].map(|milliseconds| {
+        cluster.run_for(Duration::from_millis(milliseconds));
+        take_receive_counts(&mut cluster, 16..17).0
+    });
+    assert_eq!(timely_count + late_count, 1);
+    timely_count == 1
+}
+
+/// Correct: the message between two running ranks is timely, whether or not the sender's other peers are paused.
+#[test]
+fn known_issue_paused_peers_delay_a_small_message_to_a_running_rank() {
+    assert!(is_message_timely(false));
+    assert!(!is_message_timely(true));
+}
