@@ -13,6 +13,9 @@ when the whole site has. Until then the ranks probe each other, any exit is a fa
 **Rejected.** A timeout on the native finalize would end a healthy job whose library is slow. Probing on without a second barrier cannot
 tell a killed rank from one that has left regularly.
 
+**Limit.** MPICH's finalize frees `MPI_COMM_WORLD` before it waits, so the native abort fails there, and `mpiexec -disable-auto-cleanup` keeps
+the paused rank. An abort on a duplicate of that communicator crashed inside MPICH instead.
+
 **Cost.** `MPI_Finalize` returns only when the site's slowest rank has left the native one. A summary has a third set. Not timed.
 
 **Tests.** `site_ends_when_a_settled_rank_pauses`, `site_ends_when_it_loses_a_rank_in_the_native_finalize` and, against a false verdict,

@@ -119,7 +119,7 @@ fn errors_return_lets_each_model_write_a_checkpoint() {
     assert!(SITES.iter().all(|site| outcome.get_exit_status(site) == 0), "{}", outcome.output);
 }
 
-const ABORT_SIGNAL_PROLOGUE: &str = r#"job=$PWD/job-$$.toml
+pub const ABORT_SIGNAL_PROLOGUE: &str = r#"job=$PWD/job-$$.toml
     { echo 'abort_signal = "SIGUSR1"'; echo 'abort_grace_period = "6s"'; grep -v ^abort_ "$FARLINK_CONFIG"; } > "$job"
     export FARLINK_CONFIG="$job""#;
 

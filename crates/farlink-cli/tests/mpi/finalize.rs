@@ -1,5 +1,6 @@
 //! What `MPI_Finalize` waits for, and what ends that wait.
 
+use crate::failures::ABORT_SIGNAL_PROLOGUE;
 use crate::fixture::{Fixture, Mpi, Outcome, SITES};
 
 const SHORT_TIMEOUT: &str = "failure_timeout = '3s'";
@@ -43,6 +44,18 @@ test_libraries!(site_ends_when_a_settled_rank_pauses, [open_mpi, mpich], |mpi| {
     expect_site_end(&outcome, "ocean", "rank 1 of site \"ocean\"");
 });
 
+/// The site should end. Only the native abort makes this launcher end the paused rank, and it fails once MPICH's finalize
+/// has freed `MPI_COMM_WORLD`. The grace period gives the survivor the time to get that far.
+#[test]
+fn known_issue_rank_that_pauses_in_finalize_outlives_its_site_under_mpich_without_cleanup() {
+    let mut fixture = create_fixture([Mpi::Mpich; 2]);
+    (fixture.launcher_options, fixture.timeout) = ("-disable-auto-cleanup", "35s");
+    fixture.prologue = ABORT_SIGNAL_PROLOGUE;
+    let outcome = fixture.run_program(LOST_RANK, &["pause"]);
+    assert_ne!(outcome.count_lines("Invalid communicator"), 0, "{}", outcome.output);
+    assert_eq!(outcome.count_lines("ocean exited with"), 0, "{}", outcome.output);
+}
+
 /// The launcher keeps the other ranks running when one exits, as `srun` does by default.
 #[test]
 fn site_ends_when_it_loses_a_rank_in_the_native_finalize() {
@@ -52,6 +65,7 @@ fn site_ends_when_it_loses_a_rank_in_the_native_finalize() {
     let outcome = fixture.run_program(LOST_RANK, &["native", "kill"]);
     assert_eq!(outcome.count_lines("rank 1 of site \"ocean\" ended without finalizing"), 1, "{}", outcome.output);
     assert_eq!(outcome.count_lines("rank 0 passed"), 0, "{}", outcome.output);
+    // This launcher's status does not reflect its ranks'. The call checks that the site has ended.
     outcome.get_exit_status("ocean");
 }
 

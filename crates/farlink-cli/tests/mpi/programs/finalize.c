@@ -115,6 +115,7 @@ static void stop_process(int signal_number) { raise(SIGSTOP); }
 
 /* Rank 1 stops while its site waits in MPI_Finalize, and less than failure_timeout before the other site follows. */
 static int pause_while_waiting(void) {
+    signal(SIGUSR1, SIG_IGN);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1) signal(SIGALRM, stop_process), alarm(1);
     if (rank >= size / 2) sleep(2);
