@@ -159,3 +159,29 @@ fn known_issue_small_messages_between_all_pairs_end_a_job_at_1_mbps() {
         local_messages = 0"#;
     expect_violation(text, Promise::NoSpuriousErrors, &["was unreachable from rank", "no fault justifies"]);
 }
+
+/// Correct: the idle ranks of a site do not slow the only pair that sends. The medians are about 2 s and 6 s.
+#[test]
+fn known_issue_idle_ranks_slow_the_small_messages_of_one_pair_on_a_slow_link() {
+    let measure_median_duration = |rank_count: u32| {
+        let text = format!(
+            r#"site = [{{ name = "ocean", ranks = {rank_count} }}, {{ name = "atmosphere", ranks = {rank_count} }}]
+            link = {{ rate = "1500 kbps", round_trip = "150ms", mtu = 1500 }}
+
+            [workload]
+            exchanges = 4
+            shape = "equal"
+            pairs = 1
+            messages_per_pair = 500
+            bytes = 32000
+            control_messages = 0
+            local_messages = 0"#
+        );
+        let measure_duration = |seed| simulate_text(seed, &text).measurements.exchanges[3].duration.unwrap();
+        let mut durations: Vec<_> = (2..33).into_par_iter().map(measure_duration).collect();
+        durations.sort();
+        durations[durations.len() / 2]
+    };
+    let [alone_duration, shared_duration] = [1, 16].map(measure_median_duration);
+    assert!(shared_duration > 2 * alone_duration, "{shared_duration:?} against {alone_duration:?}");
+}
