@@ -153,6 +153,31 @@ fn script_that_is_submitted_twice_is_refused_and_can_be_submitted_again() {
     verify_run(&deployment, [third, atmosphere]);
 }
 
+#[test]
+fn submission_with_the_lower_id_wins_if_each_holds_one_relay() {
+    let deployment = create_deployment();
+    let start_submission = |id: u32| {
+        let launcher = RANK_VARIABLE.replace("FARLINK_RANK", &format!("FARLINK_SUBMISSION={id} FARLINK_RANK"));
+        Submission::start(&deployment, "ocean", &launcher)
+    };
+    let wait_for_ranks = |relay| wait_until(|| deployment.get_status(relay).reachable.count_ranks() == 3);
+    let _first_relay = deployment.start_relay(0);
+    // The id is the CRC of the variable, which is lower for "2" than for "1".
+    let loser = start_submission(1);
+    wait_for_ranks(0);
+    kill_process_group(Pid::from_child(&loser.launcher), Signal::STOP).unwrap();
+    let _second_relay = deployment.start_relay(1);
+    let winner = start_submission(2);
+    wait_for_ranks(1);
+    // The winner is refused first, so with equal grace periods it would end first.
+    std::thread::sleep(Duration::from_millis(500));
+    kill_process_group(Pid::from_child(&loser.launcher), Signal::CONT).unwrap();
+    (0..3).for_each(|rank| assert_contains(&loser.wait_for_history(rank), "submission"));
+    let _third_relay = deployment.start_relay(2);
+    let atmosphere = Submission::start(&deployment, "atmosphere", OWN_RANKS);
+    verify_run(&deployment, [winner, atmosphere]);
+}
+
 /// Returns the `FARLINK_SUBMISSION` of each of the three ranks.
 fn list_submission_ids(deployment: &Deployment, launcher: &str) -> Vec<String> {
     let mut command = Command::new("sh");

@@ -42,6 +42,9 @@ pub enum Refusal {
     /// The ranks of another submission of the site wait to join.
     #[error("another submission of this site is waiting to join; end its ranks, and submit the site again")]
     SubmissionWaiting,
+    /// Like `SubmissionWaiting`, but the client's submission has the lower id, and wins if each holds some relays.
+    #[error("{}", Self::SubmissionWaiting)]
+    SubmissionContested,
     /// The client's submission lacked a rank, and another submission of the site has that rank.
     #[error("this submission of the site lacked a rank, and a later submission has replaced it")]
     SubmissionReplaced,

@@ -1,5 +1,8 @@
 //! Explains what keeps a rank from joining.
 
+use std::time::Duration;
+
+use super::GRACE_PERIOD;
 use crate::rank::api::JoinError;
 use crate::rank::connections::RelayConnections;
 use crate::rank::identity::Identity;
@@ -31,22 +34,26 @@ pub(super) fn find_misconfiguration(
     })
 }
 
-/// Returns the error of a join whose place at a relay another process has, and whether no retry can change that.
-pub(super) fn find_conflict(identity: &Identity, connections: &RelayConnections) -> Option<(JoinError, bool)> {
+/// Returns the error of a join whose place at a relay another process has, and how long to retry before it.
+pub(super) fn find_conflict(identity: &Identity, connections: &RelayConnections) -> Option<(JoinError, Duration)> {
     let describe_conflict = |(relay, error): (usize, &ConnectError)| {
         let ConnectError::Refused(refusal) = error else { return None };
         let create_error =
             || JoinError::Refused { relay: identity.job.relays[relay].name.clone(), reason: refusal.to_string() };
         match refusal {
             Refusal::RankInUse { .. } => {
-                Some((JoinError::RunInProgress { site: identity.get_own_site().name.clone() }, false))
+                Some((JoinError::RunInProgress { site: identity.get_own_site().name.clone() }, GRACE_PERIOD))
             }
-            Refusal::SubmissionWaiting => Some((create_error(), false)),
-            Refusal::SubmissionReplaced | Refusal::SubmissionsAmbiguous => Some((create_error(), true)),
+            // Each submission holds some of the relays. This one outlasts the other, and then gets all of them.
+            Refusal::SubmissionContested if connections.iter_join_reports().next().is_some() => {
+                Some((create_error(), 3 * GRACE_PERIOD))
+            }
+            Refusal::SubmissionWaiting | Refusal::SubmissionContested => Some((create_error(), GRACE_PERIOD)),
+            Refusal::SubmissionReplaced | Refusal::SubmissionsAmbiguous => Some((create_error(), Duration::ZERO)),
             _ => None,
         }
     };
-    connections.iter_errors().filter_map(describe_conflict).max_by_key(|(_, is_final)| *is_final)
+    connections.iter_errors().filter_map(describe_conflict).min_by_key(|(_, grace_period)| *grace_period)
 }
 
 pub(super) fn describe_blocking_reason(identity: &Identity, connections: &RelayConnections) -> String {

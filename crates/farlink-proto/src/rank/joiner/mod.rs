@@ -237,8 +237,8 @@ impl Joiner {
         let conflict = find_conflict(&self.identity, connections);
         self.conflict_since = (conflict.is_some() || is_run_active).then(|| self.conflict_since.unwrap_or(now));
         let (duration, timeout) = (now - self.conflict_since?, job.failure_timeout);
-        if let Some((error, is_final)) = conflict {
-            (is_final || duration >= GRACE_PERIOD).then_some(error)
+        if let Some((error, grace_period)) = conflict {
+            (duration >= grace_period).then_some(error)
         } else if self.identity.is_leader() {
             (duration >= GRACE_PERIOD).then(|| JoinError::RunInProgress { site: site.name.clone() })
         } else {

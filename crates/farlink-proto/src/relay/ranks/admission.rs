@@ -42,6 +42,12 @@ fn is_in_run(runs: &Runs, run_id: u64, rank: u32) -> bool {
     })
 }
 
+/// Returns whether the run has a verdict, and no relay has recently heard any of its ranks.
+fn is_run_failed(now: Time, runs: &Runs, run_id: u64) -> bool {
+    runs.get_run(run_id)
+        .is_some_and(|run| !run.ledger.verdicts.is_empty() && now - run.active_time > DETACHMENT_TIMEOUT)
+}
+
 impl Attachment {
     fn is_connected(&self) -> bool {
         self.get_connection(Lane::Control).is_some()
@@ -62,8 +68,18 @@ impl Attachment {
         // submission must not wait for the ranks whose exits were never reported.
         let is_reserved = self.is_silent
             && now - self.input_time <= context.job.failure_timeout + DETACHMENT_TIMEOUT
-            && runs.get_run(run_id).is_some_and(|run| run.ledger.verdicts.is_empty());
+            && runs.get_run(run_id).is_some_and(|run| {
+                // If all ranks of another site were killed, no rank remains to make a verdict.
+                run.ledger.verdicts.is_empty() && run.resubmission_time <= run.active_time + DETACHMENT_TIMEOUT
+            });
         is_reserved.then_some(Refusal::RankReserved { rank })
+    }
+
+    /// Returns whether this process is disconnected, and its run was last heard before the run `run_id` began.
+    fn is_superseded(&self, now: Time, context: &Context, runs: &Runs, run_id: Option<u64>) -> bool {
+        let own_run = self.run_id.or(self.identity.run_id).and_then(|run_id| runs.get_run(run_id));
+        let times = own_run.zip(runs.find_run_time(context, run_id, now));
+        !self.is_connected() && times.is_some_and(|(own_run, run_time)| run_time < now - own_run.active_time)
     }
 }
 
@@ -85,7 +101,19 @@ impl Attachments {
     ) -> Result<(), Refusal> {
         let rank = identity.rank;
         let holder = self.table.get(&rank).filter(|holder| holder.identity.incarnation != identity.incarnation);
+        let holder = holder.filter(|holder| !holder.is_superseded(now, context, runs, identity.run_id));
         holder.and_then(|holder| holder.find_member_refusal(now, context, runs)).map_or(Ok(()), Err)?;
+        // The ranks of a failed run may return from a pause while the site's next submission waits.
+        let is_competitor = |attachment: &Attachment| {
+            attachment.is_connected()
+                && attachment.identity.incarnation != identity.incarnation
+                && (attachment.identity.rank == rank || attachment.identity.submission != identity.submission)
+        };
+        if identity.run_id.is_some_and(|run_id| is_run_failed(now, runs, run_id))
+            && self.iter_waiting().any(is_competitor)
+        {
+            return Err(Refusal::RankInUse { rank });
+        }
         if identity.run_id.is_some_and(|run_id| is_in_run(runs, run_id, rank)) {
             self.select_submission(now, context, identity.submission);
             return Ok(());
@@ -114,7 +142,22 @@ impl Attachments {
         self.table.iter().map(|(_, attachment)| attachment).filter(|attachment| attachment.is_waiting())
     }
 
-    /// A submission gives way only to a process whose number it lacks: a complete one may be about to commit.
+    /// Returns whether a process of the current submission has closed its connections, or has exited before it connected.
+    fn has_ended_rank(&self, runs: &Runs) -> bool {
+        let is_current = |attachment: &&Attachment| {
+            attachment.is_waiting() && attachment.identity.submission == self.admission.submission
+        };
+        let closed = self.iter_waiting().filter(is_current).filter(|attachment| {
+            !attachment.is_connected() && !attachment.is_silent && attachment.input_time >= self.admission.start_time
+        });
+        let early_exits =
+            self.admission.early_exits.iter().filter(|(rank, _)| self.table.get(rank).filter(is_current).is_none());
+        let mut end_times = closed.map(|attachment| attachment.input_time).chain(early_exits.map(|(_, time)| *time));
+        end_times.any(|time| Some(time) > runs.find_active_time())
+    }
+
+    /// A submission gives way only to a process whose number it lacks, or if one of its ranks has ended: a complete one
+    /// may be about to commit.
     fn admit_other_submission(
         &mut self,
         now: Time,
@@ -130,12 +173,12 @@ impl Attachments {
         {
             return Err(Refusal::SubmissionReplaced);
         }
-        if !is_number_free {
-            return Err(Refusal::SubmissionWaiting);
+        let is_arriving = now - start_time < ARRIVAL_DURATION;
+        if !is_number_free && (is_arriving || !self.has_ended_rank(runs)) {
+            return Err(if submission < current { Refusal::SubmissionContested } else { Refusal::SubmissionWaiting });
         }
         self.find_any_member_refusal(now, context, runs).map_or(Ok(()), Err)?;
         let is_contested = self.iter_waiting().any(Attachment::is_connected);
-        let is_arriving = now - start_time < ARRIVAL_DURATION;
         // Of two that arrive together, every relay prefers the same one.
         if is_contested && is_arriving && current < submission {
             return Err(Refusal::SubmissionWaiting);
@@ -143,6 +186,9 @@ impl Attachments {
         let is_replacement = is_contested && !is_arriving;
         if is_replacement && current.is_none() {
             self.replace_processes(context, now);
+        }
+        if is_replacement {
+            self.admission.early_exits.clear();
         }
         self.select_submission(now, context, submission);
         self.admission.replaced_submission = current.filter(|_| is_replacement);

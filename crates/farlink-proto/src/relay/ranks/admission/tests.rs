@@ -1,7 +1,10 @@
 use farlink_codec::ByteOrder;
+use farlink_config::Job;
 
 use super::*;
 use crate::relay::context::Role;
+use crate::relay::membership::Membership;
+use crate::wire::hop::RunReport;
 use crate::{Cause, Ledger};
 
 const RUN_ID: u64 = 7;
@@ -53,6 +56,20 @@ impl Relay {
     fn pass_silence(&mut self, duration: Duration) {
         self.advance_time(duration);
         self.attachments.detach_silent_ranks(self.now, &mut self.context);
+    }
+
+    /// Handles the reports of `relay`, each of which is a run id and the heard ranks.
+    fn receive_reports(&mut self, relay: usize, reports: &[(Option<u64>, &[u32])]) {
+        let create_report = |(run_id, heard): &(_, &[u32])| RunReport {
+            run_id: *run_id,
+            heard: heard.iter().copied().collect(),
+            ..RunReport::default()
+        };
+        let mut membership = Membership::new(&self.context);
+        membership.runs = std::mem::take(&mut self.runs);
+        let reports = (Default::default(), reports.iter().map(create_report).collect());
+        membership.handle_reports(self.now, &mut self.context, relay, Some(self.now), reports);
+        self.runs = membership.runs;
     }
 
     fn list_connected(&self) -> Vec<u64> {
@@ -118,7 +135,8 @@ fn complete_submission_keeps_waiting_beside_a_duplicate() {
     let mut relay = Relay::new();
     relay.connect_launch(2, &[0, 1, 2, 3], true);
     for rank in 0..4 {
-        assert_eq!(relay.connect_process(create_process(1, rank, true)), Err(Refusal::SubmissionWaiting));
+        assert_eq!(relay.connect_process(create_process(1, rank, true)), Err(Refusal::SubmissionContested));
+        assert_eq!(relay.connect_process(create_process(3, rank, true)), Err(Refusal::SubmissionWaiting));
         relay.advance_time(ARRIVAL_DURATION);
     }
     assert_eq!(relay.list_connected(), [200, 201, 202, 203]);
@@ -183,6 +201,78 @@ fn failed_run_neither_delays_nor_displaces_the_next_submission() {
     relay.connect_launch(2, &[0, 1], true);
     assert_eq!(relay.connect_process(create_member(1, 0, true)), Err(Refusal::RankInUse { rank: 0 }));
     assert_eq!(relay.list_connected(), [200, 201]);
+}
+
+#[test]
+fn silent_member_gives_its_number_only_to_a_run_that_began_after_its_own_was_last_heard() {
+    for (run_seconds, expected) in [(1, Ok(())), (60, Err(Refusal::RankReserved { rank: 1 }))] {
+        let mut relay = Relay::new();
+        relay.context.job = Job { failure_timeout: Duration::from_secs(600), ..(*relay.context.job).clone() }.into();
+        relay.connect_process(create_member(1, 1, true)).unwrap();
+        relay.pass_silence(2 * DETACHMENT_TIMEOUT);
+        let now = relay.context.clock.set_reading(relay.now);
+        relay.runs.observe_run_time(&mut relay.context, RUN_ID + 1, Duration::from_secs(run_seconds), Some(now));
+        let member = RankIdentity { run_id: Some(RUN_ID + 1), ..create_process(2, 1, true) };
+        assert_eq!(relay.connect_process(member), expected);
+    }
+}
+
+#[test]
+fn member_of_a_run_with_a_verdict_displaces_a_waiting_submission_only_while_that_run_is_heard() {
+    for (is_heard, expected) in [(false, vec![200, 201]), (true, vec![101, 102])] {
+        let mut relay = Relay::new();
+        (0..3).for_each(|rank| relay.connect_process(create_member(1, rank, true)).unwrap());
+        let cause = Cause::Exited { rank: 4, site: "atmosphere".into(), status: "signal: 15".into() };
+        relay.runs.add_failure(relay.now, &mut relay.context, RUN_ID, 4.into(), cause);
+        relay.pass_silence(2 * DETACHMENT_TIMEOUT);
+        relay.connect_launch(2, &[0, 1], true);
+        relay.receive_reports(2, &[(Some(RUN_ID), if is_heard { &[5] } else { &[] })]);
+        for rank in [2, 1] {
+            assert_eq!(relay.connect_process(create_member(1, rank, true)).is_ok(), is_heard);
+        }
+        assert_eq!(relay.list_connected(), expected);
+    }
+}
+
+#[test]
+fn reservation_ends_when_no_member_is_heard_and_another_site_has_admitted_its_next_submission() {
+    let mut relay = Relay::new();
+    relay.context.job = Job { failure_timeout: Duration::from_secs(600), ..(*relay.context.job).clone() }.into();
+    relay.connect_process(create_member(1, 1, true)).unwrap();
+    relay.pass_silence(2 * DETACHMENT_TIMEOUT);
+    let (process, reserved) = (create_process(2, 1, true), Err(Refusal::RankReserved { rank: 1 }));
+    // The other site is paused too, its second relay has restarted, and a sibling has waiting ranks.
+    relay.receive_reports(2, &[(None, &[]), (Some(RUN_ID), &[])]);
+    relay.receive_reports(3, &[(None, &[4])]);
+    relay.receive_reports(1, &[(None, &[0]), (Some(RUN_ID), &[])]);
+    assert_eq!(relay.connect_process(process), reserved);
+    relay.receive_reports(3, &[(Some(RUN_ID), &[5])]);
+    relay.receive_reports(2, &[(None, &[4]), (Some(RUN_ID), &[])]);
+    assert_eq!(relay.connect_process(process), reserved);
+    relay.pass_silence(2 * DETACHMENT_TIMEOUT);
+    relay.receive_reports(2, &[(None, &[4]), (Some(RUN_ID), &[])]);
+    assert_eq!(relay.connect_process(process), Ok(()));
+}
+
+#[test]
+fn any_rank_of_a_resubmission_replaces_a_submission_whose_rank_has_ended() {
+    for has_connected in [true, false] {
+        let mut relay = Relay::new();
+        relay.connect_launch(1, &[0], true);
+        relay.advance_time(ARRIVAL_DURATION);
+        assert_eq!(relay.connect_process(create_process(2, 0, true)), Err(Refusal::SubmissionWaiting));
+        if has_connected {
+            relay.connect_launch(1, &[1], true);
+            relay.attachments.close_connections(&mut relay.context, 1);
+        } else {
+            relay.attachments.record_early_exit(relay.now, &relay.context, 1);
+        }
+        relay.connect_launch(2, &[0], true);
+        assert_eq!(relay.connect_process(create_process(1, 0, true)), Err(Refusal::SubmissionReplaced));
+        // The end of that rank does not count against the resubmission, which still lacks its number.
+        relay.advance_time(ARRIVAL_DURATION);
+        assert_eq!(relay.connect_process(create_process(3, 0, true)), Err(Refusal::SubmissionWaiting));
+    }
 }
 
 /// No relay can tell these processes from one launch on two nodes.
