@@ -3,7 +3,8 @@
 //! A rank that gets an error may finalize without its part in a site-local collective, and the native library cannot fail
 //! that call at the other ranks. But they may also be writing a checkpoint, which takes any time. So the site is deadlocked
 //! only if one rank has finalized, and *every* other has been blocked for `failure_timeout`: its main thread has stayed in one
-//! MPI call, and the rest of the program has been idle. Without that evidence, the site keeps waiting.
+//! MPI call, and the rest of the program has been idle, and no rank of another site can still send to it.
+//! Without that evidence, the site keeps waiting.
 //!
 //! A blocked rank whose successor has finalized sends a token around the site. Blocked ranks pass it on, and others drop it.
 //! A token skips a finalized rank only with its consent, because another thread of that rank may still work.
@@ -25,12 +26,22 @@ const TOKEN_CONTEXT: u64 = u64::MAX - 1;
 const CONSENT_CONTEXT: u64 = u64::MAX - 2;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Returns the reason why `rank` can send nothing further to this one.
+fn find_source_error(session: &Session, rank: u32) -> Option<Error> {
+    let pattern = Pattern { source: Some(rank), context: TOKEN_CONTEXT, tag: Some(u32::MAX) };
+    session.endpoint.probe_message(&pattern, None).err()
+}
+
+/// A verdict need not concern every rank, and the blocked call may be waiting for one that still computes.
+fn has_open_remote_rank(session: &Session) -> bool {
+    let mut remote_ranks =
+        (0..session.site_ranks.start).chain(session.site_ranks.end..session.endpoint.get_job().get_world_size());
+    remote_ranks.any(|rank| find_source_error(session, rank).is_none())
+}
+
 /// Returns the first rank after this one, around the site, that is not known to have finalized.
 fn find_open_successor(session: &Session) -> u32 {
-    let has_finalized = |rank: &u32| {
-        let pattern = Pattern { source: Some(*rank), context: TOKEN_CONTEXT, tag: Some(u32::MAX) };
-        matches!(session.endpoint.probe_message(&pattern, None), Err(Error::PeerFinalized { .. }))
-    };
+    let has_finalized = |rank: &u32| matches!(find_source_error(session, *rank), Some(Error::PeerFinalized { .. }));
     iter_successors(session).find(|rank| !has_finalized(rank)).unwrap_or(session.rank)
 }
 
@@ -85,7 +96,8 @@ pub fn wait_for_deadlock(session: &Session, timeout: Duration) -> Option<u32> {
         if !(sample_is_blocked() && is_program_idle()) {
             active_time = now;
         }
-        let destination = (now - active_time >= timeout).then(|| find_open_successor(session));
+        let destination =
+            (now - active_time >= timeout && !has_open_remote_rank(session)).then(|| find_open_successor(session));
         for rank in destination.into_iter().flat_map(iter_skipped_ranks).skip(consent_count) {
             request_consent(session, rank).then_some(())?;
             consent_count += 1;

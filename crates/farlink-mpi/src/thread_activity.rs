@@ -8,6 +8,8 @@ use std::{fs, io};
 
 struct KnownThreads {
     main_id: u32,
+    /// The signals that the main thread blocked after `MPI_Init`.
+    blocked_signals: u64,
     /// The threads that the native `MPI_Init` has started.
     native_ids: BTreeSet<u32>,
 }
@@ -28,8 +30,10 @@ pub fn record_native_threads<T>(initialize: impl FnOnce() -> T) -> T {
     let earlier_ids = list_thread_ids();
     let result = initialize();
     let main_id = fs::read_link("/proc/thread-self").ok().and_then(|path| path.file_name()?.to_str()?.parse().ok());
-    if let (Ok(earlier_ids), Ok(thread_ids), Some(main_id)) = (earlier_ids, list_thread_ids(), main_id) {
-        KNOWN_THREADS.get_or_init(|| KnownThreads { main_id, native_ids: &thread_ids - &earlier_ids });
+    if let (Ok(earlier_ids), Ok(thread_ids), Some(main_id)) = (earlier_ids, list_thread_ids(), main_id)
+        && let Some((blocked_signals, _)) = read_signal_masks(main_id)
+    {
+        KNOWN_THREADS.get_or_init(|| KnownThreads { main_id, blocked_signals, native_ids: &thread_ids - &earlier_ids });
     }
     result
 }
@@ -44,11 +48,16 @@ fn is_parked(thread_id: u32) -> Option<bool> {
     Some(number.parse() == Ok(libc::SYS_futex) && private_waits.contains(&operation) && timeout == "0x0")
 }
 
-/// A signal is blocked while its handler runs, unless that has `SA_NODEFER`.
-fn is_outside_signal_handlers(thread_id: u32) -> Option<bool> {
+/// Returns the blocked and the caught signals.
+fn read_signal_masks(thread_id: u32) -> Option<(u64, u64)> {
     let text = read_thread_file(thread_id, "status")?;
     let parse_mask = |key| u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(key))?.trim(), 16).ok();
-    Some(parse_mask("SigBlk:")? & parse_mask("SigCgt:")? == 0)
+    parse_mask("SigBlk:").zip(parse_mask("SigCgt:"))
+}
+
+/// A signal is blocked while its handler runs, unless that has `SA_NODEFER`. It need not still be caught.
+fn is_outside_signal_handlers(known: &KnownThreads) -> bool {
+    read_signal_masks(known.main_id).is_some_and(|(blocked, caught)| blocked & (caught | !known.blocked_signals) == 0)
 }
 
 /// Returns whether the main thread runs no signal handler, and every other thread of the program is parked.
@@ -56,7 +65,7 @@ pub fn is_program_idle() -> bool {
     let (Some(known), Ok(thread_ids)) = (KNOWN_THREADS.get(), list_thread_ids()) else { return false };
     thread_ids.difference(&known.native_ids).all(|&thread_id| {
         if thread_id == known.main_id {
-            return is_outside_signal_handlers(thread_id) == Some(true);
+            return is_outside_signal_handlers(known);
         }
         read_thread_file(thread_id, "comm").is_some_and(|name| name.starts_with("farlink-"))
             || is_parked(thread_id) == Some(true)

@@ -126,6 +126,23 @@ fn checkpoint_in_a_signal_handler_is_no_deadlock() {
 }
 
 #[test]
+fn checkpoint_in_a_one_shot_signal_handler_is_no_deadlock() {
+    expect_checkpoints("one-shot-signal");
+}
+
+#[test]
+fn wait_for_a_healthy_third_site_is_no_deadlock() {
+    let fixture = Fixture::new([Mpi::Mpich; 2], "third_site.c", &[]);
+    let scenario = "expect = 'fails'\nfailure_timeout = '3s'
+        site = [{ name = 'ocean', ranks = 2 }, { name = 'atmosphere', ranks = 1 }, { name = 'ice', ranks = 1 }]";
+    std::fs::write(fixture.directory.path().join("three.toml"), scenario).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_farlink"));
+    command.args(["run", "three.toml", "--timeout", "1m", "--launcher", "mpirun.mpich -np {ranks}", "--", "./ocean"]);
+    let output = command.current_dir(&fixture.directory).output().unwrap();
+    assert!(fixture.directory.path().join("checkpoint-1").exists(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
 fn checkpoint_on_a_second_thread_is_no_deadlock() {
     expect_checkpoints("threads");
 }

@@ -28,6 +28,10 @@ declare_functions! {
 /// A wait for all looks for completed requests at this interval, or at each poll if at most `SHORT_LENGTH` remain.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 const SHORT_LENGTH: usize = 32;
+/// A test of the native requests scans them all, and may receive only a few messages. So it is followed by a pause of this
+/// multiple of its duration, up to `MAX_NATIVE_PAUSE`, in which the wait's ordinary polls advance the library.
+const NATIVE_PAUSE_FACTOR: u32 = 10;
+const MAX_NATIVE_PAUSE: Duration = Duration::from_millis(100);
 
 /// The requests that a call completes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +57,8 @@ pub struct Batch<'a> {
     retired: Completions,
     /// The time from which it looks for more of them.
     sweep_time: Time,
+    /// The time from which it tests the native requests again.
+    native_test_time: Time,
     /// The other requests that are not null, and their indexes.
     native: Array<Request>,
     native_entries: Vec<usize>,
@@ -101,6 +107,7 @@ impl<'a> Batch<'a> {
             has_omitted_requests,
             retired: Vec::new(),
             sweep_time: Time(0),
+            native_test_time: Time(0),
             native,
             native_entries,
             native_statuses,
@@ -151,9 +158,13 @@ impl<'a> Batch<'a> {
     /// Retires the completed native requests of a wait for all. Those of MPICH's collective I/O advance only when they
     /// are tested, and Farlink's own may depend on them. MPICH's `MPI_Testall` fails on a persistent collective.
     fn retire_native_requests(&mut self) -> Result<()> {
-        if !self.native_entries.is_empty() {
+        if let Some(start) =
+            (!self.native_entries.is_empty()).then(read_clock).filter(|now| *now >= self.native_test_time)
+        {
             let completions = progress::run_without_yield(|| self.poll_native(Selection::Some, false))?;
             self.retired.extend(completions.into_iter().flatten());
+            let end = read_clock();
+            self.native_test_time = end + ((end - start) * NATIVE_PAUSE_FACTOR).min(MAX_NATIVE_PAUSE);
         }
         Ok(())
     }

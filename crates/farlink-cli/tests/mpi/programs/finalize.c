@@ -216,6 +216,9 @@ static int work_beside_calls(void) {
         MPI_Wait(&request, &(MPI_Status){0});
     }
     if (is_variant("signal")) sigaction(SIGALRM, &(struct sigaction){.sa_handler = save_on_signal}, NULL), alarm(1);
+    if (is_variant("one-shot-signal")) {
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = save_on_signal, .sa_flags = SA_RESETHAND}, NULL), alarm(1);
+    }
     if (is_variant("parked-threads")) pthread_mutex_lock(&held_mutex), pthread_create(&thread, NULL, call_and_park, NULL);
     if (is_variant("unused-handler")) signal(SIGALRM, end_wait), alarm(10);
     MPI_Barrier(site_comm);
