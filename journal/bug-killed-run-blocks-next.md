@@ -13,3 +13,7 @@ relay has seen its own members close their connections. Silence alone is not eno
 **Cost.** None. If every site is silent when it is killed, the next run still waits: no relay can tell that from a pause.
 
 **Test.** `reservation_ends_when_no_member_is_heard_and_another_site_has_admitted_its_next_submission`.
+
+**That fix is undone, and the bug is open.** A further independent, model-run test showed that a relay which has restarted or paused sends the same
+report while its job is only paused. Duplicates then took every rank number, and a healthy job failed, which is worse than a late start. The test is now
+`known_issue_reservation_outlasts_a_job_that_was_killed_during_a_pause`. Left to try: count the report only if every relay of that site sends it.

@@ -92,12 +92,7 @@ impl Membership {
         time: Option<Time>,
         (contact, reports): (ContactAges, Vec<RunReport>),
     ) {
-        let is_resubmitted = context.job.relays[relay].site != context.site
-            && reports.iter().any(|report| report.run_id.is_none() && !report.heard.is_empty());
         for (run_id, report) in reports.iter().filter_map(|report| Some((report.run_id?, report))) {
-            if is_resubmitted && report.heard.is_empty() {
-                self.runs.record_resubmission(now, run_id);
-            }
             let is_new = |run: &RunState| !run.ledger.includes_ledger(&report.ledger);
             if !report.heard.is_empty() || self.runs.get_run(run_id).is_some_and(is_new) {
                 self.runs.merge_ledger(now, context, run_id, &report.ledger);

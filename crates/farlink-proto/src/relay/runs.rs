@@ -21,8 +21,6 @@ pub(super) struct RunState {
     /// Failed ranks that wait for a common verdict, and the cause for the first.
     failed_batch: Option<(RankSet, String)>,
     pub active_time: Time,
-    /// When a relay of another site that knows this run last heard waiting ranks, and no member.
-    pub resubmission_time: Time,
     pub heard_times: Option<HeardTimes>,
     /// Absent until a message of known age has had the run time.
     pub clock: Option<RelayRunClock>,
@@ -108,10 +106,6 @@ impl Runs {
 
     pub fn record_totals(&mut self, run_id: u64, rank: u32, totals: RunTotals) {
         self.runs.entry(run_id).and_modify(|run| run.totals.extend([(rank, totals)]));
-    }
-
-    pub fn record_resubmission(&mut self, now: Time, run_id: u64) {
-        self.runs.entry(run_id).and_modify(|run| run.resubmission_time = now);
     }
 
     /// Records the ranks that a relay heard at `time`.

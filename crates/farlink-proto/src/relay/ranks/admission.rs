@@ -68,10 +68,7 @@ impl Attachment {
         // submission must not wait for the ranks whose exits were never reported.
         let is_reserved = self.is_silent
             && now - self.input_time <= context.job.failure_timeout + DETACHMENT_TIMEOUT
-            && runs.get_run(run_id).is_some_and(|run| {
-                // If all ranks of another site were killed, no rank remains to make a verdict.
-                run.ledger.verdicts.is_empty() && run.resubmission_time <= run.active_time + DETACHMENT_TIMEOUT
-            });
+            && runs.get_run(run_id).is_some_and(|run| run.ledger.verdicts.is_empty());
         is_reserved.then_some(Refusal::RankReserved { rank })
     }
 
