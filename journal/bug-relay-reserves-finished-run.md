@@ -12,3 +12,6 @@
 **Cost.** None. Comparing only when the runs were last heard was rejected: of two live runs, each is the later one in turn.
 
 **Test.** `silent_member_gives_its_number_only_to_a_run_that_began_after_its_own_was_last_heard`.
+
+**A cost found later.** If a relay of each site restarts while the job is paused, and all sites are submitted again, the duplicates' run now takes the
+numbers at the other relays too. The README lists that case.
