@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of the core.
 
 **Symptom.** 16 + 16 ranks exchange 200 messages of 100 bytes between all pairs. Each site's host receives at most 5 Mbps, and the link has 400 Mbps. At `T` = 3 s a rank is
-"unreachable" after 13 s. The tester also saw it at 20 Mbps with 800 messages, and at `T` = 15 s.
+"unreachable" after 13 s. That test also showed it at 20 Mbps with 800 messages, and at `T` = 15 s.
 
 **Cause.** The control windows and the resend timers follow the link's capacity, and nothing reports that of the last hop. So frames and their resends queue for seconds at the
 destination's relays. A heartbeat's answer waits behind them, so the rank replaces its connection after 0.7 s, which discards the queue and causes more resends: each host dialed 650 to 850

@@ -1,6 +1,6 @@
 # The frames of stalled ranks are outside a relay's budget (open)
 
-**Found by** the developers, in the [accounting of relay memory](relay-memory.md).
+**Found by** reading, in the [accounting of relay memory](relay-memory.md).
 
 **Symptom.** Each rank that stops within a frame keeps a buffer of up to 512 KiB at its relay, until its connection closes after 2.5 s. Ranks that stall
 in turn can so hold several times the grants' part of `relay_memory`.

@@ -1,6 +1,6 @@
 # Finalize was late with many relays on a slow link
 
-**Found by** the developers' scenario `many-relays-on-slow-link`: 8 of 600 seeds. All figures are simulated.
+**Found by** the simulator's scenario `many-relays-on-slow-link`: 8 of 600 seeds. All figures are simulated.
 
 **Symptom.** With seven relays on 2 Mbps, finalize returned up to 8 s after the last message had arrived.
 

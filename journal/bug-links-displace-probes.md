@@ -1,6 +1,6 @@
 # Links that shared a slow gateway displaced each other's probes
 
-**Found by** the developers' scenario `probes-fill-slow-gateways`: 3 of 600 seeds. All figures are simulated.
+**Found by** the simulator's scenario `probes-fill-slow-gateways`: 3 of 600 seeds. All figures are simulated.
 
 **Symptom.** With four sites, and every gateway slowed to 2 Mbps, a healthy job got a link verdict at `T` = 1 s.
 

@@ -8,7 +8,7 @@
 And it took an entry of a dynamic section for unrelocated if it was below the load offset, which is wrong once that offset has wrapped.
 
 **Fix.** The writes use raw system calls. The offset is compared as a signed number, and an address far from the dynamic section is a link address too. That
-second rule is for a read-only section with a high link address, which the tester expects of the vDSO of old kernels; no such kernel was available.
+second rule is for a read-only section with a high link address, which that test's report expects of the vDSO of old kernels; no such kernel was available.
 
 **Rejected.** Choosing whichever of the two addresses is nearer to the dynamic section: it fails for an object that is larger than its load offset.
 

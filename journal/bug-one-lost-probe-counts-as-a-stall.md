@@ -1,6 +1,6 @@
 # One unanswered full-size probe counted as a stall
 
-**Finder.** A developer, after `status` said `STALLED` for an idle link in 1 of 10 runs on an overloaded machine. This is the likely cause of that run, not a proven one.
+**Finder.** A model's reading of the code, after `status` said `STALLED` for an idle link in 1 of 10 runs on an overloaded machine. This is the likely cause of that run, not a proven one.
 
 **Cause.** `status` reports a probe that has had no answer for 2 s, and the retry came after `failure_timeout` / 16 + 0.5 s: 38 s by default.
 

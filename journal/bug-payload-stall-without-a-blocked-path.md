@@ -1,6 +1,6 @@
 # `status` said HEALTHY during a payload stall
 
-**Finder.** A developer's runs of the [report of payload stalls](bug-status-misses-a-total-payload-stall.md): 2 of about 30.
+**Finder.** Model-run trials of the [report of payload stalls](bug-status-misses-a-total-payload-stall.md): 2 of about 30.
 
 **Cause.** The report needed a blocked path. If only the last frame of a message is lost, it and its resends are below 8 KiB, and their stalls mark no path.
 

@@ -6,7 +6,7 @@
 next run did not join. If the LAN address moved, the job stopped at once, and its error came after more than ten times `failure_timeout`.
 
 **Cause.** The [choice between two processes](bug-gateway-replacement.md) ran only at a handshake. The new relay could not dial, and the other site had
-healthy connections to the old one, so there was none. The test of that fix closed those connections by hand. Rare probes did reach the new relay, and
+healthy connections to the old one, so there was none. The test of that fix closed those connections itself. Rare probes did reach the new relay, and
 their reports renewed the heard times of ranks that no data could reach, which delayed the error.
 
 **Fix.** The answer and the confirmation of a probe name their process. If that differs from a live process in use, its report is ignored, unless

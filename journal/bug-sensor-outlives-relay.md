@@ -7,7 +7,7 @@
 **Cause.** Only the sensor's thread killed the command's group, at its timeout, and the process exited first.
 
 **Fix.** The relay kills the groups of all running commands before it exits. A parent death signal would reach only the group's leader, not a
-pipeline. After SIGKILL of the relay, a command that hangs still remains.
+pipeline. SIGKILL of the relay needed [another fix](bug-sensor-outlives-killed-relay.md).
 
 **Cost.** None.
 

@@ -5,7 +5,7 @@
 **Symptom.** With a static and a heap variable in one datatype, 26 of 90 runs ended with `cannot allocate` for 46 TB. None failed natively.
 
 **Cause.** The user function needs each operand in the datatype's layout, so Farlink allocated the whole span twice, which Linux refuses beyond the machine's memory.
-The tester infers that the heap block came from the arena of one of Farlink's threads.
+That test's report infers that the heap block came from the arena of one of Farlink's threads.
 
 **Fix.** An operand of 1 GiB or more is mapped with `MAP_NORESERVE`, and takes only the pages that are touched.
 

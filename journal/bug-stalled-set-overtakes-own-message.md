@@ -1,6 +1,6 @@
 # A `RequestSet` failed a wildcard before one that had matched
 
-**Found by** a developer, as a test that failed once under load. The cause was read from the code.
+**Found by** a test that failed once under load. The cause was read from the code.
 
 **Symptom.** `wait_any` returned `PeerFinalized` for one receive, although the rank's own message had matched an earlier one.
 

@@ -1,6 +1,6 @@
 # A suspended gateway renewed a dead rank
 
-**Found by** the developers' family `death-before-suspension` (3 of 1,000 seeds), and by an independent, model-run campaign of generated seeds.
+**Found by** the simulator's family `death-before-suspension` (3 of 1,000 seeds), and by an independent, model-run campaign of generated seeds.
 
 **Symptom.** A rank died shortly before its gateway was suspended, or while it was. The error came up to `T` late.
 

@@ -1,6 +1,6 @@
 # A Rust wildcard probe on a second thread never returned
 
-**Found by** the developers, as the cost of [an earlier fix](bug-listener-probe.md).
+**Found by** reading, as the cost of [an earlier fix](bug-listener-probe.md).
 
 **Symptom.** After all other ranks had finalized, a probe of `Source::Any` failed on the joining thread, and waited forever on any other. A receive
 failed on every thread.

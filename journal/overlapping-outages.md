@@ -52,7 +52,8 @@ That verdict now also needs an overdue probe: 0 of 40.
 
 The late errors after a suspension have since been [fixed](bug-suspended-gateway-renews-dead-rank.md), as have [two more holes](bug-link-heard-within-lan-outage.md) in the rules.
 
-Of 35,000 new generated seeds, from 9000000, three fail. None is traced.
+Of 35,000 new generated seeds, from 9000000, three failed. None was traced. Their shrunk scenarios pass at commit 1d27e37, in one run each;
+which change fixed each is unknown.
 
 - 9002550 has a late error, while the gateways of a site lose their carrier for 12 ms in every 450.
 - 9030712 has a spurious `Unreachable` at `T` = 1.5 s, after 40 s in which a relay and a node pause in turn.
