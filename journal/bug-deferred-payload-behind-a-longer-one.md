@@ -9,6 +9,6 @@
 **Fix.** The periodic retry then also requests the shortest ones that fit, as the local path does. A match still requests only the oldest, which a program usually receives next.
 
 **Cost.** A second index of the deferred messages. A later message can take room that an older one would soon have had. Not timed.
-An independent, model-run test of the fix built a program that relies on the older one being buffered, and now waits (2 of 2 runs). Within a site it did before too.
+An independent, model-run test of the fix built a program that relies on the older one being buffered, and [now waits](bug-later-payload-takes-the-room.md) (2 of 2 runs). Within a site it did before too.
 
 **Test.** `deferred_payload_that_fits_passes_an_older_one_that_does_not`.

@@ -8,6 +8,6 @@
 
 **Fix.** `MPI_Request_free` copies such a message, whatever the budgets. That call may not wait, and waiting in the detach is what failed before.
 
-**Cost.** These copies are outside `send_buffer` and the attached buffer, until the message is delivered. A freed send already had a copy of its transmitted part.
+**Cost.** [An open bug](bug-freed-buffered-send-exceeds-its-bound.md): these copies are outside `send_buffer` and the attached buffer, until the message is delivered. A freed send already had a copy of its transmitted part.
 
 **Test.** `requests::freed_buffered_send_keeps_its_data_after_a_detach`.

@@ -14,7 +14,7 @@ in turn can so hold several times the grants' part of `relay_memory`.
 2. Only a rank's oldest grant counted for that long, since a rank can be within only one frame. With 8 paused ranks, the delay was gone in 2 of 2 runs.
 
 Both failed with 96 real ranks on a node that lost its large packets, at 32 MiB and `T` = 3 s. Those ranks reconnect and take each free grant, so a pair on healthy nodes was declared
-unreachable: in 3 of 6 runs with the first fix, 2 of 3 with the second, and 0 of 7 with neither. With neither, that pair still waits for 7 to 17 s.
+unreachable: in 3 of 6 runs with the first fix, 2 of 3 with the second, and 0 of 7 with neither. With neither, that pair still [waits for 7 to 17 s](bug-stalled-node-takes-the-grants.md).
 
 A fix would first have to keep a part of the budget from ranks whose last connection ended within a frame.
 

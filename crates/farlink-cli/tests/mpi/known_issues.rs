@@ -71,3 +71,11 @@ fn known_issue_user_reduction_over_the_whole_address_space_ends_the_job() {
     let outcome = fixture.run_program("", &[]);
     assert!(outcome.output.contains("farlink: cannot allocate"), "{}", outcome.output);
 }
+
+/// The copies should stay within `send_buffer` and the attached buffer, or the sends should fail with `MPI_ERR_BUFFER`.
+#[test]
+fn known_issue_freed_buffered_sends_are_copied_beyond_the_budgets() {
+    let budgets = "send_buffer = '1 MiB'\nreceive_buffer = '1 MiB'";
+    let outcome = Fixture::new([Mpi::Mpich; 2], "freed_send_copies.c", &[]).expect_success(budgets, &[]);
+    assert!(outcome.output.contains("the copies exceed the budgets"), "{}", outcome.output);
+}

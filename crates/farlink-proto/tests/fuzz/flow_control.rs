@@ -4,9 +4,11 @@ use std::any::Any;
 use std::iter::from_fn;
 use std::time::Duration;
 
+use farlink_config::Job;
 use farlink_proto::{Pattern, RankEvent, ReceiveRequest, SendMode};
 
 use crate::cluster::Cluster;
+use crate::known_issues_verdicts::join_ranks;
 
 /// It allows 8,192 envelopes.
 const BUDGET: u64 = 4 << 20;
@@ -108,4 +110,30 @@ fn deferred_payload_that_fits_passes_an_older_one_that_does_not() {
         let payload = receive_payload(&mut cluster, (0, tag), Duration::from_secs(2));
         assert!(payload == vec![tag as u8; lengths[tag as usize]]);
     }
+}
+
+/// Correct: the oldest deferred payload, which has the tag 2, is stored once the older ones are received.
+#[test]
+fn known_issue_later_payload_takes_the_room_of_an_older_one() {
+    let is_older_send_complete = |part_counts: &[usize]| {
+        let job =
+            Job { send_buffer: BUDGET / 4, receive_buffer: BUDGET, compression: false, ..Job::new("order", "unused") };
+        let mut cluster = Cluster::from_job(job, "1 Gbps");
+        join_ranks(&mut cluster, 0..4);
+        let mut operations = Vec::new();
+        for (tag, part_count) in (0..).zip(part_counts) {
+            let payload = vec![0; BUDGET as usize / 128 * part_count];
+            operations.push(cluster.post_send((0, tag), SendMode::Standard, payload));
+            cluster.run_for(Duration::from_secs(1));
+        }
+        for tag in [1, 0] {
+            receive_payload(&mut cluster, (0, tag), Duration::from_secs(1));
+            cluster.run_for(Duration::from_secs(5));
+        }
+        from_fn(|| cluster.ranks[0].poll_event()).any(
+            |event| matches!(event, RankEvent::SendCompleted { operation, result: Ok(()), .. } if operation == operations[2]),
+        )
+    };
+    assert!(is_older_send_complete(&[30, 60, 100]));
+    assert!(!is_older_send_complete(&[30, 60, 100, 70]));
 }

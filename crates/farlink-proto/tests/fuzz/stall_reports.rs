@@ -91,3 +91,37 @@ fn loss_of_a_needless_resend_is_no_stall() {
         assert_eq!(sample_payload_waits(&mut cluster, 10), [0; 10], "after a pause of {milliseconds} ms");
     }
 }
+
+/// From the next full-size probe of an idle link on, such probes are lost for `loss_duration`. The second site's relay
+/// pauses for `pause_duration`, shortly before the first retry. Returns the greatest `progress_age` of the first site's.
+fn measure_progress_age(loss_duration: Duration, pause_duration: Duration) -> Duration {
+    const PROBE_LENGTH: usize = 9216;
+    let mut cluster = Cluster::from_sites(Job::new("probes", "unused"), "50 Mbps", [(1, 1); 2]);
+    join_ranks(&mut cluster, 0..2);
+    cluster.run_for(8 * SECOND);
+    let (end_time, mut probe_time, mut max_age) = (cluster.now + 200 * SECOND, None, Duration::ZERO);
+    while cluster.now < end_time {
+        let now = cluster.now;
+        cluster.run_step(|frame| {
+            if frame.payload.len() == PROBE_LENGTH && now - *probe_time.get_or_insert(now) < loss_duration {
+                frame.metadata.clear();
+            }
+        });
+        let pause_start = probe_time.map(|time| time + SECOND * 3 / 2);
+        let is_paused = pause_start.is_some_and(|time| (time..time + pause_duration).contains(&now));
+        cluster.paused = is_paused.then_some(3).into_iter().collect();
+        max_age = max_age.max(cluster.relays[0].get_status(cluster.now).links[0].progress_age.unwrap());
+    }
+    assert!(probe_time.is_some(), "no frame had a payload of PROBE_LENGTH");
+    max_age
+}
+
+/// `status` says `STALLED` at a `progress_age` above 2 s. Correct: it does so only while large packets are lost.
+#[test]
+fn known_issue_slow_or_lost_retry_of_a_probe_counts_as_a_stall() {
+    let (single_loss, pause) = (SECOND / 10, SECOND * 7 / 10);
+    assert!(measure_progress_age(single_loss, Duration::ZERO) < 2 * SECOND);
+    assert!(measure_progress_age(Duration::ZERO, pause) < 2 * SECOND);
+    assert!(measure_progress_age(single_loss, pause) > 2 * SECOND);
+    assert!(measure_progress_age(SECOND * 18 / 10, Duration::ZERO) > 30 * SECOND);
+}

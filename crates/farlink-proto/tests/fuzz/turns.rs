@@ -8,11 +8,15 @@ use farlink_codec::Layout;
 use farlink_config::Job;
 use farlink_proto::{Cause, Error, Pattern, RankEvent, ReceiveRequest, SendMode, SendRequest};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FrameFilter};
 
 /// Returns two sites of `rank_counts` ranks, each with two relays, whose ranks have joined.
 fn join_cluster(failure_timeout: Duration, max_rate: &str, rank_counts: [u32; 2]) -> Cluster {
-    let mut job = Job::new("turns", "unused");
+    join_job(Job::new("turns", "unused"), failure_timeout, max_rate, rank_counts)
+}
+
+/// The same with the other settings of `job`.
+fn join_job(mut job: Job, failure_timeout: Duration, max_rate: &str, rank_counts: [u32; 2]) -> Cluster {
     (job.failure_timeout, job.compression) = (failure_timeout, false);
     let mut cluster = Cluster::from_sites(job, max_rate, rank_counts.map(|rank_count| (rank_count, 2)));
     cluster.run_for(Duration::from_secs(4));
@@ -137,4 +141,30 @@ fn paused_peers_do_not_delay_a_small_message_to_a_running_rank() {
 fn known_issue_paused_peers_delay_a_batch_to_a_running_rank() {
     assert!(are_messages_timely(false, 2));
     assert!(!are_messages_timely(true, 2));
+}
+
+/// Each of the ranks 0 to 95 sends 2 MiB. Returns how long 16 MiB then take from rank 96 to another receiver.
+fn measure_transfer_duration(relay_memory: u64, is_dropped: FrameFilter) -> Duration {
+    let job = Job { relay_memory, ..Job::new("turns", "unused") };
+    let mut cluster = join_job(job, Duration::from_secs(3), "10 Gbps", [97, 2]);
+    cluster.is_dropped = is_dropped;
+    (0..96).for_each(|source| post_message(&mut cluster, source, 97, 2 << 20));
+    cluster.run_for(Duration::from_millis(500));
+    let start_time = cluster.now;
+    post_message(&mut cluster, 96, 98, 16 << 20);
+    while take_receive_counts(&mut cluster, 98..99) != (1, 0) {
+        assert!(cluster.now - start_time < Duration::from_secs(30), "the receive of rank 98 has not succeeded");
+        cluster.run_for(Duration::from_millis(10));
+    }
+    cluster.now - start_time
+}
+
+/// An open bug. Correct: the ranks that lose their large frames do not delay rank 96 at 32 MiB either.
+#[test]
+fn known_issue_node_that_loses_large_packets_delays_other_nodes_with_a_small_relay_memory() {
+    let is_dropped: FrameFilter = |source, _, frame| source < 96 && frame.get_length() > 1400;
+    assert!(measure_transfer_duration(32 << 20, |_, _, _| false) < Duration::from_secs(1));
+    assert!(measure_transfer_duration(256 << 20, is_dropped) < Duration::from_secs(1));
+    let duration = measure_transfer_duration(32 << 20, is_dropped);
+    assert!(duration > Duration::from_secs(2), "{duration:?}");
 }
