@@ -23,4 +23,4 @@ fault = [{ action = "drop_large_packets", max_packet_size = 1500, at = "14s", du
 **Cause**, from reading the code. A link's watchdog counts 2 `T` + 6 s from the last answered full-size probe, which can precede the stall by `T` ÷ 4 + 2 s.
 So a stall of about 1.75 `T` + 4 s can suffice. The checker permits an error after any stall longer than `T`, so no campaign showed it.
 
-**Open.** No fix has been tried, and it has no test. A longer limit would miss the deadline of 2 `T` + 10 s for a stall that begins just after a probe.
+**Open.** No fix has been tried. `known_issue_stall_is_timed_from_the_last_probe` shows it. A longer limit would miss the deadline of 2 `T` + 10 s for a stall that begins just after a probe.
