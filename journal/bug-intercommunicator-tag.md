@@ -16,11 +16,14 @@ A first version did that under every library, and an independent, model-run test
 `MPI_Intercomm_create` refuses an intercommunicator as the peer. So beside a native `peer_comm` of Open MPI the leaders use one fixed
 context of Farlink's. Without concurrent calls, two leaders make their calls in the same order, so one context suffices.
 
-**Open.** If a rank of the site runs at `MPI_THREAD_MULTIPLE`, Open MPI's leaders still use the program's tag. Two threads may pass duplicates of
-one communicator and the same tag, and neither the groups nor any public function of Open MPI tells those apart across processes. Confusing them
-would connect the wrong groups silently. Run without Farlink, `leader_messages.c` fails under Open MPI 4.1.4 too, with `Error in ompi_get_rprocs`.
+**With threads.** Two threads may pass duplicates of one communicator and the same tag, and no public function of Open MPI tells those apart across
+processes. So at `MPI_THREAD_MULTIPLE` the leaders at first kept the program's tag. They now add a CRC-32 of the library's own context id to the fixed
+context. `open_mpi_fields.rs` reads that id from the private structure, at an offset that it finds from known values. Under Open MPI 5 it is the extended
+id, since the members' indexes can differ after `MPI_Comm_create_from_group`.
 
-**What failed.** Two further fixes were tried in a C program with two ranks, under Open MPI 4.1.4:
+**Limit.** If that search fails, the leaders use the program's tag, as Open MPI itself does. It succeeds under 4.1.4, 5.0.8 and 5.0.11.
+
+**What failed.** Two other fixes were tried in a C program with two ranks, under Open MPI 4.1.4:
 
 - A private communicator from a native `MPI_Intercomm_create` with a negative tag, which Open MPI does not check. With -1000, it leaves a wildcard receive alone.
   But the library's collectives own the negative tags (`coll_tags.h`), and each non-blocking one takes the next. Beside the 974th `MPI_Ibcast` on `peer_comm`, the creation
@@ -28,9 +31,9 @@ would connect the wrong groups silently. Run without Farlink, `leader_messages.c
 - A context of Farlink's that is keyed by `MPI_Comm_c2f` or `MPI_Comm_get_name`. After one rank had duplicated `MPI_COMM_SELF`, a common duplicate was 4 at one rank and 5
   at the other, and its name was empty.
 
-Not tried: ids of Farlink's own for native communicators, which would change every site-local constructor.
+A first search for the extended id used `MPI_COMM_NULL` and `MPI_COMM_SELF`, in which Open MPI 5 leaves it zero. It now uses two duplicates of the world.
 
 **Cost.** Under MPICH's family, one more native creation between two leaders of one site. Not timed.
 
-**Tests.** `libraries::intercommunicator_creation_leaves_the_programs_messages` and
-`known_issue_intercommunicator_creation_takes_a_message_under_threaded_open_mpi`.
+**Tests.** In `libraries`: `intercommunicator_creation_leaves_the_programs_messages`, `threaded_intercommunicator_creation_leaves_the_programs_messages` and
+`concurrent_leaders_distinguish_duplicates_of_a_local_peer`.

@@ -18,11 +18,24 @@ extern "C-unwind" fn delete_nothing() -> i32 {
     0
 }
 
+/// Returns whether the library is Open MPI 5 or later, which has introduced instances.
+pub fn has_instances() -> bool {
+    static HAS_INSTANCES: OnceLock<bool> = OnceLock::new();
+    *HAS_INSTANCES.get_or_init(|| find_symbol(c"ompi_mpi_instance_init").is_some())
+}
+
+/// Returns the offset of the pointer to the table in each communicator, or `None` unless a rank runs under Open MPI.
+pub fn find_table_offset() -> Option<usize> {
+    WORLD_TABLE.get().map(|(_, address)| address - get_abi().comm_world.0)
+}
+
 /// Makes Open MPI call `record_table` for `MPI_COMM_WORLD`, also if only Fortran sets its attributes.
 pub fn locate_table() -> Result<()> {
     if !get_abi().is_open_mpi {
         return Ok(());
     }
+    // The look-up can take the dynamic linker's lock, which another thread may hold during a later call.
+    has_instances();
     native::add_delete_callback(get_abi().comm_world, delete_nothing)
 }
 
@@ -46,8 +59,7 @@ pub fn record_table(
 /// no older attribute is deleted after it.
 pub fn delete_attributes() {
     static DELETE_ALL: Symbol = Symbol::new(c"ompi_attr_delete_all");
-    // Open MPI 5 has introduced instances.
-    if let Some(&(kind, address)) = WORLD_TABLE.get().filter(|_| find_symbol(c"ompi_mpi_instance_init").is_none()) {
+    if let Some(&(kind, address)) = WORLD_TABLE.get().filter(|_| !has_instances()) {
         let table = address as *mut usize;
         // SAFETY: `table` points to a field of the static `MPI_COMM_WORLD`, which is null for an object without attributes.
         // The function takes the kind, the object and its table, which stays allocated.

@@ -5,14 +5,6 @@ use std::process::Command;
 use crate::failures::ABORT_SIGNAL_PROLOGUE;
 use crate::fixture::{Fixture, Mpi, Outcome, SITES, get_source_path, run_tool};
 
-/// The program should pass, as it does below `MPI_THREAD_MULTIPLE`. It fails under Open MPI alone too.
-#[test]
-fn known_issue_intercommunicator_creation_takes_a_message_under_threaded_open_mpi() {
-    let outcome = Fixture::new([Mpi::OpenMpi; 2], "leader_messages.c", &[]).run_program("", &["threads"]);
-    assert!(outcome.output.contains("a peer_comm that spans sites works"), "{}", outcome.output);
-    assert!(outcome.output.contains("another message with tag 5 was pending"), "{}", outcome.output);
-}
-
 /// Calls `MPI_Init` in a constructor, with `services` as the `hosts` line of `nsswitch.conf`. Only the module `literal` has
 /// the relays' names.
 fn run_with_name_services(services: &str, scenario_head: &str) -> Outcome {

@@ -373,6 +373,14 @@ test_libraries!(intercommunicator_creation_leaves_the_programs_messages, |mpi| {
     Fixture::new([mpi; 2], "leader_messages.c", &[]).expect_success("", &[]);
 });
 
+test_libraries!(threaded_intercommunicator_creation_leaves_the_programs_messages, [open_mpi, open_mpi_5], |mpi| {
+    Fixture::new([mpi; 2], "leader_messages.c", &[]).expect_success("", &["threads"]);
+});
+
+test_libraries!(concurrent_leaders_distinguish_duplicates_of_a_local_peer, [open_mpi, open_mpi_5], |mpi| {
+    Fixture::new([mpi; 2], "concurrent_leaders.c", &[]).expect_success("", &[]);
+});
+
 test_libraries!(datatype_handle_is_reused_after_a_delete_callback, |mpi| {
     Fixture::new([mpi; 2], "datatype_reuse.c", &[]).expect_success("", &[]);
 });

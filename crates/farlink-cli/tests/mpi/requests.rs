@@ -30,6 +30,16 @@ test_libraries!(threads_create_local_intercommunicators, [open_mpi, mpich, open_
     create_fixture(mpi, "threads.c").expect_success("", &["intercommunicators"]);
 });
 
+#[test]
+fn intercommunicator_free_leaves_the_communicators_of_other_threads() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "intercommunicator_free.c", &["-rdynamic"]);
+    fixture.expect_success("", &["concurrent_creations"]);
+}
+
+test_libraries!(receive_completes_on_a_freed_local_intercommunicator, [open_mpi, open_mpi_5], |mpi| {
+    create_fixture(mpi, "intercommunicator_free.c").expect_success("", &["pending_receive"]);
+});
+
 test_libraries!(disconnect_waits_for_freed_requests, |mpi| drop(run_request_case(mpi, "", "disconnect")));
 test_libraries!(statuses_follow_the_standard, |mpi| drop(run_request_case(mpi, "", "statuses")));
 test_libraries!(send_to_self_completes_its_receive, |mpi| drop(run_request_case(mpi, "", "sends_to_self")));

@@ -9,6 +9,7 @@ use super::constructors::{
     create_among_members, create_child, create_communicator, create_native_comm, gather_choices,
 };
 use super::native_creation::run_creation;
+use super::open_mpi_fields::find_context_id;
 use super::{Communicator, find_communicator, find_groups};
 use crate::abi::{Address, Array, Comm, Datatype, ErrorClass, Family, Request, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
@@ -27,7 +28,7 @@ const LEADER_FAILED: u64 = u64::MAX - 1;
 
 /// Marks the context in which two leaders talk over a communicator that spans sites. No other context has both bits.
 const LEADER_CONTEXT_BITS: u64 = 3 << 61;
-/// The context in which two leaders talk beside any native communicator of Open MPI. No other context has all three bits.
+/// Marks the contexts in which two leaders talk beside a native communicator of Open MPI. No other has all three bits.
 const NATIVE_PEER_CONTEXT: u64 = 7 << 60;
 
 /// Describes `words`, which are little-endian, as untyped bytes.
@@ -35,11 +36,21 @@ fn describe_words(words: &mut [[u8; 8]]) -> Data {
     Data { address: Address::from_mutable(&mut words[..]), count: size_of_val(words) as i64, datatype: get_abi().byte }
 }
 
+/// Returns the leaders' context beside the native `peer` under Open MPI, whose own constructors send with the program's
+/// tags. Without threads, two leaders make their calls in the same order, so one context serves every `peer`.
+fn find_native_peer_context(peer: Comm) -> Option<u64> {
+    if !get_session().get_agreement().has_threaded_rank {
+        return (get_abi().family == Family::OpenMpi).then_some(NATIVE_PEER_CONTEXT);
+    }
+    // Ids that differ only within 32 consecutive bits have different checksums.
+    let checksum = farlink_codec::compute_crc(find_context_id(peer)?.map(u64::to_le_bytes).as_flattened());
+    Some(NATIVE_PEER_CONTEXT | u64::from(checksum))
+}
+
 /// Returns a communicator whose messages cannot match those of the program on `peer`, and the remote leader's rank in
 /// it. Concurrent calls with other values of `peer` or `tag` get other channels.
 ///
-/// Open MPI's own constructors send with the program's tags, and nothing else identifies a native communicator across
-/// processes. So if threads may make concurrent calls, the result for such a `peer` is `peer` itself.
+/// Under an Open MPI for which `find_native_peer_context` has no result, the result for a native `peer` is `peer` itself.
 fn open_leader_channel(
     peer: &AnyCommunicator,
     groups: (Group, Option<Group>),
@@ -52,9 +63,8 @@ fn open_leader_channel(
     if leaders[0] == leaders[1] {
         return Err(Error::new(ErrorClass::Rank, format!("remote_leader {remote_leader} is the local leader")));
     }
-    let is_shared_context_safe = get_abi().family == Family::OpenMpi && !session.get_agreement().has_threaded_rank;
     let own_context = peer.spanning.as_ref().map(|communicator| communicator.context | LEADER_CONTEXT_BITS);
-    if let Some(context) = own_context.or(is_shared_context_safe.then_some(NATIVE_PEER_CONTEXT)) {
+    if let Some(context) = own_context.or_else(|| find_native_peer_context(peer.handle)) {
         return Ok((Arc::new(Communicator::new(peer.handle, context, group, remote_group)).into(), remote_leader));
     }
     if get_abi().family == Family::OpenMpi {

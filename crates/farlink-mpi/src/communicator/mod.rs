@@ -3,8 +3,10 @@
 pub mod attribute;
 pub mod constructors;
 mod creation_tag;
+mod extra_reference;
 pub mod intercommunicator;
 pub mod native_creation;
+mod open_mpi_fields;
 mod registry;
 mod wildcard_turn;
 
@@ -188,7 +190,9 @@ pub fn compare_communicators(
 
 /// Removes the spanning communicator of `handle`, if it has one, around the native call `free_natively`.
 pub fn free_handle(handle: Comm, free_natively: impl FnOnce() -> Result<()>) -> Result<()> {
-    let Some(communicator) = find_communicator(handle) else { return free_natively() };
+    let Some(communicator) = find_communicator(handle) else {
+        return extra_reference::free_with_extra_reference(handle, free_natively);
+    };
     let is_returning_errors = crate::error_handler::peek_handler(handle)? == get_abi().get_errors_return();
     communicator.was_returning_errors.store(is_returning_errors, Ordering::Relaxed);
     registry::remove_communicator(&communicator, free_natively)

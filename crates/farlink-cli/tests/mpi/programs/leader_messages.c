@@ -31,7 +31,6 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     create_beside_traffic(MPI_COMM_WORLD, rank ^ 1);
 
-    fputs("a peer_comm that spans sites works\n", stderr);
     MPI_Barrier(MPI_COMM_WORLD);
     MPI_Comm pair_comm, intercomm;
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &pair_comm);

@@ -1,0 +1,42 @@
+//! Keeps Open MPI before 5.0.11 from destroying a communicator that is in use, when it frees an intercommunicator.
+//!
+//! That library holds an extra reference to an intercommunicator whose context id is below its parent's, and marks it with
+//! a flag. A free of such a communicator repeats until the id is unused. So it also drops the references of pending
+//! requests, and frees the communicator of a thread that has just taken the id. Farlink's temporary communicators leave
+//! low ids unused, which makes the flag common.
+#![allow(unsafe_code)]
+
+use super::open_mpi_fields::find_flags;
+use crate::abi::Comm;
+use crate::error::Result;
+use crate::native::{self, Variable};
+use crate::world_attributes::find_table_offset;
+
+/// `OMPI_COMM_INTER`.
+const INTERCOMMUNICATOR_FLAG: u32 = 1;
+/// `OMPI_COMM_EXTRA_RETAIN`. No later 5.0 release uses the bit.
+const EXTRA_REFERENCE_FLAG: u32 = 0x4000;
+
+/// Returns the addresses of the flags and of the pointer to the attribute table, if `handle` has the extra reference.
+fn find_marked_fields(handle: Comm) -> Option<(*mut u32, *const usize)> {
+    let (flags, table_offset) = (find_flags(handle).filter(|_| handle.0 != 0)?, find_table_offset()?);
+    let expected_flags = INTERCOMMUNICATOR_FLAG | EXTRA_REFERENCE_FLAG;
+    // SAFETY: the program passes a valid communicator, whose flags the native free reads too.
+    (unsafe { *flags } & expected_flags == expected_flags).then_some((flags, (handle.0 + table_offset) as *const usize))
+}
+
+/// Runs `free_natively`, which frees `handle`, and then drops the extra reference through the handle instead of the id.
+pub(super) fn free_with_extra_reference(handle: Comm, free_natively: impl FnOnce() -> Result<()>) -> Result<()> {
+    let Some((flags, table)) = find_marked_fields(handle) else { return free_natively() };
+    // SAFETY: no other thread may change a communicator during its free.
+    unsafe { *flags &= !EXTRA_REFERENCE_FLAG };
+    let result = free_natively();
+    // The table remains after a failed delete callback, which ends the free. `MPI_Comm_disconnect` still succeeds.
+    // SAFETY: the extra reference keeps the communicator allocated.
+    if result.is_err() || unsafe { *table } != 0 {
+        // SAFETY: as above.
+        unsafe { *flags |= EXTRA_REFERENCE_FLAG };
+        return result;
+    }
+    native::free_comm(&mut Variable::new(handle))
+}
