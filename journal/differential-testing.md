@@ -92,11 +92,7 @@ The same seeds and modes at commit bdd484e, with one of 16 cores for each launch
 The eleven MPICH programs passed when their launches were repeated with a timeout of 90 s. MPICH polls without yielding, and all
 ranks shared one core.
 
-Seed 7649 hangs under `openmpi5` on one core, and passed on several. Two threads of a rank call `MPI_Comm_idup` and a blocking
-`MPI_Comm_split` on different communicators. Open MPI 5 deadlocks on that order of calls without Farlink too, with two ranks and no
-threads: one rank starts `MPI_Comm_idup` of the world and then of its duplicate; the other starts that of the duplicate, tests it,
-splits a communicator of its own, and only then starts that of the world. The native run of the seed does not take that order.
-`known_issue_constructors_in_different_orders_deadlock` forces it. That program passes under MPICH.
+Seed 7649 hung under `openmpi5` on one core. That is [a deadlock of Open MPI's](bug-constructors-in-different-orders.md).
 
 Seed 1026 aborted once under `mpich5` with "No topology associated with this communicator". Without Farlink, two threads that
 create a process's first topologies together gave that error in 13 of 1,399 launches, so the generator now avoids it there.
