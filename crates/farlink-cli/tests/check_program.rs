@@ -177,3 +177,19 @@ fn imports_of_the_cpp_bindings_are_not_listed() {
         assert!(!text.contains("its library"), "{text}");
     }
 }
+
+/// Both checks should fail, because neither executable can start.
+#[test]
+fn known_issue_check_passes_a_program_that_the_loader_refuses() {
+    let source = format!("{PLAIN_SOURCE}\nint get_value(void); int call_library(void) {{ return get_value(); }}");
+    let directory = build_files(
+        &[("value.c", "int get_value(void) { return 0; }"), ("model.c", &source)],
+        "build_library() { echo \"$1 { global: *; };\" > map; cc -shared -fPIC -Wl,--version-script=map value.c -o libvalue.so; }
+         build_library NEW; mpicc.mpich model.c -L. -lvalue '-Wl,-rpath,$ORIGIN' -o versioned; build_library OLD
+         mpicc.mpich model.c value.c -Wl,--dynamic-linker=/missing/ld.so -o foreign
+         ./versioned 2>&1 | grep 'NEW. not found'; ./foreign || test $? = 127",
+    );
+    for arguments in ["--program ./versioned", "--program ./foreign"] {
+        assert_check(&directory, arguments, &[("OK", "MPICH ABI")]);
+    }
+}

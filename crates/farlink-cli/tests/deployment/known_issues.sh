@@ -70,3 +70,18 @@ test_known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind
   reject_output '0.0.0.0:7401'
   wait_for_output '^STALLED' run_farlink ocean-compute1 status --site ocean
 }
+
+# `drain` should refuse on every machine, as it does on the node whose packets are lost.
+test_known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling() {
+  create_ipv4_job
+  start_relays
+  start_site ocean
+  wait_for_output 'waiting for ranks 2-3' run_farlink ocean-compute1 status
+  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
+  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
+  add_input_rule ocean-gw2 'ip saddr 10.1.0.12 meta length > 1400 drop'
+  expect_status 1 run_farlink ocean-compute2 drain --name ocean-1 --timeout 5s
+  expect_output 'it is the only known route for ranks'
+  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
+  expect_output 'It can stop without a resend'
+}

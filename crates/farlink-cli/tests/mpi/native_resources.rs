@@ -31,3 +31,12 @@ test_libraries!(waitall_does_not_scan_its_native_requests_at_each_poll, [mpich_5
 test_libraries!(queries_of_a_spanning_group_share_one_object, |mpi| {
     Fixture::new([mpi; 2], "repeated_group.c", &[]).expect_success("", &[]);
 });
+
+/// The copies should stay within `send_buffer`. The samples of compression count as read, up to the message's last part.
+#[test]
+fn known_issue_freed_standard_sends_are_copied_beyond_send_buffer() {
+    let settings = "send_buffer = '1 MiB'\nreceive_buffer = '1 MiB'\ncompression_history = '16 MiB'";
+    let fixture = Fixture::new([Mpi::Mpich; 2], "freed_send_copies.c", &["-DPOST_SEND=MPI_Isend"]);
+    let outcome = fixture.expect_success(settings, &[]);
+    assert!(outcome.output.contains("the copies exceed the budgets"), "{}", outcome.output);
+}

@@ -4,13 +4,14 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use farlink_config::{Job, Secret};
 use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::fixture::{Deployment, RelayProcess, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
-use crate::ranks::Rank;
+use crate::ranks::{Rank, join_ranks};
 
 const METRICS_OPTIONS: [&str; 2] = ["--metrics", "0"];
 
@@ -143,4 +144,19 @@ fn relay_that_has_lost_the_waiting_ranks_fires_no_start_alert() {
     let _rank = start_rank(&mut deployment, 1);
     wait_until(|| relays[0].fetch_metric("farlink_start_failed") == 1.0);
     assert_alerts(&relays, "FarlinkStartFailed", &[]);
+}
+
+/// Relay 1 has another secret, so it knows no run. The alert should fire with its metrics too.
+#[test]
+fn known_issue_relay_without_a_run_disables_the_alert_on_silent_ranks() {
+    let deployment = Deployment::new([1, 1], [2, 1]);
+    let [first, last] = [0, 2].map(|relay| deployment.start_relay_with(&deployment.job, relay, &METRICS_OPTIONS));
+    let mut ranks = join_ranks(&deployment);
+    let job = Job { secret_file: deployment.directory.path().join("other.secret"), ..deployment.job.clone() };
+    Secret::generate().save(&job.secret_file).unwrap();
+    let relays = [first, last, deployment.start_relay_with(&job, 1, &METRICS_OPTIONS)];
+    drop(ranks.pop());
+    wait_until(|| relays[..2].iter().all(|relay| relay.fetch_metric("farlink_silent_ranks") > 0.0));
+    assert_alerts(&relays[..2], "FarlinkRanksSilent", &[json!("{alertname=\"FarlinkRanksSilent\"}")]);
+    assert_alerts(&relays, "FarlinkRanksSilent", &[]);
 }

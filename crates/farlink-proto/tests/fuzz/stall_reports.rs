@@ -6,9 +6,13 @@ use farlink_config::Job;
 use farlink_proto::SendMode;
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{join_ranks, post_message, post_receive, take_receive_results};
+use crate::known_issues_verdicts::{
+    STALL_DEADLINE, create_cluster, join_ranks, post_message, post_receive, take_receive_results,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The payload length of a full-size probe, if the segment size is unknown.
+const PROBE_LENGTH: usize = 9216;
 /// The engines 4 and 5 are the relays of the first site.
 const EVERY_PATH: FrameFilter =
     |source, destination, frame| (4..6).contains(&source) && destination > 5 && frame.get_length() > 1400;
@@ -95,7 +99,6 @@ fn loss_of_a_needless_resend_is_no_stall() {
 /// From the next full-size probe of an idle link on, such probes are lost for `loss_duration`. The second site's relay
 /// pauses for `pause_duration`, shortly before the first retry. Returns the greatest `progress_age` of the first site's.
 fn measure_progress_age(loss_duration: Duration, pause_duration: Duration) -> Duration {
-    const PROBE_LENGTH: usize = 9216;
     let mut cluster = Cluster::from_sites(Job::new("probes", "unused"), "50 Mbps", [(1, 1); 2]);
     join_ranks(&mut cluster, 0..2);
     cluster.run_for(8 * SECOND);
@@ -124,4 +127,24 @@ fn known_issue_slow_or_lost_retry_of_a_probe_counts_as_a_stall() {
     assert!(measure_progress_age(Duration::ZERO, pause) < 2 * SECOND);
     assert!(measure_progress_age(single_loss, pause) > 2 * SECOND);
     assert!(measure_progress_age(SECOND * 18 / 10, Duration::ZERO) > 30 * SECOND);
+}
+
+/// Relay 1 gets no full-size probe, while its streams work, as when QUIC adapts to a lower MTU.
+///
+/// `status` takes the site's least `progress_age`. Correct: a path is reported, so that `drain` refuses the stop of relay 0.
+#[test]
+fn known_issue_sibling_hides_the_loss_of_the_full_size_probes_of_a_relay() {
+    let mut cluster = create_cluster(2);
+    cluster.is_dropped =
+        |source, destination, frame| source > 5 && destination == 5 && frame.payload.len() == PROBE_LENGTH;
+    join_ranks(&mut cluster, 0..4);
+    cluster.run_for(STALL_DEADLINE);
+    let [sibling_status, status] = [0, 1].map(|relay| cluster.relays[relay].get_status(cluster.now));
+    assert!(sibling_status.links[0].progress_age.unwrap() < 2 * SECOND, "{sibling_status:?}");
+    assert!(status.stalls.is_empty(), "{status:?}");
+    assert!(status.peers.iter().all(|peer| peer.is_live) && !has_blocked_path(&cluster), "{status:?}");
+    cluster.kill_engine(4);
+    cluster.run_for(STALL_DEADLINE);
+    let progress_age = cluster.relays[1].get_status(cluster.now).links[0].progress_age.unwrap();
+    assert!(progress_age > 2 * SECOND, "{progress_age:?}");
 }

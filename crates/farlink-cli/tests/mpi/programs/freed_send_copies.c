@@ -1,6 +1,11 @@
-/* Rank 0 posts buffered sends to another site, which fit no budget and have no receive yet, and then frees their requests. */
+/* Rank 0 posts sends to another site, which fit no budget and have no receive yet, and then frees their requests.
+ * The macro POST_SEND replaces MPI_Ibsend. */
 #include "check.h"
 #include <sys/resource.h>
+
+#ifndef POST_SEND
+#define POST_SEND MPI_Ibsend
+#endif
 
 enum { LENGTH = 8 << 20, SEND_COUNT = 16, TOTAL_MEBIBYTES = SEND_COUNT * (LENGTH >> 20) };
 
@@ -18,7 +23,7 @@ int main(void) {
         MPI_Buffer_attach(buffer, sizeof buffer);
         memset(field, 1, LENGTH);
         long initial_peak = get_peak_mebibytes();
-        for (int index = 0; index < SEND_COUNT; index++) MPI_Ibsend(field, LENGTH, MPI_BYTE, size - 1, 0, MPI_COMM_WORLD, &requests[index]);
+        for (int index = 0; index < SEND_COUNT; index++) POST_SEND(field, LENGTH, MPI_BYTE, size - 1, 0, MPI_COMM_WORLD, &requests[index]);
         long posted_peak = get_peak_mebibytes();
         CHECK(posted_peak - initial_peak < TOTAL_MEBIBYTES / 2);
         for (int index = 0; index < SEND_COUNT; index++) MPI_Request_free(&requests[index]);

@@ -1,0 +1,12 @@
+# `run --launcher` reports a pause that it has not applied (open)
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** A scenario paused a rank for good, before its site's `start_delay` had ended. The report listed the fault and said `PASSED` (4 of 4 runs).
+It said `FAILED` for the same pause after the join, and with the built-in workload.
+
+**Cause.** For a launcher's rank without a process, the runner remembers only kills.
+
+**Open.** No fix was tried.
+
+**Test.** `known_issue_pause_before_the_start_of_a_launcher_is_reported_but_not_applied`.

@@ -1,0 +1,11 @@
+# `verify` ignores the statistics of relays with their own names (open)
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** Relays such as `gw-ocean-1` exceeded `relay_memory`, and `verify` said `PASSED` (6 of 6 runs). With the files renamed to `ocean-1.jsonl` and so on, it said `FAILED` (4 of 4).
+
+**Cause.** It opens only the scenario's generated names, takes a missing file for no samples, and counts a peak of 0 as checked.
+
+**Open.** No fix was tried.
+
+**Test.** `known_issue_verify_ignores_the_statistics_of_a_relay_with_its_own_name`.
