@@ -20,7 +20,6 @@
 
 **Cost.** A library that has lost its stubs fails the job in `MPI_Finalize`, and no longer before its call returns.
 
-**Still open.** The constructor's test showed an older hang: a function's first call looks for a profiling tool with `dlsym`, and so waits for another thread's `dlopen`.
-No fix was tried. `known_issue_first_call_of_a_function_waits_for_a_constructor_on_another_thread` shows it.
+The constructor's test also showed [an older hang](bug-first-call-waits-for-constructor.md), and the check in `dlclose` had [bugs of its own](bug-dlclose-export.md).
 
 **Tests.** `load_hook::fork_handler_may_wait_for_a_call_of_another_thread`, `constructor_may_wait_for_a_call_of_another_thread` and `calls_of_another_thread_disturb_neither_loads_nor_forks`.

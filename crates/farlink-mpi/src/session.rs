@@ -12,8 +12,8 @@ use farlink_runtime::{Endpoint, JoinOptions};
 use parking_lot::Mutex;
 
 use crate::abi::{
-    Address, Comm, ErrorClass, GroupHandle, Slot, check_stub_bindings, clear_weak_references, describe_library,
-    get_abi, is_library_loaded, redirect_native_symbols,
+    Address, Comm, ErrorClass, GroupHandle, Slot, check_stub_bindings, check_stub_bindings_at_exit,
+    clear_weak_references, describe_library, get_abi, is_library_loaded, redirect_native_symbols,
 };
 use crate::background_finalize::finalize_in_background;
 use crate::call::Call;
@@ -297,6 +297,7 @@ pub fn finalize_session(call: &Call) -> Result<()> {
     }
     let result = launcher::run_native_finalize(|| call.forward_natively());
     let Some(session) = find_session() else { return result };
+    check_stub_bindings_at_exit();
     let is_library_finalized = result.is_ok() && HAS_LEFT_JOB.load(Ordering::Relaxed);
     leave_job();
     let code = FINALIZE_CODE.load(Ordering::Relaxed);

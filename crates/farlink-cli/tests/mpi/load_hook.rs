@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::fixture::{Fixture, Mpi, SITES, get_source_path, run_tool};
+use crate::fixture::{Fixture, Mpi, Outcome, SITES, get_source_path, run_tool};
 use crate::libraries::{
     compile_source, create_early_binding_fixture, create_load_order_fixture, expect_steps, expect_whole_job,
 };
@@ -300,11 +300,114 @@ fn known_issue_library_without_an_init_function_cannot_call_its_stubs() {
     expect_finalize_failure(&create_solver_fixture("-nostartfiles"), &steps);
 }
 
+fn compile_library(fixture: &Fixture, flags: &[&str]) {
+    compile_source(fixture, "gcc", "load_order.c", &[flags, &["-shared", "-fPIC"]].concat());
+}
+
 #[test]
-fn known_issue_lost_stubs_give_no_error_if_a_plugin_with_deep_binding_unloads_their_library() {
+fn lost_stubs_fail_the_job_although_a_plugin_with_deep_binding_unloads_their_library() {
     let fixture = create_solver_fixture("-nostartfiles");
-    compile_source(&fixture, "gcc", "load_order.c", &["-DCLOSER", "-shared", "-fPIC", "-ocloser.so"]);
-    expect_steps(&fixture, &format!("deep:./closer.so {START_STEPS} local:./solver.so expect_job unload finish_model"));
+    for flag in ["-Wl,-z,lazy", "-Wl,-z,now", "-DOLD_VERSION"] {
+        compile_library(&fixture, &["-DCLOSER", flag, "-ocloser.so"]);
+        let steps = format!("deep:./closer.so {START_STEPS} local:./solver.so expect_job unload finish_model");
+        expect_finalize_failure(&fixture, &steps);
+    }
+}
+
+/// The solver loads before `MPI_Init`, whose own `dlclose` calls must not take its references for lost ones.
+#[test]
+fn wrapper_of_dlclose_may_precede_or_follow_the_preloaded_library() {
+    let mut fixture = create_solver_fixture("-nostartfiles");
+    compile_library(&fixture, &["-DCLOSE_WRAPPER", "-otool.so"]);
+    for prologue in ["export LD_PRELOAD=$PWD/tool.so:$LD_PRELOAD", "export LD_PRELOAD=$LD_PRELOAD:$PWD/tool.so"] {
+        fixture.prologue = prologue;
+        let steps = "local:./stubs.so local:./model.so local:./solver.so start_model expect_stub unload finish_model";
+        let outcome = expect_steps(&fixture, steps);
+        assert!(outcome.output.matches("the tool has seen dlclose").count() >= 4, "{}", outcome.output);
+    }
+}
+
+#[test]
+fn dlclose_returns_under_a_wrapper_of_dlsym() {
+    let mut fixture = create_load_order_fixture(Mpi::Mpich);
+    compile_library(&fixture, &["-DLOOKUP_WRAPPER", "-otool.so"]);
+    fixture.prologue = r#"LD_PRELOAD=$PWD/tool.so:$LD_PRELOAD "$0" local:./stubs.so unload > /dev/null || exit"#;
+    expect_steps(&fixture, "local:./model.so start_model finish_model");
+}
+
+/// A failed load makes `dlclose` inspect earlier objects, among them a solver with an unbound reference.
+#[test]
+fn dlclose_returns_while_loads_keep_failing() {
+    let mut fixture = create_load_order_fixture(Mpi::Mpich);
+    compile_library(&fixture, &["-DUNRESOLVED", "-ounresolved.so"]);
+    compile_library(&fixture, &["-DFAILING_LOADER", "-otool.so"]);
+    fixture.prologue = "export LD_PRELOAD=$PWD/tool.so:$LD_PRELOAD";
+    let format_steps = |solver_steps| {
+        format!(
+            "local:./tool.so {START_STEPS} {solver_steps} start_failing_loads unload stop_failing_loads finish_model"
+        )
+    };
+    expect_steps(&fixture, &format_steps("lazy:./solver.so"));
+    compile_solver(&fixture, &["-nostartfiles"]);
+    expect_finalize_failure(&fixture, &format_steps("local:./solver.so expect_job"));
+}
+
+#[track_caller]
+fn expect_child_status(step: &str, status: i32) {
+    let steps = format!("local:./model.so start_model finish_model {step}");
+    let outcome = expect_steps(&create_load_order_fixture(Mpi::Mpich), &steps);
+    assert_eq!(outcome.output.matches(&format!("the child's status is {status}")).count(), 4, "{}", outcome.output);
+}
+
+#[test]
+fn forked_child_may_close_a_linked_library_and_exit_with_the_lock_of_the_object_list() {
+    expect_child_status("close_linked_library_in_child", 0);
+}
+
+#[test]
+fn known_issue_dlclose_in_a_forked_child_waits_for_the_lock_of_the_object_list() {
+    expect_child_status("close_model_in_child", libc::SIGALRM);
+}
+
+/// Runs `steps` after `MPI_Finalize`, with a solver that has no `_init` and calls its stub of `MPI_Initialized`.
+fn run_after_finalize(steps: &str) -> Outcome {
+    let fixture = create_load_order_fixture(Mpi::Mpich);
+    compile_solver(&fixture, &["-nostartfiles", "-DINITIALIZATION_QUERY"]);
+    compile_library(&fixture, &["-DEMPTY", "-olater.so"]);
+    fixture.run_program("", &Vec::from_iter(format!("{START_STEPS} finish_model {steps}").split(' ')))
+}
+
+#[test]
+fn library_that_loses_its_stubs_after_finalize_fails_its_rank_at_exit() {
+    for (steps, status) in [
+        ("local:./solver.so print_initialization", 1),
+        ("lazy:./solver.so print_initialization unload", 1),
+        ("lazy:./solver.so print_initialization local:./later.so", 1),
+        ("local:./solver.so print_initialization exit_with_status_7", 7),
+    ] {
+        let outcome = run_after_finalize(steps);
+        let output = &outcome.output;
+        assert!(output.contains("failed after MPI_Finalize: ./solver.so may call the real MPI_"), "{output}");
+        assert!(output.contains("the solver's flag is 1"), "{output}");
+        // Hydra combines the ranks' statuses with a bitwise OR, and may kill the second rank.
+        assert!(SITES.iter().all(|site| outcome.get_exit_status(site) & status == status), "{output}");
+    }
+}
+
+#[test]
+fn library_without_an_init_function_may_load_after_finalize_if_no_call_can_have_missed_its_stubs() {
+    for steps in ["lazy:./solver.so", "deep:./solver.so expect_stub", "lazy:./solver.so local:./later.so expect_stub"] {
+        let outcome = run_after_finalize(steps);
+        assert!(outcome.exit_code == Some(0) && outcome.count_lines(" passed") == 4, "{}", outcome.output);
+    }
+}
+
+/// Natively, the flag is 0.
+#[test]
+fn known_issue_stubs_that_are_lost_after_finalize_give_no_error_without_exit_handlers() {
+    let outcome = run_after_finalize("local:./solver.so print_initialization exit_without_handlers");
+    let result_count = outcome.output.matches("the solver's flag is 1").count();
+    assert!(outcome.exit_code == Some(0) && result_count == 4, "{}", outcome.output);
 }
 
 #[test]
@@ -330,8 +433,19 @@ fn constructor_may_wait_for_a_call_of_another_thread() {
 }
 
 #[test]
+fn constructor_may_wait_for_the_first_call_of_a_function_on_another_thread() {
+    let mut fixture = create_locker_fixture();
+    for prologue in ["", "export LD_PRELOAD=$LD_PRELOAD:libmpich.so.12"] {
+        fixture.prologue = prologue;
+        expect_steps(&fixture, &format!("{HOLDER_STEPS} local:./solver.so stop_poller finish_model"));
+    }
+}
+
+/// `stubs.so` defines `MPI_Comm_size` too.
+#[test]
 fn known_issue_first_call_of_a_function_waits_for_a_constructor_on_another_thread() {
-    let steps = format!("{HOLDER_STEPS} shorten_lock_timeout local:./solver.so stop_poller finish_model");
+    let steps =
+        format!("{HOLDER_STEPS} select_size_query shorten_lock_timeout local:./solver.so stop_poller finish_model");
     let outcome = create_locker_fixture().run_program("", &Vec::from_iter(steps.split(' ')));
     assert!(outcome.output.contains("SIGALRM"), "{}", outcome.output);
 }

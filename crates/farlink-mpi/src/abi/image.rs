@@ -144,17 +144,22 @@ impl Image {
 
     /// Returns the symbols with `indexes` that are default versions of the object's own functions.
     fn iter_definitions_at(self, indexes: std::ops::Range<usize>) -> impl Iterator<Item = Definition> {
-        let (read_symbol, read_string) = (self.create_symbol_reader(), self.create_string_reader());
+        let read_symbol = self.create_symbol_reader();
         let versions = self.find_table(VERSION_TABLE_TAG);
         // SAFETY: the version table has an entry for each symbol.
         let read_version = move |index| versions.map_or(0, |table| unsafe { *(table as *const u16).add(index) });
-        let symbols = indexes.filter(move |index| read_version(*index) & HIDDEN_VERSION_BIT == 0).map(read_symbol);
-        symbols.filter(|symbol| symbol.st_shndx != 0 && symbol.st_info & 0xf == FUNCTION_TYPE).map(move |symbol| {
-            Definition {
-                name: read_string(symbol.st_name as usize),
-                address: self.load_offset.wrapping_add(symbol.st_value as usize),
-                location: &raw const symbol.st_value as usize,
-            }
+        self.iter_symbols_at(indexes.filter(move |index| {
+            read_version(*index) & HIDDEN_VERSION_BIT == 0 && read_symbol(*index).st_info & 0xf == FUNCTION_TYPE
+        }))
+    }
+
+    /// Returns the object's own symbols with `indexes`, of any type and version.
+    fn iter_symbols_at(self, indexes: impl Iterator<Item = usize>) -> impl Iterator<Item = Definition> {
+        let read_string = self.create_string_reader();
+        indexes.map(self.create_symbol_reader()).filter(|symbol| symbol.st_shndx != 0).map(move |symbol| Definition {
+            name: read_string(symbol.st_name as usize),
+            address: self.load_offset.wrapping_add(symbol.st_value as usize),
+            location: &raw const symbol.st_value as usize,
         })
     }
 
@@ -172,14 +177,25 @@ impl Image {
         self.iter_definitions_at(0..self.count_symbols())
     }
 
-    pub fn find_definition(self, name: &CStr) -> Option<Definition> {
+    /// Returns the indexes of the symbols that may have `name`.
+    fn get_candidate_indexes(self, name: &CStr) -> std::ops::Range<usize> {
         let hash =
             name.to_bytes().iter().fold(5381u32, |hash, byte| hash.wrapping_mul(33).wrapping_add((*byte).into()));
-        let indexes = match self.find_table(GNU_HASH_TABLE_TAG).map(GnuHashTable::new) {
-            Some(table) => table.get_chain((hash as usize).checked_rem(table.bucket_count)?),
+        match self.find_table(GNU_HASH_TABLE_TAG).map(GnuHashTable::new) {
+            Some(table) => {
+                (hash as usize).checked_rem(table.bucket_count).map_or(0..0, |bucket| table.get_chain(bucket))
+            }
             None => 0..self.count_symbols(),
-        };
-        self.iter_definitions_at(indexes).find(|definition| definition.name == name)
+        }
+    }
+
+    pub fn find_definition(self, name: &CStr) -> Option<Definition> {
+        self.iter_definitions_at(self.get_candidate_indexes(name)).find(|definition| definition.name == name)
+    }
+
+    /// Returns the object's own symbols with `name`, of any type and version.
+    pub fn iter_symbols(self, name: &CStr) -> impl Iterator<Item = Definition> {
+        self.iter_symbols_at(self.get_candidate_indexes(name)).filter(move |definition| definition.name == name)
     }
 
     pub fn iter_references(self) -> impl Iterator<Item = Reference> {

@@ -10,18 +10,20 @@ use std::io;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::global_libraries::{record_loaded_libraries, record_promotions_after};
+use super::global_libraries::{has_only_global_libraries, record_loaded_libraries, record_promotions_after};
 use super::identity::VERSION_FUNCTION;
 use super::image::{Image, ImageList, Reference, count_loads};
 use super::library::is_library_identified;
 use super::loader::{borrow_object, find_next_global_symbol, list_caller_paths};
+use super::native_dlclose::redirect_native_dlclose;
 use super::private_stubs::{StubReference, list_stub_references};
 use super::redirection::{create_symbol_word, redirect_symbols, write_words};
 use super::redirection_check::{
     check_late_stub_bindings, confirm_current_load, describe_misbinding, record_hidden_hook, record_misbinding,
     record_redirection, record_write_error,
 };
-use super::scopes::is_startup_image;
+use super::scopes::{is_startup_image, record_startup_list};
+use super::unload_hook::inspect_and_close;
 
 /// Identifies the library of Open MPI's Fortran bindings, some of which Farlink replaces.
 const FORTRAN_FUNCTION: &CStr = c"ompi_alltoallw_f";
@@ -90,7 +92,10 @@ extern "C" fn handle_load() {
     let list = ImageList::read();
     // A failed `dlopen` counts too, so older objects may follow this index.
     let first_index = list.images.len().saturating_sub(new_count);
-    let is_linked = |library| previous_count == 0 && is_startup_image(&list, library);
+    if previous_count == 0 {
+        record_startup_list(&list);
+    }
+    let is_linked = |library| previous_count == 0 && is_startup_image(library);
     for function in [VERSION_FUNCTION, FORTRAN_FUNCTION] {
         match redirect_new_library(&list, first_index, function) {
             // The first call precedes the constructors, or `detect_hidden_hook` has recorded a failure.
@@ -104,6 +109,9 @@ extern "C" fn handle_load() {
         check_late_stub_bindings()
     });
     record_loaded_libraries(&list.images[first_index..], is_linked);
+    if previous_count == 0 && !has_only_global_libraries() {
+        redirect_native_dlclose(&list, inspect_and_close);
+    }
     // SAFETY: `dlerror` has no precondition. The program must not get the error of a look-up after its `dlopen`.
     unsafe { libc::dlerror() };
 }

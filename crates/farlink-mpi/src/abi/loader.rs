@@ -3,9 +3,10 @@
 //! The look-ups give the native functions, also where their symbols are redirected.
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, CString, c_int, c_void};
+use std::ffi::{CStr, CString, c_void};
 
 use super::image::Image;
+use super::native_dlclose::close_handle;
 use super::redirection::restore_address;
 
 /// A `dlopen` handle. It is never closed, so the addresses from it stay valid.
@@ -22,19 +23,6 @@ fn open_object(path: &CStr) -> Option<Object> {
     // SAFETY: `path` is a C string, and RTLD_NOLOAD runs no constructor.
     let handle = unsafe { libc::dlopen(path.as_ptr(), libc::RTLD_NOLOAD | libc::RTLD_LAZY) };
     (!handle.is_null()).then_some(Object(handle as usize))
-}
-
-/// Calls the `dlclose` that Farlink's export hides. A `OnceLock` for its address could deadlock with a constructor.
-///
-/// # Safety
-///
-/// `handle` must be open.
-pub(super) unsafe fn close_handle(handle: *mut c_void) -> c_int {
-    // The C library precedes this one if it is preloaded too.
-    let address = find_symbol(libc::RTLD_NEXT, c"dlclose").or_else(|| find_global_symbol(c"dlclose"));
-    let address = address.expect("the C library defines dlclose");
-    // SAFETY: this is the function's signature in `dlfcn.h`, and the caller guarantees its precondition.
-    unsafe { std::mem::transmute::<usize, unsafe extern "C-unwind" fn(*mut c_void) -> c_int>(address)(handle) }
 }
 
 /// Returns the path of the object that contains `address`.
@@ -80,12 +68,20 @@ impl Object {
     }
 
     pub(super) fn get_image(self) -> Image {
-        let mut map = std::ptr::null::<Image>();
-        // SAFETY: the handle is open, and the request stores a pointer to the object's link map.
-        unsafe {
-            libc::dlinfo(self.0 as *mut c_void, libc::RTLD_DI_LINKMAP, (&raw mut map).cast());
-            *map.as_ref().expect("an open object has a link map")
-        }
+        // SAFETY: the handle is open.
+        unsafe { read_image(self.0 as *mut c_void) }
+    }
+}
+
+/// # Safety
+///
+/// `handle` must be open.
+pub(super) unsafe fn read_image(handle: *mut c_void) -> Image {
+    let mut map = std::ptr::null::<Image>();
+    // SAFETY: the handle is open, and the request stores a pointer to the object's link map.
+    unsafe {
+        libc::dlinfo(handle, libc::RTLD_DI_LINKMAP, (&raw mut map).cast());
+        *map.as_ref().expect("an open object has a link map")
     }
 }
 

@@ -1,6 +1,7 @@
 //! The three binary interfaces: finding the native library, its constants, and values in its memory layout.
 
 mod constants;
+mod exit_check;
 mod global_libraries;
 mod identity;
 mod image;
@@ -9,6 +10,7 @@ mod library;
 mod load_hook;
 mod loader;
 mod memory_file;
+mod native_dlclose;
 mod page_protection;
 mod predefined;
 mod private_stubs;
@@ -22,6 +24,7 @@ mod value;
 mod weak_references;
 
 pub use constants::{Abi, Combiner, ErrorClass, Family};
+pub use exit_check::check_stub_bindings_at_exit;
 pub use library::{
     Symbol, call_address, describe_library, find_next_function, find_object, find_symbol, get_abi,
     get_unweighted_address, is_library_loaded, redirect_native_symbols,

@@ -6,7 +6,9 @@ use std::ffi::CStr;
 use std::sync::{Once, OnceLock};
 
 use super::identity::VERSION_FUNCTION;
+use super::image::ImageList;
 use super::loader::{Object, find_next_definition, find_next_global_symbol};
+use super::scopes::get_startup_list;
 use super::{find_next_function, is_library_loaded};
 
 /// A tool's definition of one function, resolved on first use.
@@ -36,8 +38,25 @@ impl ToolHook {
     }
 }
 
+/// Returns whether only MPI libraries define `name` after Farlink. Unlike `dlsym`, it does not wait for a constructor.
+fn has_only_native_definitions(name: &CStr) -> bool {
+    let inspect_list = |list: &ImageList| {
+        let images = list.images[list.own_index + 1..].iter().filter(|image| image.iter_symbols(name).next().is_some());
+        images.map(|image| image.find_definition(VERSION_FUNCTION).is_some()).reduce(|left, right| left && right)
+    };
+    // A linked definition precedes all that load later.
+    let mut result = get_startup_list().and_then(inspect_list);
+    if result.is_none() {
+        ImageList::inspect_under_lock(&mut |list| result = inspect_list(list));
+    }
+    result == Some(true)
+}
+
 fn find_tool_function(profiling_name: &CStr) -> Option<usize> {
     let name = &profiling_name[1..];
+    if has_only_native_definitions(name) {
+        return None;
+    }
     let address = find_next_function(name)?;
     let object = Object::find_containing(address)?;
     // Intel's Fortran binding uses `dlsym` too.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
+use std::sync::OnceLock;
 
 use super::image::{Image, ImageList};
 
@@ -33,12 +34,25 @@ pub(super) fn visit_scope(dependencies: &[Vec<usize>], root: usize, is_visited: 
     scope
 }
 
-/// Returns whether `image` is the executable, a preloaded object, or a dependency of one of them.
-pub(super) fn is_startup_image(list: &ImageList, image: Image) -> bool {
+/// The executable, the preloaded objects and their dependencies, none of which can be unloaded.
+static STARTUP_LIST: OnceLock<ImageList> = OnceLock::new();
+
+/// Returns `None` before the load hook's first call. It takes no lock.
+pub(super) fn get_startup_list() -> Option<&'static ImageList> {
+    STARTUP_LIST.get()
+}
+
+pub(super) fn is_startup_image(image: Image) -> bool {
+    get_startup_list().is_some_and(|list| list.images.contains(&image))
+}
+
+pub(super) fn record_startup_list(list: &ImageList) {
     let (dependencies, mut is_visited) = (list_dependencies(&list.images), vec![false; list.images.len()]);
     // The preloaded objects precede Farlink's dependencies, and the objects of a `dlopen` follow them.
     let last_root = visit_scope(&dependencies, list.own_index, &mut is_visited).into_iter().max().unwrap_or_default();
-    (0..=last_root)
-        .flat_map(|root| visit_scope(&dependencies, root, &mut is_visited))
-        .any(|index| list.images[index] == image)
+    for root in 0..=last_root {
+        visit_scope(&dependencies, root, &mut is_visited);
+    }
+    let images = list.images.iter().zip(is_visited).filter_map(|(image, is_visited)| is_visited.then_some(*image));
+    _ = STARTUP_LIST.set(ImageList { images: images.collect(), own_index: list.own_index });
 }

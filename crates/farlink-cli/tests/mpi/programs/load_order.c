@@ -4,6 +4,7 @@
 #define WORLD_HANDLE 0x44000000
 #if defined(STUBS)
 int MPI_Comm_size(int comm, int *size) { return *size = 1, 0; }
+int MPI_Initialized(int *flag) { return *flag = 0, 0; }
 #ifdef INITIALIZER
 int MPI_Init(int *argument_count, char ***arguments) { return 0; }
 int start_solver(void) { return MPI_Init(0, 0); }
@@ -34,6 +35,16 @@ int expect_stub(void) { return get_size() != 1; }
 int expect_job(void) { return get_size() != 4; }
 int expect_no_loader_error(void) { return expect_stub() || dlerror(); }
 
+#ifdef INITIALIZATION_QUERY
+int MPI_Initialized(int *flag);
+
+int print_initialization(void) {
+    int flag = -1;
+    MPI_Initialized(&flag);
+    return printf("the solver's flag is %d\n", flag) < 0;
+}
+#endif
+
 #ifdef DESTRUCTOR
 __attribute__((destructor)) static void print_size(void) { printf("the destructor's size is %d\n", get_size()); }
 #endif
@@ -58,7 +69,46 @@ __attribute__((constructor)) static void load_stubs(void) { dlopen("./stubs.so",
 #elif defined(CLOSER)
 #include <dlfcn.h>
 
+#if defined(OLD_VERSION) && defined(__x86_64__)
+__asm__(".symver dlclose, dlclose@GLIBC_2.2.5");
+#endif
+
 int close_library(void *handle) { return dlclose(handle); }
+#elif defined(CLOSE_WRAPPER)
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+
+int dlclose(void *handle) {
+    puts("the tool has seen dlclose");
+    return ((int (*)(void *))dlsym(RTLD_NEXT, "dlclose"))(handle);
+}
+#elif defined(FAILING_LOADER)
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <unistd.h>
+
+static int is_enabled;
+
+/* The alarm ends a dlclose that waits for the loads to stop. */
+int start_failing_loads(void) { return dlopen("./unresolved.so", RTLD_NOW), is_enabled = 1, alarm(20), 0; }
+int stop_failing_loads(void) { return is_enabled = 0, alarm(0), 0; }
+
+/* A load fails whenever the caller waits for the dynamic linker's lock, as if another thread had taken that first. */
+int dladdr(const void *address, Dl_info *description) {
+    if (is_enabled) dlopen("./unresolved.so", RTLD_NOW);
+    return ((int (*)(const void *, Dl_info *))dlsym(RTLD_NEXT, "dladdr"))(address, description);
+}
+#elif defined(LOOKUP_WRAPPER)
+#define _GNU_SOURCE
+#include <dlfcn.h>
+
+/* RTLD_NEXT now refers to this library. */
+void *dlsym(void *handle, const char *name) {
+    void *(*next_function)(void *, const char *) = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
+    void *volatile address = next_function(handle, name);
+    return address;
+}
 #elif defined(LOCKER)
 #include <dlfcn.h>
 
@@ -76,6 +126,12 @@ __attribute__((constructor, destructor)) static void use_model_mutex(void) {
 int start_model(void) { return MPI_Init(0, 0); }
 
 int query_rank(void) { return MPI_Comm_rank(MPI_COMM_WORLD, &(int){0}); }
+
+int query_size(void) { return MPI_Comm_size(MPI_COMM_WORLD, &(int){0}); }
+
+static int (*holder_query)(void) = query_rank;
+
+int select_size_query(void) { return holder_query = query_size, 0; }
 
 static pthread_t poller;
 static _Atomic int is_stopped;
@@ -106,7 +162,7 @@ int register_fork_handlers(void) { return pthread_atfork(lock_mutex, unlock_mute
 static void *query_rank_under_mutex(void *argument) {
     pthread_mutex_lock(&mutex);
     for (is_mutex_held = 1; !is_mutex_requested;) usleep(1000);
-    return query_rank(), unlock_mutex(), argument;
+    return holder_query(), unlock_mutex(), argument;
 }
 
 int start_mutex_holder(void) {
@@ -125,7 +181,9 @@ int finish_model(void) {
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <link.h>
+#include <pthread.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -151,6 +209,36 @@ static int fork_children(void) {
     }
     return 0;
 }
+
+static _Atomic int is_thread_busy;
+
+static int hold_object_list(struct dl_phdr_info *object, size_t size, void *argument) {
+    for (is_thread_busy = 1; is_thread_busy;) usleep(1000);
+    return 1;
+}
+
+static void *run_list_holder(void *argument) { return dl_iterate_phdr(hold_object_list, NULL), argument; }
+
+/* The child inherits the lock of the list of objects. It closes a second handle of the object with path, and exits. */
+static int close_in_child(const char *path) {
+    void *handle = dlopen(path, RTLD_NOW | RTLD_NOLOAD);
+    pthread_t holder;
+    if (!handle || pthread_create(&holder, NULL, run_list_holder, NULL)) return 1;
+    while (!is_thread_busy) usleep(1000);
+    fflush(stdout);
+    pid_t child = fork();
+    if (!child) alarm(5), exit(dlclose(handle));
+    int status;
+    waitpid(child, &status, 0);
+    printf("the child's status is %d\n", status);
+    return is_thread_busy = 0, pthread_join(holder, NULL);
+}
+
+static int close_linked_library_in_child(void) { return close_in_child("libc.so.6"); }
+static int close_model_in_child(void) { return close_in_child("./model.so"); }
+
+static int exit_without_handlers(void) { fflush(stdout), _exit(0); }
+static int exit_with_status_7(void) { exit(7); }
 
 static int (*saved_function)(int, int *);
 
@@ -185,6 +273,10 @@ int main(int argument_count, char **arguments) {
         int (*function)(void) = NULL;
         if (!strcmp(step, "reload_solver")) function = reload_solver;
         if (!strcmp(step, "fork_children")) function = fork_children;
+        if (!strcmp(step, "close_linked_library_in_child")) function = close_linked_library_in_child;
+        if (!strcmp(step, "close_model_in_child")) function = close_model_in_child;
+        if (!strcmp(step, "exit_without_handlers")) function = exit_without_handlers;
+        if (!strcmp(step, "exit_with_status_7")) function = exit_with_status_7;
         if (!strcmp(step, "expect_job_from_saved_function")) function = expect_job_from_saved_function;
         for (int handle = 0; handle < handle_count && !function; handle++) function = dlsym(handles[handle], step);
         if (function()) return printf("step %d, %s, has failed\n", index, step), 1;
