@@ -8,11 +8,15 @@ next collective then matched the first site's pending one.
 **Cause.** The check of a predefined operation that Farlink has no kernel for is the native library's, and a call that failed it took no call index.
 The other checks of a collective's arguments give the same result at every site, and an `_init` function creates no native object but its request.
 
-**Fix.** If the ranks' libraries differ in version or path, such a call still runs its schedule, with a failure notice in place of each value. Every member
+**Fix.** If the ranks' libraries differ in version, path or build, such a call still runs its schedule, with a failure notice in place of each value. Every member
 whose result depends on that site gets an error.
 
 **Cost.** In such a job, the error of a non-blocking or persistent form comes at its completion, and a rank that makes the erroneous call alone waits.
 
-**Limit.** Two builds with the same version and path count as one library.
+**What failed.** The first fix compared only version and path, so two builds of one distribution counted as one library. The comparison now includes the
+sizes of the library's segments and its notes, which have the build id. Without build ids, two builds whose segments have equal sizes to the byte still count as one.
 
-**Test.** `native_limits::reduction_that_one_library_rejects_fails_at_both_sites`.
+**Rejected, without a trial.** A checksum of the code: on older linkers its segment also has the symbol table, which Farlink changes. Running the schedule in every
+job would delay the error of a non-blocking call in the usual job too, which has one library.
+
+**Tests.** `native_limits::reduction_that_one_library_rejects_fails_at_both_sites` and `reduction_that_one_build_of_a_library_rejects_fails_at_both_sites`.

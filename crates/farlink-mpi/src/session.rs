@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::abi::{
     Address, Comm, ErrorClass, GroupHandle, Slot, check_stub_bindings, check_stub_bindings_at_exit,
-    clear_weak_references, describe_library, get_abi, is_library_loaded, redirect_native_symbols,
+    clear_weak_references, compute_library_checksum, get_abi, is_library_loaded, redirect_native_symbols,
 };
 use crate::background_finalize::finalize_in_background;
 use crate::call::Call;
@@ -57,7 +57,7 @@ pub struct Agreement {
     pub application_number: i32,
     pub byte_orders_differ: bool,
     pub long_doubles_differ: bool,
-    /// Whether some rank's native library has another version or path than that of this one.
+    /// Whether some rank's native library has another version, path or build than that of this one.
     pub libraries_differ: bool,
     /// Whether a rank of another site may have the processor name of this one.
     pub is_name_shared: bool,
@@ -193,7 +193,7 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
         long_double_format as i32,
         environment::get_native_name()?.iter().fold(0i32, |hash, byte| hash.wrapping_mul(257) ^ i32::from(*byte)),
         session.has_concurrent_calls.into(),
-        farlink_codec::compute_crc(describe_library().as_bytes()) as i32,
+        compute_library_checksum() as i32,
     ];
     let bytes =
         collective::start_allgather_bytes(world, properties.map(i32::to_le_bytes).as_flattened()).wait_for_bytes()?;

@@ -1,7 +1,8 @@
 //! Programs that reach a limit or a defect of the native library, or that use Farlink's objects from several threads.
 
 use crate::SMALL_BUDGETS;
-use crate::fixture::{Fixture, Mpi};
+use crate::fixture::{Fixture, Mpi, SITES};
+use crate::libraries::compile_source;
 
 fn run_case(mpi: Mpi, source: &str, case: &str) {
     Fixture::new([mpi; 2], source, &[]).expect_success("", &[case]);
@@ -78,6 +79,23 @@ test_libraries!(spanning_intercommunicator_with_a_spawned_member_is_refused, [op
 fn reduction_that_one_library_rejects_fails_at_both_sites() {
     let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "rejected_operation.c", &[]);
     fixture.timeout = "1m";
+    fixture.expect_success("", &[]);
+}
+
+/// Both sites load `./libvendor.so`, with one version. The builds differ in one constant, and so only in their build id.
+#[test]
+fn reduction_that_one_build_of_a_library_rejects_fails_at_both_sites() {
+    let mut fixture = Fixture::new([Mpi::Mpich; 2], "rejected_operation.c", &[]);
+    let compiler = Mpi::Mpich.get_tool("mpicc");
+    for (site, byte_type) in SITES.into_iter().zip(["-DBYTE_TYPE=MPI_UNSIGNED_CHAR", "-DBYTE_TYPE=MPI_BYTE"]) {
+        std::fs::create_dir(fixture.directory.path().join(format!("{site}.d"))).unwrap();
+        let [library, program] = ["libvendor.so", site].map(|name| format!("{site}.d/{name}"));
+        let flags =
+            [byte_type, "-shared", "-fPIC", "-Wl,--no-as-needed,--build-id,-soname,libvendor.so", "-o", &library];
+        compile_source(&fixture, &compiler, "vendor_library.c", &flags);
+        compile_source(&fixture, &compiler, "rejected_operation.c", &["-Wl,--no-as-needed", &library, "-o", &program]);
+    }
+    (fixture.timeout, fixture.prologue) = ("1m", "cd \"$0.d\"; export LD_LIBRARY_PATH=.");
     fixture.expect_success("", &[]);
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use farlink_config::print_diagnostic;
 
+use super::build_identity::read_build_identity;
 use super::identity::{Library, VERSION_FUNCTION, identify_library};
 use super::image::ImageList;
 use super::load_hook::{bind_stubs_before_initialization, detect_hidden_hook};
@@ -44,9 +45,10 @@ pub fn get_abi() -> &'static Abi {
     &ABI
 }
 
-/// Returns the name, version, path and ABI of the native library.
-pub fn describe_library() -> String {
-    LIBRARY.to_string()
+/// Returns a checksum of the name, version, path, ABI and build of the native library.
+pub fn compute_library_checksum() -> u32 {
+    let build = read_build_identity(LIBRARY.object.get_image().get_load_offset());
+    farlink_codec::compute_crc(&[LIBRARY.to_string().into_bytes(), build].concat())
 }
 
 /// Returns the address of the native library's own definition of `name`.

@@ -1,5 +1,6 @@
 //! The three binary interfaces: finding the native library, its constants, and values in its memory layout.
 
+mod build_identity;
 mod constants;
 mod exit_check;
 mod global_libraries;
@@ -26,7 +27,7 @@ mod weak_references;
 pub use constants::{Abi, Combiner, ErrorClass, Family};
 pub use exit_check::check_stub_bindings_at_exit;
 pub use library::{
-    Symbol, call_address, describe_library, find_next_function, find_object, find_symbol, get_abi,
+    Symbol, call_address, compute_library_checksum, find_next_function, find_object, find_symbol, get_abi,
     get_unweighted_address, is_library_loaded, redirect_native_symbols,
 };
 pub use load_hook::check_stub_bindings;
