@@ -64,6 +64,14 @@ test_libraries!(site_that_ignores_errors_exits_with_the_abort_code, |mpi| {
     }
 });
 
+test_libraries!(exchange_whose_receive_has_failed_does_not_wait_for_its_send, [open_mpi, mpich], |mpi| {
+    for function in ["separate", "replace"] {
+        let fixture = Fixture::new([mpi; 2], "exchange_after_verdict.c", &[]);
+        let outcome = fixture.run_program(&format!("{LONG_TIMEOUT}\n{}", crate::SMALL_BUDGETS), &[function]);
+        assert!(count_checkpoints(&fixture) == 2 && !outcome.output.contains(": failed: "), "{}", outcome.output);
+    }
+});
+
 #[test]
 fn exit_within_the_grace_period_of_an_abort_flushes_streams() {
     let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "returned_abort.c", &[]);

@@ -53,7 +53,14 @@ impl Operation for Exchange {
         if received.is_none() {
             *received = receive.poll_completion();
         }
-        let (received, sent) = (received.as_ref()?, sent.as_ref()?);
+        let received = received.as_ref()?;
+        // After a verdict, the send may never complete: its peer has got an error too, and has cancelled its receive.
+        let has_failed =
+            matches!(received.result, Err(Error::Failed(_))) && crate::session::get_session().has_verdict();
+        if sent.is_none() && has_failed && send.continue_from_copy() {
+            *sent = Some(Ok(()).into());
+        }
+        let sent = sent.as_ref()?;
         Some(Completion { status: received.status, result: received.result.clone().and(sent.result.clone()) })
     }
 

@@ -91,9 +91,10 @@ impl Source {
     /// Reads each byte of the buffer at most once more, and none after the message may have been received. The
     /// program of a freed request may reuse the buffer then, although a lost acknowledgment still causes a resend.
     ///
-    /// If the send `is_buffered`, the whole message is copied, because a flush or detach also permits that reuse.
-    pub fn detach_source(&self, request: &Request, is_buffered: bool) {
-        self.create_copy(if is_buffered { self.get_length() } else { 0 });
+    /// With `is_reusable_at_once`, the whole message is copied. A buffered send needs that, because a flush or detach also
+    /// permits the reuse.
+    pub fn detach_source(&self, request: &Request, is_reusable_at_once: bool) {
+        self.create_copy(if is_reusable_at_once { self.get_length() } else { 0 });
         request.set_waker(Waker::from(Arc::new(self.clone())));
     }
 

@@ -89,6 +89,10 @@ impl Operation for Send {
     fn detach_operation(&mut self) {
         self.source.take().inspect(|source| source.detach_source(&self.request, self.budget.is_some()));
     }
+
+    fn continue_from_copy(&mut self) -> bool {
+        self.source.take().inspect(|source| source.detach_source(&self.request, true)).is_some()
+    }
 }
 
 pub struct Receive {

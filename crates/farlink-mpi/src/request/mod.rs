@@ -51,6 +51,11 @@ pub trait Operation: Send {
     /// Tells a pending operation that the program has freed its request.
     fn detach_operation(&mut self) {}
 
+    /// Lets a pending send continue from a copy, without an owner. Returns whether the program's buffer is now unused.
+    fn continue_from_copy(&mut self) -> bool {
+        false
+    }
+
     /// Returns the error for a wait that only this operation could end, if its peer has finalized. The operation is
     /// still pending otherwise, because the program may cancel it.
     fn find_stall(&self) -> Option<Error> {

@@ -1,0 +1,18 @@
+# `MPI_Sendrecv` waited for its send after a verdict
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** After a cut, a ring of `MPI_Sendrecv` calls under `MPI_ERRORS_RETURN` hung both sites, so they wrote no checkpoint: 5 of 5 runs, with messages above
+`receive_buffer`. `MPI_Irecv`, `MPI_Isend` and `MPI_Waitall` returned.
+
+**Cause.** A rank whose send to the other site failed cancelled its receive from its neighbor. The neighbor's receive had failed too, but its call still waited for
+its send, which nothing would match.
+
+**Fix.** After a verdict, an exchange whose receive has failed copies its pending send and returns, under the same condition as `MPI_Waitall`.
+
+**Cost.** No budget limits that copy. A program that ignores the error and repeats the call gets one copy for each call whose send is never received.
+A limit would bring the hang back: the message is pending because it exceeds the budgets.
+
+**Rejected, without a trial.** Keeping the neighbor's receive: that rank would then wait for a sender that had left its loop one call earlier.
+
+**Test.** `failures::exchange_whose_receive_has_failed_does_not_wait_for_its_send`.
