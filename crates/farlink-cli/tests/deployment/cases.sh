@@ -24,6 +24,8 @@ source "${0%/*}/known_issues.sh"
 source "${0%/*}/host_names.sh"
 # shellcheck source=status.sh
 source "${0%/*}/status.sh"
+# shellcheck source=drain_evidence.sh
+source "${0%/*}/drain_evidence.sh"
 
 create_ipv4_job() {
   create_job 10.1.0.1,10.1.0.2 10.2.0.1,10.2.0.2

@@ -59,6 +59,8 @@ test_cases!(
     drain_refuses_a_sibling_whose_udp_has_just_been_blocked,
     drain_refuses_a_sibling_that_hidden_peers_report_as_blocked,
     drain_refuses_a_route_through_a_drained_peer,
+    drain_refuses_a_sibling_that_a_node_has_just_lost,
+    drain_refuses_a_sibling_that_passes_only_short_frames,
     drained_relay_carries_the_job_beside_a_sibling_without_streams,
     tools_report_lost_large_packets_on_the_lan,
     tools_report_lost_large_packets_at_one_gateway,

@@ -11,6 +11,8 @@ use super::route_test::verify_other_routes;
 use super::{ConnectionArguments, escape_controls, parse_interval};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The test that approves a stop begins at least this long after the request. A relay lists a silent rank for 2.5 s.
+const MIN_APPROVAL_DELAY: Duration = Duration::from_secs(3);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -40,7 +42,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let relay = surveyor.job.require_relay(&name)?;
     let send_request =
         |request| surveyor.send_request(relay, &request).with_context(|| format!("cannot reach relay {name}"));
-    let deadline = Instant::now() + timeout;
+    let (deadline, approval_time) = (Instant::now() + timeout, Instant::now() + MIN_APPROVAL_DELAY);
     let mut status = send_request(OperatorRequest::SetDrain(!resume))?;
     if resume {
         let reasons = escape_controls(&status.drain_reasons.join(", "));
@@ -61,7 +63,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 return Ok(ExitCode::SUCCESS);
             }
             // Between two exchanges, even the only route holds nothing.
+            let is_early = Instant::now() < approval_time;
             match verify_other_routes(&surveyor, &status, deadline) {
+                Ok(()) if is_early => {
+                    std::thread::sleep(approval_time.saturating_duration_since(Instant::now()));
+                    status = send_request(OperatorRequest::GetStatus)?;
+                    continue;
+                }
                 Ok(()) if send_request(OperatorRequest::GetStatus)?.drain_state == DrainState::Drained => break,
                 Ok(()) => "it was used or resumed during the test of the other routes".to_owned(),
                 Err(obstacle) => obstacle.to_string(),

@@ -30,18 +30,21 @@ pub(super) fn verify_other_routes(surveyor: &Surveyor, status: &RelayStatus, dea
 
     let deadline = deadline.max(Instant::now() + MIN_TEST_DURATION);
     let is_tested = |relay: usize| relay != status.relay && matches!(first_answers[relay], Some(Ok(_)));
-    let mut answers = first_answers.clone();
+    let request_padding = || surveyor.ask_relays(&OperatorRequest::SendPadding(PADDING_DURATION), is_tested);
+    // The survey may have taken seconds, and the job's short frames of that time prove nothing about large packets.
+    let baseline = request_padding();
+    let mut answers = baseline.clone();
     loop {
-        remove_idle_paths(&mut answers, &first_answers);
+        require_other_routes(job, status, &answers, "")?;
+        remove_idle_paths(&mut answers, &baseline);
         let cause =
             "; no large packets passed between the other relays (they were lost, or none were sent on a required path)";
         let result = require_other_routes(job, status, &answers, cause);
         if result.is_ok() || Instant::now() >= deadline {
             return result;
         }
-        answers = surveyor.ask_relays(&OperatorRequest::SendPadding(PADDING_DURATION), is_tested);
-        require_other_routes(job, status, &answers, "")?;
         std::thread::sleep(PADDING_DURATION);
+        answers = request_padding();
     }
 }
 

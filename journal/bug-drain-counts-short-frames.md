@@ -1,0 +1,16 @@
+# `drain` took short frames as proof that large packets pass
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** The sibling lost every packet above 1,400 bytes, and the job sent messages that compress to short frames. `drain` approved the stop in 4 of 4 runs, and
+the next incompressible message ended the job.
+
+**Cause.** The test counted 10 kB from the first survey on. Behind a firewall, that survey waits 2 s for the other site's relays, and the job's short frames of that
+time passed the test before any padding was sent.
+
+**Fix.** The count begins with the first request for padding. The approval also needs [a second test](bug-drain-trusts-stale-attachment.md) 3 s after the request, by when
+lost padding has blocked the path.
+
+**Cost.** One more request to each relay.
+
+**Test.** `drain_refuses_a_sibling_that_passes_only_short_frames`.
