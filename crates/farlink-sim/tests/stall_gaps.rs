@@ -1,6 +1,9 @@
-//! Payload stalls that a gap separates do not add up.
+//! A payload stall is timed from its start, and stalls that a gap separates do not add up.
 
 mod seeds;
+
+use farlink_scenario::Scenario;
+use farlink_sim::simulate_scenario;
 
 use self::seeds::{run_seeds, simulate_text};
 
@@ -33,19 +36,48 @@ fn single_stall_of_almost_twice_the_timeout_only_delays() {
     run_seeds(20, |seed| _ = simulate_text(seed, text));
 }
 
-/// Correct: the stall only delays. It begins up to 17 s after the last full-size probe.
+/// Returns a scenario with `T` = 60 s whose stall begins at any time between two full-size probes.
+fn create_stall_scenario(expected: &str, max_length: &str, stall_keys: &str, other_faults: &str) -> String {
+    format!(
+        r#"failure_timeout = "60s"
+        expect = "{expected}"
+        site = [{{ name = "ocean", ranks = 2, relays = 2 }}, {{ name = "atmosphere", ranks = 2, relays = 1 }}]
+        link = {{ rate = "100 Mbps" }}
+        operations = {{ messages = 300, duration = "180s", max_length = "{max_length}" }}
+        fault = [
+            {{ action = "drop_large_packets", max_packet_size = 1500, at = "10s", random_delay = "20s", {stall_keys} }},
+            {other_faults}
+        ]"#
+    )
+}
+
+/// With messages of 64 B, only a probe shows the stall.
 #[test]
-fn known_issue_stall_is_timed_from_the_last_probe() {
-    let text = r#"failure_timeout = "60s"
-        expect = "survives"
-        site = [{ name = "ocean", ranks = 2 }, { name = "atmosphere", ranks = 2 }]
-        link = { rate = "100 Mbps" }
-        operations = { messages = 100, duration = "60s", max_length = "64 KiB" }
-        fault = [{ action = "drop_large_packets", max_packet_size = 1500, at = "10s", random_delay = "20s", duration = "119s" }]"#;
+fn stall_is_not_timed_from_the_last_probe() {
+    for max_length in ["64 KiB", "64 B"] {
+        let text = create_stall_scenario("survives", max_length, r#"duration = "119s 990ms""#, "");
+        run_seeds(16, |seed| _ = simulate_text(seed, &text));
+    }
+}
+
+/// The checker requires the error within 2 `T` + 10 s of when a message begins to wait. Up to 4 KiB, it needs no stream.
+#[test]
+fn lasting_stall_between_two_probes_is_an_error_in_time() {
+    let restart = r#"{ action = "kill", relay = "all", at = "70s", duration = "1s" }"#;
+    for (max_length, other_faults) in [("64 KiB", ""), ("4 KiB", ""), ("64 KiB", restart)] {
+        let text = create_stall_scenario("fails", max_length, r#"from = "ocean", to = "atmosphere""#, other_faults);
+        run_seeds(8, |seed| _ = simulate_text(seed, &text));
+    }
+}
+
+/// Correct: the stall only delays. The new relay process cannot tell when it began, so it counts from the last probe.
+#[test]
+fn known_issue_stall_is_timed_from_the_last_probe_after_a_relay_restart() {
+    let restart = r#"{ action = "kill", relay = "atmosphere", at = "70s", duration = "1s" }"#;
+    let text = create_stall_scenario("survives", "64 KiB", r#"duration = "119s""#, restart);
     let has_early_error = |seed| {
-        let scenario = farlink_scenario::Scenario { seed, ..farlink_scenario::Scenario::parse(text).unwrap() };
-        let report = farlink_sim::simulate_scenario(&scenario).unwrap();
+        let report = simulate_scenario(&Scenario { seed, ..Scenario::parse(&text).unwrap() }).unwrap();
         format!("{:?}", report.check.find_first_violation()).contains("no full-size packet")
     };
-    assert!((1..=40).any(has_early_error));
+    assert!((1..=100).any(has_early_error));
 }

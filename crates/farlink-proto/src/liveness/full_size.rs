@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::stall_evidence::{ConnectionActivity, StallEvidence};
 use crate::Time;
 use crate::rank::stall_watchdog::StallWatchdog;
 
@@ -24,6 +25,9 @@ const STAGGER_DIVISOR: u32 = 2;
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// The least time between the probes of the two directions.
 const SPACING: Duration = Duration::from_millis(250);
+/// A stall is a failure after twice `failure_timeout` and this since its first evidence. That leaves time for a probe
+/// after a shorter stall, and precedes the verdict of a waiting pair, which cannot name the cause.
+const EVIDENCE_MARGIN: Duration = Duration::from_secs(4);
 
 /// The direction of a full-size packet, as one relay sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,13 +56,14 @@ pub(crate) struct FullSizeSchedule {
     delays: [Duration; 2],
     /// The time that the link has been heard since the newest answered probe.
     stall_durations: [Duration; 2],
+    evidence: [StallEvidence; 2],
     /// Counts the time in which the link is heard, from its first answer.
     watchdog: Option<StallWatchdog>,
 }
 
 impl FullSizeSchedule {
     /// `phase` is below 1, and differs among the relays of both sites.
-    pub fn new(failure_timeout: Duration, phase: f64) -> Self {
+    pub fn new(now: Time, failure_timeout: Duration, phase: f64) -> Self {
         let stagger = (failure_timeout / STAGGER_DIVISOR).mul_f64(phase);
         let (answered_times, unanswered_times) = Default::default();
         Self {
@@ -68,6 +73,7 @@ impl FullSizeSchedule {
             unanswered_times,
             delays: [SPACING + stagger; 2],
             stall_durations: [Duration::ZERO; 2],
+            evidence: [StallEvidence::new(now); 2],
             watchdog: None,
         }
     }
@@ -80,6 +86,18 @@ impl FullSizeSchedule {
         let elapsed = watchdog.get_stall_duration() - previous_duration;
         self.delays = self.delays.map(|delay| delay.saturating_sub(elapsed));
         self.stall_durations = self.stall_durations.map(|duration| duration + elapsed);
+        self.evidence.iter_mut().for_each(|evidence| evidence.add_heard_duration(elapsed));
+    }
+
+    pub fn record_activity(&mut self, now: Time, activity: ConnectionActivity) {
+        for direction in Direction::ALL {
+            self.evidence[direction as usize].record_activity(now, activity, direction);
+        }
+    }
+
+    /// Records another relay's [`get_answered_time`](Self::get_answered_time). It does not change the schedule.
+    pub fn record_sibling_time(&mut self, answered_time: Time) {
+        self.evidence.iter_mut().for_each(|evidence| evidence.forget_timeouts_before(answered_time));
     }
 
     pub fn is_due(&self) -> bool {
@@ -98,6 +116,7 @@ impl FullSizeSchedule {
             delay = delay.min(MAX_FIRST_RETRY_DELAY);
         }
         self.delays[direction as usize] = delay + 2 * SPACING;
+        self.evidence[direction as usize].record_probe();
         Some(direction)
     }
 
@@ -108,6 +127,7 @@ impl FullSizeSchedule {
         if is_new {
             let interval = self.failure_timeout / INTERVAL_DIVISOR + MIN_INTERVAL;
             (self.answered_times[index], self.unanswered_times[index]) = (Some(send_time), None);
+            self.evidence[index].record_answer(send_time);
             self.stall_durations[index] = self.stall_durations[index].min(now - send_time);
             self.delays[index] = interval.saturating_sub(now - send_time).max(SPACING) + self.stagger;
         }
@@ -128,6 +148,12 @@ impl FullSizeSchedule {
     pub fn find_stall_start(&self) -> Option<Time> {
         self.unanswered_times.into_iter().flatten().min()
     }
+
+    /// Returns whether the evidence of a direction's stall is old enough for a verdict.
+    pub fn is_stall_expired(&self) -> bool {
+        let timeout = 2 * self.failure_timeout + EVIDENCE_MARGIN;
+        self.evidence.iter().any(|evidence| evidence.measure_duration() >= Some(timeout))
+    }
 }
 
 #[cfg(test)]
@@ -137,7 +163,7 @@ mod tests {
     /// `status` reports a stall after 2 s. A second probe precedes that.
     #[test]
     fn unanswered_probe_is_retried_before_it_counts_as_a_stall() {
-        let mut schedule = FullSizeSchedule::new(Duration::from_secs(600), 0.0);
+        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(600), 0.0);
         let mut inbound_probe_times = Vec::new();
         for milliseconds in (0..=30_000).step_by(250) {
             let now = Time(0) + Duration::from_millis(milliseconds);
@@ -155,7 +181,7 @@ mod tests {
 
     #[test]
     fn only_the_first_retry_is_early_with_a_long_timeout() {
-        let mut schedule = FullSizeSchedule::new(Duration::from_secs(600), 0.0);
+        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(600), 0.0);
         let outbound_times = (0..=60_000).step_by(250).filter(|milliseconds| {
             let now = Time(0) + Duration::from_millis(*milliseconds);
             schedule.record_heard_time(now);
@@ -166,7 +192,7 @@ mod tests {
 
     #[test]
     fn blocked_direction_is_retried_and_an_outage_does_not_count() {
-        let mut schedule = FullSizeSchedule::new(Duration::from_secs(16), 0.0);
+        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(16), 0.0);
         let mut probes = Vec::new();
         for milliseconds in (0..=18_000).step_by(250) {
             let now = Time(0) + Duration::from_millis(milliseconds);
@@ -190,7 +216,7 @@ mod tests {
     #[test]
     fn relay_probes_only_if_those_before_it_have_not() {
         let convert_time = |seconds| Time(0) + Duration::from_secs(seconds);
-        let mut schedule = FullSizeSchedule::new(Duration::from_secs(80), 0.25);
+        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(80), 0.25);
         let first_due_time = (0..200).find(|seconds| {
             schedule.record_heard_time(convert_time(*seconds));
             if [2, 26, 50].contains(seconds) {

@@ -28,6 +28,7 @@ const MAX_PADDING_LENGTH: usize = 9216;
 const RECENT_PROBE_COUNT: usize = 5;
 /// The schedule of the full-size probes is checked this often.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+const OVERDUE_PROBE_AGE: Duration = Duration::from_secs(1);
 
 /// While a link has been unheard for this long, the cause may be the traffic of the gateway's other links.
 const NEW_OUTAGE_AGES: Range<Duration> = Duration::from_millis(800)..Duration::from_secs(4);
@@ -122,7 +123,7 @@ impl Prober {
             let phase = relays.clone().filter(|relay| *relay < context.relay).count() as f64 / relays.count() as f64;
             ProbedLink {
                 monitor: LinkMonitor::new(own_relays.len(), phase),
-                full_size: FullSizeSchedule::new(context.job.failure_timeout, phase),
+                full_size: FullSizeSchedule::new(now, context.job.failure_timeout, phase),
                 probe_count: context.relay,
                 round_trip_time: Duration::ZERO,
                 min_round_trip_time: Duration::MAX,
@@ -209,7 +210,14 @@ impl Prober {
         self.links[site].full_size.find_stall_start()
     }
 
+    /// Returns whether a full-size probe to `site` is overdue, in a stall whose evidence is old enough for a verdict.
+    pub fn is_probe_overdue(&self, now: Time, site: usize) -> bool {
+        self.find_stall_start(site).is_some_and(|time| now - time > OVERDUE_PROBE_AGE)
+            && self.links[site].full_size.is_stall_expired()
+    }
+
     pub fn record_sibling_times(&mut self, site: usize, times: [Option<Time>; 2]) {
+        times[1].inspect(|time| self.links[site].full_size.record_sibling_time(*time));
         let known_times = &mut self.links[site].sibling_times;
         *known_times = [0, 1].map(|index| known_times[index].max(times[index]));
     }
@@ -236,6 +244,7 @@ impl Prober {
             move |site| *site != own_site
         }) {
             let ProbedLink { monitor, full_size, .. } = &mut self.links[site];
+            full_size.record_activity(now, std::mem::take(&mut context.connection_activity[site]));
             let is_full_size_due = full_size.is_due() && monitor.is_up(now);
             if monitor.poll_probe(now, is_full_size_due) {
                 self.dial_next_peer(now, context, site);

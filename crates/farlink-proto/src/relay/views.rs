@@ -23,8 +23,6 @@ const PUSH_INTERVAL: Duration = Duration::from_millis(1);
 /// Routes change whenever any rank reconnects. Their pushes are this far apart for each attached rank, so that a busy
 /// relay does not become busier. The answers to heartbeats have the current routes anyway.
 const ROUTE_PUSH_SPACING: Duration = Duration::from_micros(100);
-/// See `LinkReport::is_probe_overdue`.
-const OVERDUE_PROBE_AGE: Duration = Duration::from_secs(1);
 
 /// What the ranks of one run, or those that have not joined, were last told.
 #[derive(Default)]
@@ -147,8 +145,6 @@ impl ViewSources<'_> {
             let [heard_age, full_size_age] =
                 [lan.filter_link_time(site, link_time), full_size_time].map(|time| time.map(|time| now - time));
             let contact = lan.describe_remote_contact(now, site);
-            let is_probe_overdue =
-                self.prober.find_stall_start(site).is_some_and(|time| now - time > OVERDUE_PROBE_AGE);
             let receipt_ages = self.attachments.get_receipt_times(site).map(|time| time.map(|time| now - time));
             let overflow_age = link.get_overflow_time().map(|time| now - time);
             reports[site] = LinkReport {
@@ -158,7 +154,7 @@ impl ViewSources<'_> {
                 heard_age,
                 own_heard_age: self.prober.get_own_answered_time(site).map(|time| now - time),
                 full_size_age,
-                is_probe_overdue,
+                is_probe_overdue: self.prober.is_probe_overdue(now, site),
                 receipt_ages,
                 overflow_age,
                 contact,
