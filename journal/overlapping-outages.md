@@ -52,12 +52,13 @@ That verdict now also needs an overdue probe: 0 of 40.
 
 The late errors after a suspension have since been [fixed](bug-suspended-gateway-renews-dead-rank.md), as have [two more holes](bug-link-heard-within-lan-outage.md) in the rules.
 
-Of 35,000 new generated seeds, from 9000000, three failed. None was traced. Their shrunk scenarios pass at commit 1d27e37, in one run each;
-which change fixed each is unknown.
+Of 35,000 new generated seeds, from 9000000, three failed. At commit e0fd55b, the shrunk scenarios of the first two pass under 300 seeds each;
+which change fixed them is unknown. They are the regressions `carrier-flaps-around-a-lan-outage` and `relay-and-node-pause-in-turn`.
 
 - 9002550 has a late error, while the gateways of a site lose their carrier for 12 ms in every 450.
 - 9030712 has a spurious `Unreachable` at `T` = 1.5 s, after 40 s in which a relay and a node pause in turn.
-- 9034104 has no error, although one-way cuts in both directions and a cut LAN together outlast `T` + 3 s.
+- 9034104 has no error, although one-way cuts in both directions and a cut LAN together outlast `T` + 3 s. It is still open: 25 of 300 seeds have a late or missing error.
+  In seed 4, the link returns for 0.17 s just after the LAN is cut, as in `known_issue_return_of_the_link_within_a_lan_outage_restarts_the_timeout`. Without that LAN cut, 0 of 100 fail.
 - A rank dies, its gateway is suspended within 0.75 s, and the other site's relay restarts. The error is late under 3 of 1,000 seeds of
   `death-before-suspension` (547, 561, 783). The rule above needs a recent heartbeat of the previous relay, and 561 and 783 probably
   had none. Applying it after every restart would need a second probe within each gap. Two suspended sites have the same exposure.
