@@ -46,6 +46,23 @@ fn failed_allocation_names_the_limit() {
     expect_limit_error(&create_fixture(Mpi::OpenMpi, &[]), &["exhausted"], "the limit on address space (ulimit -v)");
 }
 
+const MAPPING_DIAGNOSTIC: &str = "cannot share memory with another rank";
+
+#[test]
+fn site_local_connection_is_retried_after_a_failed_mapping() {
+    let outcome = Fixture::new([Mpi::OpenMpi; 2], "unmappable_segment.c", &["-rdynamic"]).expect_success("", &["4"]);
+    assert_eq!(outcome.count_lines(MAPPING_DIAGNOSTIC), 1, "{}", outcome.output);
+}
+
+#[test]
+fn rank_that_cannot_map_shared_memory_is_not_reported_as_exited() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "unmappable_segment.c", &["-rdynamic"]);
+    let outcome = fixture.run_program("failure_timeout = '3s'\nexpect = 'fails'", &["1000000"]);
+    assert_eq!(outcome.count_lines(MAPPING_DIAGNOSTIC), 1, "{}", outcome.output);
+    assert!(outcome.output.contains("was unreachable from rank"), "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0), "{}", outcome.output);
+}
+
 /// The limit is below the size of the library, and of the local path's usual shared memory. Open MPI then uses TCP.
 #[test]
 fn runs_under_a_file_size_limit() {

@@ -11,7 +11,7 @@ use socket2::Socket;
 use super::handshake::Handshake;
 use super::record::{HEADER_LENGTH, RecordWriter};
 use super::ring::{Consumer, Producer, get_max_record_length};
-use super::segment::{SharedMemory, map_segment};
+use super::segment::SharedMemory;
 use super::socket::{PeerSocket, SocketStatus};
 use super::stream::{Directions, MAX_RECORD_LENGTH, RecordStream, StallTimer};
 
@@ -39,13 +39,12 @@ pub(super) struct Connection {
 impl Connection {
     /// Takes over the socket of a completed handshake, and registers it in `registry` with `token`.
     pub(super) fn new(handshake: Handshake, registry: &Registry, token: Token) -> io::Result<Self> {
-        let Handshake { socket, peer, segment, is_dialer, .. } = handshake;
-        let Some(segment) = segment else {
+        let Handshake { socket, peer, segment, .. } = handshake;
+        let Some((producer, consumer, ring_capacity)) = segment else {
             let mut connection = Self { peer, transport: Transport::Tcp(RecordStream::default()), error: None };
             connection.add_tcp_socket(socket, registry, token)?;
             return Ok(connection);
         };
-        let (producer, consumer, ring_capacity) = map_segment(&segment, is_dialer)?;
         let fragment_length = SHARED_FRAGMENT_LENGTH.min(get_max_record_length(ring_capacity) - HEADER_LENGTH);
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self { peer, transport: Transport::Shared { socket, producer, consumer, fragment_length }, error: None })

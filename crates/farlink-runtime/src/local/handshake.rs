@@ -11,7 +11,7 @@
 //! nonce, IP address and port. Process ids are random and come from the join, so a proof identifies one process of one run,
 //! and the address excludes a proxy. Until the
 //! confirmation, either side may close the socket without consequence; after it, a closed Unix socket means that the
-//! process has exited.
+//! process has exited. So each side maps the shared memory, which can fail, before its last message.
 
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -29,7 +29,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::contact::Contact;
 use super::directory::Directory;
-use super::segment::create_segment;
+use super::segment::{MappedSegment, create_segment, map_segment};
 use super::socket::{PeerSocket, to_canonical_address};
 
 const NONCE_LENGTH: usize = 16;
@@ -75,7 +75,7 @@ pub(super) struct Handshake {
     /// The other rank. An acceptor learns it from the first message.
     pub peer: u32,
     /// The shared memory, on a Unix socket.
-    pub segment: Option<OwnedFd>,
+    pub segment: Option<MappedSegment>,
     /// Whether the other rank has another byte order.
     pub is_swapped: bool,
     /// A dialer's number of retransmitted SYNs, once TCP has connected.
@@ -84,6 +84,8 @@ pub(super) struct Handshake {
     hello: Box<Hello>,
     acceptor_nonce: [u8; NONCE_LENGTH],
     input: Vec<u8>,
+    /// The descriptor that has arrived with `input`.
+    received_descriptor: Option<OwnedFd>,
 }
 
 impl Handshake {
@@ -102,6 +104,7 @@ impl Handshake {
             hello,
             acceptor_nonce,
             input,
+            received_descriptor: None,
         }
     }
 
@@ -175,11 +178,9 @@ impl Handshake {
                 return Ok(Some(Progress::Verified));
             }
             Step::SendProof => {
-                self.segment = self.is_unix.then(|| create_segment(directory.get_ring_capacity())).transpose()?;
-                self.send_message(
-                    &self.compute_proof(directory, true)?.finalize().into_bytes(),
-                    self.segment.as_ref(),
-                )?;
+                let descriptor = self.is_unix.then(|| create_segment(directory.get_ring_capacity())).transpose()?;
+                self.segment = descriptor.as_ref().map(|descriptor| map_segment(descriptor, true)).transpose()?;
+                self.send_message(&self.compute_proof(directory, true)?.finalize().into_bytes(), descriptor.as_ref())?;
                 self.step = Step::ReceiveConfirmation;
             }
             Step::ReceiveProof => {
@@ -188,6 +189,8 @@ impl Handshake {
                 if !is_member || self.compute_proof(directory, true)?.verify_slice(&proof).is_err() {
                     return Ok(Some(Progress::WrongIdentity));
                 }
+                self.segment =
+                    self.received_descriptor.take().map(|descriptor| map_segment(&descriptor, false)).transpose()?;
                 if self.is_unix && self.segment.is_none() {
                     return Err(io::Error::other("no descriptor is available for the shared memory"));
                 }
@@ -239,7 +242,7 @@ impl Handshake {
                 count => self.input.extend_from_slice(&bytes[..count]),
             }
             if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = ancillary.drain().next() {
-                self.segment = descriptors.next();
+                self.received_descriptor = descriptors.next();
             }
         }
         Ok(std::mem::take(&mut self.input))

@@ -30,7 +30,7 @@ pub(super) fn create_segment(mut ring_capacity: usize) -> io::Result<OwnedFd> {
     Ok(descriptor)
 }
 
-/// The peer then counts as unreachable, so this prints the real cause, once.
+/// The dial is repeated until the peer counts as unreachable, so this prints the real cause, once.
 fn report_failure(error: io::Error, limit: Limit) -> io::Error {
     static REPORT: Once = Once::new();
     let error = add_limits(error, "share memory with another rank", &[limit]);
@@ -38,11 +38,10 @@ fn report_failure(error: io::Error, limit: Limit) -> io::Error {
     error
 }
 
-/// Maps a segment, and returns the ring ends of its dialing or its accepting side, and the capacity of a ring.
-pub(super) fn map_segment(
-    descriptor: &OwnedFd,
-    is_dialer: bool,
-) -> io::Result<(Producer<SharedMemory>, Consumer<SharedMemory>, usize)> {
+/// The ring ends of the dialing or the accepting side of a segment, and the capacity of a ring.
+pub(super) type MappedSegment = (Producer<SharedMemory>, Consumer<SharedMemory>, usize);
+
+pub(super) fn map_segment(descriptor: &OwnedFd, is_dialer: bool) -> io::Result<MappedSegment> {
     let mapping = Arc::new(MmapRaw::map_raw(descriptor).map_err(|error| report_failure(error, ADDRESS_SPACE))?);
     let size = mapping.len() / 2;
     let ring_capacity = size.saturating_sub(CONTROL_SIZE);
