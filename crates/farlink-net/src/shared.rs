@@ -24,6 +24,9 @@ use crate::{Credentials, DriverOptions};
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 pub(crate) const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 
+/// A worker interrupts a task after this time, because a long copy would stop its heartbeats.
+const TASK_SLICE_DURATION: Duration = Duration::from_millis(4);
+
 pub(crate) type Hook<E> = Box<dyn FnMut(&mut E, Time) + Send>;
 
 /// The destination of a dialed connection.
@@ -52,6 +55,8 @@ pub(crate) enum Command {
     Wake(ConnectionId),
     RestartCongestionControl(ConnectionId),
     Close(ConnectionId),
+    /// Continue a task that this worker has interrupted.
+    ResumeTask(Task),
     /// Write what the engine has queued, until this time at the latest, and exit.
     Stop(Instant),
 }
@@ -184,11 +189,27 @@ impl<E: Engine> Shared<E> {
     pub fn access_as<T>(&self, caller: &mut Caller, operation: impl FnOnce(&mut State<E>, Time) -> T) -> T {
         let mut tasks = VecDeque::new();
         let result = self.run_locked(caller, &mut tasks, operation);
-        while let Some(mut task) = tasks.pop_front() {
-            task.process_bytes();
-            self.run_locked(caller, &mut tasks, |state, _| state.engine.finish_task(task));
-        }
+        self.run_tasks(caller, tasks);
         result
+    }
+
+    /// Runs `tasks` and those that result from them. A worker continues a long one in its next round.
+    pub fn run_tasks(&self, caller: &mut Caller, mut tasks: VecDeque<Task>) {
+        while let Some(mut task) = tasks.pop_front() {
+            let start_time = Instant::now();
+            let interrupted_worker = loop {
+                if task.process_step() {
+                    break None;
+                }
+                if caller.worker.is_some() && start_time.elapsed() >= TASK_SLICE_DURATION {
+                    break caller.worker;
+                }
+            };
+            self.run_locked(caller, &mut tasks, |state, _| match interrupted_worker {
+                Some(worker) => state.inboxes[worker].commands.push(Command::ResumeTask(task)),
+                None => state.engine.finish_task(task),
+            });
+        }
     }
 
     fn run_locked<T>(

@@ -259,6 +259,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     connection.transport.reset_on_close();
                 }
             }
+            Command::ResumeTask(task) => self.shared.run_tasks(&mut Caller::new(Some(self.index), &[]), [task].into()),
             Command::Stop(deadline) => self.stop_deadline = Some(deadline),
         }
     }

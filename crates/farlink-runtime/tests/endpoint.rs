@@ -17,7 +17,7 @@ use farlink_config::Secret;
 use farlink_net::OperatorClient;
 use farlink_proto::{
     Cause, Envelope, Error, FinalizeReport, Network, OperatorRequest, Pattern, RankSet, ReceiveBuffer, ReceiveRequest,
-    SendMode, SendRequest,
+    SendBuffer, SendMode, SendRequest,
 };
 use farlink_runtime::{Completion, Endpoint, JoinOptions, Request, StartError};
 use namespace::{run_in_namespace, set_input_rule};
@@ -656,4 +656,43 @@ fn receiver_leaves_two_relays_that_pass_it_no_payload() {
             assert!(wait_payload(receiver, &receive) == payload);
         }
     });
+}
+
+const SLOW_BUFFER_LENGTH: usize = 48 << 20;
+
+/// Reading its last two thirds takes 7.7 s, like the packing of a long message of structs.
+struct SlowBuffer(Vec<u8>);
+
+impl SendBuffer for SlowBuffer {
+    fn get_length(&self) -> u64 {
+        self.0.get_length()
+    }
+
+    fn read_range(&self, offset: u64, destination: &mut [u8]) {
+        if offset as usize >= SLOW_BUFFER_LENGTH / 3 {
+            thread::sleep(Duration::from_nanos(230 * destination.len() as u64));
+        }
+        self.0.read_range(offset, destination);
+    }
+}
+
+/// The second send fits `send_buffer` only once the first has been received, so a progress thread copies it.
+#[test]
+fn rank_stays_reachable_during_the_retried_copy_of_a_blocking_send() {
+    let deployment = Deployment::start_relays(&[1, 1], |job| {
+        (job.failure_timeout, job.compression) = (Duration::from_secs(3), false);
+        (job.send_buffer, job.receive_buffer) = (64 << 20, 1 << 20);
+    });
+    let endpoints = deployment.join_ranks();
+    let (sender, receiver, mode) = (&endpoints[0], &endpoints[1], SendMode::Blocking);
+    let payload = create_payload(0, SLOW_BUFFER_LENGTH);
+    wait_completion(sender, &post_send_with_mode(sender, 1, 0, payload.clone(), mode)).result.unwrap();
+    let buffer = Box::new(SlowBuffer(payload.clone()));
+    let send =
+        sender.post_send(SendRequest { destination: 1, context: 0, tag: 1, layout: Layout::BYTES, mode, buffer });
+    assert!(!send.is_complete());
+    assert!(wait_payload(receiver, &post_receive(receiver, 0, 0)) == payload);
+    wait_completion(sender, &send).result.unwrap();
+    assert!(wait_payload(receiver, &post_receive(receiver, 0, 1)) == payload);
+    assert_eq!(map_in_parallel(&endpoints, Endpoint::finalize), [CLEAN_REPORT; 2]);
 }

@@ -30,12 +30,18 @@ pub(super) enum Work {
 impl Task {
     /// Does the work. A further call has no effect.
     pub fn process_bytes(&mut self) {
+        while !self.process_step() {}
+    }
+
+    /// Does the next part of the work, and returns whether none remains. The part of a copy is one frame's payload.
+    pub fn process_step(&mut self) -> bool {
         match &mut *self.0 {
             Work::Fill(_, frame) => frame.fill_payload(),
-            Work::Copy(copy) => copy.copy_message(),
+            Work::Copy(copy) => return copy.copy_next_piece(),
             Work::Verify(_, _, arrival) => arrival.verify_chunks(),
             Work::Store(store) => store.write_pieces(),
         }
+        true
     }
 }
 

@@ -101,7 +101,8 @@ impl Message {
         } else if length < MIN_TASK_LENGTH {
             self.replace_source(resources, self.source.copy_range(&self.class.layout, range));
         } else {
-            let copy = CopyTask { id: self.id, source: self.source.clone(), layout: self.class.layout.clone(), range };
+            let (source, layout) = (self.source.clone(), self.class.layout.clone());
+            let copy = CopyTask { id: self.id, source, layout, range, pieces: Vec::new() };
             resources.tasks.push_back(Work::Copy(copy).into());
         }
     }

@@ -41,19 +41,20 @@ impl Source {
         }
     }
 
-    /// Copies `range` in pieces of a size that the buffer pool recycles.
-    pub fn copy_range(&self, layout: &Layout, Range { mut start, end }: Range<u64>) -> Source {
-        let copy_piece = || {
-            let limit = start + MAX_PAYLOAD_LENGTH as u64;
-            let piece_end = if end <= limit { end } else { layout.align_down(limit) };
-            let offset = std::mem::replace(&mut start, piece_end);
-            (offset < end).then(|| {
-                let mut bytes = PooledBuffer::allocate((piece_end - offset) as usize);
-                self.read_range(offset, bytes.as_mut());
-                (offset, bytes.into_bytes())
-            })
-        };
-        Self::Pieces(std::iter::from_fn(copy_piece).collect())
+    pub fn copy_range(&self, layout: &Layout, mut range: Range<u64>) -> Source {
+        Self::Pieces(std::iter::from_fn(|| self.copy_piece(layout, &mut range)).collect())
+    }
+
+    /// Copies and removes the start of `range`, in a size that the buffer pool recycles.
+    fn copy_piece(&self, layout: &Layout, Range { start, end }: &mut Range<u64>) -> Option<Piece> {
+        let limit = *start + MAX_PAYLOAD_LENGTH as u64;
+        let piece_end = if *end <= limit { *end } else { layout.align_down(limit) };
+        let offset = std::mem::replace(start, piece_end);
+        (offset < *end).then(|| {
+            let mut bytes = PooledBuffer::allocate((piece_end - offset) as usize);
+            self.read_range(offset, bytes.as_mut());
+            (offset, bytes.into_bytes())
+        })
     }
 }
 
@@ -80,7 +81,9 @@ pub(in crate::rank) struct CopyTask {
     pub(super) id: (u32, u64),
     pub(super) source: Source,
     pub(super) layout: Layout,
+    /// The bytes that `pieces` still lacks.
     pub(super) range: Range<u64>,
+    pub(super) pieces: Vec<Piece>,
 }
 
 impl CopyTask {
@@ -88,9 +91,15 @@ impl CopyTask {
         self.id.0
     }
 
-    pub fn copy_message(&mut self) {
+    /// Returns whether the copy is complete.
+    pub fn copy_next_piece(&mut self) -> bool {
         if let Source::Caller(..) = self.source {
-            self.source = self.source.copy_range(&self.layout, self.range.clone());
+            self.pieces.extend(self.source.copy_piece(&self.layout, &mut self.range));
+            if !self.range.is_empty() {
+                return false;
+            }
+            self.source = Source::Pieces(std::mem::take(&mut self.pieces).into());
         }
+        true
     }
 }
