@@ -1,4 +1,4 @@
-# On a slow link, a cut between two relay subsets ends a job that has a route
+# On a slow link, a cut between two relay subsets ended a job that had a route
 
 **Found by** an independent, model-run test of [the fix for fast links](bug-partial-cut-between-relay-subsets.md).
 
@@ -6,12 +6,17 @@
 sites failed with "unreachable from rank": 7 of 7 real runs with gateways of 150 kbps to 1 Mbps. The job survived at 5 Mbps, with `direct` attachment, and without the cut.
 It failed before that fix too.
 
-**Cause**, from reading the code. `SiblingReport::live_peers` is empty unless the link is `Fast`, so no relay learns that a sibling hears a peer that it does not.
+**Cause.** `SiblingReport::live_peers` was empty unless the link was `Fast`, so no relay learned that a sibling heard a peer that it did not.
+The list was first made for the division of `max_rate`.
 Why the waiting pair adds no relay through its own timeouts was not traced.
 
 **Wrong guesses.** Two earlier real runs, at 300 and 200 kbps, survived the cut. So does a job whose separated ranks exchange nothing.
 A low `max_rate` does not show the bug in virtual time, because the link stays `Fast` even at 64 kbps. The test limits the gateways instead.
 
-**Open.** No fix has been tried.
+**Fix.** A relay lists its live peers unless the link is `Down`. The message format is unchanged.
 
-**Test.** `known_issue_cut_between_relay_subsets_ends_a_job_on_a_slow_link`.
+**Cost.** On a slow link too, ranks add relays while a sibling hears a peer that their relay does not. A relay also leaves a share of `max_rate`
+to a slow sibling with separate peers, which may not use all of it.
+
+**Test.** `ranks_add_relays_after_a_cut_between_their_subsets_on_a_slow_link`, in virtual time, with gateways of 160, 400 and 800 kbps.
+Before the fix, its case of 400 kbps ended with `Unreachable`.

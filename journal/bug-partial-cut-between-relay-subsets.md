@@ -15,8 +15,7 @@ A rule about unreachable ranks was rejected without a trial: it stops holding on
 **Cost.** During a partial cut, the ranks of both ends of each cut path use further relays, even if they have a route. If at most one relay of a site has all paths,
 its ranks connect to every relay. That was not measured at a large site.
 
-**Limit.** A sibling lists only the peers of links in the state `Fast`, so the rule does not apply while the links of all siblings with the missing path stay `Slow`.
-That [can still end a job](bug-cut-between-relay-subsets-on-a-slow-link.md).
+**Limit.** A sibling listed only the peers of links in the state `Fast`, so slow links needed [a further fix](bug-cut-between-relay-subsets-on-a-slow-link.md).
 
 **Test.** `ranks_add_relays_after_a_cut_between_their_subsets` and `ranks_add_relays_if_each_relay_reaches_only_one_peer`. Without the fix, 18 and 8 of their 32
 messages arrive. With it, the finder's three cases exit 0 at both sites, in one run each.

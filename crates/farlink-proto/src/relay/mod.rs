@@ -429,7 +429,7 @@ impl RelayEngine {
             let sites: Vec<_> = self.links.iter().filter(|link| link.has_good_path()).map(SiteLink::get_site).collect();
             let list_ages = |site| self.prober.get_answered_times(site).map(|time| time.map(|time| now - time));
             let answer_ages: Vec<_> = (0..self.context.job.sites.len()).map(list_ages).collect();
-            let live_peers = Vec::from_iter(self.links.iter().flat_map(SiteLink::iter_fast_peers));
+            let live_peers = Vec::from_iter(self.links.iter().flat_map(SiteLink::iter_heard_peers));
             let paths = (sites.as_slice(), live_peers.as_slice(), self.drain.is_requested());
             self.siblings.send_reports(now, &mut self.context, self.membership.get_reports(), paths, &answer_ages);
         }

@@ -251,7 +251,7 @@ pub(crate) struct SiblingReport {
     pub runs: Vec<RunReport>,
     /// The sites to which the sender has a good path.
     pub sites: Vec<usize>,
-    /// The relays of other sites that the sender hears on fast links.
+    /// The relays of other sites that the sender hears.
     pub live_peers: Vec<usize>,
     pub is_draining: bool,
     /// The `heard_age` and the `full_size_age` of each site's `LinkReport`.

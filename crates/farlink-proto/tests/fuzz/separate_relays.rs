@@ -146,13 +146,14 @@ fn send_through_limited_gateways(gateway_rate: f64, is_dropped: FrameFilter) -> 
     (slow_count, take_receive_results(&mut cluster, 7..8))
 }
 
-/// Correct: ranks 1 and 7 add relays at 400 kbps too, and the message arrives.
 #[test]
-fn known_issue_cut_between_relay_subsets_ends_a_job_on_a_slow_link() {
+fn ranks_add_relays_after_a_cut_between_their_subsets_on_a_slow_link() {
     let is_dropped: FrameFilter =
         |source, destination, _| matches!((source.min(destination), source.max(destination)), (9 | 10, 12 | 15));
     assert_eq!(send_through_limited_gateways(5e6, is_dropped), (0, vec![Ok(())]));
     assert_eq!(send_through_limited_gateways(5e4, |_, _, _| false), (8, vec![Ok(())]));
-    let (_, results) = send_through_limited_gateways(5e4, is_dropped);
-    assert!(matches!(results[..], [Err(Cause::Unreachable { .. })]), "{results:?}");
+    for gateway_rate in [2e4, 5e4, 1e5] {
+        let (_, results) = send_through_limited_gateways(gateway_rate, is_dropped);
+        assert_eq!(results, [Ok(())], "gateway_rate is {gateway_rate}");
+    }
 }

@@ -127,10 +127,10 @@ impl SiteLink {
         self.iter_paths().any(|(cost, _)| cost == PathCost::default())
     }
 
-    /// Iterates over the relay indexes of the live peers, if the link is fast.
-    pub fn iter_fast_peers(&self) -> impl Iterator<Item = usize> {
-        let is_fast = self.state.get_state() == LinkState::Fast;
-        self.peers.iter().filter(move |peer| is_fast && peer.is_live()).map(Peer::get_relay)
+    /// Iterates over the relay indexes of the live peers, unless the link is down.
+    pub fn iter_heard_peers(&self) -> impl Iterator<Item = usize> {
+        let is_up = self.state.get_state() != LinkState::Down;
+        self.peers.iter().filter(move |peer| is_up && peer.is_live()).map(Peer::get_relay)
     }
 
     /// Leaves a share of `max_rate` to the siblings that send to other peers than this relay does.
