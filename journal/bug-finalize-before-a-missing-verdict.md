@@ -14,9 +14,13 @@ confirms only once each rank that it monitors has been heard after that time, or
 
 **Cost.** If every rank has just seen such a silence, finalize takes about 3 s longer.
 
-**Still open.** An independent, model-run test of this fix found no split outcome in 48 real runs that paused a whole site, but 8 in 48 that paused only one of its ranks.
-Its neighbor settles before the silence is long, and so confirms at once. Not tried: a settled rank could also count the silence of ranks that have not settled.
-`known_issue_site_with_one_paused_rank_succeeds_before_the_verdict_arrives` shows it.
+**One paused rank.** An independent, model-run test of this fix found no split outcome in 48 real runs that paused a whole site, but 8 in 48 that paused only one of its ranks.
+Its neighbor settled before the silence was long, and so confirmed at once. A settled rank now also counts the long silence of a rank that its last status shows as unsettled:
+until that rank settles, none can have succeeded. It waits to hear the others 2.25 s after that status, when their verdict on the silence is due.
+Finalize takes that much longer, and a report. A first attempt waited 3 s, and so ended finalize more than 3 s after a pause of `failure_timeout`.
 
-**Tests.** `rank_that_is_paused_in_finalize_fails_with_the_others_at_restarted_relays`, `rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_link`, and against a false
+That silence is measured at the time of the status, not at the present. A rank that returns from its own outage has a stale ledger, and would wait for ranks that have long confirmed.
+If its summaries hid their confirmations, their exit would give it a false verdict. So a settled rank that is itself paused or cut off during the other's silence still confirms at once.
+
+**Tests.** `rank_that_is_paused_in_finalize_fails_with_the_others_at_restarted_relays`, `rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_link`, `site_with_one_paused_rank_has_the_outcome_of_the_other_site`, and against a false
 verdict `finalize_succeeds_after_outages_that_end_within_the_timeout`. They run the engines in virtual time.

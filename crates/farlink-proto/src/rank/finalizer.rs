@@ -54,7 +54,7 @@ pub(super) struct Finalizer {
     identity: Identity,
     stage: Stage,
     site_outcome: SiteOutcome,
-    /// Until this time, another rank may make a verdict on a silence that preceded the settlement of this one.
+    /// Until this time, another rank may make a verdict on a silence that preceded the settlement of this rank or the silent one.
     verdict_deadline: Option<Time>,
 }
 
@@ -71,9 +71,17 @@ impl Finalizer {
         if !ledger.verdicts.is_empty() || !ledger.confirmed.is_empty() {
             return false;
         }
-        // After the settlement of this rank, the others may have succeeded and exited during a silence.
-        if !ledger.settled.contains(self.identity.rank) && liveness.has_long_silence(now) {
-            self.verdict_deadline = Some(now + MAX_VERDICT_DELAY);
+        let (silent, deadline) = if ledger.settled.contains(self.identity.rank) {
+            // The others may have succeeded and exited during a silence, unless a status shows the silent rank as unsettled.
+            let status_time = liveness.get_status_time();
+            let mut silent = liveness.find_long_silent_ranks(status_time);
+            silent.remove_all(&ledger.settled);
+            (silent, status_time + RANK_SLACK)
+        } else {
+            (liveness.find_long_silent_ranks(now), now + MAX_VERDICT_DELAY)
+        };
+        if !silent.is_empty() {
+            self.verdict_deadline = self.verdict_deadline.max(Some(deadline));
         }
         self.verdict_deadline.is_some_and(|time| !liveness.are_heard_after(&run_state.list_monitored_ranks(), time))
     }

@@ -96,9 +96,13 @@ impl Liveness {
         !self.detector.find_unheard_ranks(time).overlaps(ranks)
     }
 
-    /// Returns whether any rank, this one included, has been silent for `failure_timeout`.
-    pub fn has_long_silence(&self, now: Time) -> bool {
-        !self.detector.find_unheard_ranks(now - self.identity.job.failure_timeout.max(MAX_HEALTHY_AGE)).is_empty()
+    pub fn get_status_time(&self) -> Time {
+        self.attribution.get_status_time()
+    }
+
+    /// Returns the ranks, this one included, that have been silent for `failure_timeout` at `time`.
+    pub fn find_long_silent_ranks(&self, time: Time) -> RankSet {
+        self.detector.find_unheard_ranks(time - self.identity.job.failure_timeout.max(MAX_HEALTHY_AGE))
     }
 
     /// Returns the ranks of this site that have been silent for the length of a verdict while this rank heard its relays.

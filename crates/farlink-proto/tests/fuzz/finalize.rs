@@ -174,12 +174,14 @@ fn finalize_with_one_paused_rank(pause_duration: Duration) -> Vec<Option<bool>> 
     cluster.ranks.iter_mut().map(poll_finalize_failure).collect()
 }
 
-/// After any pause, all ranks should have the same outcome.
 #[test]
-fn known_issue_site_with_one_paused_rank_succeeds_before_the_verdict_arrives() {
-    let pause_durations = (30..60).map(|index| TIMEOUT + index * Duration::from_millis(50));
-    let outcomes = Vec::from_iter(pause_durations.map(finalize_with_one_paused_rank));
-    assert!(outcomes.iter().any(|outcome| *outcome == [false, false, true, true].map(Some)), "{outcomes:?}");
+fn site_with_one_paused_rank_has_the_outcome_of_the_other_site() {
+    let pause_durations =
+        (-20..60).map(|index| Duration::from_secs_f64(TIMEOUT.as_secs_f64() + 0.05 * f64::from(index)));
+    let mut outcomes = Vec::from_iter(pause_durations.map(finalize_with_one_paused_rank));
+    assert_eq!(outcomes[20], [Some(false); 4], "a pause of failure_timeout has failed finalize");
+    outcomes.dedup();
+    assert_eq!(outcomes, [[Some(false); 4], [Some(true); 4]]);
 }
 
 /// Every rank has seen a long silence, so none can rely on the confirmation of another. A second outage follows.
