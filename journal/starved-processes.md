@@ -63,6 +63,10 @@ Every payload was right, and no run had an error. Without any message, that thre
 In the one log that was read, the relay took its peer for silent, and the link alternated between `Down`, `Slow` and `Fast`. In the longest run, loopback kept carrying about 3 MiB a
 minute; the payload's part of that is unknown. So these runs show no deadlock or lost wake-up, but the delay can last as long as the starvation. Nothing was changed for it.
 
+`known_issue_transfer_stalls_while_starved_relays_run_in_turn` has that symptom in virtual time. Each of two relays runs for 0.1 s in every second, for two minutes.
+If they run at the same time, 30 MB take 0.14 s. If they alternate, the exchange takes 117 s, and ends only with the pauses. With 0.1 s in every 0.5 s, it takes 3.6 s.
+Those runs have a `failure_timeout` of 10 min. With 10 s, the alternating pauses are one outage of the link, and end the job.
+
 ## A late error in `rank-kill`
 
 The scenario once reported an error 8.4 s after the kill, on a busy machine. Six copies beside 40 busy loops on four cores failed in 6 of 18 runs, with ranks late

@@ -150,6 +150,28 @@ fn known_issue_lossy_link_with_one_relay_stays_far_below_its_capacity() {
     assert!((2..22).into_par_iter().any(|seed| compute_floor_ratio(seed, 0.01) > 15.0));
 }
 
+/// For two minutes, each relay runs for 0.1 s in every second.
+///
+/// Correct: the transfer advances whenever they run, also if they never do at the same time.
+#[test]
+fn known_issue_transfer_stalls_while_starved_relays_run_in_turn() {
+    let measure_exchange = |second_start: &str| {
+        let pause = r#"action = "pause", duration = "900ms", repeat = 120, period = "1s""#;
+        let text = format!(
+            r#"failure_timeout = "10m"
+            compression = false
+            site = [{{ name = "ocean", ranks = 1, relays = 1 }}, {{ name = "atmosphere", ranks = 1, relays = 1 }}]
+            link = {{ rate = "10 Gbps", round_trip = "1ms" }}
+            workload = {{ exchanges = 2, bytes = "30 MB", pairs = 1, control_messages = 0, idle = "5s" }}
+            fault = [{{ {pause}, relay = "ocean", at = "1500ms" }}, {{ {pause}, relay = "atmosphere", at = "{second_start}" }}]"#
+        );
+        simulate_text(1, &text).measurements.exchanges[1].duration.unwrap().as_secs_f64()
+    };
+    let [simultaneous_seconds, alternating_seconds] = ["1500ms", "2s"].map(measure_exchange);
+    assert!(simultaneous_seconds < 10.0, "{simultaneous_seconds}");
+    assert!(alternating_seconds > 60.0, "{alternating_seconds}");
+}
+
 /// Correct: each loss only delays. Here ARP resolves just before the next one. One seed in two has an error.
 #[test]
 fn known_issue_carrier_losses_at_the_interval_of_arp_requests_add_up() {
