@@ -71,3 +71,12 @@ fn known_issue_freed_buffered_sends_are_copied_beyond_the_budgets() {
     let outcome = Fixture::new([Mpi::Mpich; 2], "freed_send_copies.c", &[]).expect_success(budgets, &[]);
     assert!(outcome.output.contains("the copies exceed the budgets"), "{}", outcome.output);
 }
+
+/// The request should be null under both libraries. A wait for the stale handle never returns.
+#[test]
+fn known_issue_failed_waitall_leaves_stale_requests_in_fortran() {
+    for (mpi, expected_count) in [(Mpi::Mpich, 0), (Mpi::OpenMpi, 1)] {
+        let outcome = Fixture::new([mpi; 2], "failed_waitall.F90", &[]).expect_success("", &[]);
+        assert_eq!(outcome.count_lines("the request is stale"), expected_count, "{}", outcome.output);
+    }
+}

@@ -148,3 +148,18 @@ fn known_issue_sibling_hides_the_loss_of_the_full_size_probes_of_a_relay() {
     let progress_age = cluster.relays[1].get_status(cluster.now).links[0].progress_age.unwrap();
     assert!(progress_age > 2 * SECOND, "{progress_age:?}");
 }
+
+/// `FarlinkLinkStalled` reads `payload_wait`. Correct: it also rises if the sender's LAN loses the large frames.
+#[test]
+fn known_issue_payload_wait_misses_a_lan_that_loses_large_packets() {
+    let sender_lan: FrameFilter = |source, _, frame| source == 0 && frame.get_length() > 1400;
+    let has_waits = [EVERY_PATH, sender_lan].map(|is_dropped| {
+        let mut cluster = start_cluster();
+        cluster.is_dropped = is_dropped;
+        post_message(&mut cluster, 0, 2);
+        let waits = sample_payload_waits(&mut cluster, 20);
+        assert_eq!(take_receive_results(&mut cluster, 2..3), []);
+        waits.iter().any(|wait| *wait > 2)
+    });
+    assert_eq!(has_waits, [true, false]);
+}
