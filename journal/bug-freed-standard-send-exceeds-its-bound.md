@@ -1,4 +1,4 @@
-# A freed standard send is copied beyond `send_buffer` (open)
+# A freed standard send is copied beyond `send_buffer` (partly open)
 
 **Found by** an independent, model-run test of the clients.
 
@@ -7,6 +7,9 @@ It grew by 31 MiB with `MPI_Waitall` instead, and by 47 MiB with `compression = 
 
 **Cause.** `MPI_Request_free` copies, without a charge, all bytes below the last one that the endpoint has read. Compression samples the buffer up to its last part when the send is posted.
 
-**Open.** No fix was tried.
+**Fix.** Compression calls `SendBuffer::read_sample`, which does not count as a read: the receiver gets no byte of a sample. The same program now grows by 64 to 110 MiB (3 runs).
 
-**Test.** `known_issue_freed_standard_sends_are_copied_beyond_send_buffer`.
+**Open.** A freed send still copies each byte that it transmits, without a charge, and keeps it until the message is delivered. A resend needs that copy, because the program may reuse
+its buffer once the message has been received. No fix was tried.
+
+**Tests.** `freed_standard_sends_are_not_copied_before_their_transmission`, which failed without the fix, and `known_issue_freed_send_keeps_a_copy_of_its_transmitted_part`.

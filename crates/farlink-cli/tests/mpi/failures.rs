@@ -72,6 +72,39 @@ test_libraries!(exchange_whose_receive_has_failed_does_not_wait_for_its_send, [o
     }
 });
 
+#[track_caller]
+fn expect_checkpoints_after_verdict(mpi: Mpi, mode: &str) {
+    let fixture = Fixture::new([mpi; 2], "calls_after_verdict.c", &[]);
+    let outcome = fixture.run_program(LONG_TIMEOUT, &[mode]);
+    assert!(count_checkpoints(&fixture) == 2 && !outcome.output.contains(": failed: "), "{mode}: {}", outcome.output);
+}
+
+test_libraries!(communicators_of_a_failed_duplication_may_be_freed, [open_mpi, mpich, open_mpi_5], |mpi| {
+    expect_checkpoints_after_verdict(mpi, "free-parent");
+    expect_checkpoints_after_verdict(mpi, "free-duplicate");
+});
+
+test_libraries!(
+    duplication_that_only_one_rank_starts_before_a_verdict_permits_a_checkpoint,
+    [open_mpi, mpich],
+    |mpi| {
+        expect_checkpoints_after_verdict(mpi, "early-duplication");
+    }
+);
+
+test_libraries!(disconnect_does_not_wait_for_a_freed_request_after_a_verdict, [open_mpi, mpich], |mpi| {
+    expect_checkpoints_after_verdict(mpi, "disconnect");
+});
+
+/// Both ranks should write their checkpoints, as they do after a blocking duplication.
+#[test]
+fn known_issue_omitted_non_blocking_duplication_blocks_site_local_constructors() {
+    expect_checkpoints_after_verdict(Mpi::OpenMpi, "omitted-blocking");
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_verdict.c", &[]);
+    let outcome = fixture.run_program(LONG_TIMEOUT, &["omitted-non-blocking"]);
+    assert!(count_checkpoints(&fixture) == 0 && outcome.output.contains("MPI_Comm_dup blocks"), "{}", outcome.output);
+}
+
 #[test]
 fn exit_within_the_grace_period_of_an_abort_flushes_streams() {
     let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "returned_abort.c", &[]);

@@ -32,11 +32,22 @@ test_libraries!(queries_of_a_spanning_group_share_one_object, |mpi| {
     Fixture::new([mpi; 2], "repeated_group.c", &[]).expect_success("", &[]);
 });
 
-/// The copies should stay within `send_buffer`. The samples of compression count as read, up to the message's last part.
+/// Compression samples each message up to its last part.
 #[test]
-fn known_issue_freed_standard_sends_are_copied_beyond_send_buffer() {
+fn freed_standard_sends_are_not_copied_before_their_transmission() {
     let settings = "send_buffer = '1 MiB'\nreceive_buffer = '1 MiB'\ncompression_history = '16 MiB'";
     let fixture = Fixture::new([Mpi::Mpich; 2], "freed_send_copies.c", &["-DPOST_SEND=MPI_Isend"]);
     let outcome = fixture.expect_success(settings, &[]);
-    assert!(outcome.output.contains("the copies exceed the budgets"), "{}", outcome.output);
+    assert!(!outcome.output.contains("the copies exceed the budgets"), "{}", outcome.output);
+}
+
+/// The copy should stay within `send_buffer`, whether or not the request is freed.
+#[test]
+fn known_issue_freed_send_keeps_a_copy_of_its_transmitted_part() {
+    let settings = "send_buffer = '1 MiB'\nreceive_buffer = '1 MiB'\ncompression_history = '16 MiB'";
+    let fixture = Fixture::new([Mpi::Mpich; 2], "freed_long_send.c", &[]);
+    for (mode, has_copy) in [("wait", false), ("free", true)] {
+        let outcome = fixture.expect_success(settings, &[mode]);
+        assert_eq!(outcome.output.contains("the copy exceeds send_buffer"), has_copy, "{mode}: {}", outcome.output);
+    }
 }

@@ -171,6 +171,10 @@ impl Operation for Duplication {
             Ok(context) => self.native_result.clone()?.map(|()| context),
             error => error,
         };
+        if self.native_result.is_none() {
+            // The native operation cannot be cancelled, and may never complete. It uses both handles, so neither is freed.
+            std::mem::forget([self.parent.handle, self.handle].map(Retained::new));
+        }
         Some(context.map(|context| register_duplicate(&self.parent, self.handle, context)).into())
     }
 

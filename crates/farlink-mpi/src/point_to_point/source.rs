@@ -56,7 +56,8 @@ pub fn attach_communicator_buffer(call: &Call, communicator: Spanning, address: 
 
 struct State {
     buffer: Buffer,
-    /// The endpoint has read no byte from this offset on, so the message cannot have been received before it does.
+    /// Except for samples, the endpoint has read no byte from this offset on, so the message cannot have been received
+    /// before it does.
     read_end: u64,
     /// The first bytes of the message, which are never again read from `buffer`. It covers `read_end`.
     copy: Option<Vec<u8>>,
@@ -143,5 +144,13 @@ impl SendBuffer for Source {
         } else {
             state.buffer.read_range(offset, destination);
         }
+    }
+
+    /// Leaves `read_end` unchanged unless the message has a copy, because the receiver gets no byte of a sample.
+    fn read_sample(&self, offset: u64, destination: &mut [u8]) {
+        if let State { buffer, copy: None, .. } = &*self.0.lock() {
+            return buffer.read_range(offset, destination);
+        }
+        self.read_range(offset, destination);
     }
 }

@@ -18,6 +18,11 @@ pub trait SendBuffer: Any + Send {
 
     /// Fills `destination` with the bytes from `offset`. Ranges are read in any order, possibly more than once.
     fn read_range(&self, offset: u64, destination: &mut [u8]);
+
+    /// Like `read_range`, for bytes that are not transmitted. It is called only while the send is being posted.
+    fn read_sample(&self, offset: u64, destination: &mut [u8]) {
+        self.read_range(offset, destination);
+    }
 }
 
 /// The destination of a message. Offsets refer to the packed message, and ranges end on primitive boundaries.

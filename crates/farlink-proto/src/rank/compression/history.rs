@@ -104,7 +104,7 @@ impl History {
             let offset = layout.align_down((length - SAMPLE_LENGTH) / (2 * sample_count) * (2 * index + 1) / 8 * 8);
             let mut buffer = [0; 2 * SAMPLE_LENGTH as usize];
             let sample = &mut buffer[..(layout.align_down(offset + SAMPLE_LENGTH) - offset) as usize];
-            request.buffer.read_range(offset, sample);
+            request.buffer.read_sample(offset, sample);
             estimate_size_fraction(ChunkFormat { layout, offset, byte_order: resources.byte_order }, sample, &[])
         };
         if !is_sampled
