@@ -1,4 +1,4 @@
-# `check --program` passes an executable that the loader refuses (open)
+# `check --program` passes an executable that the loader refuses
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ldd` exits with 0 and uses its own loader, and the check reads only its lines about missing libraries.
 
-**Open.** No fix was tried.
+**Fix.** It fails on `ldd`'s message about a missing version, and on an interpreter that does not exist.
 
-**Test.** `known_issue_check_passes_a_program_that_the_loader_refuses`.
+**Test.** `check_fails_a_program_that_the_loader_refuses`.

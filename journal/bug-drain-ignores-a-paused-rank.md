@@ -1,4 +1,4 @@
-# `drain` approves the stop of a paused rank's only relay (open)
+# `drain` approves the stop of a paused rank's only relay
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Only attached ranks need another route. The unfinished ranks of the run are added only if no sibling has a route for any rank.
 
-**Open.** No fix was tried.
+**Fix.** An unfinished rank of the site that no relay reaches counts as dependent on the drained relay.
 
-**Test.** `known_issue_drain_ignores_a_paused_rank`.
+**Cost.** `drain` refuses while any rank of its site is paused or cut off, also if that rank has another route.
+
+**Test.** `drain_refuses_while_a_rank_is_paused`.
+
+**Still open.** Before the pause, `status` on another machine says `HEALTHY`, because it checks only that each relay has some rank. No fix was tried.
+`known_issue_status_misses_a_node_that_reaches_only_one_relay` shows it.

@@ -1,4 +1,4 @@
-# `run --launcher` reports a pause that it has not applied (open)
+# `run --launcher` reports a pause that it has not applied
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -7,6 +7,6 @@ It said `FAILED` for the same pause after the join, and with the built-in worklo
 
 **Cause.** For a launcher's rank without a process, the runner remembers only kills.
 
-**Open.** No fix was tried.
+**Fix.** It remembers pauses too, and signals the rank's current state once its process exists. The rank can run until that poll.
 
-**Test.** `known_issue_pause_before_the_start_of_a_launcher_is_reported_but_not_applied`.
+**Test.** `pause_before_the_start_of_a_launcher_is_applied`.

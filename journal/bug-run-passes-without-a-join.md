@@ -1,4 +1,4 @@
-# `run` passes a program that never joins, after a fault from the launch (open)
+# `run` passes a program that never joins, after a fault from the launch
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The check for a missing join applies only if no fault has occurred, and the harmless first fault counts as the failure's cause.
 
-**Open.** No fix was tried.
+**Fix.** Without a join, the run fails if any of its faults waits for one.
 
-**Test.** `known_issue_program_that_never_joins_passes_after_a_fault_from_the_launch`.
+**Test.** `program_that_never_joins_fails_also_after_a_fault_from_the_launch`.

@@ -1,4 +1,4 @@
-# `verify` ignores the statistics of relays with their own names (open)
+# `verify` ignores the statistics of relays with their own names
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** It opens only the scenario's generated names, takes a missing file for no samples, and counts a peak of 0 as checked.
 
-**Open.** No fix was tried.
+**Fix.** It checks every `NAME.jsonl` of the directory that has a relay's samples.
 
-**Test.** `known_issue_verify_ignores_the_statistics_of_a_relay_with_its_own_name`.
+**Rejected.** Refusing such a file: stored runs must keep loading.
+
+**Test.** `verify_checks_the_statistics_of_a_relay_with_its_own_name`.

@@ -178,9 +178,8 @@ fn imports_of_the_cpp_bindings_are_not_listed() {
     }
 }
 
-/// Both checks should fail, because neither executable can start.
 #[test]
-fn known_issue_check_passes_a_program_that_the_loader_refuses() {
+fn check_fails_a_program_that_the_loader_refuses() {
     let source = format!("{PLAIN_SOURCE}\nint get_value(void); int call_library(void) {{ return get_value(); }}");
     let directory = build_files(
         &[("value.c", "int get_value(void) { return 0; }"), ("model.c", &source)],
@@ -189,7 +188,6 @@ fn known_issue_check_passes_a_program_that_the_loader_refuses() {
          mpicc.mpich model.c value.c -Wl,--dynamic-linker=/missing/ld.so -o foreign
          ./versioned 2>&1 | grep 'NEW. not found'; ./foreign || test $? = 127",
     );
-    for arguments in ["--program ./versioned", "--program ./foreign"] {
-        assert_check(&directory, arguments, &[("OK", "MPICH ABI")]);
-    }
+    assert_check(&directory, "--program ./versioned", &[("FAILURE", "`NEW' not found")]);
+    assert_check(&directory, "--program ./foreign", &[("FAILURE", "interpreter \"/missing/ld.so\" does not exist")]);
 }

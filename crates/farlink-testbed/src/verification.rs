@@ -1,5 +1,6 @@
 //! Checks a run on separate machines, from the files of its ranks and relays and a list of its faults.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -43,14 +44,27 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
         schedule.poll_step(time);
     }
 
-    let read_samples = |name| {
+    let read_samples = |name: &String| {
         let path = directory.join(format!("{name}.jsonl"));
         read_incarnations(&path).with_context(|| format!("cannot read {}", path.display()))
     };
-    let relay_samples = scenario.list_relay_names().into_iter().map(read_samples).collect::<Result<Vec<_>, _>>()?;
+    let mut relay_names = scenario.list_relay_names();
+    let mut relay_samples = relay_names.iter().map(read_samples).collect::<Result<Vec<_>, _>>()?;
+    // A job file may give its relays other names than the scenario does.
+    let relay_count = relay_names.len();
+    for name in list_statistics_names(directory)? {
+        let samples = if relay_names.contains(&name) { Vec::new() } else { read_samples(&name)? };
+        // Any JSON object parses as a sample.
+        if samples.iter().flatten().any(|sample| sample.resident_bytes > 0) {
+            relay_names.push(name);
+            relay_samples.push(samples);
+        }
+    }
     let mut measurements = recording.measurements;
+    let mut relay_memory = add_relay_samples(&mut measurements, &relay_names, &relay_samples, unix_launch)?;
+    let other_peaks = relay_memory.split_off(relay_count);
     let history = History {
-        relay_memory: add_relay_samples(&mut measurements, &scenario, &relay_samples, unix_launch)?,
+        relay_memory,
         ranks: recording.ranks,
         faults: schedule.get_records().to_vec(),
         last_termination: None,
@@ -61,6 +75,11 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
     };
     let mut report = Report::new(&scenario, LinkKind::Real, &history, measurements);
     report.pending_faults = schedule.list_pending_faults();
+    let limit = scenario.compute_relay_memory_limit();
+    for (name, peak) in relay_names[relay_count..].iter().zip(other_peaks) {
+        let violation = (peak > limit).then(|| format!("relay {name} reached {peak} bytes; the limit is {limit}"));
+        add_case(&mut report, Promise::BoundedMemory, end, violation);
+    }
     for (rank, events) in (0..).zip(&history.ranks) {
         let is_kill =
             |record: &FaultRecord| matches!(&record.fault, Fault::Kill(target) if target.get_ranks().contains(&rank));
@@ -69,6 +88,15 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
         add_case(&mut report, Promise::ErrorsNeverHangs, end, violation);
     }
     Ok(report)
+}
+
+/// Returns the `NAME` of each `NAME.jsonl` in `directory`, in order.
+fn list_statistics_names(directory: &Path) -> io::Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    for entry in fs::read_dir(directory)? {
+        names.extend(entry?.file_name().to_str().and_then(|name| name.strip_suffix(".jsonl")).map(str::to_owned));
+    }
+    Ok(names)
 }
 
 /// Returns whether a rank called finalize, or failed to join.

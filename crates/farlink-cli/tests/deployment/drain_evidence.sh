@@ -18,3 +18,19 @@ test_drain_refuses_a_sibling_that_passes_only_short_frames() {
   add_input_rule ocean-gw2 'ip saddr 10.2.0.0/24 meta length > 1400 drop'
   expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 8s
 }
+
+# Rank 1 reaches only ocean-1.
+test_drain_refuses_while_a_rank_is_paused() {
+  create_ipv4_job
+  add_input_rule ocean-gw2 'ip saddr 10.1.0.12 drop'
+  start_relays
+  start_job
+  ip netns pids ocean-compute2 | xargs kill -STOP
+  wait_for_output '^STALLED: no relay hears rank 1 ' run_farlink ocean-compute1 status --site ocean
+  expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 8s
+  expect_output 'it is the only known route for ranks? 1 '
+  ip netns pids ocean-compute2 | xargs kill -CONT
+  wait_for_progress
+  expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 2s
+  finish_job
+}

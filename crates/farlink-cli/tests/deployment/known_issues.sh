@@ -86,17 +86,12 @@ test_known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling() {
   expect_output 'It can stop without a resend'
 }
 
-# `drain` should refuse during the pause too, because rank 1 reaches only ocean-1.
-test_known_issue_drain_ignores_a_paused_rank() {
+# `status` should say DEGRADED, because rank 1 does not reach ocean-2.
+test_known_issue_status_misses_a_node_that_reaches_only_one_relay() {
   create_ipv4_job
   add_input_rule ocean-gw2 'ip saddr 10.1.0.12 drop'
   start_relays
   start_job
-  ip netns pids ocean-compute2 | xargs kill -STOP
-  wait_for_output '^STALLED: no relay hears rank 1 ' run_farlink ocean-compute1 status --site ocean
-  wait_for_output 'It can stop without a resend' run_farlink ocean-compute1 drain --name ocean-1
-  ip netns pids ocean-compute2 | xargs kill -CONT
-  wait_for_progress
-  expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 2s
-  finish_job
+  sleep 5
+  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean
 }

@@ -59,6 +59,7 @@ test_cases!(
     drain_refuses_a_sibling_whose_udp_has_just_been_blocked,
     drain_refuses_a_sibling_that_hidden_peers_report_as_blocked,
     drain_refuses_a_route_through_a_drained_peer,
+    drain_refuses_while_a_rank_is_paused,
     drain_refuses_a_sibling_that_a_node_has_just_lost,
     drain_refuses_a_sibling_that_passes_only_short_frames,
     drained_relay_carries_the_job_beside_a_sibling_without_streams,
@@ -69,6 +70,7 @@ test_cases!(
     check_reports_blocked_udp_beside_the_streams_of_a_slow_period,
     status_reports_a_payload_stall_of_every_path,
     status_reports_a_cut_between_two_nodes,
+    status_counts_no_stopped_relay_as_a_route_for_large_packets,
     metrics_count_stalls_of_payload_and_between_nodes,
     status_reports_lost_large_packets_between_two_nodes,
     commands_keep_their_timeout_during_a_name_server_outage,
@@ -92,6 +94,6 @@ test_cases!(
     known_issue_kill_of_exec_is_not_reported_at_the_former_address_of_a_moved_name,
     known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind,
     known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling,
-    known_issue_drain_ignores_a_paused_rank,
+    known_issue_status_misses_a_node_that_reaches_only_one_relay,
     known_issue_status_elsewhere_misses_lost_large_packets_on_the_lan
 );

@@ -159,3 +159,11 @@ test_drain_refuses_a_sibling_that_hidden_peers_report_as_blocked() {
   done
   expect_status 1 run_farlink ocean-compute1 drain --site ocean --name ocean-1 --timeout 5s
 }
+
+test_status_counts_no_stopped_relay_as_a_route_for_large_packets() {
+  start_job_with_failure_timeout 10m
+  stop_relay ocean-1 KILL
+  wait_for_progress
+  add_input_rule ocean-gw2 'tcp dport 7400 meta length > 1400 drop'
+  wait_for_output '^STALLED: between this machine and relay ocean-2' run_farlink ocean-compute1 status --site ocean
+}

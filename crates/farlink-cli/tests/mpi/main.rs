@@ -114,25 +114,26 @@ fn endurance_exchange_passes_under_mpich() {
     Fixture::new([Mpi::Mpich; 2], ENDURANCE_PROGRAM, &[]).expect_success("", &["20", "20000"]);
 }
 
-/// The run should fail, because the pause of rank 3 is permanent.
+/// The pause is permanent, so the job never ends.
 #[test]
-fn known_issue_pause_before_the_start_of_a_launcher_is_reported_but_not_applied() {
+fn pause_before_the_start_of_a_launcher_is_applied() {
     let mut fixture = Fixture::new([Mpi::Mpich; 2], "topologies.c", &[]);
-    fixture.site_keys = "start_delay = '2s'";
-    let outcome =
-        fixture.expect_success("fault = [{ action = 'pause', rank = 3, from_launch = true, at = '0s' }]", &[]);
-    assert_eq!((outcome.exit_code, outcome.report.faults.len()), (Some(0), 1), "{}", outcome.output);
+    // The runner finds the process within a poll interval, in which the job must not finish.
+    (fixture.site_keys, fixture.prologue, fixture.timeout) = ("start_delay = '2s'", "sleep 2", "15s");
+    let outcome = fixture.run_program("fault = [{ action = 'pause', rank = 3, from_launch = true, at = '0s' }]", &[]);
+    assert_eq!((outcome.exit_code, outcome.report.faults.len()), (Some(1), 1), "{}", outcome.output);
+    assert!(!outcome.output.contains("rank 3 passed"), "{}", outcome.output);
 }
 
-/// Both runs should fail, because the cut waits for a join that never occurs.
+/// Both runs fail, because the cut waits for a join that never occurs.
 #[test]
-fn known_issue_program_that_never_joins_passes_after_a_fault_from_the_launch() {
+fn program_that_never_joins_fails_also_after_a_fault_from_the_launch() {
     let mut fixture = Fixture::new([Mpi::Mpich; 2], "topologies.c", &[]);
     fixture.prologue = "exit 1";
     let delay = "{ action = 'delay', delay = '5ms', from_launch = true, at = '0s' },";
-    for (first_fault, expected_code) in [("", 1), (delay, 0)] {
+    for first_fault in ["", delay] {
         let scenario = format!("expect = 'fails'\nfault = [{first_fault} {{ action = 'cut', at = '1s' }}]");
         let outcome = fixture.run_program(&scenario, &[]);
-        assert_eq!(outcome.exit_code, Some(expected_code), "{scenario}: {}", outcome.output);
+        assert_eq!(outcome.exit_code, Some(1), "{scenario}: {}", outcome.output);
     }
 }

@@ -138,9 +138,8 @@ fn verify_refuses_histories_of_another_run_or_scenario() {
     assert_contains(&verify_run(&deployment, "", 2), "from another run than the history of rank 0");
 }
 
-/// `verify` should read the statistics under the relay's name in the job file.
 #[test]
-fn known_issue_verify_ignores_the_statistics_of_a_relay_with_its_own_name() {
+fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
     let mut deployment = create_deployment("survives", 3);
     deployment.job.relays[0].name = "gateway".to_owned();
     let get_path = |name: &str| deployment.directory.path().join(name);
@@ -150,8 +149,9 @@ fn known_issue_verify_ignores_the_statistics_of_a_relay_with_its_own_name() {
         deployment.start_relay(1),
     ];
     assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
-    let report = verify_run(&deployment, "", 0);
-    assert!(!report.contains("Peak relay memory"), "{report}");
-    fs::rename(get_path("run/gateway.jsonl"), get_path("run/ocean-1.jsonl")).unwrap();
     assert_contains(&verify_run(&deployment, "", 0), "Peak relay memory");
+    let samples = fs::read_to_string(get_path("run/gateway.jsonl")).unwrap();
+    let inflated_samples = samples.replace("\"resident_bytes\":", "\"resident_bytes\":999");
+    fs::write(get_path("run/other.jsonl"), inflated_samples).unwrap();
+    assert_contains(&verify_run(&deployment, "", 1), "relay other reached");
 }

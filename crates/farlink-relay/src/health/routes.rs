@@ -56,10 +56,11 @@ pub fn find_dependent_ranks(job: &Job, status: &RelayStatus, answers: &[Option<A
     let get_status = |relay: usize| answers[relay].as_ref()?.as_ref().ok();
     let siblings = job.sites[own_site].relays.clone().filter(|relay| *relay != status.relay).filter_map(get_status);
     let siblings = siblings.filter(|sibling| sibling.drain_state == DrainState::Serving);
-    // A rank that no relay reaches has not started or has ended, and needs no route.
     let mut connected = status.reachable.clone();
     answers.iter().flatten().flatten().for_each(|other| connected.insert_all(&other.reachable));
-    let mut dependent = RankSet::default();
+    // A rank that no relay reaches needs no route, unless its run goes on. It may be paused, and its routes are unknown.
+    let mut dependent = find_recent_ranks(job, status);
+    dependent.remove_all(&connected);
     for (_, site) in job.sites.iter().enumerate().filter(|(index, _)| *index != own_site) {
         let destinations = connected.intersect_with(&site.ranks.clone().into());
         let (mut ranks, mut has_other_route) = (find_attached_ranks(job, status), false);

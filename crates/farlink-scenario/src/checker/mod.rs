@@ -26,6 +26,13 @@ const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10;
 /// A relay may exceed `relay_memory` by this many bytes for each rank of the job.
 const RELAY_BYTES_PER_RANK: u64 = 32 << 10;
 
+impl Scenario {
+    /// Returns the most bytes that a relay may use.
+    pub fn compute_relay_memory_limit(&self) -> u64 {
+        self.relay_memory.saturating_add(RELAY_BYTES_PER_RANK * u64::from(self.get_world_size()))
+    }
+}
+
 /// Tests `history` against every promise.
 pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
     let mut findings = Findings::new();
@@ -67,7 +74,7 @@ fn check_memory(scenario: &Scenario, history: &History, findings: &mut Findings)
             format!("{} reached {peak} bytes; the limit is {limit}", describe_owner())
         });
     };
-    let relay_limit = scenario.relay_memory.saturating_add(RELAY_BYTES_PER_RANK * u64::from(scenario.get_world_size()));
+    let relay_limit = scenario.compute_relay_memory_limit();
     for (peak, name) in history.relay_memory.iter().zip(scenario.list_relay_names()) {
         check_peak(*peak, relay_limit, &|| format!("relay {name}"));
     }

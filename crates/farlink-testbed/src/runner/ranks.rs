@@ -34,8 +34,8 @@ pub struct Ranks<'a> {
     hosts: Vec<Host>,
     /// The state that was last applied to each world rank.
     states: Vec<RunState>,
-    /// The killed ranks that had no process yet.
-    pending_kills: BTreeSet<u32>,
+    /// The killed or paused ranks that had no process yet.
+    pending_signals: BTreeSet<u32>,
     node_states: HashMap<Host, RunState>,
     pending_sites: Vec<usize>,
     launches: Vec<Launch>,
@@ -58,7 +58,7 @@ impl<'a> Ranks<'a> {
             deployment,
             coordinator,
             states: vec![RunState::Running; hosts.len()],
-            pending_kills: BTreeSet::new(),
+            pending_signals: BTreeSet::new(),
             hosts,
             node_states: HashMap::new(),
             pending_sites: (0..deployment.job.sites.len()).collect(),
@@ -153,8 +153,8 @@ impl<'a> Ranks<'a> {
                 node_state.max(earlier_node_states.get(&host).copied().unwrap_or_default()) != RunState::Running;
             self.node_states.entry(host).or_default().update_host(node_state, &self.deployment.network, host)?;
             let (rank_processes, others) = self.partition_processes(rank);
-            if state == RunState::Dead && rank_processes.is_empty() {
-                self.pending_kills.insert(rank);
+            if state != RunState::Running && rank_processes.is_empty() {
+                self.pending_signals.insert(rank);
             }
             signal_processes(others.into_iter().filter(|_| affects_node), node_state.get_signal());
             signal_processes(rank_processes, state.get_signal());
@@ -186,14 +186,14 @@ impl<'a> Ranks<'a> {
             && variables().any(|variable| variable.starts_with(b"FARLINK_SUPERVISOR="))
     }
 
-    /// Kills the ranks that have started after their fault, and reaps the processes that have ended.
+    /// Signals the ranks that have started after their fault, and reaps the processes that have ended.
     pub fn poll_exits(&mut self, now: Duration) -> anyhow::Result<()> {
-        for rank in self.pending_kills.clone() {
+        for rank in self.pending_signals.clone() {
             let (rank_processes, _) = self.partition_processes(rank);
             if !rank_processes.is_empty() {
-                self.pending_kills.remove(&rank);
+                self.pending_signals.remove(&rank);
             }
-            signal_processes(rank_processes, RunState::Dead.get_signal());
+            signal_processes(rank_processes, self.states[rank as usize].get_signal());
         }
         for mut launch in std::mem::take(&mut self.launches) {
             let Some(status) = launch.process.poll_exit()? else {

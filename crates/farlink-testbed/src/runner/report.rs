@@ -8,7 +8,7 @@ use std::time::Duration;
 use farlink_relay::Sample;
 use farlink_scenario::{
     ExpectedOutcome, History, LinkKind, Measurements, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report,
-    Scenario, Violation,
+    Violation,
 };
 
 use super::deployment::Deployment;
@@ -28,7 +28,8 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
     let recording = recording.unwrap_or_default();
 
     let mut measurements = recording.measurements;
-    let relay_memory = add_relay_samples(&mut measurements, scenario, &relay_samples, monotonic_launch)?;
+    let relay_memory =
+        add_relay_samples(&mut measurements, &scenario.list_relay_names(), &relay_samples, monotonic_launch)?;
     let link = deployment.network.get_statistics();
     measurements.emulator_lateness_p99 = Some(link.p99_lateness);
     measurements.emulator_late_fraction = Some(link.get_late_fraction());
@@ -92,6 +93,7 @@ fn judge_program(report: &mut Report, failures: &[RankFailure], has_joined: bool
     let (time, first_error) = failures.first().map(|failure| (failure.time, failure.description.clone())).unzip();
     let precedes_faults =
         !report.scenario.faults.is_empty() && report.faults.iter().all(|fault| Some(fault.begin) > time);
+    let needs_join = report.scenario.faults.iter().any(|entry| entry.from_launch != Some(true));
     let violation = match (report.scenario.expect, &first_error) {
         _ if let Some(failure) = failures.iter().find(|failure| !failure.has_started) => {
             Some(format!("the program did not start: {}", failure.description))
@@ -103,6 +105,9 @@ fn judge_program(report: &mut Report, failures: &[RankFailure], has_joined: bool
         (ExpectedOutcome::Fails, None) => Some("expected the job to fail, but no process failed".to_owned()),
         _ if !has_joined && report.faults.is_empty() && !report.scenario.faults.is_empty() => {
             Some("no fault occurred, because no relay saw the job join".to_owned())
+        }
+        _ if !has_joined && needs_join => {
+            Some("some faults did not occur, because no relay saw the job join".to_owned())
         }
         _ => None,
     };
@@ -141,12 +146,12 @@ pub fn add_case(report: &mut Report, promise: Promise, time: Duration, violation
 /// Adds the timeline and the counters of each incarnation of each relay, and returns each relay's peak memory.
 pub fn add_relay_samples(
     measurements: &mut Measurements,
-    scenario: &Scenario,
+    relay_names: &[String],
     relay_samples: &[Vec<Vec<Sample>>],
     monotonic_launch: Duration,
 ) -> anyhow::Result<Vec<u64>> {
     measurements.monotonic_launch = Some(monotonic_launch);
-    for (name, incarnations) in scenario.list_relay_names().into_iter().zip(relay_samples) {
+    for (name, incarnations) in relay_names.iter().cloned().zip(relay_samples) {
         measurements.relays.push(RelayTimeline { name, samples: merge_incarnations(incarnations, monotonic_launch) });
     }
     for sample in relay_samples.iter().flatten().filter_map(|samples| samples.last()) {

@@ -16,7 +16,8 @@ pub(super) fn survey_health(surveyor: &Surveyor) -> JobHealth {
     let relays = surveyor.site.map_or(0..0, |site| job.sites[site].relays.clone());
     let (answers, lossy_relays) = survey_with_lan_test(surveyor, relays.clone(), loses_large_packets);
     let mut health = JobHealth::evaluate_answers(job, &answers);
-    let is_stalled = lossy_relays.len() == relays.len() && health.ranks.phase == "running";
+    let has_route = relays.clone().any(|relay| matches!(answers[relay], Some(Ok(_))) && !lossy_relays.contains(&relay));
+    let is_stalled = !has_route && health.ranks.phase == "running";
     let condition = if is_stalled { Condition::Stalled } else { Condition::Degraded };
     for relay in lossy_relays.into_iter().map(|relay| &job.relays[relay]) {
         let message = format!(

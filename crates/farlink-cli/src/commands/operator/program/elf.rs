@@ -1,10 +1,12 @@
 //! The MPI symbols of an executable or a shared library, and the libraries that it loads.
 
+use std::ffi::{CStr, OsStr};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, ensure};
-use object::{Architecture, Object, ObjectSymbol, ReadCache, ReadRef};
+use anyhow::{Context, bail, ensure};
+use object::{Architecture, Object, ObjectSection, ObjectSymbol, ReadCache, ReadRef};
 
 pub struct Binary {
     pub architecture: Architecture,
@@ -12,6 +14,8 @@ pub struct Binary {
     pub has_dependencies: bool,
     /// Whether another program loads it, so that it needs no execute permission.
     pub is_library: bool,
+    /// The path of its dynamic linker.
+    pub interpreter: Option<PathBuf>,
     /// Whether it imports `dlsym` or `dlvsym`.
     pub looks_up_symbols: bool,
     /// The undefined symbols whose names contain `mpi`, in either case.
@@ -35,7 +39,9 @@ impl Binary {
             let name = symbol.name().ok().filter(|name| name.contains("MPI") || name.contains("mpi"));
             names.extend(name.map(str::to_owned));
         }
-        let is_library = has_dependencies && file.section_by_name(".interp").is_none();
+        let interpreter = file.section_by_name(".interp").map(|section| section.data()).transpose()?;
+        let is_library = has_dependencies && interpreter.is_none();
+        let interpreter = interpreter.and_then(|bytes| CStr::from_bytes_until_nul(bytes).ok());
         let looks_up_symbols = file
             .dynamic_symbols()
             .any(|symbol| symbol.is_undefined() && matches!(symbol.name(), Ok("dlsym" | "dlvsym")));
@@ -43,6 +49,7 @@ impl Binary {
             architecture: file.architecture(),
             has_dependencies,
             is_library,
+            interpreter: interpreter.map(|path| OsStr::from_bytes(path.to_bytes()).into()),
             looks_up_symbols,
             imports,
             definitions,
@@ -70,6 +77,12 @@ pub fn list_libraries(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let text = String::from_utf8_lossy(&output.stdout);
     let missing: Vec<_> = text.lines().filter_map(|line| line.trim().strip_suffix(" => not found")).collect();
     ensure!(missing.is_empty(), "the loader does not find {}; load the modules that its job loads", missing.join(", "));
+    // `ldd` succeeds although the loader would refuse the program. A missing "weak version" is harmless.
+    let errors = String::from_utf8_lossy(&output.stderr);
+    let is_version_error = |line: &&str| line.contains(": version `") && line.contains("' not found");
+    if let Some(line) = text.lines().chain(errors.lines()).find(is_version_error) {
+        bail!("the loader refuses it ({}); load the modules that its job loads", line.trim());
+    }
     // A line is `NAME => PATH (ADDRESS)`, or `PATH (ADDRESS)` for a library that was linked by its path.
     let parse_line = |line: &str| {
         let (description, _) = line.trim().rsplit_once(" (0x")?;

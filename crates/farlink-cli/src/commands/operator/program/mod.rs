@@ -82,6 +82,9 @@ fn inspect_program(path: &Path) -> anyhow::Result<Vec<(Outcome, String)>> {
     let changes_user = mode.contains(Mode::SUID) && metadata.uid() != rustix::process::getuid().as_raw();
     let changes_group = mode.contains(Mode::SGID) && metadata.gid() != rustix::process::getgid().as_raw();
     ensure!(!changes_user && !changes_group, "it is set-user-ID or set-group-ID, so it ignores LD_PRELOAD");
+    if let Some(interpreter) = &program.interpreter {
+        ensure!(interpreter.exists(), "its ELF interpreter {interpreter:?} does not exist; link it on this cluster");
+    }
 
     let read_library = |path: PathBuf| Binary::read_file(&path).map(|library| (path, library));
     let paths = if program.has_dependencies { elf::list_libraries(path)? } else { Vec::new() };
