@@ -12,7 +12,7 @@ without an error. Natively it gives the job's size.
 **Rejected.** A slot that stays unbound reaches a privately loaded MPI library instead of the stub. The hook cannot revise the slot when MPI loads,
 because it is not told of `RTLD_GLOBAL`, and does not run when a second `dlopen` promotes a library.
 
-**Limits.** There are 1,024 trampolines, and further slots stay unbound. Except on x86-64, a slot of a library with `RTLD_DEEPBIND` gets an MPI library that
+**Limits.** There are 1,024 trampolines, and further slots [fail the job](bug-lazy-references-beyond-the-limit.md). Except on x86-64, a slot of a library with `RTLD_DEEPBIND` gets an MPI library that
 becomes global between its load and its first call. Only x86-64 was tested.
 
 **Test.** `libraries::lazy_call_of_a_stub_is_bound_at_its_first_use`.

@@ -304,6 +304,30 @@ fn compile_library(fixture: &Fixture, flags: &[&str]) {
     compile_source(fixture, "gcc", "load_order.c", &[flags, &["-shared", "-fPIC"]].concat());
 }
 
+/// The 64 packages have 1,024 lazy references, so that of the solver is the first beyond the limit.
+#[test]
+fn lazy_references_beyond_the_limit_are_refused() {
+    let mut fixture = create_load_order_fixture(Mpi::Mpich);
+    compile_library(&fixture, &["-DSIXTEEN_REFERENCES", "-Wl,-z,lazy", "-opackage.so"]);
+    let directory = fixture.directory.path();
+    let copy_package = |index| {
+        std::fs::copy(directory.join("package.so"), directory.join(format!("package{index}.so"))).unwrap();
+        format!("lazy:./package{index}.so")
+    };
+    let loads = Vec::from_iter((0..64).map(copy_package)).join(" ");
+    expect_steps(&fixture, &format!("{loads} local:./solver.so {START_STEPS} expect_stub finish_model"));
+    let cause =
+        format!("{MISBINDING} instead of its private stub, because this process has loaded over 1024 RTLD_LAZY");
+    for (steps, failure) in [
+        (format!("{loads} lazy:./solver.so {START_STEPS} expect_job finish_model"), "MPI_Init failed"),
+        (format!("{START_STEPS} {loads} lazy:./solver.so expect_job finish_model"), "MPI_Finalize failed"),
+    ] {
+        expect_failure(&fixture, &Vec::from_iter(steps.split(' ')), failure, &cause);
+    }
+    fixture.prologue = "export LD_BIND_NOW=1";
+    expect_steps(&fixture, &format!("{loads} lazy:./solver.so {START_STEPS} expect_stub finish_model"));
+}
+
 #[test]
 fn lost_stubs_fail_the_job_although_a_plugin_with_deep_binding_unloads_their_library() {
     let fixture = create_solver_fixture("-nostartfiles");

@@ -65,6 +65,8 @@ define_trampolines!(
     0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31
 );
 
+pub(super) const TRAMPOLINE_COUNT: usize = ROW_LENGTH * ROW_LENGTH;
+
 /// Returns whether a trampoline has bound the slot at `location` to a function of the global scope.
 pub(super) fn is_bound_globally(location: usize) -> bool {
     GLOBAL_LOCATIONS.lock().expect("no holder panics").contains(&location)

@@ -11,6 +11,7 @@ use super::lazy_binding::{LazySlot, allocate_trampoline, is_bound_globally};
 use super::library::is_library_identified;
 use super::loader::{find_global_symbol, find_next_global_symbol, find_path};
 use super::redirection::is_mpi_name;
+use super::redirection_check::record_excess_lazy_reference;
 use super::scopes::{list_dependencies, visit_scope};
 
 fn iter_mpi_references(image: Image) -> impl Iterator<Item = Reference> {
@@ -70,6 +71,7 @@ impl StubReference {
     }
 
     /// Returns the argument of `write_words` with which the reference reaches the stub, if it would natively.
+    /// Records a refusal if it is lazy, and no trampoline is left.
     pub fn create_binding(&self) -> Option<(usize, usize)> {
         let Self { reference: Reference { name, location, .. }, target, export, stub, .. } = *self;
         if !self.is_hidden_by_export() {
@@ -79,7 +81,11 @@ impl StubReference {
             return Some((location, stub));
         }
         let slot = self.is_unbound().then_some(LazySlot { name, location, resolver: target, export, stub })?;
-        Some((location, allocate_trampoline(slot)?))
+        let trampoline = allocate_trampoline(slot);
+        if trampoline.is_none() {
+            record_excess_lazy_reference(self);
+        }
+        Some((location, trampoline?))
     }
 }
 

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use super::image::{Image, ImageList};
+use super::lazy_binding::TRAMPOLINE_COUNT;
 use super::loader::{find_path, list_caller_paths};
 use super::private_stubs::StubReference;
 use super::scopes::{list_dependencies, visit_scope};
@@ -14,6 +15,9 @@ const LOADER_FUNCTIONS: [&CStr; 4] = [c"dlopen", c"dlmopen", c"dlsym", c"dlvsym"
 
 /// The cause and the remedy of the first failure.
 static FAILURE: OnceLock<String> = OnceLock::new();
+
+/// The refusal for the first lazy reference that has got no trampoline.
+static LAZY_LIMIT_REFUSAL: OnceLock<String> = OnceLock::new();
 
 /// A change that the load hook has made to the objects of a `dlopen`.
 #[derive(PartialEq)]
@@ -70,6 +74,17 @@ pub(super) fn describe_misbinding(stub_reference: &StubReference) -> String {
         stub_reference.caller_path.to_string_lossy(),
         stub_reference.reference.name.to_string_lossy()
     )
+}
+
+pub(super) fn record_excess_lazy_reference(stub_reference: &StubReference) {
+    LAZY_LIMIT_REFUSAL.get_or_init(|| {
+        format!(
+            "{} may call the real {} instead of its private stub, because this process has loaded over \
+             {TRAMPOLINE_COUNT} RTLD_LAZY references to private stubs; set LD_BIND_NOW=1",
+            stub_reference.caller_path.to_string_lossy(),
+            stub_reference.reference.name.to_string_lossy()
+        )
+    });
 }
 
 pub(super) fn record_misbinding(list: &ImageList, stub_reference: &StubReference) {
@@ -168,8 +183,12 @@ pub(super) fn check_redirection(list: &ImageList, library: Image) -> Result<(), 
     }
 }
 
-/// Returns the reason for a refusal if the load hook has corrected a reference to a stub only during a later `dlopen`.
+/// Returns the reason for a refusal if the load hook has corrected a reference to a stub only during a later `dlopen`,
+/// or has had no trampoline for one.
 pub(super) fn check_late_stub_bindings() -> Result<(), String> {
+    if let Some(refusal) = LAZY_LIMIT_REFUSAL.get() {
+        return Err(refusal.clone());
+    }
     lock_unconfirmed_loads().iter().try_for_each(|load| match &load.adjustment {
         Adjustment::StubBinding { refusal } => Err(refusal.clone()),
         Adjustment::Redirection { .. } => Ok(()),

@@ -58,6 +58,12 @@ __attribute__((constructor)) static void wait_for_worker(void) {
     if (pthread_timedjoin_np(worker, NULL, &(struct timespec){time(NULL) + 5})) puts("the worker is blocked");
 }
 #endif
+#elif defined(SIXTEEN_REFERENCES)
+#define DEFINE_STUB(name) int name(void) { return 0; } int call_##name(void) { return name(); }
+DEFINE_STUB(MPI_Send) DEFINE_STUB(MPI_Recv) DEFINE_STUB(MPI_Isend) DEFINE_STUB(MPI_Irecv)
+DEFINE_STUB(MPI_Wait) DEFINE_STUB(MPI_Test) DEFINE_STUB(MPI_Probe) DEFINE_STUB(MPI_Iprobe)
+DEFINE_STUB(MPI_Bcast) DEFINE_STUB(MPI_Barrier) DEFINE_STUB(MPI_Reduce) DEFINE_STUB(MPI_Scan)
+DEFINE_STUB(MPI_Gather) DEFINE_STUB(MPI_Scatter) DEFINE_STUB(MPI_Allgather) DEFINE_STUB(MPI_Alltoall)
 #elif defined(UNRESOLVED)
 void call_missing_function(void);
 
