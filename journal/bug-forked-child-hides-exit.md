@@ -11,7 +11,8 @@
 **Rejected without building.** A pidfd for each peer needs Linux 5.3 and one PID namespace, and helps only on the rank's host. The report of `farlink exec`
 alone needs a relay. Closing the descriptors would let the child's next files take their numbers.
 
-**Limit.** `_Fork` and a raw `clone` run no handler. The TCP connections to relays needed [another fix](bug-forked-child-keeps-relay-connections.md).
+**Limit.** `_Fork` and a raw `clone` run no handler: `known_issue_child_without_fork_handlers_hides_the_death_of_its_rank`.
+The TCP connections to relays needed [another fix](bug-forked-child-keeps-relay-connections.md).
 
 **Cost.** One system call in the child for each socket. Not timed.
 

@@ -9,7 +9,8 @@
 **Fix.** It also binds the IPv4 wildcard if the name has IPv4 addresses and none is local. If that fails, it warns and starts as before.
 
 **Cost.** If `lan_address` and `wan_address` have one port number, the wildcard conflicts with the relay's own LAN listener. Each start then waits 2 s
-(`PORT_RELEASE_TIMEOUT`), and `wan_address` still has no IPv4 listener: 2 of 2 real runs.
+(`PORT_RELEASE_TIMEOUT`), and `wan_address` still has no IPv4 listener: 2 of 2 real runs, and
+`known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number`.
 
 **Test.** `nat_with_a_name_that_also_has_a_native_ipv6_address`.
 

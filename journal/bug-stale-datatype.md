@@ -10,7 +10,7 @@ the same handle.
 **Fix.** Removing the entry after the free is not enough, because a library may run the callback later. `MPI_Type_commit` and `MPI_Type_dup`, one of
 which precedes any use of a handle, now remove its entry too. A first version still removed the entry before the free, and aborted under Open MPI,
 which cannot describe a type to its delete callback. It still does so, with an error, if that callback is the type's first use on a communicator that
-spans sites.
+spans sites: `known_issue_first_use_of_a_datatype_in_its_delete_callback_aborts`.
 
 **Cost.** Two more intercepted functions. Not timed.
 

@@ -45,9 +45,9 @@ The ranks' condition and the probes are unchanged, so a verdict can only come la
 ## Still open
 
 - A relay that starts within a stall cannot date it, and postpones nothing. To count from its start would delay the error by up to 2 `T`.
-- An unrelated timeout between the last probe and the stall counts as its start, if less than 8 KiB has passed since in one of the two directions.
+- An [unrelated timeout](bug-stall-timed-from-an-earlier-timeout.md) between the last probe and the stall counts as its start, if less than 8 KiB has passed since in one of the two directions.
   A probe after each timeout would tell the two apart. It was not built: at 64 kbps, [jumbo probes cause early errors](liveness-probes.md#one-full-size-probe-for-both-sites).
 
 So the checker still permits an error after a stall longer than `T`.
 
-Also found here, with and without this fix, and not traced: in 1 of 12 seeds of `stall-corruption` at `T` = 10 min (seed 8), a pair's error is 10 s late.
+Also found here, with and without this fix, and not traced: in 1 of 12 seeds of `stall-corruption` at `T` = 10 min (seed 8), [a pair's error is 10 s late](bug-late-error-of-lasting-corruption.md).

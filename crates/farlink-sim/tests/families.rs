@@ -5,7 +5,7 @@ mod seeds;
 use std::time::Duration;
 
 use farlink_scenario::compute_stall_deadline;
-use farlink_sim::{Campaign, FAMILIES, Family, Serialization, run_campaign};
+use farlink_sim::{Campaign, FAMILIES, Family, Serialization, run_campaign, simulate_scenario};
 
 use self::seeds::{run_seeds, simulate_text};
 
@@ -109,4 +109,18 @@ fn thousands_of_pairs_and_floods_keep_the_promises_under_generated_faults() {
         assert_eq!(campaign.failures, []);
         assert!(campaign.error_seed_count > 0, "no seed of {name} had a fault that causes errors");
     }
+}
+
+/// Correct: the error comes within 2 `T` + 10 s. Under seed 8, it is 9 s late.
+#[test]
+fn known_issue_lasting_corruption_of_a_pair_is_reported_late_with_a_long_timeout() {
+    let family = Family::find_by_name("stall-corruption").unwrap();
+    let has_late_error = |seed| {
+        let report = simulate_scenario(&family.create_scenario(seed, Some(Duration::from_secs(240)))).unwrap();
+        let violation = format!("{:?}", report.check.find_first_violation());
+        ["was unreachable from", "expected it to complete by", "was stalled from"]
+            .iter()
+            .all(|part| violation.contains(part))
+    };
+    assert!((8..108).any(has_late_error));
 }

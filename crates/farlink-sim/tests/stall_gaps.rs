@@ -75,9 +75,18 @@ fn lasting_stall_between_two_probes_is_an_error_in_time() {
 fn known_issue_stall_is_timed_from_the_last_probe_after_a_relay_restart() {
     let restart = r#"{ action = "kill", relay = "atmosphere", at = "70s", duration = "1s" }"#;
     let text = create_stall_scenario("survives", "64 KiB", r#"duration = "119s""#, restart);
-    let has_early_error = |seed| {
-        let report = simulate_scenario(&Scenario { seed, ..Scenario::parse(&text).unwrap() }).unwrap();
-        format!("{:?}", report.check.find_first_violation()).contains("no full-size packet")
-    };
-    assert!((1..=100).any(has_early_error));
+    assert!((1..=100).any(|seed| has_early_error(seed, &text)));
+}
+
+/// Correct: the stall only delays. A connection's timeout in the cut counts as its start, in 2 of 48 seeds.
+#[test]
+fn known_issue_stall_is_timed_from_an_earlier_timeout_of_a_connection() {
+    let [text, control_text] = [r#"{ action = "cut", at = "5s", duration = "2s" }"#, ""]
+        .map(|cut| create_stall_scenario("survives", "64 KiB", r#"duration = "119s 990ms""#, cut));
+    assert!((1..=400).any(|seed| has_early_error(seed, &text) && !has_early_error(seed, &control_text)));
+}
+
+fn has_early_error(seed: u64, text: &str) -> bool {
+    let report = simulate_scenario(&Scenario { seed, ..Scenario::parse(text).unwrap() }).unwrap();
+    format!("{:?}", report.check.find_first_violation()).contains("no full-size packet")
 }

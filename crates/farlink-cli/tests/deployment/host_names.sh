@@ -124,14 +124,14 @@ test_commands_work_if_only_a_slow_first_name_server_knows_the_name() {
   wait_for_output '^HEALTHY: idle' run_farlink ocean-compute1 status --site ocean
 }
 
-# The ocean cannot dial, and is reached only through IPv4 NAT.
+# The ocean cannot dial, and is reached only through IPv4 NAT. The optional $1 has the addresses of its gateway.
 start_relays_behind_nat() {
   export RESOLV_MULTI=on
   block_dialing ocean
   nft 'add rule inet firewall inbound ip daddr 198.51.100.1 dnat ip to 10.1.0.1
     add rule inet firewall forward iifname atmosphere oifname ocean ct status & dnat == 0 drop'
   echo '198.51.100.1 gw1.ocean.test' >> hosts
-  create_job 10.1.0.1/gw1.ocean.test 10.2.0.1
+  create_job "${1:-10.1.0.1/gw1.ocean.test}" 10.2.0.1
   start_relay ocean-1
   start_relay atmosphere-1
 }

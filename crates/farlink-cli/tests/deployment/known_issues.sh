@@ -71,6 +71,15 @@ test_known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind
   wait_for_output '^STALLED' run_farlink ocean-compute1 status --site ocean
 }
 
+# The other site should reach the relay through IPv4 NAT, as it does with two port numbers.
+test_known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number() {
+  echo 'fd01::1 gw1.ocean.test' >> hosts
+  start_relays_behind_nat 10.1.0.1:7401/gw1.ocean.test:7401
+  wait_for_output 'wan_address has only an IPv6 listener' cat ocean-1.log
+  wait_for_output 'fd01::1\]:7401' run_on ocean-gw1 ss --tcp --listening --numeric
+  reject_output '0.0.0.0:7401'
+}
+
 # `drain` should refuse on every machine, as it does on the node whose packets are lost.
 test_known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling() {
   create_ipv4_job

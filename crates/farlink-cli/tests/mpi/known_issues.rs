@@ -80,3 +80,16 @@ fn known_issue_failed_waitall_leaves_stale_requests_in_fortran() {
         assert_eq!(outcome.count_lines("the request is stale"), expected_count, "{}", outcome.output);
     }
 }
+
+/// The program should pass under both libraries.
+#[test]
+fn known_issue_first_use_of_a_datatype_in_its_delete_callback_aborts() {
+    let create_fixture = |mpi| Fixture::new([mpi; 2], "datatype_reuse.c", &["-DFIRST_USE_IN_CALLBACK"]);
+    create_fixture(Mpi::Mpich).expect_success("", &[]);
+    let outcome = create_fixture(Mpi::OpenMpi).run_program("", &[]);
+    assert!(
+        outcome.output.contains("an MPI call failed: MPI_ERR_INTERN") && outcome.count_lines(" passed") == 0,
+        "{}",
+        outcome.output
+    );
+}

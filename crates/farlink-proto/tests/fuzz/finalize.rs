@@ -157,6 +157,18 @@ fn rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_lin
 
 /// Rank 0 settles early in the pause of rank 1, whose return takes 0.2 s to reach the other site. Returns which ranks fail.
 fn finalize_with_one_paused_rank(pause_duration: Duration) -> Vec<Option<bool>> {
+    let mut cluster = begin_finalize_beside_a_paused_rank();
+    cluster.run_for(pause_duration - Duration::from_secs(1));
+    cluster.ranks[1].record_site_outcome(cluster.now, None);
+    cluster.paused = (6..8).collect();
+    cluster.run_for(Duration::from_millis(200));
+    cluster.paused.clear();
+    cluster.run_for(ERROR_DEADLINE);
+    cluster.ranks.iter_mut().map(poll_finalize_failure).collect()
+}
+
+/// Returns as the last rank calls finalize, 1 s into the pause of rank 1.
+fn begin_finalize_beside_a_paused_rank() -> Cluster {
     let mut cluster = create_cluster(2);
     join_ranks(&mut cluster, 0..4);
     [0, 2].into_iter().for_each(|rank| cluster.ranks[rank].begin_finalize(cluster.now));
@@ -165,13 +177,7 @@ fn finalize_with_one_paused_rank(pause_duration: Duration) -> Vec<Option<bool>> 
     cluster.paused.insert(1);
     cluster.run_for(Duration::from_secs(1));
     cluster.ranks[3].begin_finalize(cluster.now);
-    cluster.run_for(pause_duration - Duration::from_secs(1));
-    cluster.ranks[1].record_site_outcome(cluster.now, None);
-    cluster.paused = (6..8).collect();
-    cluster.run_for(Duration::from_millis(200));
-    cluster.paused.clear();
-    cluster.run_for(ERROR_DEADLINE);
-    cluster.ranks.iter_mut().map(poll_finalize_failure).collect()
+    cluster
 }
 
 #[test]
@@ -182,6 +188,26 @@ fn site_with_one_paused_rank_has_the_outcome_of_the_other_site() {
     assert_eq!(outcomes[20], [Some(false); 4], "a pause of failure_timeout has failed finalize");
     outcomes.dedup();
     assert_eq!(outcomes, [[Some(false); 4], [Some(true); 4]]);
+}
+
+/// Rank 0 is paused too once it has settled, and resumes 50 ms after rank 1. All ranks should have the same outcome.
+#[test]
+fn known_issue_paused_settled_rank_lets_its_site_succeed_before_the_verdict_arrives() {
+    let has_split_outcome = |pause_duration| {
+        let mut cluster = begin_finalize_beside_a_paused_rank();
+        cluster.run_for(Duration::from_secs(1));
+        cluster.paused.insert(0);
+        cluster.run_for(pause_duration - Duration::from_secs(2));
+        cluster.ranks[1].record_site_outcome(cluster.now, None);
+        cluster.paused = [0, 6, 7].into();
+        cluster.run_for(Duration::from_millis(50));
+        cluster.paused.remove(&0);
+        cluster.run_for(Duration::from_millis(150));
+        cluster.paused.clear();
+        cluster.run_for(ERROR_DEADLINE);
+        cluster.ranks.iter_mut().map(poll_finalize_failure).eq([false, false, true, true].map(Some))
+    };
+    assert!((30..60).map(|index| TIMEOUT + index * Duration::from_millis(50)).any(has_split_outcome));
 }
 
 /// Every rank has seen a long silence, so none can rely on the confirmation of another. A second outage follows.

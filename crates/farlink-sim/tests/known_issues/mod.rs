@@ -241,3 +241,24 @@ fn known_issue_competing_traffic_on_a_slow_link_gives_neither_progress_nor_an_er
         ]"#;
     expect_violation(text, Promise::ErrorsNeverHangs, &["receive from", "never completed"]);
 }
+
+/// The rate probes of the first seconds cause resends too, so only those from the stop on count.
+///
+/// Correct: a relay that gets SIGTERM drains without a resend. Two seeds in ten have some.
+#[test]
+fn known_issue_drain_causes_resends_with_relay_subsets() {
+    let text = r#"failure_timeout = "10s"
+        attachment = "subset"
+        site = [{ name = "ocean", ranks = 3, relays = 3 }, { name = "atmosphere", ranks = 3, relays = 3 }]
+        link = { rate = "50 Mbps", round_trip = "45ms" }
+        workload = { exchanges = 400, shape = "equal", pairs = 3, messages_per_pair = 1, bytes = 120000, control_messages = 0, delay = "0s" }"#;
+    let stop = r#"fault = [{ action = "terminate", relay = "ocean-2", at = "7s", duration = "4s" }]"#;
+    let has_late_resends = |seed, text: &str| {
+        let report = simulate_text(seed, text);
+        let mut samples = report.measurements.resends.iter().skip_while(|sample| sample.time.as_secs() < 7);
+        let earlier_bytes = samples.next().expect("the job runs for over 7 s").resent_bytes;
+        samples.any(|sample| sample.resent_bytes > earlier_bytes)
+    };
+    let has_symptom = |seed| has_late_resends(seed, &format!("{text}\n{stop}")) && !has_late_resends(seed, text);
+    assert!((2..SEED_COUNT).any(has_symptom), "no seed has resends that only the stop causes");
+}

@@ -23,7 +23,9 @@ int main(void) {
         MPI_Type_vector(4, 1, 2, MPI_INT, &strided);
         MPI_Type_commit(&strided);
         MPI_Type_set_attr(strided, key, NULL);
+#ifndef FIRST_USE_IN_CALLBACK
         check_exchange(strided, 2);
+#endif
         MPI_Type_free(&strided);
         if (is_duplicate) {
             MPI_Type_dup(original, &dense);

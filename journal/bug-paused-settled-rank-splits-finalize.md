@@ -1,0 +1,15 @@
+# A paused, settled rank lets its site finalize alone
+
+**Open.** No fix has been tried.
+
+**Found by** a model-run reading of [the fix for one paused rank](bug-finalize-before-a-missing-verdict.md), and reproduced with the engines in virtual time. It was not tried with real processes.
+
+**Symptom.** Rank 1 is paused in finalize from before the last call, and resumes just before the other site's verdict on it. Its neighbor, rank 0, has settled, is paused too, and resumes 50 ms or more after it.
+Both succeed, and the other site fails. No data is lost.
+
+With `T` = 8 s and 0.2 s until the other site hears of the return, pauses of 10.55 to 10.7 s split the outcome. With 1 s, those of 9.75 to 10.7 s do. If both ranks resume together, none does.
+
+**Cause.** By reading: rank 0 sees no status that shows rank 1 as both long silent and unsettled, so it confirms at once. Rank 1 then relies on that confirmation.
+To count a silence at the present time instead could give a false verdict on ranks that have succeeded and exited.
+
+**Test.** `known_issue_paused_settled_rank_lets_its_site_succeed_before_the_verdict_arrives`.
