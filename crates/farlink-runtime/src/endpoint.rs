@@ -79,7 +79,13 @@ impl Endpoint {
         farlink_config::preload::set_finalized(false)?;
         let notifier = Arc::new(Notifier::default());
         let listeners = Listeners::bind_sockets(&options)?;
-        let (wide_area, run) = WideAreaEndpoint::join_run(&options, listeners.encode_contact(), notifier.clone())?;
+        let (contact, contact_options) = (listeners.encode_contact(), options.clone());
+        let shared_listeners = Arc::new(Mutex::new(Some(listeners)));
+        let source_listeners = shared_listeners.clone();
+        // The host's LAN address may be absent now. It exists once a relay has answered.
+        let contact_source = move || source_listeners.lock().as_mut()?.update_contact(&contact_options);
+        let (wide_area, run) = WideAreaEndpoint::join_run(&options, contact, contact_source, notifier.clone())?;
+        let listeners = shared_listeners.lock().take().expect("contact_source leaves the listeners in place");
         let local = LocalEndpoint::start_endpoint(
             &options,
             listeners,

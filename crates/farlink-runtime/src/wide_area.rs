@@ -136,6 +136,7 @@ impl WideAreaEndpoint {
     pub(crate) fn join_run(
         options: &JoinOptions,
         contact: Vec<u8>,
+        contact_source: impl FnOnce() -> Option<Vec<u8>> + Send + 'static,
         notifier: Arc<Notifier>,
     ) -> Result<(Self, Run), StartError> {
         let JoinOptions { job, secret, rank, supervisor, .. } = options.clone();
@@ -148,7 +149,8 @@ impl WideAreaEndpoint {
             contact,
         };
         farlink_config::preload::remove_join_marker()?;
-        let engine = RankEngine::new(read_clock(), job.clone(), rank_options);
+        let mut engine = RankEngine::new(read_clock(), job.clone(), rank_options);
+        engine.set_contact_source(contact_source);
         let (outcomes, verdict_count, is_aborting, needs_notification, has_encoding_job, encoder, probe_cache) =
             Default::default();
         let shared = Arc::new(Shared {

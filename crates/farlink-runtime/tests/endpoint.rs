@@ -20,7 +20,7 @@ use farlink_proto::{
     SendBuffer, SendMode, SendRequest,
 };
 use farlink_runtime::{Completion, Endpoint, JoinOptions, Request, StartError};
-use namespace::{run_in_namespace, set_input_rule};
+use namespace::{run_in_namespace, run_script, set_input_rule};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -695,4 +695,36 @@ fn rank_stays_reachable_during_the_retried_copy_of_a_blocking_send() {
     wait_completion(sender, &send).result.unwrap();
     assert!(wait_payload(receiver, &post_receive(receiver, 0, 1)) == payload);
     assert_eq!(map_in_parallel(&endpoints, Endpoint::finalize), [CLEAN_REPORT; 2]);
+}
+
+/// Two hosts begin their join while the namespace has only loopback addresses. It gets `address` a second later.
+fn assert_delivery_with_late_address(address: &str) {
+    run_in_namespace(|| {
+        let deployment = Deployment::start_relays(&[4], |job| job.failure_timeout = Duration::from_secs(20));
+        run_script("ip address flush dev lo scope global");
+        set_input_rule("drop");
+        let join_rank = |rank: &u32| {
+            Endpoint::join(JoinOptions { local_addresses: None, ..deployment.create_options(*rank) }).unwrap()
+        };
+        let endpoints = thread::scope(|scope| {
+            let joins = scope.spawn(|| map_in_parallel(&[0, 1, 2, 3], join_rank));
+            thread::sleep(Duration::from_secs(1));
+            run_script(&format!("ip address add {address} dev lo"));
+            set_input_rule("");
+            joins.join().unwrap()
+        });
+        for (source, destination) in [(0, 2), (3, 1)] {
+            assert_delivery(&endpoints, source, destination);
+        }
+    });
+}
+
+#[test]
+fn ranks_advertise_an_ipv4_address_that_appears_during_the_join() {
+    assert_delivery_with_late_address("192.0.2.1/32");
+}
+
+#[test]
+fn ranks_advertise_an_ipv6_address_that_appears_during_the_join() {
+    assert_delivery_with_late_address("2001:db8::1/128 nodad");
 }

@@ -35,7 +35,7 @@ impl RankEngine {
                     self.liveness.iter_mut().for_each(|liveness| liveness.record_heard_ages(time, &ages));
                     self.joiner.record_heard_ranks(&ages);
                 }
-                None => {}
+                None => self.joiner.update_contact(&self.connections, connection),
             }
             Ok(())
         });

@@ -177,6 +177,12 @@ impl RankEngine {
         }
     }
 
+    /// Replaces the contact of the options with the result of `source`, if it has one. It runs when the first relay
+    /// accepts this rank. Call this before the engine has a connection.
+    pub fn set_contact_source(&mut self, source: impl FnOnce() -> Option<Vec<u8>> + Send + 'static) {
+        self.joiner.contact_source = Some(Box::new(source));
+    }
+
     /// Asks each of `ranks` once for its contact, and returns the answers that have arrived since the last call.
     pub fn query_contacts(&mut self, now: Time, ranks: &[u32]) -> Vec<(u32, Vec<u8>)> {
         self.joiner.query_contacts(now, &mut self.connections, ranks)

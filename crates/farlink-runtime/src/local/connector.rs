@@ -77,7 +77,7 @@ struct DialTarget {
 /// A rank that is being dialed.
 #[derive(Default)]
 struct Dial {
-    /// Empty until the rank's contact is known.
+    /// Empty until the rank's contact is known, and if that has no address.
     targets: Vec<DialTarget>,
     is_queued: bool,
     /// Whether the confirmed address passes handshakes but no payload. The addresses then start one after another, that
@@ -257,6 +257,10 @@ impl Connector {
                 true => (self.directory.list_rotated_addresses(peer), 1),
                 false => (self.directory.list_addresses(peer), 0),
             };
+            // A rank without an address may still dial this one. Otherwise it times out.
+            if addresses.is_empty() {
+                return;
+            }
             targets.extend(addresses.into_iter().enumerate().map(|(index, address)| DialTarget {
                 address,
                 attempts: Vec::new(),

@@ -78,6 +78,14 @@ impl Listeners {
         Ok(Self { unix: create_listener(&contact.get_unix_address())?, tcp, contact })
     }
 
+    /// Returns a new contact if the host has gained an address. The listeners are then replaced, because it may be of
+    /// another family. After an error, the previous contact remains.
+    pub(crate) fn update_contact(&mut self, options: &JoinOptions) -> Option<Vec<u8>> {
+        let is_new = |address: &IpAddr| !self.contact.addresses.contains(address);
+        *self = Self::bind_sockets(options).ok().filter(|listeners| listeners.contact.addresses.iter().any(is_new))?;
+        Some(self.encode_contact())
+    }
+
     pub(crate) fn encode_contact(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.contact).expect("a contact is serializable")
     }

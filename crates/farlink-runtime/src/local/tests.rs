@@ -190,6 +190,16 @@ fn dialer_skips_addresses_of_wrong_silent_and_absent_processes() {
 }
 
 #[test]
+fn rank_without_an_address_is_unreachable_and_not_exited() {
+    let mut site = Site::bind_ranks(&[0, 1]);
+    site.listeners.iter_mut().for_each(|listeners| listeners.contact.addresses.clear());
+    let (start, endpoints) = (Instant::now(), site.start_ranks());
+    let error = wait_result(&endpoints[0], &post_receive(&endpoints[0], 1)).unwrap_err();
+    assert!(matches!(&error, Error::Failed(cause) if matches!(**cause, Cause::Unreachable { .. })), "{error}");
+    assert!(start.elapsed() > FAILURE_TIMEOUT, "{:?}", start.elapsed());
+}
+
+#[test]
 fn process_with_another_secret_gets_no_message() {
     for hosts in [[0, 0], [0, 1]] {
         let mut site = Site::bind_ranks(&hosts);

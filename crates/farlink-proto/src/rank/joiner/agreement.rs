@@ -104,6 +104,10 @@ impl Agreement {
         }
     }
 
+    pub fn set_own_contact(&mut self, contact: Vec<u8>) {
+        self.own.contact = contact;
+    }
+
     /// If `is_run_active` at this site, the welcome is overdue, and few attempts remain before the rank counts as dead.
     pub fn get_retry_interval(&self, is_run_active: bool) -> Duration {
         match () {

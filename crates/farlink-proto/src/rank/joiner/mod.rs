@@ -19,10 +19,13 @@ use super::failure_detector::RANK_SLACK;
 use super::identity::Identity;
 use crate::rank_times::RankAges;
 use crate::wire::routed::JoinMessage;
-use crate::{Cause, ConnectError, Contacts, RankSet, Refusal, Time, Verdict};
+use crate::{Cause, ConnectError, ConnectionId, Contacts, RankSet, Refusal, Time, Verdict};
 
 /// The time after which a waiting join is explained, and after which a conflict with a running process is final.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// Returns the rank's contact if it has changed.
+type ContactSource = Box<dyn FnOnce() -> Option<Vec<u8>> + Send>;
 
 enum Stage {
     Waiting,
@@ -42,6 +45,8 @@ pub(super) struct Joiner {
     stage: Stage,
     agreement: Agreement,
     contact_queries: ContactQueries,
+    /// Present until a relay has accepted this rank.
+    pub contact_source: Option<ContactSource>,
     relay_requests: RelayRequests,
     start_time: Time,
     commit_time: Time,
@@ -60,6 +65,7 @@ impl Joiner {
             identity,
             stage: Stage::Waiting,
             contact_queries: ContactQueries::new(options.contact.clone()),
+            contact_source: None,
             relay_requests: RelayRequests::default(),
             start_time: now,
             commit_time: now,
@@ -67,6 +73,16 @@ impl Joiner {
             conflict_since: None,
             complete_since: None,
             reported_reason: None,
+        }
+    }
+
+    /// Reads `contact_source` if a relay has accepted `connection`. No join message is sent or received before that.
+    pub fn update_contact(&mut self, connections: &RelayConnections, connection: ConnectionId) {
+        if let Some(source) = self.contact_source.take_if(|_| connections.get_established_role(connection).is_some())
+            && let Some(contact) = source()
+        {
+            self.contact_queries = ContactQueries::new(contact.clone());
+            self.agreement.set_own_contact(contact);
         }
     }
 
