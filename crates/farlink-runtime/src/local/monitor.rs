@@ -545,6 +545,28 @@ mod tests {
         assert_eq!(find_verdict_time_in_congestion(Duration::MAX), FAILURE_TIMEOUT + MAX_POSTPONEMENT + VERDICT_SLACK);
     }
 
+    /// Returns the number of probes of rank 0 of 240 in 10 s, if every answer takes `latency`.
+    fn count_probes(latency: Duration) -> usize {
+        let start = Instant::now();
+        let (mut monitor, mut answers, mut probe_count) =
+            (Monitor::new(0, 0..240, FAILURE_TIMEOUT, start), Vec::<(Instant, u32)>::new(), 0);
+        for now in (0..1000).map(|step| start + Duration::from_millis(10 * step)) {
+            answers.extract_if(.., |(time, _)| now >= *time).for_each(|(_, rank)| monitor.record_answer(rank));
+            let actions = monitor.handle_timeout(now, |_| true).unwrap_or_default();
+            probe_count += actions.probed_ranks.len();
+            answers
+                .extend(actions.probed_ranks.iter().chain(&actions.checked_ranks).map(|rank| (now + latency, *rank)));
+        }
+        probe_count
+    }
+
+    /// Correct: lasting late answers, as on overloaded hosts, do not multiply the load.
+    #[test]
+    fn known_issue_late_answers_multiply_the_probes_without_a_backoff() {
+        let [normal_count, late_count] = [10, 500].map(|latency| count_probes(Duration::from_millis(latency)));
+        assert!(normal_count <= 41 && late_count > 5 * normal_count, "{normal_count} and {late_count} probes");
+    }
+
     #[test]
     fn own_pause_causes_no_verdict() {
         let start = Instant::now();
