@@ -8,4 +8,7 @@
 
 **Fix.** It fails on `ldd`'s message about a missing version, and on an interpreter that does not exist.
 
+**What failed.** The first version refused a working program whose own interpreter finds other libraries than that of `ldd`, as an independent, model-run test showed.
+The versions of such a program are not checked.
+
 **Test.** `check_fails_a_program_that_the_loader_refuses`.

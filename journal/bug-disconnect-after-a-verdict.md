@@ -1,4 +1,4 @@
-# `MPI_Comm_disconnect` hung on a freed site-local request after a verdict
+# `MPI_Comm_disconnect` hangs on a freed site-local request after a verdict (open)
 
 **Found by** an independent, model-run test of the clients.
 
@@ -6,9 +6,9 @@
 
 **Cause.** The call waits for freed requests before its collective part, and that wait did not check the members for a failure.
 
-**Fix.** The wait returns the failure of any member. The call would have failed for the same cause afterwards, so no new error is possible. Unfinished requests return to the list of freed ones.
-An error of one request used to drop the later ones from that list.
+**What failed.** The wait returned the failure of any member, and left the requests active. An independent, model-run test of that fix reused the buffer of a freed
+send after the failed call, and its receiver got [wrong bytes](bug-failed-disconnect-leaves-requests.md) in 2 of 2 runs. So it was undone.
 
-**Cost.** Such a request still uses its buffer after the failed call.
+**Open.** A fix must copy the rest of each freed send, and cancel each unmatched freed receive.
 
-**Test.** `disconnect_does_not_wait_for_a_freed_request_after_a_verdict`, which hung without the fix.
+**Test.** `known_issue_disconnect_waits_for_a_freed_request_after_a_verdict`.

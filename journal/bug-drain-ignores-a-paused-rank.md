@@ -10,7 +10,12 @@
 
 **Cost.** `drain` refuses while any rank of its site is paused or cut off, also if that rank has another route.
 
-**Test.** `drain_refuses_while_a_rank_is_paused`.
+**What failed.** The first version also counted ranks that had waited to join. An independent, model-run test showed that `drain` then refused after a cancelled
+start, for as long as the other site waited.
+
+**Tests.** `drain_refuses_while_a_rank_is_paused` and `rank_that_no_relay_reaches_needs_a_route_only_during_its_run`.
 
 **Still open.** Before the pause, `status` on another machine says `HEALTHY`, because it checks only that each relay has some rank. No fix was tried.
 `known_issue_status_misses_a_node_that_reaches_only_one_relay` shows it.
+That test also got a fatal approval while the whole job, or a rank of the other site, was paused (2 of 2 runs each). A wholly silent run may be dead, and would then block
+every drain. No fix was tried. `known_issue_drain_ignores_a_job_that_is_wholly_paused` shows the first case.

@@ -8,11 +8,15 @@
 **Cause.** A rank whose send to the other site failed cancelled its receive from its neighbor. The neighbor's receive had failed too, but its call still waited for
 its send, which nothing would match.
 
-**Fix.** After a verdict, an exchange whose receive has failed copies its pending send and returns, under the same condition as `MPI_Waitall`.
+**Fix.** After a verdict, an exchange whose receive has ended copies its pending send and returns. The standard lets any standard send be buffered.
 
-**Cost.** No budget limits that copy. A program that ignores the error and repeats the call gets one copy for each call whose send is never received.
+**What failed.** The first fix required a failed receive. An independent, model-run test showed that this covers only sites of two ranks: with three, the interior
+rank's receive succeeds, and it hung in 6 of 6 runs.
+
+**Cost.** No budget limits that copy. A program that goes on after a verdict gets one copy for each call whose send is still pending.
 A limit would bring the hang back: the message is pending because it exceeds the budgets.
 
 **Rejected, without a trial.** Keeping the neighbor's receive: that rank would then wait for a sender that had left its loop one call earlier.
+A receive that discards the message could take a later one with the same tag.
 
-**Test.** `failures::exchange_whose_receive_has_failed_does_not_wait_for_its_send`.
+**Test.** `failures::exchange_does_not_wait_for_its_send_after_a_verdict`.

@@ -10,3 +10,6 @@ It said `FAILED` for the same pause after the join, and with the built-in worklo
 **Fix.** It remembers pauses too, and signals the rank's current state once its process exists. The rank can run until that poll.
 
 **Test.** `pause_before_the_start_of_a_launcher_is_applied`.
+
+An independent, model-run test of the fix found the opposite without `--launcher`: such a pause stopped `farlink exec`, which its end did not resume. It now takes
+the same path. `pause_before_the_start_of_a_program_without_a_launcher_ends` shows that.

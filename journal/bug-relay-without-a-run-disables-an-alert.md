@@ -1,4 +1,4 @@
-# A relay that knows no run disables `FarlinkRanksSilent`
+# A relay that knows no run disables `FarlinkRanksSilent` (open)
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,8 +6,7 @@
 
 **Cause.** The rule takes the minimum of `farlink_silent_ranks`, and a relay without a run exports 0.
 
-**Fix.** Such a relay exports no sample. A relay of an older release still exports 0.
+**What failed.** Such a relay exported no sample. An independent, model-run test then got a false critical alert after a successful run: one relay had missed its
+end, and the others had restarted (2 of 2 runs). So that fix was undone.
 
-**Rejected.** A rule that ignores relays which reach no rank: after a job's end, one relay that had missed it would fire the alert.
-
-**Test.** `alert_on_silent_ranks_fires_beside_a_relay_without_a_run`.
+**Test.** `known_issue_relay_without_a_run_disables_the_alert_on_silent_ranks`.

@@ -118,8 +118,7 @@ impl Snapshot {
     fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let Self { job, status, .. } = self;
         let run = crate::health::find_latest_run(status.runs.iter());
-        // Without a run it has no sample, because the alert takes the minimum of all relays.
-        let silent_rank_count = run.map(|run| crate::health::find_silent_ranks(job, run).count_ranks() as u64);
+        let silent_rank_count = run.map_or(0, |run| crate::health::find_silent_ranks(job, run).count_ranks());
         let answers: Vec<_> =
             (0..job.relays.len()).map(|relay| (relay == status.relay).then(|| Ok(status.clone()))).collect();
         let has_start_failed = JobHealth::evaluate_answers(job, &answers).ranks.has_start_failed;
@@ -134,7 +133,7 @@ impl Snapshot {
             ("resident_bytes", "Resident set size.", memory::measure_resident_bytes().ok()),
             ("socket_bytes", "Kernel memory in socket queues.", memory::measure_socket_bytes().ok()),
             ("reachable_ranks", "Ranks of all sites that the relay reaches.", count_ranks(&status.reachable)),
-            ("silent_ranks", "Unfinished ranks of the latest run that are not heard.", silent_rank_count),
+            ("silent_ranks", "Unfinished ranks of the latest run that are not heard.", Some(silent_rank_count as u64)),
             ("local_stall_seconds", "Longest wait of messages between ranks of this site.", Some(local_stall_seconds)),
             ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.ledger.verdicts.len() as u64))),
             ("start_failed", "1 if ranks ended before they joined.", Some(has_start_failed.into())),

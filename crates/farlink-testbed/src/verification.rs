@@ -53,9 +53,9 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
     // A job file may give its relays other names than the scenario does.
     let relay_count = relay_names.len();
     for name in list_statistics_names(directory)? {
-        let samples = if relay_names.contains(&name) { Vec::new() } else { read_samples(&name)? };
-        // Any JSON object parses as a sample.
-        if samples.iter().flatten().any(|sample| sample.resident_bytes > 0) {
+        // The file may be another tool's, and any JSON object parses as a sample.
+        let samples = if relay_names.contains(&name) { Vec::new() } else { read_samples(&name).unwrap_or_default() };
+        if samples.iter().flatten().any(|sample| sample.monotonic_nanoseconds > 0) {
             relay_names.push(name);
             relay_samples.push(samples);
         }

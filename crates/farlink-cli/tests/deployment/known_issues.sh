@@ -104,3 +104,18 @@ test_known_issue_status_misses_a_node_that_reaches_only_one_relay() {
   sleep 5
   wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean
 }
+
+# `drain` should refuse, because rank 1 reaches only ocean-1.
+test_known_issue_drain_ignores_a_job_that_is_wholly_paused() {
+  create_ipv4_job
+  add_input_rule ocean-gw2 'ip saddr 10.1.0.12 drop'
+  start_relays
+  start_job
+  expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 2s
+  local node
+  for node in {ocean,atmosphere}-compute{1,2}; do
+    ip netns pids "$node" | xargs kill -STOP
+  done
+  expect_status 0 run_farlink ocean-spare drain --name ocean-1
+  expect_output 'It can stop without a resend'
+}

@@ -95,6 +95,7 @@ test_cases!(
     known_issue_relay_behind_nat_binds_the_public_address_with_ip_nonlocal_bind,
     known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number,
     known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling,
+    known_issue_drain_ignores_a_job_that_is_wholly_paused,
     known_issue_status_misses_a_node_that_reaches_only_one_relay,
     known_issue_status_elsewhere_misses_lost_large_packets_on_the_lan
 );

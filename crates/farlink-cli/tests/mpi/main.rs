@@ -125,6 +125,18 @@ fn pause_before_the_start_of_a_launcher_is_applied() {
     assert!(!outcome.output.contains("rank 3 passed"), "{}", outcome.output);
 }
 
+#[test]
+fn pause_before_the_start_of_a_program_without_a_launcher_ends() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let scenario = "site = [{ name = 'ocean', ranks = 1 }, { name = 'atmosphere', ranks = 1, start_delay = '1s' }]
+        fault = [{ action = 'pause', rank = 1, from_launch = true, at = '0s', duration = '3s' }]";
+    std::fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_farlink"));
+    command.args(["run", "scenario.toml", "--timeout", "30s", "--", "sleep", "2"]).current_dir(&directory);
+    let log = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(log.contains("rank 1 of site atmosphere ended (exit status: 0)"), "{log}");
+}
+
 /// Both runs fail, because the cut waits for a join that never occurs.
 #[test]
 fn program_that_never_joins_fails_also_after_a_fault_from_the_launch() {

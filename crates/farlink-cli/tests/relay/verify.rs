@@ -149,6 +149,8 @@ fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
         deployment.start_relay(1),
     ];
     assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
+    fs::write(get_path("run/._gateway.jsonl"), [0xff]).unwrap();
+    fs::write(get_path("run/monitor.jsonl"), r#"{"resident_bytes":999000000000}"#).unwrap();
     assert_contains(&verify_run(&deployment, "", 0), "Peak relay memory");
     let samples = fs::read_to_string(get_path("run/gateway.jsonl")).unwrap();
     let inflated_samples = samples.replace("\"resident_bytes\":", "\"resident_bytes\":999");

@@ -54,10 +54,8 @@ impl Operation for Exchange {
             *received = receive.poll_completion();
         }
         let received = received.as_ref()?;
-        // After a verdict, the send may never complete: its peer has got an error too, and has cancelled its receive.
-        let has_failed =
-            matches!(received.result, Err(Error::Failed(_))) && crate::session::get_session().has_verdict();
-        if sent.is_none() && has_failed && send.continue_from_copy() {
+        // After a verdict, the send may never complete: its peer may have got an error, and have cancelled its receive.
+        if sent.is_none() && crate::session::get_session().has_verdict() && send.continue_from_copy() {
             *sent = Some(Ok(()).into());
         }
         let sent = sent.as_ref()?;

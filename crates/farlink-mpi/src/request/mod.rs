@@ -282,21 +282,16 @@ fn add_freed_request(request: Arc<OwnRequest>) {
     }
 }
 
-/// Waits for the operations of `communicator` whose requests the program has freed. Returns their first error, or the
-/// failure of a member, after which a peer of this site may omit its part. The remaining operations continue.
+/// Waits for the operations of `communicator` whose requests the program has freed. Returns their first error.
 pub fn wait_for_freed_requests(communicator: &Spanning) -> Result<()> {
     let is_selected = |request: &mut Arc<OwnRequest>| Arc::ptr_eq(&request.communicator, communicator);
     let requests: Vec<_> = FREED_REQUESTS.lock().extract_if(.., is_selected).collect();
-    let result = requests.iter().try_for_each(|request| {
-        progress::wait_until(request.has_native_part(), || {
-            if !request.poll_is_pending() || request.fail_if_stalled() {
-                return Some(request.get_completion().result);
-            }
-            get_session().endpoint.check_group(&communicator.member_set).err().map(|error| Err(error.into()))
-        })
-    });
-    requests.into_iter().filter(|request| request.may_be_active()).for_each(add_freed_request);
-    result
+    // The program may reuse their buffers after an error too, so every operation must have ended.
+    for request in &requests {
+        let has_ended = || (!request.poll_is_pending() || request.fail_if_stalled()).then_some(());
+        progress::wait_until(request.has_native_part(), has_ended);
+    }
+    requests.iter().try_for_each(|request| request.get_completion().result)
 }
 
 /// Ends the operations whose requests the program has freed, once no further message can arrive.

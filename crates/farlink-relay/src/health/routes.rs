@@ -39,6 +39,14 @@ fn find_recent_ranks(job: &Job, status: &RelayStatus) -> RankSet {
     let site_ranks = RankSet::from(job.sites[job.relays[status.relay].site].ranks.clone());
     let recent_wait = status.last_wait.as_ref().filter(|(_, age)| *age < RECONNECTION_TIME);
     let mut ranks = recent_wait.map(|(ranks, _)| ranks.intersect_with(&site_ranks)).unwrap_or_default();
+    ranks.insert_all(&find_unfinished_ranks(job, status));
+    ranks
+}
+
+/// Returns the unfinished ranks of its own site in the runs that `status` has just heard of, and that have not failed.
+fn find_unfinished_ranks(job: &Job, status: &RelayStatus) -> RankSet {
+    let site_ranks = RankSet::from(job.sites[job.relays[status.relay].site].ranks.clone());
+    let mut ranks = RankSet::default();
     for run in status.runs.iter().filter(|run| run.idle_time < RECONNECTION_TIME && run.ledger.verdicts.is_empty()) {
         let mut unsettled = site_ranks.clone();
         unsettled.remove_all(&run.ledger.settled);
@@ -58,8 +66,8 @@ pub fn find_dependent_ranks(job: &Job, status: &RelayStatus, answers: &[Option<A
     let siblings = siblings.filter(|sibling| sibling.drain_state == DrainState::Serving);
     let mut connected = status.reachable.clone();
     answers.iter().flatten().flatten().for_each(|other| connected.insert_all(&other.reachable));
-    // A rank that no relay reaches needs no route, unless its run goes on. It may be paused, and its routes are unknown.
-    let mut dependent = find_recent_ranks(job, status);
+    // A rank that no relay reaches needs no route, unless others of its run go on. It may then be paused.
+    let mut dependent = if connected.is_empty() { RankSet::default() } else { find_unfinished_ranks(job, status) };
     dependent.remove_all(&connected);
     for (_, site) in job.sites.iter().enumerate().filter(|(index, _)| *index != own_site) {
         let destinations = connected.intersect_with(&site.ranks.clone().into());

@@ -480,3 +480,18 @@ fn known_issue_status_takes_a_link_of_64_kbps_for_one_that_loses_large_packets()
     assert_eq!(health.condition, Condition::Stalled);
     assert!(health.summary.contains("large packets are lost"), "{}", health.summary);
 }
+
+#[test]
+fn rank_that_no_relay_reaches_needs_a_route_only_during_its_run() {
+    let find_dependents = |has_run: bool| {
+        find_dependents_after(|statuses| {
+            for status in statuses.iter_mut().flatten() {
+                status.reachable = (1..8).into();
+                status.peers.iter_mut().for_each(|peer| peer.attached.remove_all(&(0..1).into()));
+                status.last_wait = Some(((0..8).into(), Duration::ZERO));
+                status.runs.truncate(has_run.into());
+            }
+        })
+    };
+    assert_eq!([true, false].map(find_dependents), [(0..1).into(), RankSet::default()]);
+}

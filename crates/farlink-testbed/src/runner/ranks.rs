@@ -103,7 +103,8 @@ impl<'a> Ranks<'a> {
         };
         command.envs(self.describe_rank(rank).to_variables());
         let process = Process::start(&deployment.network, host, &mut command, log_path)?;
-        if self.states[rank as usize] == RunState::Paused {
+        // A program's launch is its `farlink exec`, which the end of the pause would not resume. `poll_exits` pauses the rank.
+        if self.states[rank as usize] == RunState::Paused && self.coordinator.is_some() {
             process.send_signal(RunState::Paused.get_signal());
         }
         self.launches.push(Launch { name: format!("rank {rank}"), ranks: rank..rank + 1, process });

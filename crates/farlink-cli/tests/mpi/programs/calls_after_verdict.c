@@ -5,9 +5,28 @@
 
 #define IS_MODE(name) (strcmp(arguments[1], name) == 0)
 
+static const char *volatile blocked_line = "MPI_Comm_dup blocks\n";
+
 static void report_blocked_call(int signal_number) {
-    static const char line[] = "MPI_Comm_dup blocks\n";
-    _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
+    _exit(write(STDOUT_FILENO, blocked_line, strlen(blocked_line)) < 0 ? 1 : signal_number);
+}
+
+static char field[8 << 20];
+
+/* Rank 0 has freed a receive that has failed. Its freed send to rank 1 must end before the disconnect returns. */
+static void reuse_buffer_after_disconnect(MPI_Comm parent) {
+    MPI_Request request;
+    if (rank == 0) {
+        memset(field, 7, sizeof field);
+        MPI_Isend(field, sizeof field, MPI_CHAR, 1, 0, parent, &request);
+        MPI_Request_free(&request);
+        CHECK(MPI_Comm_disconnect(&parent) != MPI_SUCCESS);
+        memset(field, 0, sizeof field);
+    } else {
+        sleep(2);
+        CHECK(MPI_Recv(field, sizeof field, MPI_CHAR, 0, 0, parent, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+        for (size_t index = 0; index < sizeof field; index++) CHECK(field[index] == 7);
+    }
 }
 
 int main(int argument_count, char **arguments) {
@@ -20,6 +39,7 @@ int main(int argument_count, char **arguments) {
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
     int starts_early = IS_MODE("early-duplication") && rank == 0;
     if (starts_early) CHECK(MPI_Comm_idup(parent, &duplicate, &request) == MPI_SUCCESS);
+    if (IS_MODE("reuse") && rank == 0) MPI_Irecv(&value, 1, MPI_INT, 3, 0, parent, &request), MPI_Request_free(&request);
     if (rank != 3) MPI_Send(NULL, 0, MPI_INT, 3, 1, MPI_COMM_WORLD);
     for (int source = 0; rank == 3 && source < 3; source++) MPI_Recv(NULL, 0, MPI_INT, source, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     while (rank == 2) pause();
@@ -30,12 +50,13 @@ int main(int argument_count, char **arguments) {
         if (rank == 0) {
             MPI_Irecv(&value, 1, MPI_INT, 1, 0, parent, &request);
             MPI_Request_free(&request);
+            blocked_line = "MPI_Comm_disconnect blocks\n";
+            signal(SIGALRM, report_blocked_call), alarm(5);
             CHECK(MPI_Comm_disconnect(&parent) != MPI_SUCCESS);
+            alarm(0);
         }
-        /* The freed receive is still active. */
-        MPI_Barrier(site);
-        if (rank == 1) CHECK(MPI_Ssend(&rank, 1, MPI_INT, 0, 0, parent) == MPI_SUCCESS && MPI_Send(NULL, 0, MPI_INT, 0, 1, parent) == MPI_SUCCESS);
-        if (rank == 0) CHECK(MPI_Recv(NULL, 0, MPI_INT, 1, 1, parent, MPI_STATUS_IGNORE) == MPI_SUCCESS && value == 1);
+    } else if (IS_MODE("reuse")) {
+        reuse_buffer_after_disconnect(parent);
     } else if (IS_MODE("omitted-blocking")) {
         if (rank == 0) CHECK(MPI_Comm_dup(parent, &duplicate) != MPI_SUCCESS);
     } else if (!IS_MODE("omitted-non-blocking") || rank == 0) {

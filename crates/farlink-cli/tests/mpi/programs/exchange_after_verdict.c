@@ -1,5 +1,6 @@
 /* The second site dies. Rank 0 then receives from it, and sends rank 1 a message that exceeds `receive_buffer`. Rank 1 asks
- * for that message only after a barrier, and must get the bytes of the time of the call. */
+ * for that message only after a barrier, and must get the bytes of the time of the call. With the argument "interior",
+ * rank 0 receives from rank 1 instead. */
 #include "check.h"
 
 enum { LENGTH = 8 << 20 };
@@ -16,12 +17,14 @@ int main(int argument_count, char **arguments) {
     while (rank == 2) pause();
     if (rank == 3) _exit(1);
     CHECK(MPI_Recv(NULL, 0, MPI_INT, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+    if (rank == 1 && strcmp(arguments[1], "interior") == 0) MPI_Send(NULL, 0, MPI_CHAR, 0, 0, MPI_COMM_WORLD);
     if (rank == 0) {
         memset(values, 7, LENGTH);
+        int source = strcmp(arguments[1], "interior") == 0 ? 1 : 3;
         int code = strcmp(arguments[1], "replace") == 0
                        ? MPI_Sendrecv_replace(values, LENGTH, MPI_CHAR, 1, 0, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
-                       : MPI_Sendrecv(values, LENGTH, MPI_CHAR, 1, 0, incoming, LENGTH, MPI_CHAR, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        CHECK(code != MPI_SUCCESS);
+                       : MPI_Sendrecv(values, LENGTH, MPI_CHAR, 1, 0, incoming, LENGTH, MPI_CHAR, source, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        CHECK((code == MPI_SUCCESS) == (source == 1));
         memset(values, 0, LENGTH);
     }
     MPI_Barrier(site);

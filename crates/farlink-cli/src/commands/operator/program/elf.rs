@@ -80,7 +80,9 @@ pub fn list_libraries(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     // `ldd` succeeds although the loader would refuse the program. A missing "weak version" is harmless.
     let errors = String::from_utf8_lossy(&output.stderr);
     let is_version_error = |line: &&str| line.contains(": version `") && line.contains("' not found");
-    if let Some(line) = text.lines().chain(errors.lines()).find(is_version_error) {
+    // `ldd` shows that it has replaced the program's own interpreter, which may find other libraries, as `PATH => PATH`.
+    let has_own_interpreter = text.lines().any(|line| line.starts_with("\t/") && line.contains(" => "));
+    if let Some(line) = text.lines().chain(errors.lines()).find(is_version_error).filter(|_| !has_own_interpreter) {
         bail!("the loader refuses it ({}); load the modules that its job loads", line.trim());
     }
     // A line is `NAME => PATH (ADDRESS)`, or `PATH (ADDRESS)` for a library that was linked by its path.
