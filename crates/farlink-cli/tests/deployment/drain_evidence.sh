@@ -14,7 +14,8 @@ test_drain_refuses_a_sibling_that_passes_only_short_frames() {
   mpicc.mpich -O1 -o model "${0%/*}/short_frames.c"
   nft 'add rule inet firewall forward ip saddr 10.1.0.11 ip daddr 10.2.0.0/24 drop'
   start_job_with_failure_timeout 10m
-  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
+  # Padding that is still in flight would block the path before the command.
+  sleep 8
   add_input_rule ocean-gw2 'ip saddr 10.2.0.0/24 meta length > 1400 drop'
   expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 8s
 }

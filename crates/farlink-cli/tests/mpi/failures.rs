@@ -92,6 +92,10 @@ test_libraries!(
     }
 );
 
+test_libraries!(parent_of_a_failed_duplication_runs_its_delete_callback, [open_mpi, open_mpi_5], |mpi| {
+    expect_checkpoints_after_verdict(mpi, "free-later");
+});
+
 test_libraries!(failed_disconnect_ends_every_freed_send, [open_mpi, mpich], |mpi| {
     let fixture = Fixture::new([mpi; 2], "calls_after_verdict.c", &[]);
     let outcome = fixture.run_program(&format!("{LONG_TIMEOUT}\n{}", crate::SMALL_BUDGETS), &["reuse"]);

@@ -9,6 +9,7 @@ mod failures;
 mod finalize;
 mod forked_child;
 mod full_strength;
+mod heap_profilers;
 mod known_issues;
 mod libraries;
 mod load_hook;

@@ -21,6 +21,8 @@ const VERSION_TABLE_TAG: usize = 0x6fff_fff0;
 /// No table is further than this from its object's dynamic section.
 const MAX_OBJECT_SIZE: usize = 1 << 40;
 
+const INITIAL_LIST_CAPACITY: usize = 256;
+
 const FUNCTION_TYPE: u8 = 2;
 /// Marks a version of a symbol that is not its default.
 const HIDDEN_VERSION_BIT: u16 = 0x8000;
@@ -231,44 +233,72 @@ pub(super) struct ImageList {
     pub own_index: usize,
 }
 
+/// Calls `visit_image` with each loaded object and its program headers, while no thread can add or unmap one.
+///
+/// It must not allocate: a heap profiler's `malloc` can wait for a thread that waits for the lock of `dl_iterate_phdr`.
+pub(super) fn visit_images(mut visit_image: &mut dyn FnMut(Image, &[libc::Elf64_Phdr])) {
+    unsafe extern "C" fn call_visitor(object: *mut libc::dl_phdr_info, _size: usize, visitor: *mut c_void) -> i32 {
+        // SAFETY: `dl_iterate_phdr` passes a valid description and the pointer from `visit_images`.
+        let (object, visitor) =
+            unsafe { (&*object, &mut *visitor.cast::<&mut dyn FnMut(Image, &[libc::Elf64_Phdr])>()) };
+        // SAFETY: the description points to `dlpi_phnum` program headers.
+        let headers = unsafe { std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) };
+        let load_offset = object.dlpi_addr as usize;
+        if let Some(header) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) {
+            let dynamic = load_offset.wrapping_add(header.p_vaddr as usize);
+            visitor(Image { load_offset, path: object.dlpi_name as usize, dynamic }, headers);
+        }
+        0
+    }
+    // SAFETY: the callback receives `visit_image`, which outlives the iteration.
+    unsafe { libc::dl_iterate_phdr(Some(call_visitor), (&raw mut visit_image).cast()) };
+}
+
+/// Returns whether the object is Farlink's library.
+pub(super) fn is_own_image(image: Image, headers: &[libc::Elf64_Phdr]) -> bool {
+    let own_offset = (is_own_image as *const () as usize).wrapping_sub(image.load_offset) as u64;
+    headers.iter().any(|header| (header.p_vaddr..header.p_vaddr + header.p_memsz).contains(&own_offset))
+}
+
 impl ImageList {
     pub fn read() -> Self {
-        unsafe extern "C" fn append_image(object: *mut libc::dl_phdr_info, _size: usize, list: *mut c_void) -> i32 {
-            // SAFETY: `dl_iterate_phdr` passes a valid description and the pointer from `read`.
-            let (object, list) = unsafe { (&*object, &mut *list.cast::<ImageList>()) };
-            // SAFETY: the description points to `dlpi_phnum` program headers.
-            let headers = unsafe { std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) };
-            let load_offset = object.dlpi_addr as usize;
-            let own_offset = (append_image as *const () as usize).wrapping_sub(load_offset) as u64;
-            if headers.iter().any(|header| (header.p_vaddr..header.p_vaddr + header.p_memsz).contains(&own_offset)) {
-                list.own_index = list.images.len();
-            }
-            if let Some(header) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) {
-                let dynamic = load_offset.wrapping_add(header.p_vaddr as usize);
-                list.images.push(Image { load_offset, path: object.dlpi_name as usize, dynamic });
-            }
-            0
-        }
-        let mut list = Self::default();
-        // SAFETY: the callback receives `list`, which outlives the iteration.
-        unsafe { libc::dl_iterate_phdr(Some(append_image), (&raw mut list).cast()) };
+        let mut list = Self { images: Vec::with_capacity(INITIAL_LIST_CAPACITY), own_index: 0 };
+        list.update_images();
         list
+    }
+
+    /// Allocates only if the objects exceed the capacity of `images`.
+    fn update_images(&mut self) {
+        loop {
+            let (capacity, mut count) = (self.images.capacity(), 0);
+            self.images.clear();
+            visit_images(&mut |image, headers| {
+                if is_own_image(image, headers) {
+                    self.own_index = count;
+                }
+                if count < capacity {
+                    self.images.push(image);
+                }
+                count += 1;
+            });
+            if count <= capacity {
+                return;
+            }
+            self.images.reserve(2 * count);
+        }
     }
 
     /// Calls `inspect_list` while no thread can add or unmap an object. It must not call `dlsym`, `dladdr` or `dlopen`,
     /// whose lock precedes that of `dl_iterate_phdr`.
-    pub fn inspect_under_lock(mut inspect_list: &mut dyn FnMut(&Self)) {
-        unsafe extern "C" fn call_inspector(
-            _object: *mut libc::dl_phdr_info,
-            _size: usize,
-            inspector: *mut c_void,
-        ) -> i32 {
-            // SAFETY: `dl_iterate_phdr` passes the pointer from `inspect_under_lock`. Its lock is recursive.
-            unsafe { (*inspector.cast::<&mut dyn FnMut(&ImageList)>())(&ImageList::read()) };
-            1
-        }
-        // SAFETY: the callback receives `inspect_list`, which outlives the iteration.
-        unsafe { libc::dl_iterate_phdr(Some(call_inspector), (&raw mut inspect_list).cast()) };
+    pub fn inspect_under_lock(inspect_list: &mut dyn FnMut(&Self)) {
+        let (mut list, mut is_first_image) = (Self::read(), true);
+        visit_images(&mut |_, _| {
+            if std::mem::take(&mut is_first_image) {
+                // The lock is recursive.
+                list.update_images();
+                inspect_list(&list);
+            }
+        });
     }
 
     pub fn get_own_image(&self) -> Image {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use farlink_config::print_diagnostic;
 
-use super::build_identity::read_build_identity;
+use super::build_identity::compute_build_checksum;
 use super::identity::{Library, VERSION_FUNCTION, identify_library};
 use super::image::ImageList;
 use super::load_hook::{bind_stubs_before_initialization, detect_hidden_hook};
@@ -47,8 +47,7 @@ pub fn get_abi() -> &'static Abi {
 
 /// Returns a checksum of the name, version, path, ABI and build of the native library.
 pub fn compute_library_checksum() -> u32 {
-    let build = read_build_identity(LIBRARY.object.get_image().get_load_offset());
-    farlink_codec::compute_crc(&[LIBRARY.to_string().into_bytes(), build].concat())
+    farlink_codec::compute_crc(LIBRARY.to_string().as_bytes()) ^ compute_build_checksum(LIBRARY.object.get_image())
 }
 
 /// Returns the address of the native library's own definition of `name`.

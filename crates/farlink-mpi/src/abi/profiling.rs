@@ -6,7 +6,7 @@ use std::ffi::CStr;
 use std::sync::{Once, OnceLock};
 
 use super::identity::VERSION_FUNCTION;
-use super::image::ImageList;
+use super::image::{Image, is_own_image, visit_images};
 use super::loader::{Object, find_next_definition, find_next_global_symbol};
 use super::scopes::get_startup_list;
 use super::{find_next_function, is_library_loaded};
@@ -40,14 +40,21 @@ impl ToolHook {
 
 /// Returns whether only MPI libraries define `name` after Farlink. Unlike `dlsym`, it does not wait for a constructor.
 fn has_only_native_definitions(name: &CStr) -> bool {
-    let inspect_list = |list: &ImageList| {
-        let images = list.images[list.own_index + 1..].iter().filter(|image| image.iter_symbols(name).next().is_some());
-        images.map(|image| image.find_definition(VERSION_FUNCTION).is_some()).reduce(|left, right| left && right)
+    let record_image = |result: Option<bool>, image: Image| match image.iter_symbols(name).next() {
+        Some(_) => Some(result != Some(false) && image.find_definition(VERSION_FUNCTION).is_some()),
+        None => result,
     };
     // A linked definition precedes all that load later.
-    let mut result = get_startup_list().and_then(inspect_list);
+    let mut result =
+        get_startup_list().and_then(|list| list.images[list.own_index + 1..].iter().copied().fold(None, record_image));
     if result.is_none() {
-        ImageList::inspect_under_lock(&mut |list| result = inspect_list(list));
+        let mut follows_own_image = false;
+        visit_images(&mut |image, headers| {
+            if follows_own_image {
+                result = record_image(result, image);
+            }
+            follows_own_image |= is_own_image(image, headers);
+        });
     }
     result == Some(true)
 }

@@ -172,8 +172,8 @@ impl Operation for Duplication {
             error => error,
         };
         if self.native_result.is_none() {
-            // The native operation cannot be cancelled, and may never complete. It uses both handles, so neither is freed.
-            std::mem::forget([self.parent.handle, self.handle].map(Retained::new));
+            let native = std::mem::replace(&mut self.native, NativeOperation::new(crate::abi::get_abi().request_null));
+            super::failed_duplications::add_duplication(native, [self.parent.handle, self.handle]);
         }
         Some(context.map(|context| register_duplicate(&self.parent, self.handle, context)).into())
     }

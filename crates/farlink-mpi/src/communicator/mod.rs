@@ -4,6 +4,7 @@ pub mod attribute;
 pub mod constructors;
 mod creation_tag;
 mod extra_reference;
+mod failed_duplications;
 pub mod intercommunicator;
 pub mod native_creation;
 mod open_mpi_fields;
@@ -209,6 +210,7 @@ pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
 }
 
 pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
+    failed_duplications::release_completed_duplications();
     if handle.read()? != get_abi().comm_world && defer_free(handle.read()?) {
         return handle.write(get_abi().comm_null);
     }

@@ -11,6 +11,10 @@ static void report_blocked_call(int signal_number) {
     _exit(write(STDOUT_FILENO, blocked_line, strlen(blocked_line)) < 0 ? 1 : signal_number);
 }
 
+static int delete_count;
+
+static int count_deletion(MPI_Comm comm, int key, void *value, void *state) { return delete_count++, MPI_SUCCESS; }
+
 static char field[8 << 20];
 
 /* Rank 0 has freed a receive that has failed. Its freed send to rank 1 must end before the disconnect returns. */
@@ -69,6 +73,14 @@ int main(int argument_count, char **arguments) {
         if (rank == 0 && !IS_MODE("omitted-non-blocking")) MPI_Barrier(site);
     }
     for (int step = 0; step < 100; step++) MPI_Barrier(site);
+    if (IS_MODE("free-later")) {
+        int key;
+        MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count_deletion, &key, NULL);
+        MPI_Comm_set_attr(parent, key, NULL);
+        /* The native duplication ends during these barriers. */
+        for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
+        CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS && delete_count == 1);
+    }
     signal(SIGALRM, report_blocked_call);
     alarm(IS_MODE("omitted-non-blocking") ? 5 : 0);
     CHECK(MPI_Comm_dup(site, &site_duplicate) == MPI_SUCCESS);
