@@ -20,3 +20,5 @@ to a slow sibling with separate peers, which may not use all of it.
 
 **Test.** `ranks_add_relays_after_a_cut_between_their_subsets_on_a_slow_link`, in virtual time, with gateways of 160, 400 and 800 kbps.
 Before the fix, its case of 400 kbps ended with `Unreachable`.
+
+**Not confirmed on real processes.** In an independent, model-run test of this fix, 15 jobs at 120 to 800 kbps passed without it too.

@@ -2,7 +2,7 @@
 
 **Open.** No fix has been tried.
 
-**Found by** a model-run reading of [the fix for one paused rank](bug-finalize-before-a-missing-verdict.md), and reproduced with the engines in virtual time. It was not tried with real processes.
+**Found by** a model-run reading of [the fix for one paused rank](bug-finalize-before-a-missing-verdict.md), and reproduced with the engines in virtual time. An independent, model-run test on real processes then saw it in 2 of 13 runs.
 
 **Symptom.** Rank 1 is paused in finalize from before the last call, and resumes just before the other site's verdict on it. Its neighbor, rank 0, has settled, is paused too, and resumes 50 ms or more after it.
 Both succeed, and the other site fails. No data is lost.

@@ -36,6 +36,8 @@ The ranks' condition and the probes are unchanged, so a verdict can only come la
 | 100 Mbps, 3 to 23 s after a cut of 2 s | 14 | 5 |
 | Every relay restarts in the stall | 13 | 27 |
 
+In an independent, model-run test on real processes, the job survived a stall of almost 2 `T` in 5 of 5 runs with the fix, against 3 of 4 without it. So few runs do not show a difference.
+
 **Cost.** The error of a lasting stall comes up to about `T` ÷ 4 later. A pair's verdict, which does not name the lost packets, precedes the link's more often.
 
 **Tests.** `stall_is_not_timed_from_the_last_probe`; `lasting_stall_between_two_probes_is_an_error_in_time` guards the deadline.

@@ -119,3 +119,13 @@ test_known_issue_drain_ignores_a_job_that_is_wholly_paused() {
   expect_status 0 run_farlink ocean-spare drain --name ocean-1
   expect_output 'It can stop without a resend'
 }
+
+# `status` should still say DEGRADED, because the job continues through ocean-1, which only ignores the command.
+test_known_issue_status_takes_a_relay_without_an_answer_for_a_stopped_one() {
+  start_job_with_failure_timeout 10m
+  add_input_rule ocean-gw2 'ip saddr 10.1.0.3 tcp dport 7400 meta length > 1400 drop'
+  wait_for_output '^DEGRADED: between this machine and relay ocean-2' run_farlink ocean-spare status --site ocean
+  add_input_rule ocean-gw1 'ip saddr 10.1.0.3 drop'
+  wait_for_output '^STALLED: between this machine and relay ocean-2' run_farlink ocean-spare status --site ocean
+  finish_job
+}

@@ -97,5 +97,6 @@ test_cases!(
     known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling,
     known_issue_drain_ignores_a_job_that_is_wholly_paused,
     known_issue_status_misses_a_node_that_reaches_only_one_relay,
+    known_issue_status_takes_a_relay_without_an_answer_for_a_stopped_one,
     known_issue_status_elsewhere_misses_lost_large_packets_on_the_lan
 );

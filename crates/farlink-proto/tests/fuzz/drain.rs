@@ -94,6 +94,34 @@ fn known_issue_route_test_sends_no_padding_to_the_only_peer_with_ranks() {
     assert!(byte_counts[0] < 10_000 && byte_counts[1] >= 10_000, "{byte_counts:?}");
 }
 
+/// Returns whether the paths of relay 1, the engine 5, pass the route test of `farlink drain` while they lose jumbo packets.
+fn passes_route_test_without_jumbo_packets(gateway_rate: Option<f64>) -> bool {
+    let mut cluster = Cluster::from_sites(Job::new("drain", "unused"), "50 Mbps", [(2, 2); 2]);
+    cluster.gateway_rate = gateway_rate;
+    cluster.run_for(Duration::from_secs(20));
+    join_ranks(&mut cluster, 0..4);
+    cluster.is_dropped =
+        |source, destination, frame| matches!((source, destination), (5, 6..) | (6.., 5)) && frame.get_length() > 8000;
+    let (now, sibling) = (cluster.now, &mut cluster.relays[1]);
+    let first_peers = sibling.get_status(now).peers;
+    let request = encode_operator_request(&cluster.job, 1, OperatorRequest::SendPadding(Duration::from_secs(2)));
+    let connection = sibling.handle_accepted(now, Network::Lan, None);
+    sibling.handle_input(now, connection, request.get_length(), vec![request]);
+    cluster.run_for(Duration::from_secs(3));
+    let peers = cluster.relays[1].get_status(cluster.now).peers;
+    peers.iter().zip(first_peers).any(|(peer, first)| {
+        peer.blocked_duration.is_none()
+            && peer.delivered_bytes >= first.delivered_bytes + 10_000
+            && peer.received_bytes >= first.received_bytes + 10_000
+    })
+}
+
+/// Correct: the path also fails the test at 800 kbps.
+#[test]
+fn known_issue_route_test_on_a_slow_link_passes_without_a_jumbo_packet() {
+    assert_eq!([None, Some(100e3)].map(passes_route_test_without_jumbo_packets), [false, true]);
+}
+
 /// Returns whether rank 0 closes its control connection, after the dials of its lanes have reached the `incarnations` of relay 0.
 fn is_control_connection_closed(incarnations: [u64; 2]) -> bool {
     let mut cluster = Cluster::from_sites(Job::new("lanes", "unused"), "50 Mbps", [(2, 1); 2]);

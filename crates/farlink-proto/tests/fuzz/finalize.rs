@@ -10,7 +10,7 @@ use farlink_proto::{
     Verdict,
 };
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FrameFilter};
 use crate::known_issues_verdicts::{ERROR_DEADLINE, TIMEOUT, create_cluster, join_ranks};
 
 #[test]
@@ -208,6 +208,35 @@ fn known_issue_paused_settled_rank_lets_its_site_succeed_before_the_verdict_arri
         cluster.ranks.iter_mut().map(poll_finalize_failure).eq([false, false, true, true].map(Some))
     };
     assert!((30..60).map(|index| TIMEOUT + index * Duration::from_millis(50)).any(has_split_outcome));
+}
+
+/// Rank 0 waits in finalize, and `is_dropped` applies from 0.1 s before rank 1 calls it. Returns which ranks fail.
+fn finalize_after_cut(is_dropped: FrameFilter) -> [Option<bool>; 2] {
+    let mut cluster = create_cluster(1);
+    join_ranks(&mut cluster, 0..2);
+    cluster.ranks[0].begin_finalize_with_site(cluster.now, false);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.is_dropped = is_dropped;
+    cluster.run_for(Duration::from_millis(100));
+    cluster.ranks[1].begin_finalize_with_site(cluster.now, false);
+    let (deadline, mut pending_ranks) = (cluster.now + 2 * ERROR_DEADLINE, vec![0, 1]);
+    while cluster.now < deadline {
+        cluster.run_step(|_| {});
+        // Like the runtime, a rank passes on its site's success once the job is closed.
+        for rank in Vec::from_iter(pending_ranks.extract_if(.., |rank| cluster.ranks[*rank].is_job_closed())) {
+            cluster.ranks[rank].record_site_outcome(cluster.now, None);
+        }
+    }
+    [0, 1].map(|rank| poll_finalize_failure(&mut cluster.ranks[rank]))
+}
+
+/// The engines 2 and 3 are the relays of rank 0. Both ranks should fail, as they do after a cut of both directions.
+#[test]
+fn known_issue_one_way_cut_just_before_the_last_finalize_splits_the_outcome() {
+    let is_wide_area: FrameFilter = |source, destination, _| matches!((source, destination), (2..4, 4..) | (4.., 2..4));
+    let is_outbound: FrameFilter = |source, destination, _| matches!((source, destination), (2..4, 4..));
+    assert_eq!(finalize_after_cut(is_wide_area), [Some(true); 2]);
+    assert_eq!(finalize_after_cut(is_outbound), [Some(false), Some(true)]);
 }
 
 /// Every rank has seen a long silence, so none can rely on the confirmation of another. A second outage follows.

@@ -495,3 +495,25 @@ fn rank_that_no_relay_reaches_needs_a_route_only_during_its_run() {
     };
     assert_eq!([true, false].map(find_dependents), [(0..1).into(), RankSet::default()]);
 }
+
+/// Ranks 0-1 use the relays 0-1, and ranks 2-3 the relays 2-3. No rank should depend on relay 0, whichever relays answer.
+#[test]
+fn known_issue_drain_takes_the_ranks_of_a_hidden_relay_subset_for_paused() {
+    let mut job = Job::new("job", "unused");
+    for (site, relay_count) in [("ocean", 4), ("atmosphere", 2)] {
+        job.add_site(site, 4);
+        for index in 1..=relay_count {
+            job.add_relay(format!("{site}-{index}"), "192.0.2.1:1".parse().unwrap(), "192.0.2.2:2".parse().unwrap());
+        }
+    }
+    let mut statuses = [0, 1, 2, 3].map(create_status);
+    for status in &mut statuses {
+        status.peers.iter_mut().for_each(|peer| peer.relay += 2);
+        status.reachable.remove_all(&if status.relay < 2 { 2..4 } else { 0..2 }.into());
+    }
+    let find_dependents = |answer_count: usize| {
+        let answers = Vec::from_iter((0..6).map(|relay| statuses[..answer_count].get(relay).cloned().map(Ok)));
+        find_dependent_ranks(&job, &statuses[0], &answers)
+    };
+    assert_eq!([4, 2].map(find_dependents), [RankSet::default(), (2..4).into()]);
+}

@@ -114,6 +114,24 @@ fn known_issue_return_of_the_link_within_a_lan_outage_restarts_the_timeout() {
     expect_violation(text, Promise::ErrorsNeverHangs, &["failed at 19.", "expected it to complete by 14."]);
 }
 
+/// From 1 s, one gateway has only its LAN and the other only the link. Both return during a cut of the link.
+///
+/// Correct: the three faults are one outage, which is an error by 14.3 s. Each of 40 seeds has a later one.
+#[test]
+fn known_issue_return_of_a_gateway_without_a_lan_restarts_the_timeout_at_a_later_cut() {
+    let text = r#"failure_timeout = "10s"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 1, relays = 2 }, { name = "atmosphere", ranks = 1, relays = 1 }]
+        link = { rate = "100 Mbps" }
+        operations = { messages = 20, duration = "5s", max_length = "0 B", synchronous = 0.5 }
+        fault = [
+            { action = "cut", gateway = "ocean-1", at = "1s", duration = "9990ms" },
+            { action = "carrier_loss", gateway = "ocean-2", at = "300ms", duration = "12s" },
+            { action = "cut", at = "7s" },
+        ]"#;
+    expect_violation(text, Promise::ErrorsNeverHangs, &["failed at 19.", "expected it to complete by 14."]);
+}
+
 /// Correct: the faults are one outage, which is an error by 33.85 s. Two seeds in three have it about 0.7 s later.
 #[test]
 fn known_issue_overlapping_outages_of_both_lans_give_a_late_error() {
