@@ -10,6 +10,17 @@
 
 **Tests.** Those in `heap_profilers`, which count the allocations instead of waiting for the race.
 
-**Still open.** If MPI is loaded by `dlopen`, the inspection for lost stubs still allocates under the lock. It also runs inside a preloaded tool's `dlclose`, so a tool that
-takes one mutex there and in `dl_iterate_phdr` always hangs. That is a regression of the redirection of the C library's `dlclose`. It stays, because the bug that it fixes is a wrong answer.
-No fix was tried for either.
+**Still open.** These callbacks allocate while a second thread exists. The counts are those of one run under MPICH 4.0 and one under Open MPI 4. No fix was tried.
+For the first row, an independent, model-run test of the fix showed the deadlock under gperftools: in 5 of 6 runs in C, and in 4 of 6 in Fortran, where Farlink calls `pmpi_initialized` for `MPI_LOGICAL`. It was not reproduced for the others.
+
+| Trigger | Call | Callback | Allocations |
+| --- | --- | --- | --- |
+| The native `MPI_Init` has loaded objects | The next `MPI_Initialized` | `weak_references::scan_object` | 43 under MPICH |
+| A thread exists before `MPI_Init`, with linked or loaded MPI | `MPI_Init` | `weak_references::scan_object` | 15 or 16 |
+| The same, with MPI loaded by `dlopen` | `MPI_Init` | `loader::list_paths` | 19 more |
+| A library without `_init` has loaded since `MPI_Init`, and the inspection for lost stubs finds an object with MPI references | `MPI_Finalize` | `list_missed_references` | About 150 under Open MPI 4 |
+
+Without these triggers, `MPI_Init`, the first calls of four collectives, `dlopen` and `dlclose` allocated nothing there, with linked or loaded MPI. Nor did `MPI_Finalize` of a linked program.
+By reading, `dlclose` runs the same inspection if MPI is private, and the Fortran bindings call `list_paths`.
+`known_issue_query_of_the_initialization_allocates_under_the_lock`, `known_issue_model_that_loads_beside_a_thread_allocates_under_the_lock` and `known_issue_inspection_of_a_library_without_an_init_function_allocates_under_the_lock` show the allocations.
+A [tool with one mutex](bug-dlclose-reenters-a-tool.md) has another cause.

@@ -14,9 +14,13 @@ its send, which nothing would match.
 rank's receive succeeds, and it hung in 6 of 6 runs.
 
 **Cost.** No budget limits that copy. A program that goes on after a verdict gets one copy for each call whose send is still pending.
-A limit would bring the hang back: the message is pending because it exceeds the budgets.
+A limit would bring the hang back: the message is pending because it exceeds the budgets. With budgets of 4 MiB, 16 calls of 8 MiB added 128 MiB to the sender,
+as `known_issue_exchanges_after_a_verdict_are_copied_beyond_the_budgets` shows.
 
 **Rejected, without a trial.** Keeping the neighbor's receive: that rank would then wait for a sender that had left its loop one call earlier.
 A receive that discards the message could take a later one with the same tag.
 
 **Test.** `failures::exchange_does_not_wait_for_its_send_after_a_verdict`.
+
+**Still open.** [A plain or staged send](bug-sends-wait-after-verdict.md) keeps waiting, and [a send that the verdict fails can succeed](bug-exchange-succeeds-at-a-verdict.md).
+The copy also [removes the flow control of healthy pairs](bug-exchange-loses-flow-control.md).

@@ -73,6 +73,31 @@ test_libraries!(exchange_does_not_wait_for_its_send_after_a_verdict, [open_mpi, 
 });
 
 #[track_caller]
+fn expect_sender_output(mode: &str, expected_line: &str, checkpoint_count: usize) {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "sends_after_verdict.c", &[]);
+    let outcome = fixture.run_program(&format!("{LONG_TIMEOUT}\n{}", crate::SMALL_BUDGETS), &[mode]);
+    assert!(outcome.output.contains(expected_line) && !outcome.output.contains(": failed: "), "{}", outcome.output);
+    assert_eq!(count_checkpoints(&fixture), checkpoint_count, "{}", outcome.output);
+}
+
+/// The exchange should return, as it does with a buffer in host memory.
+#[test]
+fn known_issue_exchange_waits_for_a_staged_send_after_a_verdict() {
+    expect_sender_output("staged", "the send blocks", 0);
+}
+
+/// The send should return, because its destination has made the matching call.
+#[test]
+fn known_issue_send_waits_for_a_receive_that_a_failed_exchange_has_cancelled() {
+    expect_sender_output("plain", "the send blocks", 0);
+}
+
+#[test]
+fn known_issue_exchanges_after_a_verdict_are_copied_beyond_the_budgets() {
+    expect_sender_output("copies", "the copies exceed the budgets", 2);
+}
+
+#[track_caller]
 fn expect_checkpoints_after_verdict(mpi: Mpi, mode: &str) {
     let fixture = Fixture::new([mpi; 2], "calls_after_verdict.c", &[]);
     let outcome = fixture.run_program(LONG_TIMEOUT, &[mode]);
@@ -117,6 +142,22 @@ fn known_issue_omitted_non_blocking_duplication_blocks_site_local_constructors()
     let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_verdict.c", &[]);
     let outcome = fixture.run_program(LONG_TIMEOUT, &["omitted-non-blocking"]);
     assert!(count_checkpoints(&fixture) == 0 && outcome.output.contains("MPI_Comm_dup blocks"), "{}", outcome.output);
+}
+
+/// Both ranks should write their checkpoints, because each has made every call.
+#[test]
+fn known_issue_several_failed_duplications_block_site_local_constructors() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_verdict.c", &[]);
+    let outcome = fixture.run_program(LONG_TIMEOUT, &["several-non-blocking"]);
+    assert!(count_checkpoints(&fixture) == 0 && outcome.output.contains("MPI_Comm_dup blocks"), "{}", outcome.output);
+}
+
+/// The call should return, as `MPI_Comm_free` does.
+#[test]
+fn known_issue_disconnect_of_a_failed_duplicate_crashes() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_verdict.c", &[]);
+    let outcome = fixture.run_program(LONG_TIMEOUT, &["disconnect-duplicate"]);
+    assert!(outcome.output.contains("MPI_Comm_disconnect crashes"), "{}", outcome.output);
 }
 
 #[test]

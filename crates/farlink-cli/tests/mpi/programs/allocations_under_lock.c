@@ -1,5 +1,6 @@
 /* Counts the allocations in Farlink's callbacks of dl_iterate_phdr, where those of a heap profiler can deadlock.
- * With -DLOADER, it is the program that loads the model with dlopen. With -DMODEL, it is that model. */
+ * With -DLOADER, it is the program that loads the model with dlopen. With -DMODEL, it is that model.
+ * With -DLATE_LOAD, it is a linked program that loads the model before MPI_Finalize. */
 #define _GNU_SOURCE
 #ifndef MODEL
 #include <dlfcn.h>
@@ -28,7 +29,19 @@ int dl_iterate_phdr(int (*callback)(struct dl_phdr_info *, size_t, void *), void
 #endif
 
 #ifdef LOADER
-int main(void) { return ((int (*)(void))dlsym(dlopen("./model.so", RTLD_NOW), "main"))(); }
+#include <pthread.h>
+#include <unistd.h>
+
+static void *wait_for_exit(void *argument) {
+    for (;;) pause();
+}
+
+/* With an argument, a second thread exists before the model loads. */
+int main(int argument_count, char **arguments) {
+    pthread_t thread;
+    if (argument_count > 1 && pthread_create(&thread, NULL, wait_for_exit, NULL) != 0) return 1;
+    return ((int (*)(void))dlsym(dlopen("./model.so", RTLD_NOW), "main"))();
+}
 #else
 #include "check.h"
 
@@ -40,6 +53,15 @@ int main(void) {
     allocation_count = 0;
     MPI_Barrier(MPI_COMM_WORLD), MPI_Bcast(&size, 1, MPI_INT, 0, MPI_COMM_WORLD);
     CHECK(allocation_count == 0);
-    return finish_test();
+    int is_initialized;
+    MPI_Initialized(&is_initialized);
+    if (allocation_count > 0) printf("MPI_Initialized allocates under the lock %d times\n", allocation_count);
+    allocation_count = 0;
+#ifdef LATE_LOAD
+    CHECK(dlopen("./model.so", RTLD_NOW) != NULL);
+#endif
+    finish_test();
+    if (allocation_count > 0) printf("MPI_Finalize allocates under the lock %d times\n", allocation_count);
+    return 0;
 }
 #endif

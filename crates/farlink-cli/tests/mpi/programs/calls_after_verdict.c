@@ -11,6 +11,11 @@ static void report_blocked_call(int signal_number) {
     _exit(write(STDOUT_FILENO, blocked_line, strlen(blocked_line)) < 0 ? 1 : signal_number);
 }
 
+static void report_crash(int signal_number) {
+    blocked_line = "MPI_Comm_disconnect crashes\n";
+    report_blocked_call(signal_number);
+}
+
 static int delete_count;
 
 static int count_deletion(MPI_Comm comm, int key, void *value, void *state) { return delete_count++, MPI_SUCCESS; }
@@ -61,6 +66,15 @@ int main(int argument_count, char **arguments) {
         }
     } else if (IS_MODE("reuse")) {
         reuse_buffer_after_disconnect(parent);
+    } else if (IS_MODE("several-non-blocking")) {
+        /* Rank 0 makes all its calls before the first of rank 1, whose native duplications advance between its calls. */
+        for (int call_index = 0; call_index < 10; call_index++) {
+            if (rank == call_index / 5) {
+                int code = MPI_Comm_idup(parent, &duplicate, &request);
+                CHECK(code != MPI_SUCCESS || MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+            }
+            for (int step = 0; step < 100; step++) MPI_Barrier(site);
+        }
     } else if (IS_MODE("omitted-blocking")) {
         if (rank == 0) CHECK(MPI_Comm_dup(parent, &duplicate) != MPI_SUCCESS);
     } else if (!IS_MODE("omitted-non-blocking") || rank == 0) {
@@ -70,6 +84,11 @@ int main(int argument_count, char **arguments) {
         CHECK(code != MPI_SUCCESS || MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
         if (IS_MODE("free-parent")) CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS);
         if (IS_MODE("free-duplicate")) CHECK(MPI_Comm_free(&duplicate) == MPI_SUCCESS);
+        if (IS_MODE("disconnect-duplicate")) {
+            signal(SIGSEGV, report_crash);
+            MPI_Comm_disconnect(&duplicate);
+            signal(SIGSEGV, SIG_DFL);
+        }
         if (rank == 0 && !IS_MODE("omitted-non-blocking")) MPI_Barrier(site);
     }
     for (int step = 0; step < 100; step++) MPI_Barrier(site);
@@ -82,7 +101,7 @@ int main(int argument_count, char **arguments) {
         CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS && delete_count == 1);
     }
     signal(SIGALRM, report_blocked_call);
-    alarm(IS_MODE("omitted-non-blocking") ? 5 : 0);
+    alarm(IS_MODE("omitted-non-blocking") || IS_MODE("several-non-blocking") ? 5 : 0);
     CHECK(MPI_Comm_dup(site, &site_duplicate) == MPI_SUCCESS);
     write_checkpoint();
     MPI_Barrier(site);
