@@ -192,15 +192,26 @@ fn check_fails_a_program_that_the_loader_refuses() {
     assert_check(&directory, "--program ./foreign", &[("FAILURE", "interpreter \"/missing/ld.so\" does not exist")]);
 }
 
+/// Checks a program that lacks a symbol version. `file_command` creates its interpreter from the system's.
+fn expect_pass_with_interpreter(file_command: &str) {
+    let source = format!("{PLAIN_SOURCE}\nint get_value(void); int call_library(void) {{ return get_value(); }}");
+    let script = format!(
+        "build_library() {{ echo \"$1 {{ global: *; }};\" > map; cc -shared -fPIC -Wl,--version-script=map value.c -o libvalue.so; }}
+         build_library NEW; mpicc.mpich model.c -L. -lvalue '-Wl,-rpath,$ORIGIN' -o model; build_library OLD
+         {file_command} \"$(patchelf --print-interpreter model)\" ld.so; patchelf --set-interpreter \"$PWD/ld.so\" model"
+    );
+    let directory = build_files(&[("value.c", "int get_value(void) { return 0; }"), ("model.c", &source)], &script);
+    assert_check(&directory, "--program ./model", &[("OK", "MPICH ABI")]);
+}
+
 /// The interpreter is a copy of the system's, and stands for one that has other default directories.
 #[test]
 fn check_does_not_judge_symbol_versions_for_a_program_with_its_own_interpreter() {
-    let source = format!("{PLAIN_SOURCE}\nint get_value(void); int call_library(void) {{ return get_value(); }}");
-    let directory = build_files(
-        &[("value.c", "int get_value(void) { return 0; }"), ("model.c", &source)],
-        "build_library() { echo \"$1 { global: *; };\" > map; cc -shared -fPIC -Wl,--version-script=map value.c -o libvalue.so; }
-         build_library NEW; mpicc.mpich model.c -L. -lvalue '-Wl,-rpath,$ORIGIN' -o model; build_library OLD
-         cp \"$(patchelf --print-interpreter model)\" ld.so; patchelf --set-interpreter \"$PWD/ld.so\" model",
-    );
-    assert_check(&directory, "--program ./model", &[("OK", "MPICH ABI")]);
+    expect_pass_with_interpreter("cp");
+}
+
+/// The check should fail, because the interpreter is the system's own file.
+#[test]
+fn known_issue_check_misses_a_symbol_version_behind_another_path_of_the_interpreter() {
+    expect_pass_with_interpreter("ln -s");
 }

@@ -152,6 +152,14 @@ fn known_issue_several_failed_duplications_block_site_local_constructors() {
     assert!(count_checkpoints(&fixture) == 0 && outcome.output.contains("MPI_Comm_dup blocks"), "{}", outcome.output);
 }
 
+/// A collective callback hangs there, because the other members need not make that call.
+#[test]
+fn known_issue_unrelated_free_runs_the_delete_callback_of_a_deferred_parent() {
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_verdict.c", &[]);
+    let outcome = fixture.run_program(LONG_TIMEOUT, &["free-unrelated"]);
+    assert!(outcome.output.contains("an unrelated free runs the delete callback"), "{}", outcome.output);
+}
+
 /// The call should return, as `MPI_Comm_free` does.
 #[test]
 fn known_issue_disconnect_of_a_failed_duplicate_crashes() {

@@ -138,8 +138,8 @@ fn verify_refuses_histories_of_another_run_or_scenario() {
     assert_contains(&verify_run(&deployment, "", 2), "from another run than the history of rank 0");
 }
 
-#[test]
-fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
+/// Verifies a run with a further file of samples that exceed the memory limit, followed by `suffix`.
+fn verify_inflated_samples(suffix: &[u8], expected_code: i32, expected_text: &str) {
     let mut deployment = create_deployment("survives", 3);
     deployment.job.relays[0].name = "gateway".to_owned();
     let get_path = |name: &str| deployment.directory.path().join(name);
@@ -154,6 +154,16 @@ fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
     assert_contains(&verify_run(&deployment, "", 0), "Peak relay memory");
     let samples = fs::read_to_string(get_path("run/gateway.jsonl")).unwrap();
     let inflated_samples = samples.replace("\"resident_bytes\":", "\"resident_bytes\":999");
-    fs::write(get_path("run/other.jsonl"), inflated_samples).unwrap();
-    assert_contains(&verify_run(&deployment, "", 1), "relay other reached");
+    fs::write(get_path("run/other.jsonl"), [inflated_samples.as_bytes(), suffix].concat()).unwrap();
+    assert_contains(&verify_run(&deployment, "", expected_code), expected_text);
+}
+
+#[test]
+fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
+    verify_inflated_samples(b"", 1, "relay other reached");
+}
+
+#[test]
+fn known_issue_verify_ignores_a_damaged_statistics_file_of_a_relay_with_its_own_name() {
+    verify_inflated_samples(&[0xff], 0, "PASSED");
 }

@@ -20,6 +20,12 @@ static int delete_count;
 
 static int count_deletion(MPI_Comm comm, int key, void *value, void *state) { return delete_count++, MPI_SUCCESS; }
 
+static void count_deletions(MPI_Comm comm) {
+    int key;
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count_deletion, &key, NULL);
+    MPI_Comm_set_attr(comm, key, NULL);
+}
+
 static char field[8 << 20];
 
 /* Rank 0 has freed a receive that has failed. Its freed send to rank 1 must end before the disconnect returns. */
@@ -82,7 +88,8 @@ int main(int argument_count, char **arguments) {
         if (rank == 1) MPI_Barrier(site);
         int code = starts_early ? MPI_SUCCESS : MPI_Comm_idup(parent, &duplicate, &request);
         CHECK(code != MPI_SUCCESS || MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
-        if (IS_MODE("free-parent")) CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS);
+        if (IS_MODE("free-unrelated")) count_deletions(parent);
+        if (IS_MODE("free-parent") || IS_MODE("free-unrelated")) CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS);
         if (IS_MODE("free-duplicate")) CHECK(MPI_Comm_free(&duplicate) == MPI_SUCCESS);
         if (IS_MODE("disconnect-duplicate")) {
             signal(SIGSEGV, report_crash);
@@ -92,10 +99,15 @@ int main(int argument_count, char **arguments) {
         if (rank == 0 && !IS_MODE("omitted-non-blocking")) MPI_Barrier(site);
     }
     for (int step = 0; step < 100; step++) MPI_Barrier(site);
+    if (IS_MODE("free-unrelated")) {
+        for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
+        if (rank == 0 && delete_count == 0) {
+            MPI_Comm_dup(MPI_COMM_SELF, &site_duplicate), MPI_Comm_free(&site_duplicate);
+            if (delete_count == 1) puts("an unrelated free runs the delete callback"), fflush(stdout);
+        }
+    }
     if (IS_MODE("free-later")) {
-        int key;
-        MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count_deletion, &key, NULL);
-        MPI_Comm_set_attr(parent, key, NULL);
+        count_deletions(parent);
         /* The native duplication ends during these barriers. */
         for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
         CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS && delete_count == 1);
