@@ -15,3 +15,18 @@ Without options, the ranks' CPU time rose from 2.25–2.33 to 2.47–2.55 s/GB.
 The one large change is the control p99 at 480 + 480 ranks. Its sends began 40–51 ms late at the 99th percentile, against at most 9 ms before. The program's
 rank 0 sends each start time to every rank, 245 ms ahead. The control window now spreads those 480 messages over about nine round trips, so some ranks
 probably learn of the start after it. That follows from the code, and was not traced. The benchmark is unchanged, so that its figures stay comparable.
+
+## The last commit
+
+The same comparison at `52c185f`, with at most 0.85% of the packets late:
+
+| Options | Time before | Time after | Control p99 before (ms) | After (ms) |
+| --- | --- | --- | --- | --- |
+| None | 1.022, 1.017, 1.021 | 1.033, 1.019, 1.017 | 39, 41, 39 | 41, 40, 37 |
+| `--ranks 480 --wait waitall --faults kill,gateway-loss,drain,cut` | 1.298, 1.300, 1.280 | 1.251, 1.252, 1.254 | 2,681, 2,649, 2,662 | 2,619, 2,689, 2,599 |
+
+Without options, the ranks' CPU time rose from 2.14–2.22 to 2.40–2.53 s/GB. An earlier set at `425dc60` gave 1.200, 1.018 and 1.102 before, and 1.567, 1.075 and 1.169 after.
+The host withheld processor time then, and limited five of those six runs.
+
+The endurance scenario passed with the Rust workload on 4 cores, a few commits before `425dc60`: 2,661,120 messages, and at most 32.8 MiB a relay. The descriptors of
+the two relays that never restart went from 69 to 75 and from 73 to 70, and the report marks the first as growth. That was not traced.
