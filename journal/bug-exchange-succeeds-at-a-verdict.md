@@ -1,4 +1,4 @@
-# An exchange whose send a verdict fails can return `MPI_SUCCESS` (open)
+# An exchange whose send a verdict fails could return `MPI_SUCCESS`
 
 **Found by** an independent, model-run test of the fix for [exchanges](bug-exchange-waits-after-verdict.md), of which it is a regression.
 
@@ -7,6 +7,9 @@ in 5 of 8 runs, and in 0 of 6 before that fix. The message was never delivered. 
 
 **Cause.** The runtime publishes `verdict_count` before it completes the sends that the verdict fails. In between, the exchange takes its pending send for buffered, without asking whether the verdict covers the destination.
 
-**Left to try.** No fix was tried. The exchange could copy its send only if no verdict covers the destination.
+**Fix.** The exchange copies its send only if a member of its communicator has failed, and its destination has not. Both checks take the engine's lock.
+The first condition also restores the flow control among the survivors of an unrelated verdict, whose sender had grown to 1,969 MiB instead of 33.
 
-**Test.** None, because the scheduler decides the race.
+**Wrong guess.** A check of the destination alone never fails, because a verdict must divide the group. The script then failed 12 of 12 runs.
+
+**Tests.** `exchange_among_survivors_keeps_its_flow_control` shows the second bug. The race has none, because the scheduler decides it; the finder's script was run again.

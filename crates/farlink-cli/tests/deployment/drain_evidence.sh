@@ -18,6 +18,9 @@ test_drain_refuses_a_sibling_that_passes_only_short_frames() {
   sleep 8
   add_input_rule ocean-gw2 'ip saddr 10.2.0.0/24 meta length > 1400 drop'
   expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 8s
+  expect_output 'cannot stop after 8s'
+  delete_input_rules ocean-gw2
+  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
 }
 
 # Rank 1 reaches only ocean-1.

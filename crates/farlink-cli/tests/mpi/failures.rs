@@ -97,6 +97,23 @@ fn known_issue_exchanges_after_a_verdict_are_copied_beyond_the_budgets() {
     expect_sender_output("copies", "the copies exceed the budgets", 2);
 }
 
+#[test]
+fn exchange_among_survivors_keeps_its_flow_control() {
+    let fixture = Fixture::new([Mpi::Mpich; 2], "exchange_among_survivors.c", &[]);
+    let sites =
+        "site = [{ name = 'ocean', ranks = 2 }, { name = 'atmosphere', ranks = 1 }, { name = 'ice', ranks = 1 }]";
+    let scenario = format!("{LONG_TIMEOUT}\n{}\n{sites}", crate::SMALL_BUDGETS);
+    std::fs::write(fixture.directory.path().join("scenario.toml"), scenario).unwrap();
+    let launcher = format!("{} -np {{ranks}}", Mpi::Mpich.get_launcher());
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_farlink"))
+        .args(["run", "scenario.toml", "--timeout", "1m", "--launcher", &launcher, "--", "./ocean"])
+        .current_dir(&fixture.directory)
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(text.contains("the exchange has waited"), "{text}");
+}
+
 #[track_caller]
 fn expect_checkpoints_after_verdict(mpi: Mpi, mode: &str) {
     let fixture = Fixture::new([mpi; 2], "calls_after_verdict.c", &[]);

@@ -18,13 +18,18 @@ struct Side {
 struct Exchange {
     /// The receive and the send, each with its completion once it has one.
     operations: [(Box<dyn Operation>, Option<Completion>); 2],
+    /// The communicator and the world rank of the send's destination, unless the send is native.
+    destination: Option<(Spanning, u32)>,
     /// The outgoing bytes of an exchange in place.
     _packed: Vec<u8>,
 }
 
 impl Exchange {
     fn post_exchange(mut outgoing: Side, incoming: Side, comm: &AnyCommunicator, is_in_place: bool) -> Result<Self> {
-        route_send(comm, outgoing.rank, outgoing.tag)?;
+        let destination = match route_send(comm, outgoing.rank, outgoing.tag)? {
+            Route::Endpoint(communicator, rank) => rank.map(|rank| (communicator.clone(), rank)),
+            Route::Native => None,
+        };
         let (mut packed, mut _packed_type) = (Vec::new(), None);
         if is_in_place {
             let buffer = outgoing.data.to_buffer()?;
@@ -37,8 +42,17 @@ impl Exchange {
             receive.request_cancellation();
             wait_operation(&mut *receive);
         })?;
-        Ok(Self { operations: [(receive, None), (send, None)], _packed: packed })
+        Ok(Self { operations: [(receive, None), (send, None)], destination, _packed: packed })
     }
+}
+
+/// Returns whether a live `destination` may have cancelled its receive, because a verdict has failed another member of
+/// `communicator`. A send to a failed destination completes with its own error.
+fn may_omit_receive((communicator, destination): &(Spanning, u32)) -> bool {
+    let session = crate::session::get_session();
+    session.has_verdict()
+        && session.endpoint.check_group(&communicator.member_set).is_err()
+        && session.endpoint.check_group(&[session.rank, *destination].into_iter().collect()).is_ok()
 }
 
 impl Operation for Exchange {
@@ -54,8 +68,7 @@ impl Operation for Exchange {
             *received = receive.poll_completion();
         }
         let received = received.as_ref()?;
-        // After a verdict, the send may never complete: its peer may have got an error, and have cancelled its receive.
-        if sent.is_none() && crate::session::get_session().has_verdict() && send.continue_from_copy() {
+        if sent.is_none() && self.destination.as_ref().is_some_and(may_omit_receive) && send.continue_from_copy() {
             *sent = Some(Ok(()).into());
         }
         let sent = sent.as_ref()?;
