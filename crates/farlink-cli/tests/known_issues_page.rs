@@ -1,4 +1,4 @@
-//! The README's known issues and the tests that are expected to show them must name each other.
+//! The known issues and the tests that are expected to show them must name each other.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -26,14 +26,14 @@ fn collect_test_names(directory: &Path, names: &mut BTreeSet<String>) {
 }
 
 #[test]
-fn readme_names_exactly_the_tests_of_known_issues() {
+fn known_issues_name_exactly_their_tests() {
     let crates_directory = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    let readme = fs::read_to_string(crates_directory.join("../README.md")).unwrap();
-    let listed_names: BTreeSet<_> = readme.split('`').filter_map(parse_test_name).collect();
+    let page = fs::read_to_string(crates_directory.join("../docs/known-issues.md")).unwrap();
+    let listed_names: BTreeSet<_> = page.split('`').filter_map(parse_test_name).collect();
     let mut test_names = BTreeSet::new();
     collect_test_names(crates_directory, &mut test_names);
     let without_test = Vec::from_iter(listed_names.difference(&test_names));
     let without_row = Vec::from_iter(test_names.difference(&listed_names));
-    assert!(without_test.is_empty(), "README.md names tests that do not exist: {without_test:?}");
-    assert!(without_row.is_empty(), "README.md does not name these tests: {without_row:?}");
+    assert!(without_test.is_empty(), "known-issues.md names tests that do not exist: {without_test:?}");
+    assert!(without_row.is_empty(), "known-issues.md does not name these tests: {without_row:?}");
 }
