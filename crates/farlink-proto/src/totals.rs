@@ -28,6 +28,8 @@ pub struct RunTotals {
     pub resent_bytes: u64,
     /// Episodes of lost relays, connections or routes. For a site, the maximum over its ranks.
     pub disruption_count: u64,
+    /// Messages that finalize discarded because no receive had matched them, site-local ones included.
+    pub unreceived_messages: u64,
 }
 
 impl RunTotals {
@@ -42,6 +44,7 @@ impl RunTotals {
             saved_bytes: sum.saved_bytes.saturating_add(rank.saved_bytes),
             resent_bytes: sum.resent_bytes.saturating_add(rank.resent_bytes),
             disruption_count: sum.disruption_count.max(rank.disruption_count),
+            unreceived_messages: sum.unreceived_messages.saturating_add(rank.unreceived_messages),
         })?;
         Some(Self { waiting_milliseconds: sum.waiting_milliseconds / rank_count, ..sum })
     }
@@ -51,6 +54,7 @@ impl RunTotals {
 #[derive(Debug, Default)]
 pub(crate) struct RunMeter {
     pub incomplete_operation_count: u64,
+    pub unreceived_message_count: u64,
     join_time: Option<Time>,
     update_time: Time,
     waiting_time: Duration,
@@ -86,6 +90,7 @@ impl RunMeter {
             saved_bytes: statistics.saved_bytes,
             resent_bytes: statistics.resent_bytes,
             disruption_count: self.disruption_count,
+            unreceived_messages: self.unreceived_message_count,
         }
     }
 }

@@ -89,6 +89,7 @@ impl SummaryLogger {
                 saved_bytes = totals.saved_bytes,
                 resent_bytes = totals.resent_bytes,
                 disruptions = totals.disruption_count,
+                unreceived_messages = totals.unreceived_messages,
                 "the run ended"
             );
         }

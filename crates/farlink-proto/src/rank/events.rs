@@ -317,6 +317,7 @@ impl RankEngine {
             pending => self.timers.schedule_timer(Timer::Finalize, pending.map(|(_, time)| time)),
         }
         if let Some(finalizer) = self.finalizer.as_mut().filter(|finalizer| !finalizer.has_outcome()) {
+            self.meter.unreceived_message_count = self.receiver.get_unreceived_message_count();
             let is_closed = self.run_state.get_ledger().closed.contains(self.identity.rank);
             // The sender of a stored message learns of its rejection only from a notice, and must before it confirms.
             let are_rejections_acknowledged = self.receiver.get_unreceived_message_count() == 0

@@ -82,7 +82,7 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
         };
         lines.push(format!("  {advice}"));
     }
-    let titles = ["Site", "Run time", "Waiting", "Messages", "Sent", "Saved", "Resent", "Disruptions"];
+    let titles = ["Site", "Run time", "Waiting", "Messages", "Sent", "Saved", "Resent", "Disruptions", "Unreceived"];
     append_table(&mut lines, titles, health.totals.iter().map(format_totals).collect());
     let titles = ["Relay", "State", "Uptime", "Sent", "Delivered", "Held", "Dropped frames"];
     append_table(&mut lines, titles, health.relays.iter().map(format_relay).collect());
@@ -101,7 +101,7 @@ fn format_bytes(byte_count: u64) -> String {
     ByteSize(byte_count).display().si().to_string()
 }
 
-fn format_totals(SiteTotals { site, totals, .. }: &SiteTotals) -> [String; 8] {
+fn format_totals(SiteTotals { site, totals, .. }: &SiteTotals) -> [String; 9] {
     let waiting_percentage = 100.0 * totals.waiting_milliseconds as f64 / totals.elapsed_milliseconds.max(1) as f64;
     let format_seconds = |milliseconds| format_duration(Duration::from_secs(milliseconds / 1000));
     [
@@ -113,6 +113,7 @@ fn format_totals(SiteTotals { site, totals, .. }: &SiteTotals) -> [String; 8] {
         format_bytes(totals.saved_bytes),
         format_bytes(totals.resent_bytes),
         totals.disruption_count.to_string(),
+        totals.unreceived_messages.to_string(),
     ]
 }
 
