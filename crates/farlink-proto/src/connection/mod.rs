@@ -47,6 +47,7 @@ pub(crate) struct Connection<R> {
     pub is_idle: bool,
     /// Whether this engine has dialed it with QUIC.
     is_udp_dial: bool,
+    has_small_segments: bool,
     /// When a dialed connection sent the first message of its TLS handshake, or an accepted one finished that. The other
     /// end sends nothing but a hello before it has read later bytes, so this time dates its frames without a clock.
     handshake_time: Option<Time>,
@@ -89,6 +90,7 @@ impl<R> ConnectionTable<R> {
                 counts,
                 is_idle: false,
                 is_udp_dial: false,
+                has_small_segments: false,
                 handshake_time: None,
                 queue: VecDeque::new(),
                 queued_bytes: 0,
@@ -113,6 +115,18 @@ impl<R> ConnectionTable<R> {
 
     pub fn record_handshake_start(&mut self, now: Time, id: ConnectionId) {
         self.get_connection_mut(id).into_iter().for_each(|connection| connection.handshake_time = Some(now));
+    }
+
+    pub fn record_segment_size(&mut self, id: ConnectionId, segment_size: Option<u32>) {
+        if let Some(connection) = self.get_connection_mut(id) {
+            connection.has_small_segments = crate::is_small_segment_size(segment_size);
+        }
+    }
+
+    /// Returns whether the dialer of the connection `id` has found that its path drops large packets.
+    #[allow(dead_code)]
+    pub fn has_small_segments(&self, id: ConnectionId) -> bool {
+        self.get_connection(id).is_some_and(|connection| connection.has_small_segments)
     }
 
     pub fn is_udp_dial(&self, id: ConnectionId) -> bool {

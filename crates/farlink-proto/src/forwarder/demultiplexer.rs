@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::batching::{BATCH_LENGTH, WriteSchedule, is_delayable};
 use super::{ChannelMessage, SHARED_MARKER, decode_channel_message, encode_channel_message};
@@ -28,6 +28,7 @@ struct Trunk {
     /// Whether it is in a [`WriteSchedule`].
     is_scheduled: bool,
     lane: Option<Lane>,
+    segment_size: Option<u32>,
 }
 
 impl Trunk {
@@ -74,8 +75,8 @@ struct Channel {
 /// unchanged.
 pub struct Demultiplexer {
     engine: RelayEngine,
-    /// Accepted LAN connections before their first frame.
-    unidentified: FxHashSet<ConnectionId>,
+    /// Accepted LAN connections before their first frame, each with its segment size.
+    unidentified: FxHashMap<ConnectionId, Option<u32>>,
     trunks: FxHashMap<ConnectionId, Trunk>,
     channels: FxHashMap<ConnectionId, Channel>,
     /// When to close each trunk if it then has no channel. The engine closes the channels of a node that has died.
@@ -177,7 +178,7 @@ impl Demultiplexer {
     }
 
     fn handle_trunk_frame(&mut self, now: Time, trunk: ConnectionId, mut frame: Frame) {
-        let Some(channels) = self.trunks.get_mut(&trunk).map(|trunk| &mut trunk.channels) else { return };
+        let Some(Trunk { channels, segment_size, .. }) = self.trunks.get_mut(&trunk) else { return };
         match decode_channel_message(&frame) {
             None => {
                 if let Some(connection) = channels.get(&std::mem::take(&mut frame.hop_sequence)) {
@@ -186,7 +187,7 @@ impl Demultiplexer {
             }
             Some(Ok(ChannelMessage::Begin)) => {}
             Some(Ok(ChannelMessage::Open(id))) if !channels.contains_key(&id) => {
-                let connection = self.engine.handle_accepted(now, Network::Lan, None);
+                let connection = self.engine.handle_accepted(now, Network::Lan, *segment_size);
                 channels.insert(id, connection);
                 self.channels.insert(connection, Channel { trunk, id, is_ready: false });
                 self.mark_ready(connection);
@@ -217,7 +218,7 @@ impl Engine for Demultiplexer {
 
     fn handle_accepted(&mut self, now: Time, network: Network, segment_size: Option<u32>) -> ConnectionId {
         let connection = self.engine.handle_accepted(now, network, segment_size);
-        self.unidentified.extend((network == Network::Lan).then_some(connection));
+        self.unidentified.extend((network == Network::Lan).then_some((connection, segment_size)));
         connection
     }
 
@@ -227,12 +228,12 @@ impl Engine for Demultiplexer {
 
     fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
         self.last_time = now;
-        if frames
-            .first()
-            .is_some_and(|frame| self.unidentified.remove(&connection) && decode_channel_message(frame).is_some())
+        if let Some(frame) = frames.first()
+            && let Some(segment_size) = self.unidentified.remove(&connection)
+            && decode_channel_message(frame).is_some()
         {
             self.translate_actions();
-            self.trunks.insert(connection, Trunk { is_idle: true, ..Trunk::default() });
+            self.trunks.insert(connection, Trunk { is_idle: true, segment_size, ..Trunk::default() });
             self.idle_deadlines.push_back((now + HANDSHAKE_TIMEOUT, connection));
             self.engine.handle_closed(now, connection, CloseReason::Transport("the connection is a trunk".into()));
         }

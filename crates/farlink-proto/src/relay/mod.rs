@@ -462,6 +462,7 @@ impl Engine for RelayEngine {
 
     fn handle_connected(&mut self, reading: Time, connection: ConnectionId, segment_size: Option<u32>) {
         let now = self.context.clock.set_reading(reading);
+        self.context.table.record_segment_size(connection, segment_size);
         match self.get_role(connection) {
             Some(Role::Peer(role)) => {
                 let round_trip_time = self.prober.get_base_round_trip_time(self.context.job.relays[role.relay].site);
@@ -484,7 +485,9 @@ impl Engine for RelayEngine {
         if network == Network::Wan {
             self.links.iter_mut().for_each(|link| link.assume_segment_size(segment_size));
         }
-        self.listener.accept_connection(now, &mut self.context, network)
+        let connection = self.listener.accept_connection(now, &mut self.context, network);
+        self.context.table.record_segment_size(connection, segment_size);
+        connection
     }
 
     fn handle_probe_accepted(&mut self, reading: Time, segment_size: Option<u32>) -> Option<ConnectionId> {

@@ -96,6 +96,8 @@ pub(super) struct RelayConnections {
     new_relay_time: Time,
     losses: Vec<Loss>,
     bypass_count: u64,
+    /// See [`RankEngine::set_small_segment_peers`](crate::RankEngine::set_small_segment_peers).
+    small_segment_peers: RankSet,
 }
 
 impl RelayConnections {
@@ -123,6 +125,7 @@ impl RelayConnections {
             new_relay_time: Time(0),
             losses: Vec::new(),
             bypass_count: 0,
+            small_segment_peers: RankSet::default(),
             identity,
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{CONTROL_QUEUE_LIMIT, RelayConnections};
 use crate::wire::hop::{RankMessage, encode_hop_message};
-use crate::{Lane, RankEngine};
+use crate::{Lane, RankEngine, RankSet};
 
 impl RelayConnections {
     /// Tells the relays that messages to or from `peer` have waited for `duration`.
@@ -20,6 +20,11 @@ impl RelayConnections {
 }
 
 impl RankEngine {
+    /// Tells operators that the local path reaches `peers`, ranks of this site, only with small segments. Call it after each change.
+    pub fn set_small_segment_peers(&mut self, peers: RankSet) {
+        self.connections.small_segment_peers = peers;
+    }
+
     /// Tells operators that nothing has passed to or from `peer`, a rank of this site, for `duration`. Repeat it at least
     /// once a second while that lasts.
     pub fn report_local_stall(&mut self, peer: u32, duration: Duration) {
