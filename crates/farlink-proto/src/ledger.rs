@@ -120,6 +120,16 @@ impl Verdict {
     }
 }
 
+/// Returns the code of the first abort among `verdicts`.
+pub fn find_abort_code(verdicts: &[Verdict]) -> Option<i32> {
+    verdicts.iter().find_map(|verdict| if let Cause::Aborted { code, .. } = verdict.cause { Some(code) } else { None })
+}
+
+/// Returns the exit status for an abort with `code`: its low byte, or 1 if that is 0.
+pub fn convert_abort_code(code: i32) -> u8 {
+    (code as u8).max(1)
+}
+
 /// The permanent facts of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {

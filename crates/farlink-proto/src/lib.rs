@@ -29,7 +29,7 @@ pub use contacts::{ContactTable, Contacts};
 pub use defect::{Defect, set_defect};
 pub use engine::{Action, CloseReason, ConnectionId, Engine, Lane, Network};
 pub use forwarder::{Demultiplexer, ForwarderEngine};
-pub use ledger::{Cause, Ledger, Verdict};
+pub use ledger::{Cause, Ledger, Verdict, convert_abort_code, find_abort_code};
 pub use matcher::{Envelope, Matcher, Pattern};
 pub use rank::api::*;
 pub use rank::stall_watchdog::compute_stall_timeout;

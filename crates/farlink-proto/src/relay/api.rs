@@ -6,6 +6,7 @@ use farlink_config::Job;
 use serde::{Deserialize, Serialize};
 
 pub use super::link::{LinkReason, LinkState};
+pub use super::site_end::SiteEnd;
 use crate::{CloseReason, Ledger, RankSet, RunTotals, Startup, WireError};
 
 /// The progress of a drain.
@@ -128,6 +129,13 @@ pub enum OperatorRequest {
         supervisor: u64,
         /// A description, such as `exit status 3`.
         status: String,
+    },
+    /// Reports that a supervised process has ended after a failure, and asks for [`RelayStatus::site_end`].
+    AwaitSiteEnd {
+        /// The last run that the process has joined.
+        run_id: u64,
+        /// World rank.
+        rank: u32,
     },
     /// Fills both directions of every link with padding for this long, at most 10 s, or until they carry payload.
     SendPadding(Duration),
@@ -339,6 +347,8 @@ pub struct RelayStatus {
     pub last_mismatch: Option<(String, Duration)>,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,
+    /// Absent unless the request was [`OperatorRequest::AwaitSiteEnd`].
+    pub site_end: Option<SiteEnd>,
     /// The relays of the other sites.
     pub peers: Vec<PeerStatus>,
     /// The links to the other sites.

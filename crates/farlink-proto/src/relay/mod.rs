@@ -27,6 +27,7 @@ mod prober;
 mod ranks;
 mod runs;
 mod siblings;
+mod site_end;
 mod stalls;
 pub(crate) mod startup;
 #[cfg(test)]

@@ -117,6 +117,7 @@ impl RelayEngine {
             last_wait: None,
             last_mismatch: self.listener.get_last_mismatch(now),
             runs: Vec::new(),
+            site_end: None,
             peers: peers
                 .map(|(link, peer)| {
                     link.describe_peer(now, &self.context, peer, self.listener.explain_peer_error(now, peer))
@@ -172,6 +173,11 @@ impl RelayEngine {
                     run.rank_totals = state.totals.iter().map(|(rank, totals)| (*rank, *totals)).collect();
                 }
                 return status;
+            }
+            OperatorRequest::AwaitSiteEnd { run_id, rank } => {
+                let is_own_rank = self.context.job.sites[self.context.site].ranks.contains(&rank);
+                let site_end = is_own_rank.then(|| self.membership.runs.add_waiting_rank(run_id, rank));
+                return RelayStatus { site_end, ..self.describe_relay(now) };
             }
             OperatorRequest::ReportExit { rank, supervisor, status } => {
                 self.report_exit(now, rank, supervisor, status);

@@ -7,6 +7,7 @@ use farlink_config::{Job, Site};
 
 use super::api::RelayEvent;
 use super::context::Context;
+use super::site_end::{SiteEnd, WaitingRanks};
 use super::startup::LAUNCHER_DELAY;
 use crate::run_clock::RelayRunClock;
 use crate::summary::HeardTimes;
@@ -14,7 +15,7 @@ use crate::wire::hop::{MemberState, RunReport};
 use crate::{Cause, Ledger, RankSet, RunTotals, Time, Verdict};
 
 /// The ledgers of this many runs are retained, for ranks that return late from a pause or a cut.
-const RETAINED_RUN_COUNT: usize = 4;
+pub(super) const RETAINED_RUN_COUNT: usize = 4;
 /// Beyond this many verdicts, the failures of single ranks between two refreshes share one. Every rank gets each verdict
 /// and compares it with the others, and the loss of a site would otherwise make one for each of its ranks.
 const MAX_SEPARATE_VERDICT_COUNT: usize = 64;
@@ -58,6 +59,7 @@ pub(super) struct Runs {
     runs: BTreeMap<u64, RunState>,
     /// Whether the ledger of a run with a verdict has grown since [`take_change`](Self::take_change).
     has_changed: bool,
+    waiting_ranks: WaitingRanks,
 }
 
 impl Runs {
@@ -155,6 +157,10 @@ impl Runs {
 
     pub fn record_exit(&mut self, run_id: u64, rank: u32) {
         self.runs.entry(run_id).and_modify(|run| run.exited_ranks.insert_all(&rank.into()));
+    }
+
+    pub fn add_waiting_rank(&mut self, run_id: u64, rank: u32) -> SiteEnd {
+        self.waiting_ranks.add_rank(run_id, rank, self.runs.get(&run_id))
     }
 
     pub fn record_member_state(&mut self, now: Time, context: &Context, relay: usize, report: &RunReport) {

@@ -54,6 +54,7 @@ fn create_status(relay: usize) -> RelayStatus {
         join_wait_time: None,
         last_wait: None,
         last_mismatch: None,
+        site_end: None,
         runs: vec![RunStatus {
             run_id: 1,
             age: Duration::from_secs(100),
