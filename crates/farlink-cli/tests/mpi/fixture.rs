@@ -7,6 +7,8 @@ use std::process::Command;
 use farlink_scenario::Report;
 use tempfile::TempDir;
 
+use crate::program_cache::compile_program;
+
 /// Another `farlink` executable to test, such as that of an older commit.
 const EXECUTABLE_VARIABLE: &str = "FARLINK_TEST_EXECUTABLE";
 
@@ -143,8 +145,9 @@ impl Fixture {
             _ => ("mpifort", "-fallow-argument-mismatch"),
         };
         for (site, implementation) in SITES.iter().zip(implementations) {
-            let mut command = Command::new(implementation.get_tool(compiler));
-            run_tool(command.current_dir(&directory).args(["-O1", option, "-o", site]).arg(&source_path).args(flags));
+            let flags = [&["-O1", option], flags].concat();
+            let program_path = compile_program(&implementation.get_tool(compiler), &source_path, &flags);
+            fs::copy(program_path, directory.path().join(site)).unwrap();
         }
         Self {
             directory,

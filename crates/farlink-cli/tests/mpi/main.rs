@@ -18,6 +18,7 @@ mod native_resources;
 mod oversubscription;
 mod preload;
 mod process;
+mod program_cache;
 mod requests;
 mod site_messages;
 
