@@ -18,6 +18,7 @@ use crate::abi::{
 use crate::background_finalize::finalize_in_background;
 use crate::call::Call;
 use crate::communicator::Communicator;
+use crate::datatype::{FormatDifferences, Formats};
 use crate::error::{Error, Result, check_code};
 use crate::native;
 use crate::progress;
@@ -56,7 +57,7 @@ pub struct Agreement {
     /// `MPI_APPNUM`: the programs are numbered through the sites in order.
     pub application_number: i32,
     pub byte_orders_differ: bool,
-    pub long_doubles_differ: bool,
+    pub formats: FormatDifferences,
     /// Whether some rank's native library has another version, path or build than that of this one.
     pub libraries_differ: bool,
     /// Whether a rank of another site may have the processor name of this one.
@@ -183,14 +184,12 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
     let [tag_key, _, application_key, _] = get_abi().get_attribute_keys();
     let [tag_bound, application_number] = [tag_key, application_key].map(native::find_world_attribute);
     let application_number = application_number?.unwrap_or(0).max(0);
-    // The x87 format, a pair of doubles, or IEEE binary128.
-    let long_double_format =
-        ["x86_64", "powerpc64"].iter().position(|name| *name == std::env::consts::ARCH).unwrap_or(2);
+    let formats = Formats::measure_formats(session.creation_world)?;
     let properties = [
         tag_bound?.unwrap_or(32767),
         application_number,
         (ByteOrder::NATIVE == ByteOrder::Big).into(),
-        long_double_format as i32,
+        formats.compute_checksum() as i32,
         environment::get_native_name()?.iter().fold(0i32, |hash, byte| hash.wrapping_mul(257) ^ i32::from(*byte)),
         session.has_concurrent_calls.into(),
         compute_library_checksum() as i32,
@@ -206,7 +205,7 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
         application_number: application_number
             + earlier_sites.iter().map(|site| count_programs(site.ranks.clone())).sum::<i32>(),
         byte_orders_differ: rows.iter().any(|row| row[2] != properties[2]),
-        long_doubles_differ: rows.iter().any(|row| row[3] != properties[3]),
+        formats: FormatDifferences::exchange_formats(world, formats, rows.iter().map(|row| row[3] as u32))?,
         libraries_differ: rows.iter().any(|row| row[6] != properties[6]),
         is_name_shared: (0..)
             .zip(rows)

@@ -29,6 +29,16 @@ pub enum Error {
         /// The packed size of the buffer in bytes.
         capacity: u64,
     },
+    /// The message ends inside a primitive of the receiver's element type, so the sender has used other primitives. The
+    /// message is consumed, and the contents of the buffer are unspecified.
+    #[error(
+        "the message from rank {} with tag {} has {} bytes, and ends inside a primitive of the element type",
+        status.source, status.tag, status.byte_count
+    )]
+    PartialPrimitive {
+        /// The message.
+        status: Status,
+    },
     /// The peer finalized without the matching send or receive.
     #[error("world rank {world_rank} finalized without a matching operation")]
     PeerFinalized {

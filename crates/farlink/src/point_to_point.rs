@@ -60,10 +60,20 @@ impl Status {
         byte_count.is_multiple_of(T::PACKED_SIZE).then(|| byte_count / T::PACKED_SIZE)
     }
 
+    /// Fails if the message ends inside a primitive of `T`.
+    pub(crate) fn check_primitives<T: Element>(self) -> Result<Self> {
+        let is_whole = self.byte_count.is_multiple_of(T::PACKED_SIZE as u64)
+            || T::get_layout()?.align_down(self.byte_count) == self.byte_count;
+        if is_whole { Ok(self) } else { Err(Error::PartialPrimitive { status: self }) }
+    }
+
     pub(crate) fn from_world_envelope(envelope: Envelope) -> Self {
         Self { source: envelope.source, tag: envelope.tag, byte_count: envelope.length }
     }
 }
+
+/// Checks the message of a completed operation: `Status::check_primitives` for a receive, and `Ok` for a send.
+pub(crate) type StatusCheck = fn(Status) -> Result<Status>;
 
 /// A slice of elements that the endpoint owns until the operation completes.
 pub(crate) struct SliceBuffer<B> {
@@ -167,13 +177,13 @@ impl Communicator {
         let (pattern, group) = self.create_pattern(source, tag)?;
         let write = |packed: &[u8]| abort_on_panic(|| unpack_message(buffer, packed));
         if let Some(envelope) = self.get_endpoint().try_receive(&pattern, group.map(Arc::as_ref), capacity, write) {
-            return self.convert_result(Ok(envelope));
+            return self.convert_result(Ok(envelope))?.check_primitives::<T>();
         }
         open_scope(|scope| scope.start_receive(self, source, tag, buffer)?.wait_completion().result)
     }
 
-    /// Receives a message of any length into a new vector. If the message ends inside an element, the vector has its
-    /// whole elements, and [`Status::count_elements`] returns `None`.
+    /// Receives a message of any length into a new vector. If the message ends between the primitives of an
+    /// element, the vector has its whole elements, and [`Status::count_elements`] returns `None`.
     pub fn receive_vector<T: Element>(
         &self,
         source: impl Into<Source>,
@@ -181,7 +191,7 @@ impl Communicator {
     ) -> Result<(Vec<T>, Status)> {
         let mut request = self.post_receive(source.into(), tag.into(), Box::new(Vec::<u8>::new()))?;
         let completion = self.get_endpoint().wait_request(&mut request);
-        let status = self.convert_result(completion.result)?;
+        let status = self.convert_result(completion.result)?.check_primitives::<T>()?;
         let packed = completion.buffer.downcast::<Vec<u8>>().expect("the endpoint returns the posted buffer");
         Ok((unpack_elements(&packed).collect(), status))
     }
@@ -199,7 +209,7 @@ impl Communicator {
         B: Deref<Target = [T]> + Send + 'static,
     {
         let request = self.post_send::<T>(destination, tag, SendMode::Standard, Box::new(SliceBuffer::new(buffer)))?;
-        Ok(Request::new(self, request, recover_slice))
+        Ok(Request::new(self, request, Ok, recover_slice))
     }
 
     /// Starts to receive into the start of `buffer`, such as a `Vec<T>`, which the request returns on completion.
@@ -215,7 +225,7 @@ impl Communicator {
         B: DerefMut<Target = [T]> + Send + 'static,
     {
         let request = self.post_receive(source.into(), tag.into(), Box::new(SliceBuffer::new(buffer)))?;
-        Ok(Request::new(self, request, recover_slice).with_cancel_on_drop())
+        Ok(Request::new(self, request, Status::check_primitives::<T>, recover_slice).with_cancel_on_drop())
     }
 
     /// Waits for a message that a receive with these arguments would match, and describes it without receiving it.

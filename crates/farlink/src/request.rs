@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use farlink_runtime::CompletionQueue;
 
+use crate::point_to_point::StatusCheck;
 use crate::{Communicator, Result, Status};
 
 /// The outcome of a non-blocking operation.
@@ -28,6 +29,7 @@ pub struct Completion<B> {
 pub struct Request<B> {
     communicator: Communicator,
     operation: farlink_runtime::Request,
+    check_status: StatusCheck,
     recover_buffer: fn(Box<dyn Any + Send>) -> B,
     cancels_on_drop: bool,
 }
@@ -36,9 +38,10 @@ impl<B> Request<B> {
     pub(crate) fn new(
         communicator: &Communicator,
         operation: farlink_runtime::Request,
+        check_status: StatusCheck,
         recover_buffer: fn(Box<dyn Any + Send>) -> B,
     ) -> Self {
-        Self { communicator: communicator.clone(), operation, recover_buffer, cancels_on_drop: false }
+        Self { communicator: communicator.clone(), operation, check_status, recover_buffer, cancels_on_drop: false }
     }
 
     pub(crate) fn with_cancel_on_drop(mut self) -> Self {
@@ -52,7 +55,7 @@ impl<B> Request<B> {
     /// members have all finalized, and no send that this rank has started to itself matches it.
     pub fn wait_completion(mut self) -> Completion<B> {
         let completion = self.communicator.get_endpoint().wait_request(&mut self.operation);
-        let result = self.communicator.convert_result(completion.result);
+        let result = self.communicator.convert_result(completion.result).and_then(self.check_status);
         Completion { buffer: (self.recover_buffer)(completion.buffer), result, completed_at: completion.time }
     }
 

@@ -15,9 +15,9 @@ use farlink_runtime::CompletionQueue;
 use parking_lot::Mutex;
 
 use crate::element::pack_range;
-use crate::point_to_point::{SliceBuffer, recover_slice};
+use crate::point_to_point::{SliceBuffer, StatusCheck, recover_slice};
 use crate::unwind::abort_on_panic;
-use crate::{Communicator, Element, Request, Result, Source, Tag};
+use crate::{Communicator, Element, Request, Result, Source, Status, Tag};
 
 /// Runs `body`, which may start operations on borrowed buffers, and then waits for all of them.
 ///
@@ -76,12 +76,15 @@ struct ScopedOperation {
     request: farlink_runtime::Request,
     /// The buffer of a send.
     source: Option<Arc<dyn Detach>>,
+    check_status: StatusCheck,
 }
 
 impl ScopedOperation {
     fn take_result(&self) -> Result<()> {
         let completion = self.request.take_completion();
-        completion.map_or(Ok(()), |completion| self.communicator.convert_result(completion.result).map(drop))
+        completion.map_or(Ok(()), |completion| {
+            self.communicator.convert_result(completion.result).and_then(self.check_status).map(drop)
+        })
     }
 }
 
@@ -108,8 +111,8 @@ impl<'scope> Scope<'scope, '_> {
         let (source, tag) = (source.into(), tag.into());
         let buffer = Box::new(SliceBuffer::new(BorrowedSlice(NonNull::from(buffer))));
         let post = || communicator.post_receive(source, tag, buffer);
-        let request = self.add_operation(communicator, None, post)?;
-        Ok(Request::new(communicator, request, |buffer: Box<dyn Any + Send>| {
+        let request = self.add_operation(communicator, None, Status::check_primitives::<T>, post)?;
+        Ok(Request::new(communicator, request, Status::check_primitives::<T>, |buffer: Box<dyn Any + Send>| {
             // SAFETY: the pointer came from a `&'scope mut [T]`, and the endpoint has returned its only copy.
             unsafe { recover_slice::<BorrowedSlice<T>>(buffer).0.as_mut() }
         }))
@@ -126,8 +129,8 @@ impl<'scope> Scope<'scope, '_> {
         let source = Arc::new(Mutex::new(SendSource::Borrowed(BorrowedSlice(NonNull::from(values)))));
         let buffer = ScopedSendBuffer { source: source.clone(), length: (values.len() * T::PACKED_SIZE) as u64 };
         let post = || communicator.post_send::<T>(destination, tag, mode, Box::new(buffer));
-        let request = self.add_operation(communicator, Some(source), post)?;
-        Ok(Request::new(communicator, request, |buffer: Box<dyn Any + Send>| {
+        let request = self.add_operation(communicator, Some(source), Ok, post)?;
+        Ok(Request::new(communicator, request, Ok, |buffer: Box<dyn Any + Send>| {
             let buffer = buffer.downcast::<ScopedSendBuffer<T>>().expect("the endpoint returns the posted buffer");
             let SendSource::Borrowed(slice) = &*buffer.source.lock() else { unreachable!("the scope has not ended") };
             // SAFETY: the pointer came from a `&'scope [T]`.
@@ -140,6 +143,7 @@ impl<'scope> Scope<'scope, '_> {
         &self,
         communicator: &Communicator,
         source: Option<Arc<dyn Detach>>,
+        check_status: StatusCheck,
         post: impl FnOnce() -> Result<farlink_runtime::Request>,
     ) -> Result<farlink_runtime::Request> {
         let request = abort_on_panic(post)?;
@@ -150,7 +154,12 @@ impl<'scope> Scope<'scope, '_> {
             let live_count = operations.len();
             operations.reserve(live_count);
         }
-        operations.push(ScopedOperation { communicator: communicator.clone(), request: request.clone(), source });
+        operations.push(ScopedOperation {
+            communicator: communicator.clone(),
+            request: request.clone(),
+            source,
+            check_status,
+        });
         Ok(request)
     }
 
@@ -179,7 +188,7 @@ impl<'scope> Scope<'scope, '_> {
 
     /// Ends every access to a borrowed buffer. It waits only for receives that have matched.
     fn release_buffers(&self) {
-        for ScopedOperation { communicator, request, source } in self.operations.lock().iter().rev() {
+        for ScopedOperation { communicator, request, source, .. } in self.operations.lock().iter().rev() {
             match source {
                 _ if request.is_complete() => {}
                 Some(source) => source.copy_elements(),

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
 
-use super::predefined::{Predefined, Primitive, list_primitives};
+use super::predefined::{Predefined, list_type_indexes};
 use super::{Address, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request, get_abi};
 use crate::native::find_world_attribute;
 
@@ -68,7 +68,8 @@ pub struct Abi {
     /// The later `MPI_COMM_TYPE_` constants select by file system, network or process set.
     pub last_hardware_split_type: i32,
     attribute_keys: [i32; 4],
-    pub primitives: FxHashMap<Datatype, Primitive>,
+    /// The index in `NAMED_TYPES` of each predefined datatype.
+    pub type_indexes: FxHashMap<Datatype, usize>,
 }
 
 impl Abi {
@@ -114,7 +115,7 @@ impl Abi {
                 [0x64400001, 0x64400007, 0x6440000d, 0x64400009],
                 [501, 504, 505, 507],
             ),
-            primitives: list_primitives(family),
+            type_indexes: list_type_indexes(family),
         }
     }
 

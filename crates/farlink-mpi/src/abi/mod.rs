@@ -32,7 +32,7 @@ pub use library::{
 };
 pub use load_hook::check_stub_bindings;
 pub use loader::{find_next_definition, list_definitions};
-pub use predefined::{Predefined, Primitive};
+pub use predefined::{NAMED_TYPES, Predefined, Primitive};
 pub use profiling::ToolHook;
 pub use status::Status;
 pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request, Slot, Value};

@@ -23,12 +23,12 @@ impl Blocks<'_> {
         address == get_abi().in_place
     }
 
-    pub fn list_buffers(self, block_count: usize) -> Result<Vec<Buffer>> {
-        (0..block_count).map(|index| self.create_buffer(index)).collect()
+    pub fn list_buffers(self, communicator: &Communicator) -> Result<Vec<Buffer>> {
+        (0..communicator.get_peers().get_size()).map(|index| self.create_buffer(communicator, index)).collect()
     }
 
     #[allow(unsafe_code)]
-    pub fn create_buffer(self, index: usize) -> Result<Buffer> {
+    pub fn create_buffer(self, communicator: &Communicator, index: usize) -> Result<Buffer> {
         if self.is_in_place() {
             return Err(Error::new(ErrorClass::Buffer, "MPI_IN_PLACE is not valid for this buffer at this process"));
         }
@@ -54,7 +54,8 @@ impl Blocks<'_> {
             }
         };
         // SAFETY: the block is part of a buffer argument of the call.
-        unsafe { Buffer::new(address.add_offset(offset as isize), count, datatype) }
+        let buffer = unsafe { Buffer::new(address.add_offset(offset as isize), count, datatype) }?;
+        buffer.check_members(communicator).map(|()| buffer)
     }
 }
 

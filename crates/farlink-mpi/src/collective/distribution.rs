@@ -23,7 +23,8 @@ pub fn broadcast_buffer(
     communicator: Spanning,
 ) -> Result<Collective> {
     let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
-    let (buffer, is_root) = (Uniform(address, count, datatype).create_buffer(0)?, is_root(&communicator, root));
+    let (buffer, is_root) =
+        (Uniform(address, count, datatype).create_buffer(&communicator, 0)?, is_root(&communicator, root));
     Ok(Collective::new(communicator, vec![buffer.clone()], move |participant| {
         participant.plan_broadcast(root, is_root.then(|| pack_payload(&buffer)), describe_block(&buffer))
     })
@@ -187,7 +188,7 @@ fn create_own_buffer(
     index: usize,
     counterparts: &[Buffer],
 ) -> Result<Buffer> {
-    let buffer = blocks.create_buffer(index)?;
+    let buffer = blocks.create_buffer(communicator, index)?;
     counterparts
         .get(communicator.rank)
         .map_or(Ok(()), |counterpart| check_aliasing(communicator, &buffer, counterpart))?;
@@ -202,9 +203,9 @@ fn list_rooted_buffers(
     root_blocks: Blocks,
 ) -> Result<(Option<Buffer>, Vec<Buffer>)> {
     if !is_root(communicator, root) {
-        return Ok((Some(member_block.create_buffer(0)?), Vec::new()));
+        return Ok((Some(member_block.create_buffer(communicator, 0)?), Vec::new()));
     }
-    let mut buffers = root_blocks.list_buffers(communicator.get_peers().get_size())?;
+    let mut buffers = root_blocks.list_buffers(communicator)?;
     if is_in_place(communicator, member_block) {
         buffers[communicator.rank] = create_empty_buffer()?;
         return Ok((Some(create_empty_buffer()?), buffers));
@@ -236,7 +237,7 @@ fn scatter_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spanni
 }
 
 fn all_gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
-    let outputs = output.list_buffers(communicator.get_peers().get_size())?;
+    let outputs = output.list_buffers(&communicator)?;
     let input = if is_in_place(&communicator, input) {
         outputs[communicator.rank].clone()
     } else {
@@ -250,12 +251,12 @@ fn all_gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> R
 }
 
 fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
-    let outputs = output.list_buffers(communicator.get_peers().get_size())?;
+    let outputs = output.list_buffers(&communicator)?;
     let inputs = if is_in_place(&communicator, input) {
         outputs.clone()
     } else {
         create_own_buffer(&communicator, input, communicator.rank.min(outputs.len() - 1), &outputs)?;
-        input.list_buffers(outputs.len())?
+        input.list_buffers(&communicator)?
     };
     let (blocks, is_uniform) = (Vec::from_iter(outputs.iter().map(describe_block)), matches!(output, Uniform(..)));
     Ok(Collective::new(communicator, outputs, move |participant| {

@@ -3,13 +3,14 @@
 //! They do not call the native library, so the background thread can run them, and every site computes the same bits
 //! whichever MPI it has.
 
+use std::ops::{BitAnd, BitOr, BitXor};
 use std::sync::LazyLock;
 
 use farlink_collective::PortableFloat;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::abi::{Combiner, Datatype, Op, Predefined, Primitive, get_abi};
+use crate::abi::{Combiner, Datatype, NAMED_TYPES, Op, Predefined, Primitive, get_abi};
 use crate::native;
 
 /// Computes `right = left ⊕ right` on packed elements.
@@ -94,13 +95,20 @@ macro_rules! select_integer_kernel {
     };
 }
 
-/// A compiler whose `.true.` is -1 negates bitwise, so its `.not.` of another compiler's 1 is -2.
+/// Applies `operation` to two `LOGICAL` values. A compiler whose `.true.` is -1 negates bitwise, so -2 is false. A true result
+/// is -1 if an operand is, because a rank whose `.true.` is unknown stores the result without a conversion.
+fn combine_logicals<T: Copy + PartialEq + From<i8>>(left: T, right: T, operation: impl Fn(bool, bool) -> bool) -> T {
+    let is_true = |value: T| value != 0.into() && value != (-2).into();
+    let true_value = if [left, right].contains(&(-1).into()) { -1 } else { 1 };
+    T::from(if operation(is_true(left), is_true(right)) { true_value } else { 0 })
+}
+
 macro_rules! select_logical_kernel {
     ($function:expr, $type:ty) => {
         select_kernel!($function, $type,
-            Function::LogicalAnd => |left, right| (!matches!(left, 0 | -2) && !matches!(right, 0 | -2)).into(),
-            Function::LogicalOr => |left, right| (!matches!(left, 0 | -2) || !matches!(right, 0 | -2)).into(),
-            Function::LogicalXor => |left, right| (matches!(left, 0 | -2) != matches!(right, 0 | -2)).into(),
+            Function::LogicalAnd => |left, right| combine_logicals(left, right, BitAnd::bitand),
+            Function::LogicalOr => |left, right| combine_logicals(left, right, BitOr::bitor),
+            Function::LogicalXor => |left, right| combine_logicals(left, right, BitXor::bitxor),
         )
     };
 }
@@ -141,7 +149,8 @@ macro_rules! select_location_kernel {
 
 /// The types of `MPI_Type_create_f90_real` and its siblings are predefined too, but have no names.
 fn find_primitive(datatype: Datatype) -> Option<Primitive> {
-    get_abi().primitives.get(&datatype).copied().or_else(|| match native::get_envelope(datatype).ok()?.1 {
+    let named = get_abi().type_indexes.get(&datatype).map(|index| NAMED_TYPES[*index].2);
+    named.or_else(|| match native::get_envelope(datatype).ok()?.1 {
         Combiner::FortranInteger => Some(Primitive::Signed),
         Combiner::FortranReal => Some(Primitive::Float),
         Combiner::FortranComplex => Some(Primitive::Complex),

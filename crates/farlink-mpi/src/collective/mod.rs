@@ -288,8 +288,27 @@ pub fn start_duplication_allgather(communicator: &Communicator, bytes: &[u8]) ->
     start_allgather(&communicator.collectives.all_members, &communicator.collectives.duplication_channel, bytes)
 }
 
+/// Like `start_allgather_bytes`, but member `index` passes `lengths[index]` bytes.
+pub fn start_varying_allgather(communicator: &Communicator, bytes: &[u8], lengths: &[usize]) -> PendingBytes {
+    start_blocks_allgather(
+        &communicator.collectives.all_members,
+        &communicator.collectives.agreement_channel,
+        bytes,
+        lengths,
+    )
+}
+
 fn start_allgather(participant: &Participant, channel: &CollectiveChannel, bytes: &[u8]) -> PendingBytes {
-    let blocks = vec![describe_bytes(bytes.len()); channel.get_members().count_ranks()];
+    start_blocks_allgather(participant, channel, bytes, &vec![bytes.len(); channel.get_members().count_ranks()])
+}
+
+fn start_blocks_allgather(
+    participant: &Participant,
+    channel: &CollectiveChannel,
+    bytes: &[u8],
+    lengths: &[usize],
+) -> PendingBytes {
+    let blocks = lengths.iter().copied().map(describe_bytes).collect();
     let schedule = participant.plan_all_gather(Payload::from_bytes(bytes.to_vec()), blocks);
     PendingBytes(SharedCall::start_call(channel.start_call(schedule), None))
 }

@@ -4,7 +4,6 @@ use super::blocks::Blocks::{self, Typed, Uniform, Varying};
 use super::{Collective, describe_block, pack_payload, topology};
 use crate::abi::{Address, Datatype, Slot};
 use crate::call::{Count, Counts, Spanning};
-use crate::datatype::Buffer;
 use crate::error::Result;
 
 pub fn gather_uniform(
@@ -79,23 +78,28 @@ pub fn exchange_typed(
 }
 
 fn gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
-    exchange_with_neighbors(|_| input.create_buffer(0), output, communicator)
+    exchange_with_neighbors(input, |_| 0, output, communicator)
 }
 
 fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Result<Collective> {
-    exchange_with_neighbors(|block_index| input.create_buffer(block_index), output, communicator)
+    exchange_with_neighbors(input, |block_index| block_index, output, communicator)
 }
 
+/// `select_block` maps the block index of a destination to the index in `input`.
 fn exchange_with_neighbors(
-    create_input: impl Fn(usize) -> Result<Buffer>,
+    input: Blocks,
+    select_block: fn(usize) -> usize,
     output: Blocks,
     communicator: Spanning,
 ) -> Result<Collective> {
     let (sources, destinations) = topology::get_topology(&communicator)?.list_neighbors(communicator.rank);
+    let create_input = |block_index| input.create_buffer(&communicator, select_block(block_index));
     let inputs = destinations.iter().map(|neighbor| Ok((neighbor.rank, create_input(neighbor.block_index)?)));
     let inputs = inputs.collect::<Result<Vec<_>>>()?;
-    let outputs =
-        sources.iter().map(|neighbor| output.create_buffer(neighbor.block_index)).collect::<Result<Vec<_>>>()?;
+    let outputs = sources
+        .iter()
+        .map(|neighbor| output.create_buffer(&communicator, neighbor.block_index))
+        .collect::<Result<Vec<_>>>()?;
     let receives: Vec<_> =
         sources.iter().map(|neighbor| neighbor.rank).zip(outputs.iter().map(describe_block)).collect();
     Ok(Collective::new(communicator, outputs, move |participant| {

@@ -22,7 +22,7 @@ pub fn reduce_to_root(
     communicator: Spanning,
 ) -> Result<Collective> {
     let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
-    let create_buffer = |address| Uniform(address, count, datatype).create_buffer(0);
+    let create_buffer = |address| Uniform(address, count, datatype).create_buffer(&communicator, 0);
     let (input, output) = match root {
         Root::ThisRank => (create_empty_buffer()?, create_buffer(output)?),
         _ if is_root(&communicator, root) => {
@@ -45,7 +45,7 @@ pub fn reduce_to_all(
     communicator: Spanning,
 ) -> Result<Collective> {
     let input = create_input(&communicator, input, output, count, datatype)?;
-    let output = Uniform(output, count, datatype).create_buffer(0)?;
+    let output = Uniform(output, count, datatype).create_buffer(&communicator, 0)?;
     create_reduction(communicator, input, output, datatype, op, Participant::plan_all_reduce)
 }
 
@@ -104,7 +104,7 @@ fn reduce_scatter_blocks(
     let counts = (0..communicator.group.get_size()).map(|index| check_count("recvcount", get_count(index)?));
     let counts = counts.collect::<Result<Vec<usize>>>()?;
     let input = create_input(&communicator, input, output, Count(counts.iter().sum::<usize>() as i64), datatype)?;
-    let output = Uniform(output, Count(counts[communicator.rank] as i64), datatype).create_buffer(0)?;
+    let output = Uniform(output, Count(counts[communicator.rank] as i64), datatype).create_buffer(&communicator, 0)?;
     create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
         let lengths: Vec<usize> = counts.iter().map(|count| count * reduction.element_size).collect();
         participant.plan_reduce_scatter(data, &lengths, reduction)
@@ -125,7 +125,11 @@ fn scan_buffer(
     }
     let input = create_input(&communicator, input, output, count, datatype)?;
     let has_output = is_inclusive || communicator.rank > 0;
-    let output = if has_output { Uniform(output, count, datatype).create_buffer(0)? } else { create_empty_buffer()? };
+    let output = if has_output {
+        Uniform(output, count, datatype).create_buffer(&communicator, 0)?
+    } else {
+        create_empty_buffer()?
+    };
     create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
         participant.plan_scan(data, is_inclusive, reduction)
     })
@@ -140,7 +144,7 @@ fn create_input(
     datatype: Datatype,
 ) -> Result<Buffer> {
     let is_in_place = input == get_abi().in_place && communicator.remote_group.is_none();
-    let buffer = Uniform(if is_in_place { output } else { input }, count, datatype).create_buffer(0)?;
+    let buffer = Uniform(if is_in_place { output } else { input }, count, datatype).create_buffer(communicator, 0)?;
     if input == output {
         check_aliasing(communicator, &buffer, &buffer)?;
     }

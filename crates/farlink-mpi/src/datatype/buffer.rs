@@ -5,9 +5,11 @@ use farlink_codec::{ByteOrder, Layout, copy_to_cold_memory};
 use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
 
 use super::copy::{Side, copy_runs};
+use super::formats::TypeSet;
 use super::shape::Runs;
 use super::{Shape, TypeMap, access, get_type_map};
 use crate::abi::{Address, Datatype, ErrorClass, get_abi};
+use crate::communicator::Communicator;
 use crate::error::{Error, Result, check_count};
 use crate::session::get_session;
 
@@ -19,6 +21,7 @@ pub struct Buffer {
     address: Address,
     shape: Shape,
     layout: Layout,
+    types: TypeSet,
     /// Whether a stored `LOGICAL` gets this rank's `.true.`. That of a site-local message keeps its bits.
     converts_logicals: bool,
 }
@@ -43,6 +46,7 @@ impl Buffer {
             address: Address::NULL,
             shape: Shape::create_contiguous(0),
             layout: Layout::BYTES,
+            types: TypeSet::default(),
             converts_logicals: true,
         }
     }
@@ -73,12 +77,23 @@ impl Buffer {
         // A type without a layout is refused in jobs that need one.
         let layout = map.layout.as_ref().ok().filter(|layout| layout.get_size() > 0);
         let layout = layout.map_or(Layout::BYTES, |layout| layout.get_period().clone());
-        Self { address, shape, layout, converts_logicals: true }
+        Self { address, shape, layout, types: map.types.repeat(count as u64), converts_logicals: true }
     }
 
     /// Declares that the stored values come from the world rank `source`.
     pub fn set_source(&mut self, source: u32) {
         self.converts_logicals = !get_session().endpoint.is_local(source);
+    }
+
+    /// Refuses values whose format differs at the world rank `peer`.
+    #[inline]
+    pub fn check_peer(&self, peer: u32) -> Result<()> {
+        get_session().get_agreement().formats.check_peer(self.types, peer)
+    }
+
+    /// Refuses values whose format differs at a member of `communicator`.
+    pub fn check_members(&self, communicator: &Communicator) -> Result<()> {
+        get_session().get_agreement().formats.check_members(self.types, communicator)
     }
 
     /// Returns the packed size in bytes.

@@ -3,9 +3,10 @@
 use farlink_codec::{Layout, LayoutError};
 use rustc_hash::FxHashMap;
 
+use super::formats::TypeSet;
 use super::shape::{SequenceBuilder, Shape};
 use super::stride::measure_stride;
-use crate::abi::{Combiner, Datatype, ErrorClass, Primitive, get_abi};
+use crate::abi::{Combiner, Datatype, ErrorClass, NAMED_TYPES, Primitive, get_abi};
 use crate::error::{Error, Result};
 use crate::{fortran, native};
 
@@ -19,9 +20,10 @@ pub struct TypeMap {
     pub stride: i64,
     /// Whether a datatype of size 0 is among the parts, at any level.
     pub has_empty_member: bool,
-    /// The primitive widths, which only conversion between byte orders needs.
+    /// The primitive widths. Only conversion between byte orders requires them.
     pub layout: std::result::Result<Layout, LayoutError>,
-    pub has_long_double: bool,
+    /// The predefined datatypes of the values.
+    pub types: TypeSet,
     /// Whether `shape` converts a Fortran `LOGICAL`.
     pub has_logical: bool,
 }
@@ -117,12 +119,21 @@ impl TypeMap {
             }))
         };
         let map = match combiner {
-            Combiner::Named => Self::decode_primitive(datatype, get_abi().primitives.get(&datatype).copied())?,
-            Combiner::FortranInteger => Self::decode_primitive(datatype, None)?,
+            Combiner::Named => {
+                let index = get_abi().type_indexes.get(&datatype).copied();
+                let map = Self::decode_primitive(datatype, index.map_or(Primitive::Opaque, |row| NAMED_TYPES[row].2))?;
+                let types = index.map_or(TypeSet::LIBRARY_SPECIFIC, TypeSet::from_index);
+                Self { types: types.repeat(map.shape.get_size()), ..map }
+            }
+            Combiner::FortranInteger => Self::decode_primitive(datatype, Primitive::Signed)?,
             Combiner::FortranReal | Combiner::FortranComplex => {
                 let is_complex = combiner == Combiner::FortranComplex;
-                let map = Self::decode_primitive(datatype, is_complex.then_some(Primitive::Complex))?;
-                Self { has_long_double: map.shape.get_size() >> u32::from(is_complex) > 8, ..map }
+                let map =
+                    Self::decode_primitive(datatype, if is_complex { Primitive::Complex } else { Primitive::Float })?;
+                Self {
+                    types: TypeSet::from_real_kind(map.shape.get_size() >> u32::from(is_complex), numbers[0]),
+                    ..map
+                }
             }
             Combiner::Duplicate | Combiner::Resized => child().clone(),
             Combiner::Contiguous => child().repeat(numbers[0], child().extent),
@@ -150,14 +161,12 @@ impl TypeMap {
         Ok(Self { extent, stride: extent, has_empty_member, ..map })
     }
 
-    fn decode_primitive(datatype: Datatype, primitive: Option<Primitive>) -> Result<Self> {
+    fn decode_primitive(datatype: Datatype, primitive: Primitive) -> Result<Self> {
         use Primitive::*;
         let size = native::get_type_size(datatype)?;
         let create_number = |width: i64| {
-            // Wider than any number: Open MPI's pairs of complex numbers, which have four parts.
-            let part_width = if width > 16 { width / 4 } else { width };
-            let layout = match part_width {
-                1 | 2 | 4 | 8 | 16 => Layout::primitive(part_width as usize).repeat((width / part_width) as u64),
+            let layout = match width {
+                1 | 2 | 4 | 8 | 16 => Ok(Layout::primitive(width as usize)),
                 _ => Layout::BYTES.repeat(width as u64),
             };
             Self {
@@ -166,22 +175,21 @@ impl TypeMap {
                 stride: width,
                 has_empty_member: false,
                 layout,
-                has_long_double: false,
+                types: TypeSet::default(),
                 has_logical: false,
             }
         };
-        let primitive = primitive.unwrap_or(Unsigned);
-        let map = match primitive {
+        Ok(match primitive {
             Logical if let Some(true_value) = fortran::find_true_value() => {
                 Self { shape: Shape::create_logical(size as u64, true_value), has_logical: true, ..create_number(size) }
             }
-            Signed | Unsigned | Boolean | Logical | Byte | Float | LongFloat => create_number(size),
+            Signed | Unsigned | Boolean | Logical | Byte | Opaque | Float | LongFloat => create_number(size),
             Complex | SignedPair | FloatPair | LongComplex => create_number(size / 2).repeat(2, size / 2),
+            ComplexPair => create_number(size / 4).repeat(4, size / 4),
             IndexedSigned | IndexedFloat | IndexedLongFloat => {
                 Self::concatenate([create_number(size - 4), create_number(4).shift((size - 4).max(4))])
             }
-        };
-        Ok(Self { has_long_double: matches!(primitive, LongFloat | LongComplex | IndexedLongFloat), ..map })
+        })
     }
 
     /// `numbers`: the dimension count, the sizes, the subarray's sizes, its starts, and the order.
@@ -235,6 +243,7 @@ impl TypeMap {
         Self {
             shape: self.shape.repeat(count as u64, stride),
             layout: self.layout.clone().and_then(|layout| layout.repeat(count as u64)),
+            types: self.types.repeat(count as u64),
             ..*self
         }
     }
@@ -245,10 +254,10 @@ impl TypeMap {
 
     /// An indexed datatype can have millions of `parts`, so they are not collected.
     fn concatenate(parts: impl IntoIterator<Item = Self>) -> Self {
-        let (mut has_long_double, mut has_logical, mut shapes, mut error) =
-            (false, false, SequenceBuilder::default(), None);
+        let (mut types, mut has_logical, mut shapes, mut error) =
+            (TypeSet::default(), false, SequenceBuilder::default(), None);
         let mut layouts = parts.into_iter().filter_map(|part| {
-            has_long_double |= part.has_long_double;
+            types = types.unite(part.types);
             has_logical |= part.has_logical;
             shapes.append_part(part.shape);
             part.layout.map_err(|cause| error = Some(cause)).ok()
@@ -262,7 +271,7 @@ impl TypeMap {
             stride: 0,
             has_empty_member: false,
             layout: error.map_or(layout, Err),
-            has_long_double,
+            types,
             has_logical,
         }
     }

@@ -7,6 +7,7 @@ mod access;
 mod buffer;
 mod copy;
 mod decode;
+mod formats;
 mod shape;
 mod stride;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub use buffer::Buffer;
 pub use decode::TypeMap;
+pub use formats::{FormatDifferences, Formats};
 pub use shape::Shape;
 
 use crate::abi::{Address, Array, Datatype, ErrorClass, Slot, get_abi};
@@ -30,7 +32,7 @@ use crate::session::get_session;
 /// returned. So the calls that make a handle usable remove its entry too.
 static TYPE_MAPS: HandleTable<Datatype, Arc<TypeMap>> = HandleTable::new();
 
-/// Returns the description of `datatype`, or an error if its values cannot cross the sites of this job.
+/// Returns the description of `datatype`, or an error if Farlink cannot pack its values in this job.
 pub fn get_type_map(datatype: Datatype) -> Result<Arc<TypeMap>> {
     if let Some(map) = TYPE_MAPS.find_value(datatype) {
         return Ok(map);
@@ -38,13 +40,8 @@ pub fn get_type_map(datatype: Datatype) -> Result<Arc<TypeMap>> {
     if datatype == get_abi().datatype_null {
         return Err(Error::new(ErrorClass::Type, "datatype is MPI_DATATYPE_NULL"));
     }
-    let (map, formats) = (Arc::new(TypeMap::decode(datatype)?), get_session().get_agreement());
-    if map.has_long_double && formats.long_doubles_differ {
-        let cause =
-            "the datatype contains MPI_LONG_DOUBLE or an extended Fortran real, whose format differs between the sites";
-        return Err(Error::new(ErrorClass::UnsupportedType, cause));
-    }
-    if let (Err(error), true) = (&map.layout, formats.byte_orders_differ) {
+    let map = Arc::new(TypeMap::decode(datatype)?);
+    if let (Err(error), true) = (&map.layout, get_session().get_agreement().byte_orders_differ) {
         return Err(Error::new(
             ErrorClass::UnsupportedType,
             format!("cannot convert the datatype between byte orders: {error}"),
@@ -105,6 +102,17 @@ fn forward_and_locate(call: &Call, packed: Address, position: Counts) -> Result<
     unsafe { Buffer::new(packed.add_offset(start as isize), position.read_at(0)? - start as i64, get_abi().byte) }
 }
 
+/// Refuses values whose format differs at a member of `communicator`, because any member may send or receive packed bytes.
+fn check_packed_values(count: Count, datatype: Datatype, communicator: &Spanning) -> Result<()> {
+    let types = match get_type_map(datatype) {
+        Ok(map) => map.types,
+        Err(error @ Error::Reported(_)) => return Err(error),
+        // The native library packs datatypes that Farlink cannot decode, and rejects `MPI_DATATYPE_NULL`.
+        Err(_) => return Ok(()),
+    };
+    get_session().get_agreement().formats.check_members(types.repeat(count.0 as u64), communicator)
+}
+
 #[allow(unsafe_code)]
 pub fn pack_values(
     call: &Call,
@@ -114,8 +122,9 @@ pub fn pack_values(
     output: Address,
     _size: Count,
     position: Counts,
-    _communicator: Spanning,
+    communicator: Spanning,
 ) -> Result<()> {
+    check_packed_values(count, datatype, &communicator)?;
     // Natively, packed data is the concatenation of the values, in both implementations.
     if !get_session().get_agreement().byte_orders_differ {
         return call.forward_natively();
@@ -135,8 +144,9 @@ pub fn unpack_values(
     output: Address,
     count: Count,
     datatype: Datatype,
-    _communicator: Spanning,
+    communicator: Spanning,
 ) -> Result<()> {
+    check_packed_values(count, datatype, &communicator)?;
     let is_portable = get_session().get_agreement().byte_orders_differ;
     if !is_portable && !get_type_map(datatype).is_ok_and(|map| map.has_logical) {
         return call.forward_natively();

@@ -94,7 +94,7 @@ impl Shape {
         Self { displacement: 0, size, node: None }
     }
 
-    /// Creates a `LOGICAL` of at most 8 bytes, in which `visit_stores` stores only 0 or `true_value`.
+    /// Creates a `LOGICAL` of at most 16 bytes, in which `visit_stores` stores only 0 or `true_value`.
     pub fn create_logical(size: u64, true_value: i8) -> Self {
         Self::create_node(size, Node::Logical(true_value))
     }
@@ -153,10 +153,10 @@ impl Shape {
                 return store(runs, bytes);
             };
             let size = leaf.size as usize;
-            let (low_index, range) = if cfg!(target_endian = "big") { (size - 1, 8 - size..8) } else { (0, 0..size) };
+            let (low_index, range) = if cfg!(target_endian = "big") { (size - 1, 16 - size..16) } else { (0, 0..size) };
             if let Some(byte) = low_index.checked_sub(offset as usize).and_then(|index| bytes.get(index)) {
                 // A compiler whose `.true.` is -1 negates bitwise, so its `.not.` of 1 is -2.
-                let value = if matches!(*byte as i8, 0 | -2) { 0 } else { i64::from(*true_value) };
+                let value = if matches!(*byte as i8, 0 | -2) { 0 } else { i128::from(*true_value) };
                 store(
                     Runs::create_single(runs.start.wrapping_sub(offset as i64), leaf.size),
                     &value.to_ne_bytes()[range],

@@ -6,8 +6,12 @@ pub mod collective;
 use std::ffi::CString;
 use std::sync::LazyLock;
 
-use crate::abi::{call_address, find_next_definition, find_symbol, get_abi, list_definitions};
+use crate::abi::{ErrorClass, call_address, find_next_definition, find_symbol, get_abi, list_definitions};
+use crate::error::{Error, Result};
 use crate::native;
+
+/// The environment variable that declares the program's `.true.`.
+pub const TRUE_VALUE_VARIABLE: &str = "FARLINK_FORTRAN_TRUE";
 
 /// Returns the symbols that compilers make of the lower-case Fortran `name`.
 fn list_manglings(name: &str) -> [CString; 4] {
@@ -22,20 +26,53 @@ pub fn has_wide_integers() -> bool {
     *IS_WIDE
 }
 
-/// Returns the `.true.` that the Fortran bindings give the program, 1 or -1, or `None` if it is unknown.
-pub fn find_true_value() -> Option<i8> {
-    static VALUE: LazyLock<Option<i8>> = LazyLock::new(|| {
-        let function = list_manglings("pmpi_initialized").iter().find_map(|name| find_next_definition(name))?;
-        let (mut flag, mut error) = (0u64, 0u64);
-        // SAFETY: MPI_INITIALIZED stores a LOGICAL and an INTEGER, of at most 8 bytes each.
-        unsafe { call_address(function, &[&raw mut flag as usize, &raw mut error as usize]) };
-        // One binding of Intel MPI serves gfortran and Intel Fortran, and reports 1 to both. The `.true.` of Intel
-        // Fortran is -1 or, with `-fpscomp logicals`, 1.
-        let is_intel_mpi = find_symbol(c"I_MPI_Check_image_status").is_some();
-        if is_intel_mpi && flag.count_ones() == 1 && list_definitions(c"_gfortran_set_args").next().is_none() {
-            return None;
+/// Returns whether the program uses Intel MPI's ILP64 bindings, which pass an `INTEGER` or a `LOGICAL` as `MPI_LONG_LONG_INT`.
+pub fn has_widening_bindings() -> bool {
+    is_intel_mpi() && list_definitions(c"ilp64_mpirinitf_").next().is_some()
+}
+
+fn is_intel_mpi() -> bool {
+    find_symbol(c"I_MPI_Check_image_status").is_some()
+}
+
+/// Returns whether gfortran has compiled the main program. A library of any program may load its runtime.
+fn has_gfortran_main() -> bool {
+    // SAFETY: the function has no parameters. It returns -1 until a main program has recorded its arguments.
+    list_definitions(c"_gfortran_iargc").any(|function| unsafe { call_address(function, &[]) } >= 0)
+}
+
+/// Returns the value in `TRUE_VALUE_VARIABLE`, if that is set.
+pub fn read_declared_true_value() -> Result<Option<i8>> {
+    match std::env::var_os(TRUE_VALUE_VARIABLE) {
+        None => Ok(None),
+        Some(text) if text == "1" => Ok(Some(1)),
+        Some(text) if text == "-1" => Ok(Some(-1)),
+        Some(text) => {
+            Err(Error::new(ErrorClass::Other, format!("{TRUE_VALUE_VARIABLE} is {text:?}; expected 1 or -1")))
         }
-        Some(if flag.count_ones() == 1 { 1 } else { -1 })
-    });
+    }
+}
+
+/// Returns whether `.true.` may be 1 or -1. One binding of Intel MPI serves gfortran and Intel Fortran, and reports 1 to
+/// both. The `.true.` of Intel Fortran is -1 or, with `-fpscomp logicals`, 1.
+pub fn is_true_value_ambiguous() -> bool {
+    static IS_AMBIGUOUS: LazyLock<bool> =
+        LazyLock::new(|| matches!(read_declared_true_value(), Ok(None)) && is_intel_mpi() && !has_gfortran_main());
+    *IS_AMBIGUOUS
+}
+
+/// Returns the program's `.true.`, 1 or -1, or `None` if it is ambiguous or the program has no Fortran bindings.
+pub fn find_true_value() -> Option<i8> {
+    static VALUE: LazyLock<Option<i8>> = LazyLock::new(|| read_declared_true_value().ok()?.or_else(query_true_value));
     *VALUE
+}
+
+/// Returns the `.true.` that the Fortran bindings give the program.
+fn query_true_value() -> Option<i8> {
+    let function = list_manglings("pmpi_initialized").iter().find_map(|name| find_next_definition(name));
+    let function = function.filter(|_| !is_true_value_ambiguous())?;
+    let (mut flag, mut error) = (0u64, 0u64);
+    // SAFETY: MPI_INITIALIZED stores a LOGICAL and an INTEGER, of at most 8 bytes each.
+    unsafe { call_address(function, &[&raw mut flag as usize, &raw mut error as usize]) };
+    Some(if flag.count_ones() == 1 { 1 } else { -1 })
 }

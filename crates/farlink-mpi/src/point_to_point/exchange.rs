@@ -33,6 +33,7 @@ impl Exchange {
         let (mut packed, mut _packed_type) = (Vec::new(), None);
         if is_in_place {
             let buffer = outgoing.data.to_buffer()?;
+            destination.as_ref().map_or(Ok(()), |(_, rank)| buffer.check_peer(*rank))?;
             let is_converted = comm.spanning.is_some() && crate::session::get_session().converts_messages();
             packed = if is_converted { buffer.pack_portable() } else { buffer.pack_bytes() };
             (outgoing.data, _packed_type) = Data::describe_packed(&mut packed)?;

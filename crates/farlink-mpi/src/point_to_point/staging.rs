@@ -40,7 +40,8 @@ impl Memory {
             Err(Error::Invalid { class, .. }) if class.is_refusal() && may_stage() => {
                 Ok(Self::Staged(data, Retained::new(data.datatype)))
             }
-            result => result.map(Self::Direct),
+            Err(error) => Err(error),
+            Ok(buffer) => peer.map_or(Ok(()), |rank| buffer.check_peer(rank)).map(|()| Self::Direct(buffer)),
         }
     }
 

@@ -151,12 +151,18 @@ impl Operation for Receive {
             self.buffer.unpack_portable(*bytes);
         }
         let (source, capacity) = (self.communicator.get_peer_rank(envelope.source), self.buffer.get_size());
-        let result = if envelope.length <= capacity {
-            Ok(())
-        } else {
-            let cause = describe_truncation(source as u32, envelope.tag, envelope.length, capacity);
-            Err(Error::new(ErrorClass::Truncate, cause))
-        };
+        // The source of a wildcard receive is known only now.
+        let result = self.buffer.check_peer(envelope.source).and_then(|()| {
+            let (tag, length) = (envelope.tag, envelope.length);
+            if length > capacity {
+                Err(Error::new(ErrorClass::Truncate, describe_truncation(source as u32, tag, length, capacity)))
+            } else if length < capacity && self.buffer.get_layout().align_down(length) != length {
+                let cause = format!("the message from rank {source} with tag {tag} has {length} bytes, and ends inside a value of datatype");
+                Err(Error::new(ErrorClass::Type, cause))
+            } else {
+                Ok(())
+            }
+        });
         Some(Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result })
     }
 

@@ -66,6 +66,29 @@ fn message_that_ends_inside_an_element_keeps_its_later_primitives() {
     });
 }
 
+#[test]
+fn message_that_ends_inside_a_primitive_is_an_error() {
+    run_job(|world| {
+        if world.get_rank() == 0 {
+            for peer in PEERS {
+                (0..4).for_each(|tag| world.send_message(peer, tag, &[1.0f32, 2.0, 3.0]).unwrap());
+            }
+        } else if PEERS.contains(&world.get_rank()) {
+            let mut received = [0.0f64; 2];
+            let results = [
+                world.receive_message(0, 0, &mut received).map(drop),
+                world.receive_vector::<f64>(0, 1).map(drop),
+                world.start_receive(0, 2, vec![0.0f64; 2]).unwrap().wait_completion().result.map(drop),
+                farlink::open_scope(|scope| scope.start_receive(world, 0, 3, &mut received).map(drop)),
+            ];
+            for (tag, result) in (0..).zip(results) {
+                let status = farlink::Status { source: 0, tag, byte_count: 12 };
+                assert_eq!(result, Err(farlink::Error::PartialPrimitive { status }));
+            }
+        }
+    });
+}
+
 /// Packing the value 1, unpacking the value 2, and cloning any value panic.
 #[derive(Copy)]
 struct Checked(u64);
