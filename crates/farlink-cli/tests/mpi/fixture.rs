@@ -21,6 +21,8 @@ pub enum Mpi {
     OpenMpi,
     Mpich,
     OpenMpi5,
+    /// Open MPI 4, linked with `-Bsymbolic-functions`, with 8-byte `INTEGER` and without `mpi_f08`.
+    OpenMpiSymbolic,
     Mpich5,
     /// MPICH 5 through the standard ABI, which has no Fortran bindings.
     Mpich5Abi,
@@ -38,6 +40,7 @@ impl Mpi {
             Self::OpenMpi => return format!("{name}.openmpi"),
             Self::Mpich => return format!("{name}.mpich"),
             Self::OpenMpi5 => "openmpi5",
+            Self::OpenMpiSymbolic => "openmpi-symbolic",
             Self::Mpich5 => "mpich5",
             Self::Mpich5Abi => "mpich5-abi",
             Self::Mvapich => "mvapich",
@@ -52,7 +55,7 @@ impl Mpi {
     }
 
     pub fn is_open_mpi(self) -> bool {
-        matches!(self, Self::OpenMpi | Self::OpenMpi5)
+        matches!(self, Self::OpenMpi | Self::OpenMpi5 | Self::OpenMpiSymbolic)
     }
 
     pub fn get_launcher(self) -> String {
@@ -84,6 +87,7 @@ macro_rules! test_libraries {
     (@ open_mpi) => { test_libraries!(@ under_open_mpi, OpenMpi); };
     (@ mpich) => { test_libraries!(@ under_mpich, Mpich); };
     (@ open_mpi_5) => { test_libraries!(@ extra under_extra_open_mpi_5, OpenMpi5); };
+    (@ open_mpi_symbolic) => { test_libraries!(@ extra under_extra_open_mpi_symbolic, OpenMpiSymbolic); };
     (@ mpich_5) => { test_libraries!(@ extra under_extra_mpich_5, Mpich5); };
     (@ mpich_5_abi) => { test_libraries!(@ extra under_extra_mpich_5_abi, Mpich5Abi); };
     (@ mvapich) => { test_libraries!(@ extra under_extra_mvapich, Mvapich); };

@@ -21,6 +21,7 @@ mod process;
 mod program_cache;
 mod requests;
 mod site_messages;
+mod type_formats;
 
 use farlink_scenario::Promise;
 use fixture::{Fixture, Mpi};

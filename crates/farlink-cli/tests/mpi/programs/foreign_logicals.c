@@ -7,7 +7,7 @@ int main(void) {
     MPI_Bcast(&flag, 1, MPI_LOGICAL, 0, MPI_COMM_WORLD);
     CHECK(flag == -1);
     MPI_Allreduce(&flag, &result, 1, MPI_LOGICAL, MPI_LAND, MPI_COMM_WORLD);
-    CHECK(result & 1);
+    CHECK(result == -1);
     flag = ~result;
     MPI_Allreduce(&flag, &result, 1, MPI_LOGICAL, MPI_LOR, MPI_COMM_WORLD);
     CHECK(result == 0);
