@@ -193,7 +193,7 @@ fn check_fails_a_program_that_the_loader_refuses() {
 }
 
 /// Checks a program that lacks a symbol version. `file_command` creates its interpreter from the system's.
-fn expect_pass_with_interpreter(file_command: &str) {
+fn check_with_interpreter(file_command: &str, expected_finding: (&str, &str)) {
     let source = format!("{PLAIN_SOURCE}\nint get_value(void); int call_library(void) {{ return get_value(); }}");
     let script = format!(
         "build_library() {{ echo \"$1 {{ global: *; }};\" > map; cc -shared -fPIC -Wl,--version-script=map value.c -o libvalue.so; }}
@@ -201,17 +201,16 @@ fn expect_pass_with_interpreter(file_command: &str) {
          {file_command} \"$(patchelf --print-interpreter model)\" ld.so; patchelf --set-interpreter \"$PWD/ld.so\" model"
     );
     let directory = build_files(&[("value.c", "int get_value(void) { return 0; }"), ("model.c", &source)], &script);
-    assert_check(&directory, "--program ./model", &[("OK", "MPICH ABI")]);
+    assert_check(&directory, "--program ./model", &[expected_finding]);
 }
 
 /// The interpreter is a copy of the system's, and stands for one that has other default directories.
 #[test]
 fn check_does_not_judge_symbol_versions_for_a_program_with_its_own_interpreter() {
-    expect_pass_with_interpreter("cp");
+    check_with_interpreter("cp", ("OK", "MPICH ABI"));
 }
 
-/// The check should fail, because the interpreter is the system's own file.
 #[test]
-fn known_issue_check_misses_a_symbol_version_behind_another_path_of_the_interpreter() {
-    expect_pass_with_interpreter("ln -s");
+fn check_judges_symbol_versions_behind_another_path_of_the_system_interpreter() {
+    check_with_interpreter("ln -s", ("FAILURE", "`NEW' not found"));
 }

@@ -1,6 +1,7 @@
 //! The MPI symbols of an executable or a shared library, and the libraries that it loads.
 
 use std::ffi::{CStr, OsStr};
+use std::fs::canonicalize;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -81,7 +82,11 @@ pub fn list_libraries(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let errors = String::from_utf8_lossy(&output.stderr);
     let is_version_error = |line: &&str| line.contains(": version `") && line.contains("' not found");
     // `ldd` shows that it has replaced the program's own interpreter, which may find other libraries, as `PATH => PATH`.
-    let has_own_interpreter = text.lines().any(|line| line.starts_with("\t/") && line.contains(" => "));
+    let replacement = text.lines().find_map(|line| {
+        line.strip_prefix('\t')?.rsplit_once(" (0x")?.0.split_once(" => ").filter(|(path, _)| path.starts_with('/'))
+    });
+    let has_own_interpreter = replacement
+        .is_some_and(|(own_path, system_path)| canonicalize(own_path).ok() != canonicalize(system_path).ok());
     if let Some(line) = text.lines().chain(errors.lines()).find(is_version_error).filter(|_| !has_own_interpreter) {
         bail!("the loader refuses it ({}); load the modules that its job loads", line.trim());
     }
