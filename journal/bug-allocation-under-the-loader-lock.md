@@ -1,5 +1,7 @@
 # Allocations under the lock of `dl_iterate_phdr` deadlocked with heap profilers
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** an independent, model-run test of the fixes for [lost stubs](bug-stubs-without-init-function.md) and [two builds of a library](bug-operation-rejected-at-one-site.md).
 
 **Symptom.** Under heaptrack or gperftools, `MPI_Init` of a single-threaded program hung in 2 of 10 runs. With MPI loaded by `dlopen`, a function's first call hung in 14 of 18.

@@ -1,5 +1,7 @@
 # The export of `dlclose` could crash or hang ordinary programs
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** a model's reading of the [check for lost stubs](bug-stubs-without-init-function.md), and then by comparing real processes with and without the preloaded library. No release had that export.
 
 | Program | Symptom | Cause | Fix |

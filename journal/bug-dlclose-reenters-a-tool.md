@@ -1,5 +1,7 @@
 # `dlclose` calls a preloaded tool's `dl_iterate_phdr` from within its `dlclose` (open)
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** an independent, model-run test of the fix for [lost stubs](bug-stubs-without-init-function.md).
 
 **Symptom.** An executable that does not link MPI hung in `dlclose`, under a tool that takes one mutex in its wrappers of `dlclose` and `dl_iterate_phdr`: 2 of 2 runs for each order in `LD_PRELOAD`.

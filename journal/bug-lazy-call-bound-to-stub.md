@@ -1,5 +1,7 @@
 # A lazy call was bound to a private stub too early
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** an independent, model-run test of the [load hook](bug-function-from-library-handle.md).
 
 **Symptom.** A library that links serial stubs was opened with `RTLD_LAZY`, and then MPI with `RTLD_GLOBAL`. The library's first `MPI_Comm_size` gave 1

@@ -1,5 +1,7 @@
 # The first lazy call of a private stub set `dlerror`, and waits for constructors
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** an independent, model-run test of the [lazy binding](bug-lazy-call-bound-to-stub.md), before any release had it.
 
 **Symptom.** After that call, `dlerror` named an undefined symbol. A constructor that joined a thread with such a call hung.

@@ -1,5 +1,7 @@
 # Lazy references beyond the limit reached the real MPI without an error
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** a model-run reading of [the trampolines](bug-lazy-call-bound-to-stub.md), and then reproduced.
 
 **Symptom.** 64 libraries with 16 `RTLD_LAZY` references each were loaded before a solver. The solver's `MPI_Comm_size` gave the job's size instead of its stub's 1, and both sites exited with 0.

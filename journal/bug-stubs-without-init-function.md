@@ -1,5 +1,7 @@
 # A library without `_init` lost its private stubs silently
 
+[Hidden exports](hidden-exports.md) have since replaced this mechanism, and closed its open cases.
+
 **Found by** reading: it was a listed limit of the [load hook](bug-failed-redirection.md).
 
 **Symptom.** A solver that was linked with `-nostartfiles` loaded after MPICH. Its `MPI_Comm_size` gave 4 instead of its stub's 1, and the job succeeded.

@@ -93,8 +93,8 @@ impl Function<'_> {
         format!("call_activity::{name}({words} || {{ {body} }})")
     }
 
-    /// Appends the C function with `suffix` to `code`, and its entries to `exports`.
-    fn write_c_function(&self, suffix: &str, code: &mut String, exports: &mut String) {
+    /// Appends the C function with `suffix` to `code`.
+    fn write_c_function(&self, suffix: &str, code: &mut String) {
         let (name, body, is_large) = (format!("{}{suffix}", self.name), self.format_body(), !suffix.is_empty());
         let has_profiling_name = name.starts_with("MPI_") || name.starts_with("MPIX_");
         let native_name = if has_profiling_name { format!("P{name}") } else { name.clone() };
@@ -118,7 +118,6 @@ impl Function<'_> {
             let body = self.format_tracked_body(format!("{attempt} serve_{name}({words})"));
             let body = format!("{tool_call}\n{body}");
             write_export(code, symbol, &parameters, &body);
-            writeln!(exports, "({symbol} as *const (), &{name}_NATIVE),").unwrap();
         }
     }
 
@@ -162,9 +161,12 @@ fn main() {
     // That function takes the dynamic linker's lock, which the program holds in a constructor that may wait for one of
     // Farlink's threads. The renamed weak reference stays null, so thread-local destructors use a pthread key instead.
     println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=__cxa_thread_atexit_impl");
+    // These processors have no `_init` functions, whose calls precede the constructors. See `src/abi/load_hook.rs`.
+    if matches!(env::var("CARGO_CFG_TARGET_ARCH").as_deref(), Ok("riscv64" | "loongarch64")) {
+        println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
+    }
     let table = fs::read_to_string("functions.txt").expect("cannot read functions.txt");
     let mut code = String::new();
-    let mut exports = String::new();
     for line in table.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         let mut fields: Vec<&str> = line.split_whitespace().collect();
         let tracker = fields.pop_if(|field| field.starts_with("track_"));
@@ -175,12 +177,11 @@ fn main() {
         if *action != "native" {
             let function = Function { name, argument_count, action, operands, tracker };
             for suffix in ["", "_c"].into_iter().filter(|suffix| suffix.is_empty() || suffix == variant) {
-                function.write_c_function(suffix, &mut code, &mut exports);
+                function.write_c_function(suffix, &mut code);
             }
             function.write_fortran_function(&mut code);
         }
     }
-    writeln!(code, "pub fn list_exports() -> Vec<(*const (), &'static Symbol)> {{ vec![{exports}] }}").unwrap();
     let output_path = Path::new(&env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR")).join("exports.rs");
     fs::write(output_path, code).expect("cannot write exports.rs");
 }

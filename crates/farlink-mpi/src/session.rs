@@ -12,8 +12,7 @@ use farlink_runtime::{Endpoint, JoinOptions};
 use parking_lot::Mutex;
 
 use crate::abi::{
-    Address, Comm, ErrorClass, GroupHandle, Slot, check_stub_bindings, check_stub_bindings_at_exit,
-    clear_weak_references, compute_library_checksum, get_abi, is_library_loaded, redirect_native_symbols,
+    Address, Comm, ErrorClass, GroupHandle, Slot, compute_library_checksum, get_abi, redirect_native_symbols,
 };
 use crate::background_finalize::finalize_in_background;
 use crate::call::Call;
@@ -24,7 +23,7 @@ use crate::native;
 use crate::progress;
 use crate::request::{complete_freed_requests, handle_pool};
 use crate::{
-    abort, call_activity, collective, environment, error_handler, exports, launcher, thread_activity, world_attributes,
+    abort, call_activity, collective, environment, error_handler, launcher, thread_activity, world_attributes,
 };
 
 /// This process's part in the job.
@@ -106,13 +105,6 @@ impl Session {
 /// Returns whether this process is a rank. A program that a rank has started runs natively.
 pub fn is_launched() -> bool {
     std::env::var_os("FARLINK_CONFIG").is_some() && farlink_config::preload::claim_rank()
-}
-
-fn hide_missing_functions() {
-    clear_weak_references(|| {
-        let missing = exports::list_exports().into_iter().filter(|(_, native)| native.find_address().is_none());
-        missing.map(|(export, _)| export as usize).collect()
-    });
 }
 
 /// Makes the C library load its name service modules on this thread. In a constructor, this one holds the dynamic linker's
@@ -258,10 +250,8 @@ pub fn delete_open_mpi_attributes(call: &Call, _kind: i32, object: Comm, _table:
 
 /// Initializes the native library and joins the job.
 pub fn initialize_session(call: &Call) -> Result<()> {
-    hide_missing_functions();
     native::remove_initialization_guard();
     farlink_config::preload::mark_initialization();
-    // The native call loads objects, for which the load hook would redirect a library that it has missed.
     let redirection = redirect_native_symbols().map_err(|cause| Error::new(ErrorClass::Other, cause));
     thread_activity::record_native_threads(|| call.forward_natively())?;
     // A spawned process may inherit the environment, but is not a rank of the job.
@@ -277,26 +267,11 @@ pub fn forward_without_guard(call: &Call) -> Result<()> {
     call.forward_natively()
 }
 
-/// A module that is loaded after `MPI_Init` calls this first. So does one with a weak reference, before MPI is loaded.
-pub fn test_initialized(call: &Call, flag: Slot<i32>) -> Result<()> {
-    if !is_library_loaded() {
-        return flag.write(0);
-    }
-    hide_missing_functions();
-    call.forward_natively()
-}
-
 /// MPICH's finalize returns early after the error of a delete callback, and does nothing while an MPI session is open. So
 /// it may not have called `leave_job`.
 pub fn finalize_session(call: &Call) -> Result<()> {
-    if find_session().is_some()
-        && let Err(cause) = check_stub_bindings()
-    {
-        abort::abort_with_error(call.name, &Error::new(ErrorClass::Other, cause));
-    }
     let result = launcher::run_native_finalize(|| call.forward_natively());
     let Some(session) = find_session() else { return result };
-    check_stub_bindings_at_exit();
     let is_library_finalized = result.is_ok() && HAS_LEFT_JOB.load(Ordering::Relaxed);
     leave_job();
     let code = FINALIZE_CODE.load(Ordering::Relaxed);

@@ -29,29 +29,29 @@ fn loaded_model_does_not_allocate_under_the_lock() {
 }
 
 #[test]
-fn known_issue_model_that_loads_beside_a_thread_allocates_under_the_lock() {
+fn model_that_loads_beside_a_thread_does_not_allocate_under_the_lock() {
     let output = run_loaded_model(&["thread"]);
-    assert!(output.contains(SYMPTOM), "{output}");
+    assert!(!output.contains(SYMPTOM), "{output}");
 }
 
 #[test]
-fn known_issue_inspection_of_a_library_without_an_init_function_allocates_under_the_lock() {
+fn finalize_after_a_library_without_an_init_function_does_not_allocate_under_the_lock() {
     let fixture = Fixture::new([Mpi::Mpich; 2], SOURCE, &["-DLATE_LOAD", "-rdynamic"]);
     let flags = ["-DMODEL", "-shared", "-fPIC", "-nostartfiles", "-omodel.so"];
     compile_source(&fixture, &Mpi::Mpich.get_tool("mpicc"), SOURCE, &flags);
     let outcome = fixture.expect_success("", &[]);
-    assert!(outcome.output.contains("MPI_Finalize allocates under the lock"), "{}", outcome.output);
+    assert!(!outcome.output.contains("MPI_Finalize allocates under the lock"), "{}", outcome.output);
 }
 
 #[test]
-fn known_issue_query_of_the_initialization_allocates_under_the_lock() {
+fn query_of_the_initialization_does_not_allocate_under_the_lock() {
     let outcome = Fixture::new([Mpi::Mpich; 2], SOURCE, &["-rdynamic"]).expect_success("", &[]);
-    assert!(outcome.output.contains("MPI_Initialized allocates under the lock"), "{}", outcome.output);
+    assert!(!outcome.output.contains("MPI_Initialized allocates under the lock"), "{}", outcome.output);
 }
 
-/// The tool exits with status 3 if its `dl_iterate_phdr` is called within its `dlclose`. Each status should be 0.
+/// The tool exits with status 3 if its `dl_iterate_phdr` is called within its `dlclose`.
 #[test]
-fn known_issue_dlclose_reenters_a_preloaded_tool() {
+fn dlclose_does_not_reenter_a_preloaded_tool() {
     let mut fixture = Fixture::new([Mpi::Mpich; 2], SOURCE, &[]);
     compile_source(&fixture, "gcc", "close_wrapper.c", &["-DTOOL", "-shared", "-fPIC", "-otool.so"]);
     compile_source(&fixture, "gcc", "close_wrapper.c", &["-ocloser"]);
@@ -59,5 +59,5 @@ fn known_issue_dlclose_reenters_a_preloaded_tool() {
         LD_PRELOAD=$PWD/tool.so:$LD_PRELOAD ./closer; first=$?
         LD_PRELOAD=$LD_PRELOAD:$PWD/tool.so ./closer; echo "native: $native, tool first: $first, tool last: $?""#;
     let outcome = fixture.expect_success("", &[]);
-    assert!(outcome.output.contains("native: 0, tool first: 3, tool last: 3"), "{}", outcome.output);
+    assert!(outcome.output.contains("native: 0, tool first: 0, tool last: 0"), "{}", outcome.output);
 }

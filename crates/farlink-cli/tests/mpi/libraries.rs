@@ -118,7 +118,6 @@ fn lazy_call_of_a_stub_is_bound_at_its_first_use() {
         "lazy:./solver.so local:./model.so start_model expect_stub expect_stub finish_model",
         "lazy:./solver.so expect_stub global:./model.so start_model expect_stub finish_model",
         "lazy:./solver.so local:./model.so start_model global:./model.so expect_job finish_model",
-        #[cfg(target_arch = "x86_64")]
         "lazy,deep:./solver.so global:./model.so start_model expect_stub expect_stub finish_model",
     ] {
         expect_steps(&fixture, steps);

@@ -36,13 +36,19 @@ fn add_write_filter(mut fixture: Fixture, flags: &[&str]) -> Fixture {
 
 #[track_caller]
 fn expect_refusal(fixture: &Fixture, arguments: &[&str], cause: &str) {
-    expect_failure(fixture, arguments, "MPI_Init failed", cause);
+    expect_failure(fixture, arguments, &["MPI_Init failed", cause]);
+}
+
+/// The guard variable makes MPICH's own `MPI_Init` fail.
+#[track_caller]
+fn expect_native_refusal(fixture: &Fixture, arguments: &[&str]) {
+    expect_failure(fixture, arguments, &["parse", "MPIR_CVAR_REDUCE_SHORT_MSG_SIZE"]);
 }
 
 #[track_caller]
-fn expect_failure(fixture: &Fixture, arguments: &[&str], failure: &str, cause: &str) {
+fn expect_failure(fixture: &Fixture, arguments: &[&str], line_parts: &[&str]) {
     let outcome = fixture.run_program("", arguments);
-    let is_explained = |line: &str| line.contains(failure) && line.contains(cause);
+    let is_explained = |line: &str| line_parts.iter().all(|part| line.contains(part));
     assert!(outcome.output.lines().any(is_explained) && outcome.count_lines(" passed") == 0, "{}", outcome.output);
     assert!(SITES.iter().all(|site| outcome.get_exit_status(site) != 0), "{}", outcome.output);
 }
@@ -66,6 +72,15 @@ test_libraries!(early_binding_is_refused_if_no_write_is_allowed, [open_mpi, mpic
     }
 });
 
+#[test]
+fn load_of_mpi_is_refused_after_the_process_has_denied_itself_all_writes() {
+    let fixture = create_load_order_fixture(Mpi::Mpich);
+    let flags = ["-DLIBRARY", "-DDENY_MPROTECT", "-shared", "-fPIC", "-ofilter.so"];
+    compile_source(&fixture, "gcc", "write_filter.c", &flags);
+    let steps = ["local:./filter.so", "deny_writes", "local:./model.so", "start_model", "finish_model"];
+    expect_failure(&fixture, &steps, &["cannot load an MPI library", "symbol table is not writable"]);
+}
+
 // Under this filter, Open MPI 5 crashes as it patches the C library's code.
 test_libraries!(linked_program_runs_although_no_write_is_allowed, [open_mpi, mpich, mpich_5, mvapich, intel], |mpi| {
     for (source, flags) in [("topologies.c", &[][..]), ("logicals.F90", &["-ffree-line-length-none"])] {
@@ -75,12 +90,16 @@ test_libraries!(linked_program_runs_although_no_write_is_allowed, [open_mpi, mpi
     }
 });
 
-/// Adds a copy of MPICH whose `_init` does not call the hook, and `dependencies.so`, which links what MPICH links.
-fn add_library_without_hook(fixture: &mut Fixture) {
+const HOOK_SYMBOLS: [&str; 2] = ["__gmon_start__", "_ITM_deregisterTMCloneTable"];
+
+/// Adds a copy of MPICH that does not reference `symbols`, and `dependencies.so`, which links what MPICH links.
+fn add_library_without_symbols(fixture: &mut Fixture, symbols: &[&str]) {
     let original = run_tool(Command::new("gcc").arg("-print-file-name=libmpich.so.12"));
     let mut contents = std::fs::read(original.trim()).unwrap();
-    let name_offset = memchr::memmem::find(&contents, b"__gmon_start__").unwrap();
-    contents[name_offset] = b'x';
+    for symbol in symbols {
+        let name_offset = memchr::memmem::find(&contents, symbol.as_bytes()).unwrap();
+        contents[name_offset] = b'x';
+    }
     std::fs::write(fixture.directory.path().join("libmpich.so.12"), contents).unwrap();
     let needed_names = run_tool(Command::new("patchelf").args(["--print-needed", original.trim()]));
     let mut command = Command::new("gcc");
@@ -89,55 +108,63 @@ fn add_library_without_hook(fixture: &mut Fixture) {
     fixture.prologue = "export LD_LIBRARY_PATH=$PWD";
 }
 
-/// The plugin is built with `flags`, and has no `_init`.
-fn create_fixture_without_hook(compiler: &str, flags: &[&str]) -> Fixture {
+/// The plugin is built with `flags`, and has no `_init`. MPICH lacks the references to `symbols`.
+fn create_fixture_without_symbols(symbols: &[&str], compiler: &str, flags: &[&str]) -> Fixture {
     let mut fixture = create_early_binding_fixture(Mpi::Mpich, compiler, &["-Wl,--no-as-needed"]);
     let flags = [flags, &["-DPLUGIN", "-shared", "-fPIC", "-nostartfiles", "-oplugin.so"]].concat();
     compile_source(&fixture, &Mpi::Mpich.get_tool("mpicc"), "early_binding.c", &flags);
-    add_library_without_hook(&mut fixture);
+    add_library_without_symbols(&mut fixture, symbols);
     fixture
 }
 
-const LATE_REDIRECTION: &str = "libmpich.so.12 was not redirected as it loaded";
+/// On RISC-V and LoongArch no object references the first symbol, and with LLVM's start files none has the second.
+#[test]
+fn library_that_references_one_hook_symbol_spans_sites() {
+    for symbol in HOOK_SYMBOLS {
+        let fixture = create_fixture_without_symbols(&[symbol], "gcc", &[]);
+        expect_whole_job(&fixture.expect_success("", &["./dependencies.so"]));
+    }
+}
 
 #[test]
 fn library_that_loads_without_the_hook_is_refused() {
-    expect_refusal(&create_fixture_without_hook("gcc", &[]), &["./dependencies.so"], LATE_REDIRECTION);
+    expect_native_refusal(&create_fixture_without_symbols(&HOOK_SYMBOLS, "gcc", &[]), &["./dependencies.so"]);
 }
 
 #[test]
 fn library_that_loads_without_the_hook_is_refused_after_a_later_load() {
-    let fixture = create_fixture_without_hook("gcc", &[r#"-DLATER_LIBRARY="./later.so""#]);
+    let fixture = create_fixture_without_symbols(&HOOK_SYMBOLS, "gcc", &[r#"-DLATER_LIBRARY="./later.so""#]);
     compile_source(&fixture, "gcc", "load_order.c", &["-DEMPTY", "-shared", "-olater.so"]);
-    expect_refusal(&fixture, &["./dependencies.so"], LATE_REDIRECTION);
+    expect_native_refusal(&fixture, &["./dependencies.so"]);
 }
 
 #[test]
-fn library_of_a_module_with_an_unused_init_function_is_refused_after_a_later_load() {
+fn library_of_a_module_with_an_unused_init_function_spans_sites() {
     let mut fixture = create_load_order_fixture(Mpi::Mpich);
     let flags = ["-DMODEL", "-shared", "-fPIC", "-Wl,-init,absent_function", "-omodel.so"];
     compile_source(&fixture, &Mpi::Mpich.get_tool("mpicc"), "load_order.c", &flags);
-    add_library_without_hook(&mut fixture);
-    let steps = ["local:./dependencies.so", "local:./model.so", "local:./stubs.so", "start_model", "finish_model"];
-    expect_refusal(&fixture, &steps, LATE_REDIRECTION);
+    add_library_without_symbols(&mut fixture, &HOOK_SYMBOLS[..1]);
+    expect_steps(&fixture, "local:./dependencies.so local:./model.so local:./stubs.so start_model finish_model");
 }
 
 #[test]
 fn library_without_the_hook_spans_sites_if_it_is_linked_or_preloaded() {
-    expect_whole_job(&create_fixture_without_hook(&Mpi::Mpich.get_tool("mpicc"), &[]).expect_success("", &[]));
-    let mut fixture = create_fixture_without_hook("gcc", &[]);
+    expect_whole_job(
+        &create_fixture_without_symbols(&HOOK_SYMBOLS, &Mpi::Mpich.get_tool("mpicc"), &[]).expect_success("", &[]),
+    );
+    let mut fixture = create_fixture_without_symbols(&HOOK_SYMBOLS, "gcc", &[]);
     fixture.prologue = "export LD_PRELOAD=$LD_PRELOAD:$PWD/libmpich.so.12";
     expect_whole_job(&fixture.expect_success("", &[]));
 }
 
-/// The hook first runs for `stubs.so`, while the `dlopen` of the MPI library has not returned.
+/// `stubs.so` loads while the `dlopen` of the MPI library has not returned.
 #[test]
 fn nested_load_from_a_constructor_without_the_hook_is_no_late_redirection() {
     let mut fixture = create_load_order_fixture(Mpi::Mpich);
     compile_source(&fixture, "gcc", "load_order.c", &["-DOPENER", "-shared", "-fPIC", "-nostartfiles", "-oopener.so"]);
     let flags = ["-DMODEL", "-shared", "-fPIC", "-Wl,--no-as-needed", "./opener.so", "-omodel.so"];
     compile_source(&fixture, &Mpi::Mpich.get_tool("mpicc"), "load_order.c", &flags);
-    add_library_without_hook(&mut fixture);
+    add_library_without_symbols(&mut fixture, &HOOK_SYMBOLS[..1]);
     expect_steps(&fixture, "local:./dependencies.so deep:./model.so start_model finish_model");
 }
 
@@ -160,39 +187,35 @@ fn create_solver_fixture(flag: &str) -> Fixture {
 }
 
 #[test]
-fn known_issue_lazy_call_of_a_stub_waits_for_a_constructor_on_another_thread() {
+fn constructor_may_wait_for_a_lazy_call_of_a_stub_on_another_thread() {
     let steps = "local:./model.so start_model lazy:./solver.so finish_model";
     let outcome = expect_steps(&create_solver_fixture("-DWORKER"), steps);
-    assert_eq!(outcome.output.matches("the worker is blocked").count(), 4, "{}", outcome.output);
+    assert_eq!(outcome.output.matches("the worker is blocked").count(), 0, "{}", outcome.output);
 }
 
 /// The stubs load first, so that the solver is the only object of its `dlopen`.
 const START_STEPS: &str = "local:./stubs.so local:./model.so start_model";
 
-const MISBINDING: &str = "solver.so may call the real MPI_Comm_size";
-
-#[track_caller]
-fn expect_finalize_failure(fixture: &Fixture, steps: &str) {
-    expect_failure(fixture, &Vec::from_iter(steps.split_whitespace()), "MPI_Finalize failed", MISBINDING);
-}
-
 #[test]
-fn library_without_an_init_function_that_loses_its_stubs_fails_the_job() {
+fn library_without_an_init_function_keeps_its_stubs() {
     let fixture = create_solver_fixture("-nostartfiles");
-    compile_source(&fixture, "gcc", "load_order.c", &["-DEMPTY", "-shared", "-olater.so"]);
-    for (mode, later_load) in [("local", ""), ("lazy", ""), ("lazy", "local:./later.so")] {
-        let steps = format!("{START_STEPS} {mode}:./solver.so expect_job {later_load} finish_model");
-        expect_finalize_failure(&fixture, &steps);
+    compile_library(&fixture, &["-DEMPTY", "-olater.so"]);
+    for steps in [
+        "local:./solver.so expect_stub",
+        "lazy:./solver.so expect_stub local:./later.so expect_stub",
+        "lazy:./solver.so query_rank expect_stub unload",
+        "local:./solver.so expect_stub global:./model.so expect_stub unload unload",
+    ] {
+        expect_steps(&fixture, &format!("{START_STEPS} {steps} finish_model"));
     }
 }
 
 #[test]
-fn library_without_an_init_function_that_loses_its_stub_of_mpi_init_is_refused() {
+fn library_without_an_init_function_keeps_its_stub_of_mpi_init() {
     let fixture = create_load_order_fixture(Mpi::Mpich);
-    let flags = ["-DSTUBS", "-DINITIALIZER", "-shared", "-fPIC", "-nostartfiles", "-osolver.so"];
-    compile_source(&fixture, "gcc", "load_order.c", &flags);
-    let steps = ["local:./model.so", "local:./solver.so", "start_solver", "finish_model"];
-    expect_refusal(&fixture, &steps, "solver.so may call the real MPI_Init");
+    compile_library(&fixture, &["-DSTUBS", "-DINITIALIZER", "-nostartfiles", "-osolver.so"]);
+    // A second call of the real `MPI_Init` would fail.
+    expect_steps(&fixture, "local:./model.so local:./solver.so start_solver start_model finish_model");
 }
 
 #[test]
@@ -207,7 +230,7 @@ fn library_without_an_init_function_runs_if_no_call_can_have_missed_its_stubs() 
     }
 }
 
-/// The hook first runs for `stubs.so`, while the `dlopen` of the solver has not returned.
+/// `stubs.so` loads while the `dlopen` of the solver has not returned.
 #[test]
 fn nested_load_from_a_constructor_without_an_init_function_is_no_late_binding_of_stubs() {
     let fixture = create_load_order_fixture(Mpi::Mpich);
@@ -230,28 +253,11 @@ fn library_without_an_init_function_spans_sites_with_deep_binding_after_initiali
 }
 
 #[test]
-fn call_that_misses_its_stub_fails_the_job_although_the_library_is_unloaded_or_mpi_becomes_global() {
+fn reference_that_was_bound_before_mpi_became_global_keeps_its_stub() {
     let fixture = create_solver_fixture("-nostartfiles");
-    for steps in [
-        "local:./solver.so expect_job unload",
-        "local:./solver.so expect_job global:./model.so",
-        "local:./solver.so expect_job global:./model.so unload unload",
-        "lazy:./solver.so query_rank expect_job unload",
-    ] {
-        expect_finalize_failure(&fixture, &format!("{START_STEPS} {steps} finish_model"));
-    }
-}
-
-#[test]
-fn reference_that_missed_its_stub_before_mpi_became_global_fails_the_job() {
-    let fixture = create_solver_fixture("-nostartfiles");
-    compile_source(&fixture, "gcc", "load_order.c", &["-DEMPTY", "-shared", "-olater.so"]);
-    for later_load in ["", "local:./later.so"] {
-        let loads = format!("local:./solver.so global:./model.so {later_load}");
-        expect_finalize_failure(&fixture, &format!("{START_STEPS} {loads} expect_job finish_model"));
-        let steps = format!("local:./stubs.so local:./model.so {loads} start_model expect_job finish_model");
-        expect_refusal(&fixture, &Vec::from_iter(steps.split_whitespace()), MISBINDING);
-    }
+    let loads = "local:./solver.so global:./model.so";
+    expect_steps(&fixture, &format!("{START_STEPS} {loads} expect_stub finish_model"));
+    expect_steps(&fixture, &format!("local:./stubs.so local:./model.so {loads} start_model expect_stub finish_model"));
 }
 
 #[test]
@@ -263,25 +269,16 @@ fn library_that_loads_after_mpi_became_global_calls_the_real_function() {
 }
 
 #[test]
-fn library_without_an_init_function_that_has_copied_an_address_is_refused() {
+fn library_without_an_init_function_copies_the_address_of_its_stub() {
     let fixture = create_load_order_fixture(Mpi::Mpich);
     compile_solver(&fixture, &["-nostartfiles", "-DCOPIED_ADDRESS"]);
-    for loads in ["local:./solver.so local:./model.so", "local:./model.so local:./solver.so"] {
-        let steps = format!("local:./stubs.so {loads} start_model expect_job finish_model");
-        expect_refusal(&fixture, &Vec::from_iter(steps.split(' ')), MISBINDING);
-    }
-}
-
-#[test]
-fn address_from_an_unloaded_library_without_an_init_function_fails_the_job() {
-    const LOAD: &str = "local:./solver.so save_function unload";
-    const CALL: &str = "expect_job_from_saved_function finish_model";
-    let fixture = create_load_order_fixture(Mpi::Mpich);
-    compile_solver(&fixture, &["-nostartfiles", "-DCOPIED_ADDRESS"]);
-    expect_finalize_failure(&fixture, &format!("{START_STEPS} {LOAD} {CALL}"));
-    for loads in [format!("local:./model.so {LOAD}"), format!("{LOAD} local:./model.so")] {
-        let steps = format!("local:./stubs.so {loads} start_model {CALL}");
-        expect_refusal(&fixture, &Vec::from_iter(steps.split(' ')), MISBINDING);
+    let load = "local:./solver.so expect_stub save_function unload";
+    for steps in [
+        format!("local:./model.so start_model {load}"),
+        format!("local:./model.so {load} start_model"),
+        format!("{load} local:./model.so start_model"),
+    ] {
+        expect_steps(&fixture, &format!("local:./stubs.so {steps} expect_stub_from_saved_function finish_model"));
     }
 }
 
@@ -293,21 +290,14 @@ fn destructor_of_a_library_without_an_init_function_keeps_its_lazy_stub() {
     assert_eq!(outcome.output.matches("the destructor's size is 1").count(), 4, "{}", outcome.output);
 }
 
-/// Natively, the call reaches the stub. `MPI_Finalize` runs only if the call has returned the job's size.
-#[test]
-fn known_issue_library_without_an_init_function_cannot_call_its_stubs() {
-    let steps = format!("{START_STEPS} local:./solver.so expect_job finish_model");
-    expect_finalize_failure(&create_solver_fixture("-nostartfiles"), &steps);
-}
-
 fn compile_library(fixture: &Fixture, flags: &[&str]) {
     compile_source(fixture, "gcc", "load_order.c", &[flags, &["-shared", "-fPIC"]].concat());
 }
 
-/// The 64 packages have 1,024 lazy references, so that of the solver is the first beyond the limit.
+/// The 64 packages have 1,024 lazy references.
 #[test]
-fn lazy_references_beyond_the_limit_are_refused() {
-    let mut fixture = create_load_order_fixture(Mpi::Mpich);
+fn many_lazy_references_keep_their_stubs() {
+    let fixture = create_load_order_fixture(Mpi::Mpich);
     compile_library(&fixture, &["-DSIXTEEN_REFERENCES", "-Wl,-z,lazy", "-opackage.so"]);
     let directory = fixture.directory.path();
     let copy_package = |index| {
@@ -315,30 +305,10 @@ fn lazy_references_beyond_the_limit_are_refused() {
         format!("lazy:./package{index}.so")
     };
     let loads = Vec::from_iter((0..64).map(copy_package)).join(" ");
-    expect_steps(&fixture, &format!("{loads} local:./solver.so {START_STEPS} expect_stub finish_model"));
-    let cause =
-        format!("{MISBINDING} instead of its private stub, because this process has loaded over 1024 RTLD_LAZY");
-    for (steps, failure) in [
-        (format!("{loads} lazy:./solver.so {START_STEPS} expect_job finish_model"), "MPI_Init failed"),
-        (format!("{START_STEPS} {loads} lazy:./solver.so expect_job finish_model"), "MPI_Finalize failed"),
-    ] {
-        expect_failure(&fixture, &Vec::from_iter(steps.split(' ')), failure, &cause);
-    }
-    fixture.prologue = "export LD_BIND_NOW=1";
     expect_steps(&fixture, &format!("{loads} lazy:./solver.so {START_STEPS} expect_stub finish_model"));
+    expect_steps(&fixture, &format!("{START_STEPS} {loads} lazy:./solver.so expect_stub finish_model"));
 }
 
-#[test]
-fn lost_stubs_fail_the_job_although_a_plugin_with_deep_binding_unloads_their_library() {
-    let fixture = create_solver_fixture("-nostartfiles");
-    for flag in ["-Wl,-z,lazy", "-Wl,-z,now", "-DOLD_VERSION"] {
-        compile_library(&fixture, &["-DCLOSER", flag, "-ocloser.so"]);
-        let steps = format!("deep:./closer.so {START_STEPS} local:./solver.so expect_job unload finish_model");
-        expect_finalize_failure(&fixture, &steps);
-    }
-}
-
-/// The solver loads before `MPI_Init`, whose own `dlclose` calls must not take its references for lost ones.
 #[test]
 fn wrapper_of_dlclose_may_precede_or_follow_the_preloaded_library() {
     let mut fixture = create_solver_fixture("-nostartfiles");
@@ -359,38 +329,21 @@ fn dlclose_returns_under_a_wrapper_of_dlsym() {
     expect_steps(&fixture, "local:./model.so start_model finish_model");
 }
 
-/// A failed load makes `dlclose` inspect earlier objects, among them a solver with an unbound reference.
-#[test]
-fn dlclose_returns_while_loads_keep_failing() {
-    let mut fixture = create_load_order_fixture(Mpi::Mpich);
-    compile_library(&fixture, &["-DUNRESOLVED", "-ounresolved.so"]);
-    compile_library(&fixture, &["-DFAILING_LOADER", "-otool.so"]);
-    fixture.prologue = "export LD_PRELOAD=$PWD/tool.so:$LD_PRELOAD";
-    let format_steps = |solver_steps| {
-        format!(
-            "local:./tool.so {START_STEPS} {solver_steps} start_failing_loads unload stop_failing_loads finish_model"
-        )
-    };
-    expect_steps(&fixture, &format_steps("lazy:./solver.so"));
-    compile_solver(&fixture, &["-nostartfiles"]);
-    expect_finalize_failure(&fixture, &format_steps("local:./solver.so expect_job"));
-}
-
 #[track_caller]
-fn expect_child_status(step: &str, status: i32) {
+fn expect_child_success(step: &str) {
     let steps = format!("local:./model.so start_model finish_model {step}");
     let outcome = expect_steps(&create_load_order_fixture(Mpi::Mpich), &steps);
-    assert_eq!(outcome.output.matches(&format!("the child's status is {status}")).count(), 4, "{}", outcome.output);
+    assert_eq!(outcome.output.matches("the child's status is 0").count(), 4, "{}", outcome.output);
 }
 
 #[test]
 fn forked_child_may_close_a_linked_library_and_exit_with_the_lock_of_the_object_list() {
-    expect_child_status("close_linked_library_in_child", 0);
+    expect_child_success("close_linked_library_in_child");
 }
 
 #[test]
-fn known_issue_dlclose_in_a_forked_child_waits_for_the_lock_of_the_object_list() {
-    expect_child_status("close_model_in_child", libc::SIGALRM);
+fn forked_child_may_close_a_loaded_library_with_the_lock_of_the_object_list() {
+    expect_child_success("close_model_in_child");
 }
 
 /// Runs `steps` after `MPI_Finalize`, with a solver that has no `_init` and calls its stub of `MPI_Initialized`.
@@ -402,19 +355,13 @@ fn run_after_finalize(steps: &str) -> Outcome {
 }
 
 #[test]
-fn library_that_loses_its_stubs_after_finalize_fails_its_rank_at_exit() {
-    for (steps, status) in [
-        ("local:./solver.so print_initialization", 1),
-        ("lazy:./solver.so print_initialization unload", 1),
-        ("lazy:./solver.so print_initialization local:./later.so", 1),
-        ("local:./solver.so print_initialization exit_with_status_7", 7),
-    ] {
+fn library_without_an_init_function_keeps_its_stubs_after_finalize() {
+    for steps in
+        ["local:./solver.so print_initialization exit_without_handlers", "lazy:./solver.so print_initialization"]
+    {
         let outcome = run_after_finalize(steps);
-        let output = &outcome.output;
-        assert!(output.contains("failed after MPI_Finalize: ./solver.so may call the real MPI_"), "{output}");
-        assert!(output.contains("the solver's flag is 1"), "{output}");
-        // Hydra combines the ranks' statuses with a bitwise OR, and may kill the second rank.
-        assert!(SITES.iter().all(|site| outcome.get_exit_status(site) & status == status), "{output}");
+        let result_count = outcome.output.matches("the solver's flag is 0").count();
+        assert!(outcome.exit_code == Some(0) && result_count == 4, "{}", outcome.output);
     }
 }
 
@@ -426,14 +373,6 @@ fn library_without_an_init_function_may_load_after_finalize_if_no_call_can_have_
     }
 }
 
-/// Natively, the flag is 0.
-#[test]
-fn known_issue_stubs_that_are_lost_after_finalize_give_no_error_without_exit_handlers() {
-    let outcome = run_after_finalize("local:./solver.so print_initialization exit_without_handlers");
-    let result_count = outcome.output.matches("the solver's flag is 1").count();
-    assert!(outcome.exit_code == Some(0) && result_count == 4, "{}", outcome.output);
-}
-
 #[test]
 fn fork_handler_may_wait_for_a_call_of_another_thread() {
     let steps = "local:./model.so register_fork_handlers start_mutex_holder fork_children stop_poller finish_model";
@@ -441,8 +380,8 @@ fn fork_handler_may_wait_for_a_call_of_another_thread() {
 }
 
 /// The constructor of `locker.so` precedes the solver's `_init`. It and the destructor also call `dlclose`.
-fn create_locker_fixture() -> Fixture {
-    let fixture = create_load_order_fixture(Mpi::Mpich);
+fn create_locker_fixture(mpi: Mpi) -> Fixture {
+    let fixture = create_load_order_fixture(mpi);
     compile_source(&fixture, "gcc", "load_order.c", &["-DLOCKER", "-shared", "-fPIC", "-nostartfiles", "-olocker.so"]);
     compile_solver(&fixture, &["-Wl,--no-as-needed", "./locker.so"]);
     fixture
@@ -453,24 +392,32 @@ const HOLDER_STEPS: &str = "local:./stubs.so local:./model.so start_mutex_holder
 #[test]
 fn constructor_may_wait_for_a_call_of_another_thread() {
     let steps = format!("{HOLDER_STEPS} query_rank local:./solver.so expect_stub unload stop_poller finish_model");
-    expect_steps(&create_locker_fixture(), &steps);
+    expect_steps(&create_locker_fixture(Mpi::Mpich), &steps);
 }
 
 #[test]
 fn constructor_may_wait_for_the_first_call_of_a_function_on_another_thread() {
-    let mut fixture = create_locker_fixture();
+    let mut fixture = create_locker_fixture(Mpi::Mpich);
     for prologue in ["", "export LD_PRELOAD=$LD_PRELOAD:libmpich.so.12"] {
         fixture.prologue = prologue;
         expect_steps(&fixture, &format!("{HOLDER_STEPS} local:./solver.so stop_poller finish_model"));
     }
 }
 
-/// `stubs.so` defines `MPI_Comm_size` too.
 #[test]
-fn known_issue_first_call_of_a_function_waits_for_a_constructor_on_another_thread() {
-    let steps =
-        format!("{HOLDER_STEPS} select_size_query shorten_lock_timeout local:./solver.so stop_poller finish_model");
-    let outcome = create_locker_fixture().run_program("", &Vec::from_iter(steps.split(' ')));
+fn constructor_may_wait_for_the_first_call_of_a_function_that_has_a_stub() {
+    let steps = format!("{HOLDER_STEPS} select_size_query local:./solver.so stop_poller finish_model");
+    expect_steps(&create_locker_fixture(Mpi::Mpich), &steps);
+}
+
+/// The first call of a collective with array arguments searches the Fortran bindings for their sentinels.
+#[test]
+fn known_issue_first_call_of_a_fortran_binding_waits_for_a_constructor_on_another_thread() {
+    let fixture = create_locker_fixture(Mpi::OpenMpi);
+    let flags = ["-DMODEL", "-DFORTRAN_QUERY", "-shared", "-fPIC", "-omodel.so"];
+    compile_source(&fixture, &Mpi::OpenMpi.get_tool("mpifort"), "load_order.c", &flags);
+    let steps = format!("{HOLDER_STEPS} shorten_lock_timeout local:./solver.so stop_poller finish_model");
+    let outcome = fixture.run_program("", &Vec::from_iter(steps.split(' ')));
     assert!(outcome.output.contains("SIGALRM"), "{}", outcome.output);
 }
 
@@ -481,12 +428,12 @@ test_libraries!(calls_of_another_thread_disturb_neither_loads_nor_forks, [open_m
     expect_steps(&create_load_order_fixture(mpi), &steps);
 });
 
-/// The next caller of the hook is a linked object, and the model's constructor has taken a native address by then.
+/// The model's constructor takes a native address.
 #[test]
 fn library_that_a_constructor_loads_without_the_hook_is_refused() {
     const SOURCE: &str = "linked_constructor.c";
     let mut fixture = create_gprof_fixture(Mpi::Mpich, &["-nostartfiles"], "./opener.so");
-    add_library_without_hook(&mut fixture);
+    add_library_without_symbols(&mut fixture, &HOOK_SYMBOLS);
     for site in SITES {
         compile_source(
             &fixture,
@@ -497,7 +444,7 @@ fn library_that_a_constructor_loads_without_the_hook_is_refused() {
     }
     let flags = ["-DOPENER", "-shared", "-fPIC", "-Wl,--no-as-needed", "./dependencies.so", "-oopener.so"];
     compile_source(&fixture, "gcc", SOURCE, &flags);
-    expect_refusal(&fixture, &[], LATE_REDIRECTION);
+    expect_native_refusal(&fixture, &[]);
 }
 
 /// Builds `linked_constructor.c`: `model.so` with `model_flags`, and an executable for gprof that links `library`.
@@ -555,4 +502,34 @@ fn program_without_dlsym_runs_if_a_tracer_hides_the_hook_under_gprof() {
     compile_source(&fixture, "gcc", "linked_constructor.c", &["-DTRACER", "-shared", "-fPIC", "-otracer.so"]);
     fixture.prologue = "export LD_PRELOAD=$PWD/tracer.so:$LD_PRELOAD";
     fixture.expect_success("", &[]);
+}
+
+/// The library's copy has `DF_1_INITFIRST` in `DT_FLAGS_1`, as on the processors that have no `_init`.
+#[test]
+#[cfg(target_endian = "little")]
+fn first_constructor_redirects_mpi_if_no_init_function_calls_the_hook() {
+    let mut fixture = create_gprof_fixture(Mpi::Mpich, &[], "./model.so");
+    fixture.prologue = r#"copy=$PWD/libfarlink_mpi-$FARLINK_SITE-$PMI_RANK.so
+        LC_ALL=C sed 's/\(\xfb\xff\xff\x6f\x00\x00\x00\x00\)\x01/\1\x21/' "$LD_PRELOAD" > "$copy"
+        export LD_PRELOAD=$PWD/tracer.so:$copy"#;
+    fixture.expect_success("", &[]);
+}
+
+#[test]
+fn weak_reference_to_a_function_that_the_library_lacks_is_null() {
+    const SOURCE: &str = "weak_reference.c";
+    Fixture::new([Mpi::OpenMpi; 2], SOURCE, &["-fPIC"]).expect_success("", &[]);
+    let fixture = create_load_order_fixture(Mpi::OpenMpi);
+    compile_source(&fixture, &Mpi::OpenMpi.get_tool("mpicc"), SOURCE, &["-DMODULE", "-shared", "-fPIC", "-oweak.so"]);
+    expect_steps(&fixture, "local:./model.so start_model local:./weak.so expect_native_functions finish_model");
+}
+
+#[test]
+fn unloaded_library_deregisters_its_transactional_functions() {
+    let fixture = create_load_order_fixture(Mpi::Mpich);
+    compile_library(&fixture, &["-DTRANSACTION_RUNTIME", "-oruntime.so"]);
+    compile_library(&fixture, &["-DTRANSACTION", "-fgnu-tm", "-otransaction.so"]);
+    let steps = "global:./runtime.so local:./model.so start_model local:./transaction.so unload finish_model";
+    let outcome = expect_steps(&fixture, steps);
+    assert_eq!(outcome.output.matches("a table is deregistered").count(), 4, "{}", outcome.output);
 }

@@ -3,29 +3,15 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use libc::{Elf64_Rela, Elf64_Sym};
+use object::NativeEndian;
+use object::elf::{self, Dyn64, DynamicTag, Rela64, Sym64, SymbolBind, SymbolType, Versym};
 
-const NEEDED_TAG: usize = 1;
-const CALL_RELOCATIONS_SIZE_TAG: usize = 2;
-const HASH_TABLE_TAG: usize = 4;
-const STRING_TABLE_TAG: usize = 5;
-const SYMBOL_TABLE_TAG: usize = 6;
-const RELOCATIONS_TAG: usize = 7;
-const RELOCATIONS_SIZE_TAG: usize = 8;
-const STRING_TABLE_SIZE_TAG: usize = 10;
-const SONAME_TAG: usize = 14;
-const CALL_RELOCATIONS_TAG: usize = 23;
-const GNU_HASH_TABLE_TAG: usize = 0x6fff_fef5;
-const VERSION_TABLE_TAG: usize = 0x6fff_fff0;
+type Symbol = Sym64<NativeEndian>;
 
 /// No table is further than this from its object's dynamic section.
 const MAX_OBJECT_SIZE: usize = 1 << 40;
 
 const INITIAL_LIST_CAPACITY: usize = 256;
-
-const FUNCTION_TYPE: u8 = 2;
-/// Marks a version of a symbol that is not its default.
-const HIDDEN_VERSION_BIT: u16 = 0x8000;
 
 /// The public part of `struct link_map`. The object must stay loaded while this, or a result of its methods, is in use.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,7 +19,7 @@ const HIDDEN_VERSION_BIT: u16 = 0x8000;
 pub(super) struct Image {
     load_offset: usize,
     path: usize,
-    /// The address of the dynamic section's entries: a tag and a value, until tag 0.
+    /// The address of the dynamic section's entries, which end with `DT_NULL`.
     dynamic: usize,
 }
 
@@ -42,16 +28,30 @@ pub(super) struct Image {
 pub(super) struct Definition {
     pub name: &'static CStr,
     pub address: usize,
-    /// The address of the word that has `address` less the object's load offset.
-    pub location: usize,
+    /// The address of the symbol table's entry, which `write_words` may change.
+    entry: usize,
+}
+
+impl Definition {
+    /// Returns the address of the word that has `address` less the object's load offset.
+    pub fn get_location(self) -> usize {
+        self.entry + std::mem::offset_of!(Symbol, st_value)
+    }
+
+    /// Returns the argument of `write_words` that gives the symbol `binding` and `symbol_type`.
+    pub fn create_kind_word(self, binding: SymbolBind, symbol_type: SymbolType) -> (usize, usize) {
+        // SAFETY: `entry` is part of the symbol table of a loaded object.
+        let symbol = Symbol { st_info: binding | symbol_type, ..unsafe { *(self.entry as *const Symbol) } };
+        let first_word = object::bytes_of(&symbol).first_chunk().expect("a symbol has three words");
+        (self.entry, usize::from_ne_bytes(*first_word))
+    }
 }
 
 /// A word that the dynamic linker sets to the address of a symbol.
 pub(super) struct Reference {
     pub name: &'static CStr,
     pub location: usize,
-    /// Whether the word is a slot of the procedure linkage table, which may be bound only at the first call.
-    pub is_call: bool,
+    pub is_weak: bool,
 }
 
 impl Reference {
@@ -100,14 +100,15 @@ impl Image {
     }
 
     /// Returns the values of the dynamic section's entries with `tag`.
-    fn iter_values(self, tag: usize) -> impl Iterator<Item = usize> {
+    fn iter_values(self, tag: DynamicTag) -> impl Iterator<Item = usize> {
         // SAFETY: the iteration stops at the section's last entry.
-        let entries = (0..).map(move |index| unsafe { *(self.dynamic as *const [usize; 2]).add(index) });
-        entries.take_while(|entry| entry[0] != 0).filter(move |entry| entry[0] == tag).map(|entry| entry[1])
+        let entries = (0..).map(move |index| unsafe { *(self.dynamic as *const Dyn64<NativeEndian>).add(index) });
+        let entries = entries.map(|entry| (entry.d_tag.get(NativeEndian), entry.d_val.get(NativeEndian) as usize));
+        entries.take_while(|entry| entry.0 != elf::DT_NULL).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
     }
 
     /// Returns the address of the table that the dynamic section's entry with `tag` points to.
-    fn find_table(self, tag: usize) -> Option<usize> {
+    fn find_table(self, tag: DynamicTag) -> Option<usize> {
         let address = self.iter_values(tag).next()?;
         // The dynamic linker relocates the section only if it is writable. An object that is linked at a high address, as
         // the vDSO of an old kernel is, can have a negative offset, or link addresses above its offset.
@@ -119,16 +120,16 @@ impl Image {
     /// # Safety
     ///
     /// The table with `tag` must consist of `T`s, and the entry with `size_tag` must have its size.
-    unsafe fn get_slice<T>(self, tag: usize, size_tag: usize) -> &'static [T] {
+    unsafe fn get_slice<T>(self, tag: DynamicTag, size_tag: DynamicTag) -> &'static [T] {
         let size = self.iter_values(size_tag).next().filter(|size| *size > 0);
         // SAFETY: guaranteed by the caller. The table is part of a loaded segment.
         let create_slice = |(table, size)| unsafe { std::slice::from_raw_parts(table as _, size / size_of::<T>()) };
         self.find_table(tag).zip(size).map_or(&[], create_slice)
     }
 
-    pub fn get_string_table(self) -> &'static [u8] {
+    fn get_string_table(self) -> &'static [u8] {
         // SAFETY: these are the tags of the string table.
-        unsafe { self.get_slice(STRING_TABLE_TAG, STRING_TABLE_SIZE_TAG) }
+        unsafe { self.get_slice(elf::DT_STRTAB, elf::DT_STRSZ) }
     }
 
     /// Returns a function from an offset in the string table to that string.
@@ -138,8 +139,8 @@ impl Image {
     }
 
     /// Returns a function from an index in the symbol table to that symbol.
-    fn create_symbol_reader(self) -> impl Fn(usize) -> &'static Elf64_Sym + Copy {
-        let table = self.find_table(SYMBOL_TABLE_TAG).unwrap_or_default() as *const Elf64_Sym;
+    fn create_symbol_reader(self) -> impl Fn(usize) -> &'static Symbol + Copy {
+        let table = self.find_table(elf::DT_SYMTAB).unwrap_or_default() as *const Symbol;
         // SAFETY: the callers take the index from a hash table or a relocation, either of which requires the table.
         move |index| unsafe { &*table.add(index) }
     }
@@ -147,30 +148,32 @@ impl Image {
     /// Returns the symbols with `indexes` that are default versions of the object's own functions.
     fn iter_definitions_at(self, indexes: std::ops::Range<usize>) -> impl Iterator<Item = Definition> {
         let read_symbol = self.create_symbol_reader();
-        let versions = self.find_table(VERSION_TABLE_TAG);
+        let versions = self.find_table(elf::DT_VERSYM);
         // SAFETY: the version table has an entry for each symbol.
-        let read_version = move |index| versions.map_or(0, |table| unsafe { *(table as *const u16).add(index) });
+        let read_version = |table, index| unsafe { *(table as *const Versym<NativeEndian>).add(index) };
         self.iter_symbols_at(indexes.filter(move |index| {
-            read_version(*index) & HIDDEN_VERSION_BIT == 0 && read_symbol(*index).st_info & 0xf == FUNCTION_TYPE
+            read_symbol(*index).st_type() == elf::STT_FUNC
+                && !versions.is_some_and(|table| read_version(table, *index).0.get(NativeEndian).is_hidden())
         }))
     }
 
     /// Returns the object's own symbols with `indexes`, of any type and version.
     fn iter_symbols_at(self, indexes: impl Iterator<Item = usize>) -> impl Iterator<Item = Definition> {
         let read_string = self.create_string_reader();
-        indexes.map(self.create_symbol_reader()).filter(|symbol| symbol.st_shndx != 0).map(move |symbol| Definition {
-            name: read_string(symbol.st_name as usize),
-            address: self.load_offset.wrapping_add(symbol.st_value as usize),
-            location: &raw const symbol.st_value as usize,
+        let is_defined = |symbol: &&Symbol| symbol.st_shndx.get(NativeEndian) != elf::SHN_UNDEF;
+        indexes.map(self.create_symbol_reader()).filter(is_defined).map(move |symbol| Definition {
+            name: read_string(symbol.st_name.get(NativeEndian) as usize),
+            address: self.load_offset.wrapping_add(symbol.st_value.get(NativeEndian) as usize),
+            entry: std::ptr::from_ref(symbol) as usize,
         })
     }
 
     /// Returns the length of the symbol table, which only the hash tables have.
     fn count_symbols(self) -> usize {
-        let Some(table) = self.find_table(GNU_HASH_TABLE_TAG).map(GnuHashTable::new) else {
+        let Some(table) = self.find_table(elf::DT_GNU_HASH).map(GnuHashTable::new) else {
             // It is the second entry, and those of s390x have 64 bits.
             let index = if cfg!(target_arch = "s390x") { 3 } else { 1 };
-            return self.find_table(HASH_TABLE_TAG).map_or(0, |table| read_hash_word(table, index));
+            return self.find_table(elf::DT_HASH).map_or(0, |table| read_hash_word(table, index));
         };
         (0..table.bucket_count).map(|bucket| table.get_chain(bucket).end).max().unwrap_or(0)
     }
@@ -181,9 +184,8 @@ impl Image {
 
     /// Returns the indexes of the symbols that may have `name`.
     fn get_candidate_indexes(self, name: &CStr) -> std::ops::Range<usize> {
-        let hash =
-            name.to_bytes().iter().fold(5381u32, |hash, byte| hash.wrapping_mul(33).wrapping_add((*byte).into()));
-        match self.find_table(GNU_HASH_TABLE_TAG).map(GnuHashTable::new) {
+        let hash = elf::gnu_hash(name.to_bytes());
+        match self.find_table(elf::DT_GNU_HASH).map(GnuHashTable::new) {
             Some(table) => {
                 (hash as usize).checked_rem(table.bucket_count).map_or(0..0, |bucket| table.get_chain(bucket))
             }
@@ -195,37 +197,55 @@ impl Image {
         self.iter_definitions_at(self.get_candidate_indexes(name)).find(|definition| definition.name == name)
     }
 
-    /// Returns the object's own symbols with `name`, of any type and version.
-    pub fn iter_symbols(self, name: &CStr) -> impl Iterator<Item = Definition> {
-        self.iter_symbols_at(self.get_candidate_indexes(name)).filter(move |definition| definition.name == name)
+    /// Returns the object's own symbols, of any type and version.
+    pub fn iter_symbols(self) -> impl Iterator<Item = Definition> {
+        self.iter_symbols_at(0..self.count_symbols())
+    }
+
+    /// Returns whether the object has its own symbol with `name`, of any type and version.
+    pub fn defines_symbol(self, name: &CStr) -> bool {
+        self.iter_symbols_at(self.get_candidate_indexes(name)).any(|definition| definition.name == name)
+    }
+
+    /// Returns whether the object may define or import `name`. A name can share the end of another in the table.
+    pub fn mentions_symbol(self, name: &CStr) -> bool {
+        self.get_string_table().split(|byte| *byte == 0).any(|string| string.ends_with(name.to_bytes()))
+    }
+
+    /// Returns the argument of `write_words` with which the object's `definition` resolves to `address`.
+    pub fn create_address_word(self, definition: Definition, address: usize) -> (usize, usize) {
+        (definition.get_location(), address.wrapping_sub(self.load_offset))
     }
 
     pub fn iter_references(self) -> impl Iterator<Item = Reference> {
         let (read_symbol, read_string) = (self.create_symbol_reader(), self.create_string_reader());
-        let tables = [(RELOCATIONS_TAG, RELOCATIONS_SIZE_TAG), (CALL_RELOCATIONS_TAG, CALL_RELOCATIONS_SIZE_TAG)];
+        let tables = [(elf::DT_RELA, elf::DT_RELASZ), (elf::DT_JMPREL, elf::DT_PLTRELSZ)];
         tables.into_iter().flat_map(move |(tag, size_tag)| {
             // SAFETY: every 64-bit ABI of Linux has relocations with addends.
-            let relocations = unsafe { self.get_slice::<Elf64_Rela>(tag, size_tag) };
-            relocations.iter().filter(|relocation| relocation.r_info >> 32 != 0).map(move |relocation| Reference {
-                name: read_string(read_symbol((relocation.r_info >> 32) as usize).st_name as usize),
-                location: self.load_offset.wrapping_add(relocation.r_offset as usize),
-                is_call: tag == CALL_RELOCATIONS_TAG,
+            let relocations = unsafe { self.get_slice::<Rela64<NativeEndian>>(tag, size_tag) };
+            relocations.iter().filter_map(move |relocation| {
+                let index = relocation.r_sym(NativeEndian, false) as usize;
+                let symbol = (index != 0).then(|| read_symbol(index))?;
+                Some(Reference {
+                    name: read_string(symbol.st_name.get(NativeEndian) as usize),
+                    location: self.load_offset.wrapping_add(relocation.r_offset.get(NativeEndian) as usize),
+                    is_weak: symbol.st_bind() == elf::STB_WEAK,
+                })
             })
         })
     }
 
     /// Returns the names by which the object links others.
     pub fn iter_needed_names(self) -> impl Iterator<Item = &'static CStr> {
-        self.iter_values(NEEDED_TAG).map(self.create_string_reader())
+        self.iter_values(elf::DT_NEEDED).map(self.create_string_reader())
     }
 
     pub fn find_soname(self) -> Option<&'static CStr> {
-        self.iter_values(SONAME_TAG).next().map(self.create_string_reader())
+        self.iter_values(elf::DT_SONAME).next().map(self.create_string_reader())
     }
 }
 
 /// The loaded objects.
-#[derive(Default)]
 pub(super) struct ImageList {
     /// In load order.
     pub images: Vec<Image>,
@@ -255,7 +275,7 @@ pub(super) fn visit_images(mut visit_image: &mut dyn FnMut(Image, &[libc::Elf64_
 }
 
 /// Returns whether the object is Farlink's library.
-pub(super) fn is_own_image(image: Image, headers: &[libc::Elf64_Phdr]) -> bool {
+fn is_own_image(image: Image, headers: &[libc::Elf64_Phdr]) -> bool {
     let own_offset = (is_own_image as *const () as usize).wrapping_sub(image.load_offset) as u64;
     headers.iter().any(|header| (header.p_vaddr..header.p_vaddr + header.p_memsz).contains(&own_offset))
 }
@@ -286,19 +306,6 @@ impl ImageList {
             }
             self.images.reserve(2 * count);
         }
-    }
-
-    /// Calls `inspect_list` while no thread can add or unmap an object. It must not call `dlsym`, `dladdr` or `dlopen`,
-    /// whose lock precedes that of `dl_iterate_phdr`.
-    pub fn inspect_under_lock(inspect_list: &mut dyn FnMut(&Self)) {
-        let (mut list, mut is_first_image) = (Self::read(), true);
-        visit_images(&mut |_, _| {
-            if std::mem::take(&mut is_first_image) {
-                // The lock is recursive.
-                list.update_images();
-                inspect_list(&list);
-            }
-        });
     }
 
     pub fn get_own_image(&self) -> Image {

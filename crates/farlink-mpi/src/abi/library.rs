@@ -3,14 +3,14 @@
 
 use std::ffi::CStr;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use farlink_config::print_diagnostic;
 
 use super::build_identity::compute_build_checksum;
 use super::identity::{Library, VERSION_FUNCTION, identify_library};
 use super::image::ImageList;
-use super::load_hook::{bind_stubs_before_initialization, detect_hidden_hook};
+use super::load_hook::prepare_process;
 use super::loader::{Object, find_filtered_definition, find_global_symbol, find_next_definition};
 use super::redirection_check::{check_redirection, record_late_redirection, record_write_error};
 use super::{Abi, redirection};
@@ -25,15 +25,6 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
 
 static ABI: LazyLock<Abi> =
     LazyLock::new(|| Abi::new(LIBRARY.family, find_symbol(c"opal_progress_register").is_some()));
-
-/// Returns whether the program has loaded an MPI library. Without one, `get_abi` ends the process.
-pub fn is_library_loaded() -> bool {
-    static IS_LOADED: AtomicBool = AtomicBool::new(false);
-    if !IS_LOADED.load(Ordering::Relaxed) && find_next_definition(VERSION_FUNCTION).is_some() {
-        IS_LOADED.store(true, Ordering::Relaxed);
-    }
-    IS_LOADED.load(Ordering::Relaxed)
-}
 
 pub(super) fn is_library_identified() -> bool {
     LazyLock::get(&LIBRARY).is_some()
@@ -67,14 +58,14 @@ pub fn find_next_function(name: &CStr) -> Option<usize> {
 /// reason for a refusal if the program may still reach a native one, or has missed a private stub.
 pub fn redirect_native_symbols() -> Result<(), String> {
     // A linked library's constructor may call `MPI_Init` before Farlink's has run.
-    detect_hidden_hook();
+    prepare_process(false);
     let (library, list) = (LIBRARY.object.get_image(), ImageList::read());
     match redirection::redirect_symbols(&list, library) {
         Ok(false) => {}
         Ok(true) => record_late_redirection(library.get_path()),
         Err(error) => record_write_error(error),
     }
-    check_redirection(&list, library).and(bind_stubs_before_initialization())
+    check_redirection(&list, library)
 }
 
 /// Returns the address of a data object. A copy relocation in the executable supersedes the library's definition.

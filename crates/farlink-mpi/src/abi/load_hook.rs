@@ -1,53 +1,67 @@
-//! Adjusts the bindings of each group of objects that the process loads, before the program can use them.
+//! Redirects each MPI library as it loads, before the program can take the address of a native function.
 //!
-//! The `_init` function that the compiler adds to an object calls `__gmon_start__` if the global scope defines it. That is
-//! after the relocation of all objects of a `dlopen`, and before their constructors. The hook must not call `dlopen`,
-//! which would run those out of order.
+//! The compiler's start files give each shared object weak references to `__gmon_start__` and
+//! `_ITM_deregisterTMCloneTable`. At the start of the process, Farlink turns its definitions of both into indirect
+//! functions, whose resolvers the dynamic linker calls as it relocates the objects of each `dlopen`. They cannot be
+//! indirect in the file, because the linked libraries are relocated before this one.
+//!
+//! A library that has neither reference keeps its symbols. Its native `MPI_Init` then fails at the guard variables.
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, CString, c_ulong};
+use std::ffi::{CStr, CString, c_char, c_int, c_ulong, c_void};
 use std::io;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use super::global_libraries::{has_only_global_libraries, record_loaded_libraries, record_promotions_after};
+use farlink_config::print_diagnostic;
+use object::elf::{STB_GLOBAL, STT_GNU_IFUNC};
+
+use super::hidden_exports::hide_exports;
 use super::identity::VERSION_FUNCTION;
-use super::image::{Image, ImageList, Reference, count_loads};
+use super::image::{Image, ImageList, count_loads};
 use super::library::is_library_identified;
-use super::loader::{borrow_object, find_next_global_symbol, list_caller_paths};
-use super::native_dlclose::redirect_native_dlclose;
-use super::private_stubs::{StubReference, list_stub_references};
-use super::redirection::{create_symbol_word, redirect_symbols, write_words};
-use super::redirection_check::{
-    check_late_stub_bindings, confirm_current_load, describe_misbinding, record_hidden_hook, record_misbinding,
-    record_redirection, record_write_error,
-};
-use super::scopes::{is_startup_image, record_startup_list};
-use super::unload_hook::inspect_and_close;
+use super::loader::{find_next_global_symbol, list_caller_paths};
+use super::redirection::{is_mpi_name, redirect_symbols, write_words};
+use super::redirection_check::{describe_write_error, record_late_start, record_write_error};
+use super::scopes::record_startup_list;
 
 /// Identifies the library of Open MPI's Fortran bindings, some of which Farlink replaces.
 const FORTRAN_FUNCTION: &CStr = c"ompi_alltoallw_f";
 
-/// The result of `count_loads` at the hook's last call.
-static LOAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+const DEREGISTRATION_FUNCTION: &CStr = c"_ITM_deregisterTMCloneTable";
 
-pub(super) fn has_hook_run() -> bool {
-    LOAD_COUNT.load(Ordering::Relaxed) > 0
+/// Each symbol and its resolver. The start files of RISC-V and LoongArch lack the first, and those of LLVM the second.
+const HOOK_SYMBOLS: [(&CStr, extern "C" fn() -> usize); 2] =
+    [(c"__gmon_start__", resolve_profiler_start), (DEREGISTRATION_FUNCTION, resolve_deregistration)];
+
+extern "C" fn resolve_profiler_start() -> usize {
+    handle_load();
+    __gmon_start__ as *const () as usize
 }
 
+extern "C" fn resolve_deregistration() -> usize {
+    handle_load();
+    _ITM_deregisterTMCloneTable as *const () as usize
+}
+
+/// Only the destructor of an object that uses transactional memory calls this function, which belongs to `libitm`.
+#[unsafe(no_mangle)]
+extern "C" fn _ITM_deregisterTMCloneTable(table: *mut c_void) {
+    if let Some(address) = super::find_next_definition(DEREGISTRATION_FUNCTION) {
+        // SAFETY: this is the function's signature in `libitm.h`, and `table` is the caller's.
+        unsafe { std::mem::transmute::<usize, extern "C" fn(*mut c_void)>(address)(table) };
+    }
+}
+
+/// The first `_init` function of the process calls this, before the constructors.
 #[unsafe(no_mangle)]
 extern "C" fn __gmon_start__() {
-    handle_load();
+    prepare_process(true);
 }
 
-/// The `__gmon_start__` of an executable that is built for gprof calls this once, from the first `_init` of the process.
-/// This library's constructor would be too late, because it follows those of the linked libraries.
+/// An executable that is built for gprof has its own `__gmon_start__`, which calls this.
 #[unsafe(no_mangle)]
 extern "C" fn __monstartup(start_address: c_ulong, end_address: c_ulong) {
-    // The program may also call this function later, outside any `_init`.
-    if !has_hook_run() {
-        install_hook();
-    }
+    prepare_process(true);
     if let Some(address) = find_next_global_symbol(c"__monstartup") {
         // SAFETY: this is the function's signature in `sys/gmon.h`, and the arguments are the caller's.
         unsafe { std::mem::transmute::<usize, extern "C" fn(c_ulong, c_ulong)>(address)(start_address, end_address) };
@@ -56,163 +70,88 @@ extern "C" fn __monstartup(start_address: c_ulong, end_address: c_ulong) {
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn() = ensure_hook;
+static CONSTRUCTOR: extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char) = run_constructor;
 
-extern "C" fn ensure_hook() {
-    detect_hidden_hook();
-    install_hook();
-}
-
-/// Records a failure if an MPI library is loaded, and no `_init` function has reached the hook yet.
-pub(super) fn detect_hidden_hook() {
-    if !has_hook_run() && !list_libraries(&ImageList::read(), VERSION_FUNCTION).is_empty() {
-        record_hidden_hook();
+/// On a processor without `_init`, `build.rs` makes this the first constructor, unless another library demands that too.
+extern "C" fn run_constructor(_argument_count: c_int, _arguments: *mut *mut c_char, environment: *mut *mut c_char) {
+    unsafe extern "C" {
+        static mut environ: *mut *mut c_char;
     }
+    // SAFETY: `environ` is null only before the C library's constructor, when the process has one thread. That constructor
+    // stores the same value, which a preloaded allocator needs for its settings.
+    let is_first = unsafe { environ.is_null().then(|| environ = environment).is_some() };
+    prepare_process(is_first);
 }
 
-/// An executable that is built for gprof precedes this library with its own `__gmon_start__`, which it calls directly.
-fn install_hook() {
-    let list = ImageList::read();
-    let executable = list.images[0];
-    if let Some(definition) = executable.find_definition(c"__gmon_start__").filter(|_| list.own_index > 0) {
-        write_words(&[create_symbol_word(executable, definition, handle_load as *const () as usize)])
-            .unwrap_or_else(record_write_error);
-    }
-    handle_load();
-}
-
-extern "C" fn handle_load() {
-    confirm_current_load();
-    let load_count = count_loads();
-    let previous_count = LOAD_COUNT.swap(load_count, Ordering::Relaxed);
-    let new_count = load_count.saturating_sub(previous_count);
-    if new_count == 0 {
+/// Hides the exports that the process lacks natively, redirects the linked libraries, and installs the resolvers. Only the
+/// first call has an effect. `precedes_constructors` is false if the constructor of another library may have run.
+pub(super) fn prepare_process(precedes_constructors: bool) {
+    static HAS_STARTED: AtomicBool = AtomicBool::new(false);
+    if HAS_STARTED.swap(true, Ordering::Relaxed) {
         return;
     }
     let list = ImageList::read();
-    // A failed `dlopen` counts too, so older objects may follow this index.
-    let first_index = list.images.len().saturating_sub(new_count);
-    if previous_count == 0 {
-        record_startup_list(&list);
+    let startup_list = record_startup_list(&list);
+    let uses_mpi = |image: &Image| {
+        image.find_definition(VERSION_FUNCTION).is_some()
+            || image.iter_references().any(|reference| is_mpi_name(reference.name))
+    };
+    // A constructor has loaded each image that is not in `startup_list`, while all exports were visible.
+    let is_affected = |image: &&Image| !precedes_constructors || !startup_list.images.contains(image);
+    if list.images[list.own_index + 1..].iter().filter(is_affected).any(uses_mpi) {
+        record_late_start();
     }
-    let is_linked = |library| previous_count == 0 && is_startup_image(library);
-    for function in [VERSION_FUNCTION, FORTRAN_FUNCTION] {
-        match redirect_new_library(&list, first_index, function) {
-            // The first call precedes the constructors, or `detect_hidden_hook` has recorded a failure.
-            Ok(Some(library)) if !is_linked(library) => record_redirection(&list, library),
-            Ok(_) => {}
-            Err(error) => record_write_error(error),
-        }
+    hide_exports(startup_list)
+        .and_then(|()| redirect_libraries(&list, |_| true))
+        .and_then(|()| install_resolvers(list.get_own_image()))
+        .unwrap_or_else(record_write_error);
+}
+
+fn install_resolvers(own_image: Image) -> io::Result<()> {
+    let create_words = |(name, resolver)| {
+        let definition = own_image.find_definition(name)?;
+        let address_word = own_image.create_address_word(definition, resolver as usize);
+        Some([address_word, definition.create_kind_word(STB_GLOBAL, STT_GNU_IFUNC)])
+    };
+    write_words(Vec::from_iter(HOOK_SYMBOLS.into_iter().filter_map(create_words)).as_flattened())
+}
+
+/// Runs after `dlopen` has mapped all of its objects, and before it has relocated any that references a hook symbol. So
+/// it must call no function of those objects, and no `dlopen`.
+fn handle_load() {
+    static LOAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let load_count = count_loads();
+    if LOAD_COUNT.swap(load_count, Ordering::Relaxed) != load_count
+        && let Err(error) = redirect_libraries(&ImageList::read(), awaits_relocation)
+    {
+        // The process has lost the permission with which it has installed the resolvers. `MPI_Init` may have run already.
+        print_diagnostic(&format!("cannot load an MPI library, because {}", describe_write_error(&error)));
+        // SAFETY: `_exit` has no precondition. `exit` would run destructors within an incomplete `dlopen`.
+        unsafe { libc::_exit(1) };
     }
-    _ = record_promotions_after(|| {
-        bind_stubs(&list, first_index);
-        check_late_stub_bindings()
-    });
-    record_loaded_libraries(&list.images[first_index..], is_linked);
-    if previous_count == 0 && !has_only_global_libraries() {
-        redirect_native_dlclose(&list, inspect_and_close);
-    }
-    // SAFETY: `dlerror` has no precondition. The program must not get the error of a look-up after its `dlopen`.
-    unsafe { libc::dlerror() };
 }
 
-/// Gives the images from `first_index` on their private stubs.
-fn bind_stubs(list: &ImageList, first_index: usize) {
-    let (mut words, mut recorded_caller) = (Vec::new(), None);
-    for stub_reference in list_stub_references(list, first_index) {
-        let word = stub_reference.create_binding();
-        words.extend(word);
-        let is_misbound = word.is_some() && stub_reference.may_have_reached_export();
-        if recorded_caller != Some(stub_reference.caller) && (is_misbound || stub_reference.is_ambiguous()) {
-            recorded_caller = Some(stub_reference.caller);
-            record_misbinding(list, &stub_reference);
-        }
-    }
-    write_words(&words).unwrap_or_else(record_write_error);
+/// Returns whether `library` has a reference to a hook symbol that is still null, which proves that it has not been used.
+fn awaits_relocation(library: Image) -> bool {
+    let is_hook_symbol = |name| HOOK_SYMBOLS.iter().any(|(hook_name, _)| *hook_name == name);
+    library.iter_references().any(|reference| is_hook_symbol(reference.name) && reference.read_target() == 0)
 }
 
-/// Returns the references of the objects that have loaded since the hook's last call.
-pub(super) fn list_missed_references() -> Vec<StubReference> {
-    let mut stub_references = Vec::new();
-    if count_loads() == LOAD_COUNT.load(Ordering::Relaxed) {
-        return stub_references;
-    }
-    ImageList::inspect_under_lock(&mut |list| {
-        let missed_count = count_loads().saturating_sub(LOAD_COUNT.load(Ordering::Relaxed));
-        stub_references = list_stub_references(list, list.images.len().saturating_sub(missed_count));
-    });
-    stub_references
-}
-
-/// Gives their stubs to the objects that have loaded since the hook's last call. Returns the reason for a refusal if a
-/// reference is ambiguous, or had been bound to Farlink and satisfies `may_have_been_used`.
-fn bind_missed_stubs(may_have_been_used: fn(&Reference) -> bool) -> Result<(), String> {
-    let mut refusal = None;
-    for stub_reference in list_missed_references() {
-        let reference = &stub_reference.reference;
-        let write_binding = |word| {
-            // The caller may have been in another thread's `dlopen`, which has called the hook by now.
-            borrow_object(&stub_reference.caller_path, |object| {
-                let is_unchanged =
-                    object.get_image() == stub_reference.caller && reference.read_target() == stub_reference.target;
-                is_unchanged.then(|| write_words(&[word]).unwrap_or_else(record_write_error))
-            })
-        };
-        let was_missed = stub_reference.create_binding().and_then(write_binding).is_some();
-        let is_misbound = was_missed && stub_reference.is_bound_to_export() && may_have_been_used(reference);
-        if is_misbound || stub_reference.is_ambiguous() {
-            refusal.get_or_insert_with(|| describe_misbinding(&stub_reference));
-        }
-    }
-    refusal.map_or(Ok(()), Err)
-}
-
-/// Returns whether the program may have copied the address, or called the function, before `MPI_Init`. The library ends
-/// the process at any other call.
-fn is_usable_before_initialization(reference: &Reference) -> bool {
-    const NAME_PARTS: [&str; 7] =
-        ["mpi_init", "mpi_finalized", "_version", "mpi_err", "mpi_info_", "mpi_session_", "mpi_t_"];
-    let name = reference.name.to_string_lossy().to_ascii_lowercase();
-    !reference.is_call || NAME_PARTS.iter().any(|part| name.contains(part))
-}
-
-/// Call this before the native `MPI_Init`.
-pub(super) fn bind_stubs_before_initialization() -> Result<(), String> {
-    record_promotions_after(|| bind_missed_stubs(is_usable_before_initialization))
-        .and_then(|()| check_late_stub_bindings())
-}
-
-/// Returns the reason for a refusal if a call of a private stub may have reached the real MPI.
-pub fn check_stub_bindings() -> Result<(), String> {
-    bind_missed_stubs(|_| true).and_then(|()| check_late_stub_bindings())
-}
-
-/// Returns the libraries after Farlink's that define `function`.
-fn list_libraries(list: &ImageList, function: &CStr) -> Vec<Image> {
+/// Redirects Open MPI's Fortran bindings, and the first MPI library that satisfies `is_new`. Any further new one is a
+/// dependency, such as that of a translation layer.
+fn redirect_libraries(list: &ImageList, is_new: fn(Image) -> bool) -> io::Result<()> {
     let later_images = list.images[list.own_index + 1..].iter().copied();
-    later_images.filter(|image| image.find_definition(function).is_some()).collect()
-}
-
-/// Redirects the first library from `first_index` on that defines `function`, and that no earlier call has handled.
-/// Returns that library.
-fn redirect_new_library(list: &ImageList, first_index: usize, function: &CStr) -> io::Result<Option<Image>> {
-    /// The libraries that keep their symbols. A redirected one needs no entry, because its symbol table shows that.
-    static EXEMPT_LIBRARIES: Mutex<Vec<Image>> = Mutex::new(Vec::new());
-    let lock_exempt_libraries = || EXEMPT_LIBRARIES.lock().expect("no holder panics");
-    let libraries = list_libraries(list, function);
-    let mut result = Ok(None);
-    for (index, library) in libraries.iter().enumerate() {
-        if !list.images[first_index..].contains(library) || lock_exempt_libraries().contains(library) {
-            continue;
-        }
-        // Any further library of this group is a dependency, such as that of a translation layer.
-        if matches!(result, Ok(None)) && (index == 0 || may_supersede_libraries(&libraries[..index])) {
-            result = redirect_symbols(list, *library).map(|has_changed| has_changed.then_some(*library));
-        } else {
-            lock_exempt_libraries().push(*library);
-        }
+    let libraries =
+        Vec::from_iter(later_images.clone().filter(|image| image.find_definition(VERSION_FUNCTION).is_some()));
+    let new_index = libraries.iter().position(|library| is_new(*library));
+    if let Some(index) = new_index.filter(|index| *index == 0 || may_supersede_libraries(&libraries[..*index])) {
+        redirect_symbols(list, libraries[index])?;
     }
-    result
+    let export_address = list.get_own_image().find_definition(FORTRAN_FUNCTION).map(|export| export.address);
+    let has_native_binding = |image: &Image| {
+        image.find_definition(FORTRAN_FUNCTION).is_some_and(|definition| Some(definition.address) != export_address)
+    };
+    later_images.filter(has_native_binding).try_for_each(|library| redirect_symbols(list, library).map(drop))
 }
 
 /// Returns whether the program may yet use the library that is loading, instead of one of `earlier_libraries`. One that

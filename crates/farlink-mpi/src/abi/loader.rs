@@ -5,8 +5,7 @@
 
 use std::ffi::{CStr, CString, c_void};
 
-use super::image::Image;
-use super::native_dlclose::close_handle;
+use super::image::{Image, visit_images};
 use super::redirection::restore_address;
 
 /// A `dlopen` handle. It is never closed, so the addresses from it stay valid.
@@ -26,18 +25,13 @@ fn open_object(path: &CStr) -> Option<Object> {
 }
 
 /// Returns the path of the object that contains `address`.
-pub(super) fn find_path(address: usize) -> Option<CString> {
+fn find_path(address: usize) -> Option<CString> {
     // SAFETY: the structure consists of pointers, and `dladdr` sets the path to a C string if it succeeds.
     unsafe {
         let mut description: libc::Dl_info = std::mem::zeroed();
         (libc::dladdr(address as *const c_void, &mut description) != 0)
             .then(|| CStr::from_ptr(description.dli_fname).into())
     }
-}
-
-/// Blocks while another thread is in `dlopen`, whose lock `dladdr` takes too.
-pub(super) fn wait_for_current_load() {
-    find_path(wait_for_current_load as *const () as usize);
 }
 
 impl Object {
@@ -49,18 +43,9 @@ impl Object {
     /// another thread holds while it runs a constructor.
     pub fn find_symbol(self, name: &CStr) -> Option<usize> {
         match self.get_image().find_definition(name) {
-            Some(definition) => Some(restore_address(name, definition.address, Some(definition.location))),
+            Some(definition) => Some(restore_address(name, definition.address, Some(definition.get_location()))),
             None => find_symbol(self.0 as *mut c_void, name).map(|address| restore_address(name, address, None)),
         }
-    }
-
-    pub fn defines_symbol(self, name: &CStr) -> bool {
-        self.find_symbol(name).and_then(Self::find_containing) == Some(self)
-    }
-
-    /// Returns whether the object may define or import `name`. A name can share the end of another in the table.
-    pub fn mentions_symbol(self, name: &CStr) -> bool {
-        self.get_image().get_string_table().split(|byte| *byte == 0).any(|string| string.ends_with(name.to_bytes()))
     }
 
     pub fn get_path(self) -> String {
@@ -68,48 +53,43 @@ impl Object {
     }
 
     pub(super) fn get_image(self) -> Image {
-        // SAFETY: the handle is open.
-        unsafe { read_image(self.0 as *mut c_void) }
-    }
-}
-
-/// # Safety
-///
-/// `handle` must be open.
-pub(super) unsafe fn read_image(handle: *mut c_void) -> Image {
-    let mut map = std::ptr::null::<Image>();
-    // SAFETY: the handle is open, and the request stores a pointer to the object's link map.
-    unsafe {
-        libc::dlinfo(handle, libc::RTLD_DI_LINKMAP, (&raw mut map).cast());
-        *map.as_ref().expect("an open object has a link map")
+        let mut map = std::ptr::null::<Image>();
+        // SAFETY: the handle is open, and the request stores a pointer to the object's link map.
+        unsafe {
+            libc::dlinfo(self.0 as *mut c_void, libc::RTLD_DI_LINKMAP, (&raw mut map).cast());
+            *map.as_ref().expect("an open object has a link map")
+        }
     }
 }
 
 /// Returns the paths of the loaded objects, in load order.
 fn list_paths() -> Vec<CString> {
-    unsafe extern "C" fn append_path(object: *mut libc::dl_phdr_info, _size: usize, paths: *mut c_void) -> i32 {
-        // SAFETY: `dl_iterate_phdr` passes a valid description and the pointer from `list_paths`.
-        unsafe { (*paths.cast::<Vec<CString>>()).push(CStr::from_ptr((*object).dlpi_name).into()) };
-        0
+    let mut buffer = Vec::new();
+    loop {
+        let mut required_length = 0;
+        visit_images(&mut |image, _| {
+            let path = image.get_path().to_bytes_with_nul();
+            required_length += path.len();
+            // The visitor must not allocate.
+            if required_length <= buffer.capacity() {
+                buffer.extend_from_slice(path);
+            }
+        });
+        if required_length == buffer.len() {
+            let paths = buffer.split_inclusive(|byte| *byte == 0);
+            return paths.map(|path| CStr::from_bytes_with_nul(path).expect("a path ends with NUL").into()).collect();
+        }
+        buffer = Vec::with_capacity(required_length);
     }
-    let mut paths = Vec::new();
-    // SAFETY: the callback receives `paths`, which outlives the iteration.
-    unsafe { libc::dl_iterate_phdr(Some(append_path), (&raw mut paths).cast()) };
-    paths
-}
-
-/// Calls `use_object` with the object with `path`, if that is loaded, and keeps it loaded meanwhile.
-pub(super) fn borrow_object<T>(path: &CStr, use_object: impl FnOnce(Object) -> Option<T>) -> Option<T> {
-    let object = open_object(path)?;
-    let result = use_object(object);
-    // SAFETY: this releases only the reference from above, so that the program can still unload the object.
-    unsafe { close_handle(object.0 as *mut c_void) };
-    result
 }
 
 /// Searches the object with `path` and its dependencies.
 fn find_scoped_definition(path: &CStr, name: &CStr) -> Option<usize> {
-    borrow_object(path, |object| object.find_symbol(name))
+    let object = open_object(path)?;
+    let address = object.find_symbol(name);
+    // SAFETY: this releases only the reference from above, so that the program can still unload the object.
+    unsafe { libc::dlclose(object.0 as *mut c_void) };
+    address
 }
 
 /// Returns the definition of `name` in the object with `path` itself.
@@ -119,11 +99,23 @@ fn find_own_definition(path: &CStr, name: &CStr) -> Option<usize> {
 
 /// Returns the paths of the objects on this thread's stack, the innermost first.
 pub(super) fn list_caller_paths() -> Vec<CString> {
-    const MAX_FRAME_COUNT: usize = 64;
-    let mut frames = [std::ptr::null_mut(); MAX_FRAME_COUNT];
-    // SAFETY: `frames` has the given length.
-    let frame_count = unsafe { libc::backtrace(frames.as_mut_ptr(), MAX_FRAME_COUNT as i32) } as usize;
-    frames[..frame_count].iter().filter_map(|frame| find_path(*frame as usize)).collect()
+    type FrameVisitor = unsafe extern "C" fn(*mut c_void, *mut c_void) -> i32;
+    // The load hook cannot use `backtrace`, whose first call opens the library of these functions with `dlopen`.
+    unsafe extern "C" {
+        fn _Unwind_Backtrace(visitor: FrameVisitor, addresses: *mut c_void) -> i32;
+        fn _Unwind_GetIP(frame: *mut c_void) -> usize;
+    }
+    unsafe extern "C" fn append_address(frame: *mut c_void, addresses: *mut c_void) -> i32 {
+        const MAX_FRAME_COUNT: usize = 64;
+        // SAFETY: the unwinder passes a valid frame and the pointer from `list_caller_paths`.
+        let (address, addresses) = unsafe { (_Unwind_GetIP(frame), &mut *addresses.cast::<Vec<usize>>()) };
+        addresses.push(address);
+        (addresses.len() == MAX_FRAME_COUNT).into()
+    }
+    let mut addresses = Vec::new();
+    // SAFETY: the callback receives `addresses`, which outlives the iteration.
+    unsafe { _Unwind_Backtrace(append_address, (&raw mut addresses).cast()) };
+    addresses.into_iter().filter_map(find_path).collect()
 }
 
 /// Searches the objects on this thread's stack, each with its dependencies.

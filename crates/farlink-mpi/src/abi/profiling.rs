@@ -6,10 +6,10 @@ use std::ffi::CStr;
 use std::sync::{Once, OnceLock};
 
 use super::identity::VERSION_FUNCTION;
-use super::image::{Image, is_own_image, visit_images};
-use super::loader::{Object, find_next_definition, find_next_global_symbol};
+use super::image::Image;
+use super::load_hook::prepare_process;
+use super::loader::find_next_global_symbol;
 use super::scopes::get_startup_list;
-use super::{find_next_function, is_library_loaded};
 
 /// A tool's definition of one function, resolved on first use.
 pub struct ToolHook {
@@ -30,63 +30,42 @@ impl ToolHook {
 
     #[cold]
     fn resolve_address(&self) -> Option<usize> {
-        // A library may call its own stubs of MPI functions before the program loads an MPI library.
-        if !is_library_loaded() {
-            return find_next_definition(&self.profiling_name[1..]);
-        }
         *self.address.get_or_init(|| find_tool_function(self.profiling_name))
     }
 }
 
-/// Returns whether only MPI libraries define `name` after Farlink. Unlike `dlsym`, it does not wait for a constructor.
-fn has_only_native_definitions(name: &CStr) -> bool {
-    let record_image = |result: Option<bool>, image: Image| match image.iter_symbols(name).next() {
-        Some(_) => Some(result != Some(false) && image.find_definition(VERSION_FUNCTION).is_some()),
-        None => result,
-    };
-    // A linked definition precedes all that load later.
-    let mut result =
-        get_startup_list().and_then(|list| list.images[list.own_index + 1..].iter().copied().fold(None, record_image));
-    if result.is_none() {
-        let mut follows_own_image = false;
-        visit_images(&mut |image, headers| {
-            if follows_own_image {
-                result = record_image(result, image);
-            }
-            follows_own_image |= is_own_image(image, headers);
-        });
-    }
-    result == Some(true)
-}
-
+/// Returns the tool's or the stub's function that the export hides. An export is visible only if an object of the startup
+/// list defines its name, and that definition precedes all that load later.
 fn find_tool_function(profiling_name: &CStr) -> Option<usize> {
     let name = &profiling_name[1..];
-    if has_only_native_definitions(name) {
-        return None;
+    // A linked library's constructor may call MPI before Farlink's has run.
+    prepare_process(false);
+    let images = get_startup_list().map(|list| &list.images[list.own_index + 1..])?;
+    let object = images.iter().find(|image| image.defines_symbol(name))?;
+    let is_mpi_library = |image: &Image| image.defines_symbol(VERSION_FUNCTION);
+    // Only `dlsym` resolves an indirect function, but it waits for the constructors of another thread.
+    let find_address =
+        || object.find_definition(name).map(|definition| definition.address).or_else(|| find_next_global_symbol(name));
+    if !images.iter().any(is_mpi_library) {
+        return find_address();
     }
-    let address = find_next_function(name)?;
-    let object = Object::find_containing(address)?;
     // Intel's Fortran binding uses `dlsym` too.
     let is_fortran_name = name.to_bytes().starts_with(b"mpi_");
     let is_fortran_binding =
         || object.defines_symbol(profiling_name) && (is_fortran_name || !object.mentions_symbol(c"dlsym"));
-    if object.defines_symbol(VERSION_FUNCTION) || is_fortran_binding() {
+    if is_mpi_library(object) || is_fortran_binding() {
         return None;
     }
     // From its position, a tool that calls `dlsym(RTLD_NEXT)` would find the native function, which serves one site.
     let imports_profiling_name = object.mentions_symbol(profiling_name) && !object.defines_symbol(profiling_name);
-    // Outside the global scope, anything else is the private stub of a library such as sequential MUMPS.
-    if !imports_profiling_name && !is_fortran_name && find_next_global_symbol(name).is_none() {
-        return None;
-    }
     if imports_profiling_name || !object.mentions_symbol(c"dlsym") {
-        return Some(address);
+        return find_address();
     }
     static WARNING: Once = Once::new();
     WARNING.call_once(|| {
         farlink_config::print_diagnostic(&format!(
             "warning: {} does not see calls of {name:?}, because it finds the MPI library through dlsym; add it to LD_PRELOAD",
-            object.get_path()
+            object.get_path().to_string_lossy()
         ));
     });
     None

@@ -1,7 +1,7 @@
 //! Makes the symbol tables of the native libraries name Farlink's functions.
 //!
-//! `dlsym` on a handle of such a library, and a plugin that is loaded with `RTLD_DEEPBIND`, skip `LD_PRELOAD`. They would
-//! call the native function, for which a spanning communicator has only one site's members.
+//! A caller of a privately loaded library, `dlsym` on its handle, and a plugin that is loaded with `RTLD_DEEPBIND` all skip
+//! `LD_PRELOAD`. They would call the native function, for which a spanning communicator has only one site's members.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
@@ -48,11 +48,6 @@ pub(super) fn write_words(words: &[(usize, usize)]) -> io::Result<()> {
         .or_else(|_| words.iter().try_for_each(|(location, value)| write_protected_word(*location, *value)))
 }
 
-/// Returns the argument of `write_words` with which `definition` of `image` resolves to `address`.
-pub(super) fn create_symbol_word(image: Image, definition: Definition, address: usize) -> (usize, usize) {
-    (definition.location, address.wrapping_sub(image.get_load_offset()))
-}
-
 /// Returns Farlink's counterpart of the native function `name`. As natively, it reaches no profiling tool.
 fn find_export(own_image: Image, name: &CStr) -> Option<Definition> {
     let prefix = if name.to_bytes().starts_with(b"M") { b"P" } else { b"p" };
@@ -67,9 +62,9 @@ pub(super) fn redirect_symbols(list: &ImageList, library: Image) -> io::Result<b
     for definition in library.iter_definitions().filter(|definition| is_mpi_name(definition.name)) {
         let export = find_export(list.get_own_image(), definition.name).map(|export| export.address);
         if let Some(export) = export.filter(|export| *export != definition.address) {
-            let Definition { name, address: native, location } = definition;
-            redirections.insert(name, Redirection { location, native, export });
-            words.push(create_symbol_word(library, definition, export));
+            let (location, native) = (definition.get_location(), definition.address);
+            redirections.insert(definition.name, Redirection { location, native, export });
+            words.push(library.create_address_word(definition, export));
         }
     }
     if words.is_empty() {

@@ -37,16 +37,12 @@ pub(super) fn visit_scope(dependencies: &[Vec<usize>], root: usize, is_visited: 
 /// The executable, the preloaded objects and their dependencies, none of which can be unloaded.
 static STARTUP_LIST: OnceLock<ImageList> = OnceLock::new();
 
-/// Returns `None` before the load hook's first call. It takes no lock.
+/// Returns `None` before `prepare_process`. It takes no lock.
 pub(super) fn get_startup_list() -> Option<&'static ImageList> {
     STARTUP_LIST.get()
 }
 
-pub(super) fn is_startup_image(image: Image) -> bool {
-    get_startup_list().is_some_and(|list| list.images.contains(&image))
-}
-
-pub(super) fn record_startup_list(list: &ImageList) {
+pub(super) fn record_startup_list(list: &ImageList) -> &'static ImageList {
     let (dependencies, mut is_visited) = (list_dependencies(&list.images), vec![false; list.images.len()]);
     // The preloaded objects precede Farlink's dependencies, and the objects of a `dlopen` follow them.
     let last_root = visit_scope(&dependencies, list.own_index, &mut is_visited).into_iter().max().unwrap_or_default();
@@ -54,5 +50,5 @@ pub(super) fn record_startup_list(list: &ImageList) {
         visit_scope(&dependencies, root, &mut is_visited);
     }
     let images = list.images.iter().zip(is_visited).filter_map(|(image, is_visited)| is_visited.then_some(*image));
-    _ = STARTUP_LIST.set(ImageList { images: images.collect(), own_index: list.own_index });
+    STARTUP_LIST.get_or_init(|| ImageList { images: images.collect(), own_index: list.own_index })
 }

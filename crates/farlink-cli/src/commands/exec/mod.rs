@@ -41,8 +41,8 @@ Exit status: that of the program, or 128 plus the number of the signal that ende
 A program that ends without joining the job has failed, also with status 0.
 
 MPI_Init fails on purpose, with an error about farlink_preload_has_no_effect or MPIR_CVAR_REDUCE_SHORT_MSG_SIZE, if the
-program links its MPI statically or is set-user-ID, if a wrapper replaced LD_PRELOAD, or if the program takes MPI_Init
-from a handle of an MPI library that has no _init function, or whose symbol table the process may not write.";
+program links its MPI statically or is set-user-ID, if a wrapper replaced LD_PRELOAD, or if the program opens an MPI
+library that was linked with -nostartfiles, or whose symbol table the process may not write.";
 
 /// How long a relay that does not answer delays the exit. The launcher learns of a failure only after it.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);

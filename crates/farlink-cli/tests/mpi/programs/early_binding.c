@@ -22,8 +22,9 @@ int run_plugin(void *plugin) {
 #ifdef LATER_LIBRARY
     if (!dlopen(LATER_LIBRARY, RTLD_NOW)) return 1;
 #endif
-    /* As mpi4py does beside such a plugin, this calls the first definition in the global scope. */
-    ((__typeof__(MPI_Init) *)dlsym(dlopen(NULL, RTLD_NOW), "MPI_Init"))(NULL, NULL);
+    /* As mpi4py does beside such a plugin, this calls the definition in the global scope, if that has one. */
+    __typeof__(MPI_Init) *global_init = dlsym(dlopen(NULL, RTLD_NOW), "MPI_Init");
+    (global_init ? global_init : MPI_Init)(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     int rank_counts[] = {count_ranks(found_address), count_ranks(copied_address), count_ranks(MPI_Allreduce)};
     printf("the early addresses count %d, %d and %d ranks\n", rank_counts[0], rank_counts[1], rank_counts[2]);

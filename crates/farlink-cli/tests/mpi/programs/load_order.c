@@ -1,5 +1,5 @@
 /* Each argument is a step: "MODE:PATH" loads a library, and any other calls that function of the first library that has
- * it, which must return 0. "unload" closes the last library, with the first one's close_library if it has that.
+ * it, which must return 0. "unload" closes the last library.
  * The macros select one of the libraries. Handles are those of MPICH. */
 #define WORLD_HANDLE 0x44000000
 #if defined(STUBS)
@@ -72,14 +72,12 @@ void call_function(void) { call_missing_function(); }
 #include <dlfcn.h>
 
 __attribute__((constructor)) static void load_stubs(void) { dlopen("./stubs.so", RTLD_NOW); }
-#elif defined(CLOSER)
-#include <dlfcn.h>
+#elif defined(TRANSACTION)
+__attribute__((transaction_safe)) int get_zero(void) { return 0; }
+#elif defined(TRANSACTION_RUNTIME)
+#include <stdio.h>
 
-#if defined(OLD_VERSION) && defined(__x86_64__)
-__asm__(".symver dlclose, dlclose@GLIBC_2.2.5");
-#endif
-
-int close_library(void *handle) { return dlclose(handle); }
+void _ITM_deregisterTMCloneTable(void *table) { fputs("a table is deregistered\n", stdout); }
 #elif defined(CLOSE_WRAPPER)
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -88,22 +86,6 @@ int close_library(void *handle) { return dlclose(handle); }
 int dlclose(void *handle) {
     puts("the tool has seen dlclose");
     return ((int (*)(void *))dlsym(RTLD_NEXT, "dlclose"))(handle);
-}
-#elif defined(FAILING_LOADER)
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <unistd.h>
-
-static int is_enabled;
-
-/* The alarm ends a dlclose that waits for the loads to stop. */
-int start_failing_loads(void) { return dlopen("./unresolved.so", RTLD_NOW), is_enabled = 1, alarm(20), 0; }
-int stop_failing_loads(void) { return is_enabled = 0, alarm(0), 0; }
-
-/* A load fails whenever the caller waits for the dynamic linker's lock, as if another thread had taken that first. */
-int dladdr(const void *address, Dl_info *description) {
-    if (is_enabled) dlopen("./unresolved.so", RTLD_NOW);
-    return ((int (*)(const void *, Dl_info *))dlsym(RTLD_NEXT, "dladdr"))(address, description);
 }
 #elif defined(LOOKUP_WRAPPER)
 #define _GNU_SOURCE
@@ -135,7 +117,18 @@ int query_rank(void) { return MPI_Comm_rank(MPI_COMM_WORLD, &(int){0}); }
 
 int query_size(void) { return MPI_Comm_size(MPI_COMM_WORLD, &(int){0}); }
 
+#ifdef FORTRAN_QUERY
+void mpi_allgatherv_(int *, int *, int *, int *, int *, int *, int *, int *, int *);
+
+static int gather_in_fortran(void) {
+    int integer = MPI_Type_c2f(MPI_INTEGER), self = MPI_Comm_c2f(MPI_COMM_SELF), one = 1, zero = 0, result, error;
+    return mpi_allgatherv_(&one, &one, &integer, &result, &one, &zero, &integer, &self, &error), error;
+}
+
+static int (*holder_query)(void) = gather_in_fortran;
+#else
 static int (*holder_query)(void) = query_rank;
+#endif
 
 int select_size_query(void) { return holder_query = query_size, 0; }
 
@@ -244,13 +237,12 @@ static int close_linked_library_in_child(void) { return close_in_child("libc.so.
 static int close_model_in_child(void) { return close_in_child("./model.so"); }
 
 static int exit_without_handlers(void) { fflush(stdout), _exit(0); }
-static int exit_with_status_7(void) { exit(7); }
 
 static int (*saved_function)(int, int *);
 
-static int expect_job_from_saved_function(void) {
+static int expect_stub_from_saved_function(void) {
     int size = 0;
-    return saved_function(WORLD_HANDLE, &size) || size != 4;
+    return saved_function(WORLD_HANDLE, &size) || size != 1;
 }
 
 int main(int argument_count, char **arguments) {
@@ -268,8 +260,7 @@ int main(int argument_count, char **arguments) {
             continue;
         }
         if (!strcmp(step, "unload")) {
-            int (*close_library)(void *) = dlsym(handles[0], "close_library");
-            if ((close_library ? close_library : dlclose)(handles[--handle_count]) || dlerror()) return puts("dlclose has failed"), 1;
+            if (dlclose(handles[--handle_count]) || dlerror()) return puts("dlclose has failed"), 1;
             continue;
         }
         if (!strcmp(step, "save_function")) {
@@ -282,8 +273,7 @@ int main(int argument_count, char **arguments) {
         if (!strcmp(step, "close_linked_library_in_child")) function = close_linked_library_in_child;
         if (!strcmp(step, "close_model_in_child")) function = close_model_in_child;
         if (!strcmp(step, "exit_without_handlers")) function = exit_without_handlers;
-        if (!strcmp(step, "exit_with_status_7")) function = exit_with_status_7;
-        if (!strcmp(step, "expect_job_from_saved_function")) function = expect_job_from_saved_function;
+        if (!strcmp(step, "expect_stub_from_saved_function")) function = expect_stub_from_saved_function;
         for (int handle = 0; handle < handle_count && !function; handle++) function = dlsym(handles[handle], step);
         if (function()) return printf("step %d, %s, has failed\n", index, step), 1;
     }

@@ -24,11 +24,11 @@ int main(int argument_count, char **arguments) {
     if (argument_count > 1 && !dlopen(arguments[1], RTLD_NOW | RTLD_LOCAL)) return 1;
     void *model = dlopen("./model.so", RTLD_NOW | RTLD_LOCAL);
 #ifdef LATE_SOLVER
-    ((int (*)(int *, char ***))dlsym(RTLD_DEFAULT, "MPI_Init"))(0, 0);
+    ((int (*)(int *, char ***))dlsym(model, "MPI_Init"))(0, 0);
     int (*run_second_solver)(void) = dlsym(dlopen("./solver.so", RTLD_NOW | RTLD_LOCAL), "run_second_solver");
     if (dlerror() || run_solver() || run_second_solver()) return 1;
     /* MPICH makes stdout unbuffered, and puts would write the newline separately. */
-    return ((int (*)(void))dlsym(RTLD_DEFAULT, "MPI_Finalize"))() || fputs("the solvers passed\n", stdout) < 0;
+    return ((int (*)(void))dlsym(model, "MPI_Finalize"))() || fputs("the solvers passed\n", stdout) < 0;
 #endif
     void (*run_fortran_model)(void) = dlsym(model, "run_collectives");
     if (run_fortran_model) return run_fortran_model(), 0;

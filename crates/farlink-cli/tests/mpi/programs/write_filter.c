@@ -1,5 +1,5 @@
 /* Runs a command whose writes to /proc/self/mem fail, as with the kernel parameter proc_mem.force_override=never. With
- * -DDENY_MPROTECT, it cannot make a single page writable either. */
+ * -DDENY_MPROTECT, it cannot make a single page writable either. With -DLIBRARY, deny_writes installs the filter. */
 #include <endian.h>
 #include <errno.h>
 #include <linux/filter.h>
@@ -16,7 +16,7 @@
 #define SKIP_UNLESS(condition, value, count) BPF_JUMP(BPF_JMP | (condition) | BPF_K, value, 0, count)
 #define RETURN(action) BPF_STMT(BPF_RET | BPF_K, action)
 
-int main(int argument_count, char **arguments) {
+int deny_writes(void) {
     struct sock_filter instructions[] = {
         /* Only the offsets in /proc/self/mem exceed 32 bits. */
         LOAD(nr, 0),
@@ -36,7 +36,12 @@ int main(int argument_count, char **arguments) {
         RETURN(SECCOMP_RET_ALLOW),
     };
     struct sock_fprog filter = {sizeof instructions / sizeof *instructions, instructions};
-    if (!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter))
-        execv(arguments[1], arguments + 1);
+    return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
+}
+
+#ifndef LIBRARY
+int main(int argument_count, char **arguments) {
+    if (!deny_writes()) execv(arguments[1], arguments + 1);
     return perror("write_filter"), 1;
 }
+#endif
