@@ -195,7 +195,7 @@ impl RankEngine {
                 self.connections.run_timer(now, &mut self.timers);
                 self.handle_connection_losses(now);
                 self.pairs.retry_copies();
-                self.pairs.retry_deferred_messages();
+                self.pairs.retry_deferred_messages(now);
                 // The join depends on the connections' errors, and the stall watchdogs on the heard times.
                 [Timer::Join, Timer::Resend].into_iter().for_each(|timer| self.timers.schedule_timer(timer, now));
             }

@@ -11,10 +11,10 @@ use super::arrival::ArrivedSegment;
 use super::budgets::{MessageBudgets, ReceiveCredit};
 use super::byte_ranges::{ByteRanges, locate_part};
 use super::compression::ReceivedHistory;
-use super::inline_budget::ALWAYS_INLINE_LENGTH;
-use super::receive_budget::PayloadCharge;
-use super::resources::{PairResources, RESERVE_DIVISOR, SMALL_MESSAGE_LENGTH};
+use super::deferred_cache::DeferredCache;
+use super::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use super::sink::{Piece, Sink, StoreTask};
+use super::storage::{Area, Storage};
 use super::task::{MIN_TASK_LENGTH, Work};
 use crate::Envelope;
 use crate::defect::Defect;
@@ -28,6 +28,8 @@ pub(super) const MIN_GUARANTEED_CREDIT: u64 = 4;
 const MAX_CREDIT_WINDOW: u64 = 1 << 16;
 /// Bounds the time of [`Inbound::find_held_end`] while many stored messages wait for their receives.
 const MAX_HELD_SCAN_COUNT: usize = 32;
+/// The receive of a deferred message reads this many ahead, so their number doubles in each round trip.
+const READ_AHEAD_MESSAGE_COUNT: usize = 2;
 
 /// Returns the most unmatched envelopes of all peers together, beyond each peer's guaranteed credit.
 pub(super) fn get_envelope_limit(receive_budget: u64) -> u64 {
@@ -37,33 +39,6 @@ pub(super) fn get_envelope_limit(receive_budget: u64) -> u64 {
 /// Returns the number of unmatched envelopes that any peer may always have.
 pub(super) fn get_guaranteed_credit(receive_budget: u64) -> u64 {
     (get_envelope_limit(receive_budget) / 256).clamp(MIN_GUARANTEED_CREDIT, 1024)
-}
-
-/// Returns what a stored payload takes of the receive budget. A very short one is part of its envelope.
-fn compute_charge(length: u64) -> u64 {
-    if length <= ALWAYS_INLINE_LENGTH { 0 } else { length }
-}
-
-/// Only a payload that could otherwise never be stored displaces the cache.
-fn create_charge(resources: &PairResources, length: u64) -> PayloadCharge {
-    resources.budgets.receive_budget.create_charge(compute_charge(length), resources.receive_budget / RESERVE_DIVISOR)
-}
-
-/// Charges a payload to the receive budget, and returns whether it fits.
-fn try_charge_payload(resources: &mut PairResources, length: u64) -> bool {
-    if compute_charge(length) == 0 {
-        return true;
-    }
-    if !resources.budgets.receive_budget.try_add_payload(create_charge(resources, length)) {
-        return false;
-    }
-    resources.statistics.buffered_receive_bytes += compute_charge(length);
-    true
-}
-
-fn release_payload(resources: &mut PairResources, length: u64) {
-    resources.statistics.buffered_receive_bytes -= compute_charge(length);
-    resources.budgets.receive_budget.release_bytes(compute_charge(length));
 }
 
 fn take_cached_payload(resources: &PairResources, source: u32, sequence: u64) -> Option<Vec<u8>> {
@@ -78,7 +53,7 @@ enum Destination {
     /// No decision has been needed yet.
     Undecided,
     /// Unmatched, and charged to the receive budget.
-    Stored(Vec<Piece>),
+    Stored(Area, Vec<Piece>),
     /// Unmatched, and over the budget. The sender keeps the data.
     Deferred,
     Matched {
@@ -120,10 +95,7 @@ pub(super) struct Inbound {
     next_sequence: u64,
     /// Matched messages that wait for data or for a predecessor, as `(context, tag, sequence)`.
     completion_order: BTreeSet<(u64, u32, u64)>,
-    /// Deferred messages that are stored once they fit. A synchronous one is not: its notice would complete the send.
-    deferred: BTreeSet<u64>,
-    /// The same messages, as `(length, sequence)`.
-    deferred_by_length: BTreeSet<(u64, u64)>,
+    pub storage: Storage,
     rejected: RangeSet<u64>,
     credit: ReceiveCredit,
     pub history: ReceivedHistory,
@@ -216,21 +188,22 @@ impl Inbound {
         };
         let length = message.envelope.length;
         if let Destination::Undecided = message.destination {
-            message.destination = if try_charge_payload(resources, length) {
-                Destination::Stored(Vec::new())
+            message.destination = if self.storage.try_charge_payload(resources, Area::Common, length) {
+                Destination::Stored(Area::Common, Vec::new())
             } else {
                 resources.statistics.deferred_messages += 1;
-                let is_storable = !message.is_synchronous && length <= resources.receive_budget;
-                self.deferred.extend(is_storable.then_some(sequence));
-                self.deferred_by_length.extend(is_storable.then_some((length, sequence)));
-                resources.deferred_peers.insert(message.envelope.source);
+                // The notice that requests a synchronous message would complete its send.
+                if !message.is_synchronous && length <= resources.receive_budget {
+                    self.storage.add_deferred(resources, sequence, length);
+                }
                 Destination::Deferred
             };
         }
         if let Destination::Deferred = message.destination {
-            let id = (message.envelope.source, sequence);
-            let budget = &resources.budgets.receive_budget;
-            budget.update_cache(length.min(SMALL_MESSAGE_LENGTH), |cache| cache.insert_chunk(id, length, offset, data));
+            let (id, is_oldest) =
+                ((message.envelope.source, sequence), self.storage.find_deferred(0) == Some((sequence, length)));
+            let insert_chunk = |cache: &mut DeferredCache| cache.insert_chunk(id, length, is_oldest, (offset, data));
+            resources.budgets.receive_budget.update_cache(length.min(SMALL_MESSAGE_LENGTH), insert_chunk);
             return false;
         }
         if data.is_empty() {
@@ -239,7 +212,7 @@ impl Inbound {
         let range = offset..offset + data.len() as u64;
         let new_length: u64 = message.missing.iter_overlaps(&range).map(|part| part.end - part.start).sum();
         resources.statistics.duplicate_bytes += data.len() as u64 - new_length;
-        if let Destination::Stored(pieces) = &mut message.destination {
+        if let Destination::Stored(_, pieces) = &mut message.destination {
             let parts = message.missing.iter_overlaps(&range);
             pieces.extend(parts.map(|part| (part.start, data.slice(locate_part(offset, &part)))));
         } else if !is_written {
@@ -269,8 +242,9 @@ impl Inbound {
         let message = self.messages.get_mut(&sequence).expect("an unmatched message is retained");
         let envelope = message.envelope;
         let mut pieces = Vec::new();
-        if let Destination::Stored(stored) = &mut message.destination {
-            release_payload(resources, envelope.length);
+        let is_behind = matches!(message.destination, Destination::Deferred | Destination::Stored(Area::ReadAhead, _));
+        if let Destination::Stored(area, stored) = &mut message.destination {
+            self.storage.release_payload(resources, *area, envelope.length);
             pieces = std::mem::take(stored);
         }
         if let Some(payload) = take_cached_payload(resources, envelope.source, sequence) {
@@ -286,47 +260,30 @@ impl Inbound {
         if is_ordered {
             self.completion_order.insert((envelope.context, envelope.tag, sequence));
         }
-        self.remove_deferred(sequence, envelope.length);
+        self.storage.remove_deferred(resources, sequence);
         self.complete_messages(resources, sequence);
-        self.request_deferred_messages(resources);
-    }
-
-    /// Requests the oldest deferred messages that fit the budget. Otherwise a receiver that posts one receive at a time
-    /// would wait a round trip for each. Returns the charge of the first that does not fit.
-    pub fn request_deferred_messages(&mut self, resources: &mut PairResources) -> Option<PayloadCharge> {
-        self.request_selected_messages(resources, |inbound| inbound.deferred.first().copied())
-    }
-
-    /// The same for the shortest ones, which would otherwise wait behind an older one that does not fit.
-    pub fn request_shortest_messages(&mut self, resources: &mut PairResources) -> Option<PayloadCharge> {
-        self.request_selected_messages(resources, |inbound| Some(inbound.deferred_by_length.first()?.1))
-    }
-
-    fn request_selected_messages(
-        &mut self,
-        resources: &mut PairResources,
-        select_message: impl Fn(&Self) -> Option<u64>,
-    ) -> Option<PayloadCharge> {
-        while let Some(sequence) = select_message(self) {
-            let message = self.messages.get_mut(&sequence).expect("a deferred message is retained");
-            let Envelope { source, length, .. } = message.envelope;
-            if !try_charge_payload(resources, length) {
-                return Some(create_charge(resources, length));
-            }
-            let payload = take_cached_payload(resources, source, sequence);
-            if payload.is_some() {
-                message.missing = ByteRanges::default();
-            }
-            self.notices.push(if payload.is_some() { Notice::Delivered(sequence) } else { Notice::Matched(sequence) });
-            message.destination = Destination::Stored(Vec::from_iter(payload.map(|payload| (0, payload.into()))));
-            self.remove_deferred(sequence, length);
+        for _ in 0..if is_behind { READ_AHEAD_MESSAGE_COUNT } else { 0 } {
+            let Some((next_sequence, _)) = self.storage.find_deferred(sequence) else { break };
+            self.try_request_message(resources, Area::ReadAhead, next_sequence);
         }
-        None
     }
 
-    fn remove_deferred(&mut self, sequence: u64, length: u64) {
-        self.deferred.remove(&sequence);
-        self.deferred_by_length.remove(&(length, sequence));
+    /// Stores the deferred message with `sequence` in `area`, and returns whether it fits. Otherwise its receive would wait
+    /// for a round trip.
+    pub fn try_request_message(&mut self, resources: &mut PairResources, area: Area, sequence: u64) -> bool {
+        let message = self.messages.get_mut(&sequence).expect("a deferred message is retained");
+        let Envelope { source, length, .. } = message.envelope;
+        if !self.storage.try_charge_payload(resources, area, length) {
+            return false;
+        }
+        let payload = take_cached_payload(resources, source, sequence);
+        if payload.is_some() {
+            message.missing = ByteRanges::default();
+        }
+        self.notices.push(if payload.is_some() { Notice::Delivered(sequence) } else { Notice::Matched(sequence) });
+        message.destination = Destination::Stored(area, Vec::from_iter(payload.map(|payload| (0, payload.into()))));
+        self.storage.remove_deferred(resources, sequence);
+        true
     }
 
     /// Completes the message if it can, and then the successors on its channel that waited for it.
@@ -353,14 +310,14 @@ impl Inbound {
 
     fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, error: Option<&Error>) {
         let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
-        self.remove_deferred(sequence, envelope.length);
+        self.storage.remove_deferred(resources, sequence);
         match destination {
             Destination::Matched { operation, sink, .. } => {
                 self.completion_order.remove(&(envelope.context, envelope.tag, sequence));
                 let (result, buffer) = (error.cloned().map_or(Ok(envelope), Err), sink.take_buffer());
                 resources.events.push_back(RankEvent::ReceiveCompleted { operation, result, buffer });
             }
-            Destination::Stored(_) => release_payload(resources, envelope.length),
+            Destination::Stored(area, _) => self.storage.release_payload(resources, area, envelope.length),
             Destination::Deferred => _ = take_cached_payload(resources, envelope.source, sequence),
             Destination::Undecided => {}
         }

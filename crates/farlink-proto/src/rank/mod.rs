@@ -38,6 +38,7 @@ mod send_window;
 mod sink;
 mod site_progress;
 pub(crate) mod stall_watchdog;
+mod storage;
 mod subscription;
 mod task;
 mod timers;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use farlink_config::Job;
 
@@ -10,7 +11,12 @@ use super::api::Error;
 use super::outbound::Outbound;
 use super::pair::{Pair, Turn};
 use super::resources::PairResources;
+use super::storage::{Area, Storage};
 use crate::{Lane, RankSet, Time};
+
+/// The paths stop leaving room for each other after a whole period without the receive of a stored payload. Both have
+/// retried their deferred payloads by then.
+const RELEASE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Which of the active pairs an update concerns.
 #[derive(Clone, Copy)]
@@ -34,6 +40,9 @@ pub(super) struct PairTable {
     control_queue: BTreeSet<u32>,
     /// Pairs with demand for the bulk lane.
     bulk_queue: BTreeSet<u32>,
+    /// Pairs with a deferred payload that may be stored, each after [`Storage::compute_next_stored_bytes`].
+    deferred_queue: BTreeSet<(u64, u32)>,
+    release_period_end: Option<Time>,
     /// The peer that was last served on the bulk lane.
     bulk_cursor: u32,
     /// By lane, whether its connections have new output.
@@ -52,6 +61,8 @@ impl PairTable {
             transmitting_peers,
             control_queue,
             bulk_queue,
+            deferred_queue: BTreeSet::new(),
+            release_period_end: None,
             bulk_cursor,
             needs_wake,
         }
@@ -91,7 +102,13 @@ impl PairTable {
     /// Applies `update` to the pair, if it exists, and enters it into the queues that its new state calls for.
     pub fn update_pair<R>(&mut self, peer: u32, update: impl FnOnce(&mut Pair, &mut PairResources) -> R) -> Option<R> {
         let pair = self.pairs.get_mut(&peer)?;
+        let old_key = pair.inbound.storage.compute_next_stored_bytes();
         let result = update(pair, &mut self.resources);
+        let new_key = pair.inbound.storage.compute_next_stored_bytes();
+        if new_key != old_key {
+            old_key.inspect(|key| _ = self.deferred_queue.remove(&(*key, peer)));
+            self.deferred_queue.extend(new_key.map(|key| (key, peer)));
+        }
         if pair.is_active() {
             self.active_peers.insert(peer);
         }
@@ -118,19 +135,40 @@ impl PairTable {
         }
     }
 
-    /// Requests the deferred payloads for which other peers, of either path, have made room in `receive_buffer`.
-    pub fn retry_deferred_messages(&mut self) {
+    /// Gives free room in `receive_buffer` to the oldest deferred payload of the peer that has the least stored, repeatedly.
+    pub fn request_deferred_messages(&mut self) {
+        while let Some(&(_, peer)) = self.deferred_queue.first()
+            && self.try_request_message(peer, |storage| storage.find_deferred(0))
+        {}
+    }
+
+    /// The same periodically, for room that the local path has freed. It also requests each payload that fits behind one
+    /// that does not.
+    pub fn retry_deferred_messages(&mut self, now: Time) {
+        self.request_deferred_messages();
         let mut needs_recall = false;
-        for peer in std::mem::take(&mut self.resources.deferred_peers) {
-            self.update_pair(peer, |pair, resources| {
-                let oldest_charge = pair.inbound.request_deferred_messages(resources);
-                for charge in oldest_charge.into_iter().chain(pair.inbound.request_shortest_messages(resources)) {
-                    resources.deferred_peers.insert(peer);
-                    needs_recall |= resources.budgets.receive_budget.has_room_without_credit(charge);
-                }
-            });
+        for (_, peer) in self.deferred_queue.clone() {
+            for select_message in [|storage: &Storage| storage.find_deferred(0), Storage::find_shortest_deferred] {
+                while self.try_request_message(peer, select_message) {}
+                let budget = &self.resources.budgets.receive_budget;
+                needs_recall |= select_message(&self.pairs[&peer].inbound.storage)
+                    .is_some_and(|(_, length)| budget.has_room_without_credit(budget.create_wide_area_charge(length)));
+            }
         }
         self.resources.budgets.receive_budget.set_recall_requested(needs_recall);
+        if self.release_period_end.is_none_or(|end| now >= end) {
+            self.release_period_end = Some(now + RELEASE_PERIOD);
+            self.resources.budgets.receive_budget.start_release_period();
+        }
+    }
+
+    /// Requests the deferred message of `peer` that `select_message` returns. Returns whether there is one, and it fits.
+    fn try_request_message(&mut self, peer: u32, select_message: fn(&Storage) -> Option<(u64, u64)>) -> bool {
+        let is_requested = self.update_pair(peer, |pair, resources| {
+            select_message(&pair.inbound.storage)
+                .is_some_and(|(sequence, _)| pair.inbound.try_request_message(resources, Area::Common, sequence))
+        });
+        is_requested == Some(true)
     }
 
     /// Applies a step of the encoder, which changes no demand and so must not wake the bulk connections.
@@ -220,6 +258,7 @@ impl PairTable {
             }
             false
         });
+        self.deferred_queue.retain(|(_, peer)| self.pairs.contains_key(peer));
     }
 
     /// Lets the grants that wait for the encoder try again.

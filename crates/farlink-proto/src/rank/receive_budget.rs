@@ -1,4 +1,7 @@
 //! The use of `receive_buffer` by both paths of a rank.
+//!
+//! A stored payload cannot be evicted, so the path that refills freed room first would keep all of it. While the program
+//! receives stored payload, each path therefore leaves room for the other's deferred payloads, up to half.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -6,6 +9,17 @@ use parking_lot::Mutex;
 
 use super::deferred_cache::DeferredCache;
 use super::resources::RESERVE_DIVISOR;
+
+/// A site-local payload with a charge of up to this many bytes leaves no room for the wide area. It is usually a control
+/// message, whose send should not wait for its receive.
+const MAX_EXEMPT_CHARGE: u64 = 4 << 10;
+
+/// The path on which a payload arrives.
+#[derive(Clone, Copy)]
+pub(super) enum Path {
+    Local,
+    WideArea,
+}
 
 /// Counts stored payload, cached payload, and the push credit with which site-local senders may add payload unrequested.
 pub struct ReceiveBudget {
@@ -19,6 +33,12 @@ pub struct ReceiveBudget {
     cached_bytes: AtomicU64,
     /// Whether only push credit keeps a deferred payload of the wide area from being stored.
     is_recall_requested: AtomicBool,
+    /// The part of `used_bytes` that is stored payload of the wide area.
+    wide_area_bytes: AtomicU64,
+    /// By path, the length of the payloads that wait for room.
+    deferred_bytes: [AtomicU64; 2],
+    /// Whether a payload above `MAX_EXEMPT_CHARGE` has been released in the current period, and in the previous one.
+    has_release: [AtomicBool; 2],
 }
 
 /// The bytes that a payload takes of a [`ReceiveBudget`], and the total use up to which it may take them.
@@ -44,6 +64,9 @@ impl ReceiveBudget {
             cache: Mutex::default(),
             cached_bytes: 0.into(),
             is_recall_requested: false.into(),
+            wide_area_bytes: 0.into(),
+            deferred_bytes: Default::default(),
+            has_release: Default::default(),
         }
     }
 
@@ -60,6 +83,63 @@ impl ReceiveBudget {
         PayloadCharge { byte_count, max_used_bytes: if byte_count <= limit { limit } else { self.capacity } }
     }
 
+    /// Like [`create_charge`](Self::create_charge) for a site-local payload, which also leaves room for the wide area.
+    #[inline]
+    pub fn create_local_charge(&self, byte_count: u64, reserved_bytes: u64) -> PayloadCharge {
+        let charge = self.create_charge(byte_count, reserved_bytes);
+        if byte_count <= MAX_EXEMPT_CHARGE { charge } else { self.leave_room(charge, Path::WideArea) }
+    }
+
+    /// Returns the charge of a payload from another site. Only one that could otherwise never fit displaces the cache.
+    pub(super) fn create_wide_area_charge(&self, length: u64) -> PayloadCharge {
+        self.leave_room(self.create_charge(length, self.capacity / RESERVE_DIVISOR), Path::Local)
+    }
+
+    /// Lowers the limit of `charge` by the room that the deferred payloads of `other_path` are due. Without recent
+    /// releases they are due none: the program may be waiting for the send that `charge` would complete.
+    fn leave_room(&self, mut charge: PayloadCharge, other_path: Path) -> PayloadCharge {
+        let deferred_bytes = self.deferred_bytes[other_path as usize].load(Ordering::Relaxed);
+        if deferred_bytes > 0 && self.has_release.iter().any(|flag| flag.load(Ordering::Relaxed)) {
+            let wide_area_bytes = self.wide_area_bytes.load(Ordering::Relaxed);
+            let stored_bytes = match other_path {
+                Path::WideArea => wide_area_bytes,
+                Path::Local => self.count_stored_bytes().saturating_sub(wide_area_bytes),
+            };
+            let common_bytes = self.capacity - self.capacity / RESERVE_DIVISOR;
+            if let due_bytes @ 1.. = (common_bytes / 2).saturating_sub(stored_bytes).min(deferred_bytes) {
+                charge.max_used_bytes = common_bytes - due_bytes;
+            }
+        }
+        charge
+    }
+
+    /// Starts the next period of `has_release`.
+    pub(super) fn start_release_period(&self) {
+        self.has_release[1].store(self.has_release[0].swap(false, Ordering::Relaxed), Ordering::Relaxed);
+    }
+
+    pub(super) fn set_wide_area_bytes(&self, byte_count: u64) {
+        self.wide_area_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    pub(super) fn add_deferred_bytes(&self, path: Path, byte_count: u64) {
+        self.deferred_bytes[path as usize].fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub(super) fn remove_deferred_bytes(&self, path: Path, byte_count: u64) {
+        self.deferred_bytes[path as usize].fetch_sub(byte_count, Ordering::Relaxed);
+    }
+
+    /// Counts a site-local payload of `length` bytes that waits for room.
+    pub fn add_local_deferral(&self, length: u64) {
+        self.add_deferred_bytes(Path::Local, length);
+    }
+
+    /// Undoes [`add_local_deferral`](Self::add_local_deferral).
+    pub fn remove_local_deferral(&self, length: u64) {
+        self.remove_deferred_bytes(Path::Local, length);
+    }
+
     /// Returns whether [`try_add_payload`](Self::try_add_payload) would add `charge` now.
     #[inline]
     pub fn has_room(&self, charge: PayloadCharge) -> bool {
@@ -68,7 +148,11 @@ impl ReceiveBudget {
 
     /// Returns whether it would do so once all push credit has been returned.
     pub fn has_room_without_credit(&self, charge: PayloadCharge) -> bool {
-        charge.fits_beside(self.count_uncached_bytes().saturating_sub(self.credit_bytes.load(Ordering::Relaxed)))
+        charge.fits_beside(self.count_stored_bytes())
+    }
+
+    fn count_stored_bytes(&self) -> u64 {
+        self.count_uncached_bytes().saturating_sub(self.credit_bytes.load(Ordering::Relaxed))
     }
 
     #[inline]
@@ -125,9 +209,17 @@ impl ReceiveBudget {
         result
     }
 
-    /// Returns `byte_count` bytes of earlier charges.
+    /// Returns the `byte_count` bytes that a stored payload was charged.
     #[inline]
-    pub fn release_bytes(&self, byte_count: u64) {
+    pub fn release_payload(&self, byte_count: u64) {
+        if byte_count > MAX_EXEMPT_CHARGE {
+            self.has_release[0].store(true, Ordering::Relaxed);
+        }
+        self.release_bytes(byte_count);
+    }
+
+    #[inline]
+    fn release_bytes(&self, byte_count: u64) {
         self.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 

@@ -156,9 +156,10 @@ impl Receiver {
         let error = if envelope.length > capacity {
             Error::Truncated { envelope, capacity }
         } else if self.matching.release_claim(envelope.source, sequence) {
-            return self.update_inbound(pairs, envelope.source, |inbound, resources| {
+            self.update_inbound(pairs, envelope.source, |inbound, resources| {
                 inbound.match_message(resources, sequence, operation, buffer, false);
             });
+            return pairs.request_deferred_messages();
         } else {
             Error::Cancelled
         };
@@ -251,6 +252,7 @@ impl Receiver {
             self.update_inbound(pairs, source, |inbound, resources| {
                 inbound.match_message(resources, sequence, operation, buffer, true)
             });
+            pairs.request_deferred_messages();
         }
     }
 

@@ -1,5 +1,6 @@
 //! Runs a small job whose engines receive mutated frames. `FARLINK_FUZZ_SEEDS=1000..9000` selects other seeds.
 
+mod backlog;
 mod cluster;
 mod compression;
 mod contacts;

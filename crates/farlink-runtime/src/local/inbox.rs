@@ -149,7 +149,7 @@ fn compute_stored_bytes(budgets: &MessageBudgets, length: u64) -> u64 {
 
 #[inline]
 fn release_message(budgets: &MessageBudgets, length: u64) {
-    budgets.receive_budget.release_bytes(compute_stored_bytes(budgets, length));
+    budgets.receive_budget.release_payload(compute_stored_bytes(budgets, length));
 }
 
 /// The receiving side of the local path.
@@ -332,6 +332,7 @@ impl Inbox {
                 message.destination = Destination::Credit(Vec::with_capacity(length as usize));
             } else if transfer == Transfer::Announced {
                 self.deferred.insert((length, key));
+                self.budgets.receive_budget.add_local_deferral(length);
             }
         }
         self.messages.insert(key, message);
@@ -380,6 +381,7 @@ impl Inbox {
             && self.try_charge_message(length)
         {
             self.deferred.pop_first();
+            self.budgets.receive_budget.remove_local_deferral(length);
             let message = self.messages.get_mut(&key).expect("a deferred message is stored");
             message.destination = Destination::Budget(StoredPayload::with_capacity(length));
             self.replies.push((key.0, Reply::Request { sequence: key.1 }));
@@ -390,7 +392,7 @@ impl Inbox {
     pub(super) fn discard_messages(&mut self, find_error: impl Fn(u32) -> Option<Error>) {
         self.remove_unmatched_messages(|source| find_error(source).is_some());
         self.completion_order.retain(|entry| find_error(entry.0).is_none());
-        self.deferred.retain(|(_, key)| find_error(key.0).is_none());
+        self.remove_deferred_sources(|source| find_error(source).is_some());
         self.unpack_queue.retain(|(key, _)| find_error(key.0).is_none());
         for (key, message) in self.messages.extract_if(|key, _| find_error(key.0).is_some()) {
             if message.is_unpacking {
@@ -408,11 +410,17 @@ impl Inbox {
     pub(super) fn close_inbox(&mut self) {
         self.is_closed = true;
         self.remove_unmatched_messages(|_| true);
-        self.deferred.clear();
+        self.remove_deferred_sources(|_| true);
         let unmatched = self.messages.extract_if(|_, message| !matches!(message.destination, Destination::Receive(_)));
         for key in unmatched.map(|(key, _)| key).collect::<Vec<_>>() {
             self.reject_message(key);
         }
+    }
+
+    /// Removes the messages whose source `is_selected` from `deferred`.
+    fn remove_deferred_sources(&mut self, is_selected: impl Fn(u32) -> bool) {
+        let removed = self.deferred.extract_if(.., |(_, key)| is_selected(key.0));
+        removed.for_each(|(length, _)| self.budgets.receive_budget.remove_local_deferral(length));
     }
 
     /// Removes the messages whose source `is_selected` from matching.
@@ -430,7 +438,7 @@ impl Inbox {
     fn create_charge(&self, length: u64) -> PayloadCharge {
         let bit_count = (u64::BITS - length.leading_zeros()).min(MAX_LENGTH_BIT_COUNT);
         let byte_count = compute_stored_bytes(&self.budgets, length);
-        self.budgets.receive_budget.create_charge(byte_count, self.reserve_step * u64::from(bit_count))
+        self.budgets.receive_budget.create_local_charge(byte_count, self.reserve_step * u64::from(bit_count))
     }
 
     #[inline]
@@ -479,7 +487,9 @@ impl Inbox {
                 }
             }
             Destination::Sender => {
-                self.deferred.remove(&(envelope.length, key));
+                if self.deferred.remove(&(envelope.length, key)) {
+                    self.budgets.receive_budget.remove_local_deferral(envelope.length);
+                }
                 self.replies.push((source, Reply::Request { sequence }));
             }
             Destination::Receive(_) => unreachable!("a message matches once"),

@@ -92,6 +92,46 @@ fn both_paths_share_one_receive_buffer() {
     assert!(!are_sends_buffered([MIB, 8 * MIB], &messages, SHORT_TIMEOUT));
 }
 
+/// The first sender's backlog would refill each byte that the receiver frees. The second's message exceeds `send_buffer`.
+#[test]
+fn backlog_of_one_path_leaves_room_for_a_payload_of_the_other() {
+    const RECEIVER: u32 = 1;
+    const BACKLOG_COUNT: usize = 1000;
+    for [first, second] in [[0, 3], [3, 0]] {
+        let deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
+            [job.send_buffer, job.receive_buffer] = [MIB as u64, 4 * MIB as u64];
+        });
+        let (return_sender, return_receiver) = mpsc::channel();
+        let (return_receiver, field) = (Mutex::new(return_receiver), create_payload(0, 3 * MIB / 2));
+        run_sessions(&deployment, |session| {
+            let world = session.get_world();
+            if world.get_rank() == first {
+                (0..BACKLOG_COUNT).for_each(|index| drop(world.start_send(RECEIVER, 0, create_payload(index, 20_000))));
+                drop(world.start_send(RECEIVER, 1, vec![0u8]).unwrap());
+            } else if world.get_rank() == second {
+                world.receive_message(RECEIVER, 0, &mut [0u8]).unwrap();
+                world.send_message(RECEIVER, 0, &field).unwrap();
+                return_sender.send(()).unwrap();
+            } else if world.get_rank() == RECEIVER {
+                world.receive_message(first, 1, &mut [0u8]).unwrap();
+                thread::sleep(SHORT_TIMEOUT);
+                world.send_message(second, 0, &[0u8]).unwrap();
+                let mut return_index = None;
+                for index in 0..BACKLOG_COUNT {
+                    assert!(world.receive_vector::<u8>(first, 0).unwrap().0 == create_payload(index, 20_000));
+                    let timeout = Duration::from_millis(if index < 100 { 5 } else { 50 });
+                    if return_index.is_none() && return_receiver.lock().unwrap().recv_timeout(timeout).is_ok() {
+                        return_index = Some(index);
+                    }
+                }
+                assert!(world.receive_vector::<u8>(second, 0).unwrap().0 == field);
+                assert!(return_index.is_some_and(|index| index < BACKLOG_COUNT / 2), "{return_index:?} from {second}");
+            }
+            session.finalize_job().unwrap();
+        });
+    }
+}
+
 /// The fields fill seven eighths of `receive_buffer`, and the copies of the deferred ones its remainder.
 #[test]
 fn cached_fields_of_another_site_leave_room_for_shorter_local_messages() {
