@@ -3,7 +3,7 @@
 
 declare -A job_ids
 # A case may replace these before it starts Slurm.
-process_tracker=linuxproc mpi=openmpi process_interface=pmix
+process_tracker=linuxproc mpi=openmpi process_interface=pmix kills_on_bad_exit=0
 model_source=$checkout/crates/farlink-cli/tests/deployment/model.c
 
 start_slurm() {
@@ -32,6 +32,7 @@ ProctrackType=proctrack/$process_tracker
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SchedulerParameters=batch_sched_delay=0
+KillOnBadExit=$kills_on_bad_exit
 MpiDefault=$process_interface
 SlurmdParameters=config_overrides
 NodeName=localhost CPUs=16
@@ -53,13 +54,18 @@ submit_job() {
   job_ids[$1]=$(sbatch --parsable --output "../$1.log" "${@:2}")
 }
 
-start_slurm_job() {
+# Submits the relays and the ranks of both sites. $1 is the model's argument.
+submit_sites() {
   local site
-  start_slurm
   for site in ocean atmosphere; do
     submit_job $site-1 --nodelist localhost "$examples/relay.sbatch" $site-1
-    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site ./model stop
+    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site ./model "$1"
   done
+}
+
+start_slurm_job() {
+  start_slurm
+  submit_sites stop
   wait_for_progress
 }
 
@@ -140,6 +146,49 @@ test_slurm_killed_rank() {
   wait_for_state ocean FAILED
   touch stop
   expect_failure_of_other_site FAILED
+}
+
+# failure_timeout is 10 minutes, so the jobs end in time only if each supervisor learns of the other's exit.
+expect_failure_despite_status_0() {
+  kills_on_bad_exit=1 model_source=${script%/*}/failed_run.c
+  start_slurm
+  submit_sites exit
+  wait_for_state ocean FAILED
+  wait_for_state atmosphere FAILED
+  wait_for_output '^rank 3 wrote its checkpoint$' cat ../atmosphere.log
+}
+
+test_slurm_failed_run() {
+  expect_failure_despite_status_0
+}
+
+test_slurm_pmi2_failed_run() {
+  mpi=mpich process_interface=pmi2
+  expect_failure_despite_status_0
+}
+
+# Rank 0 goes on into the native finalize, where MPI_Abort is no longer possible.
+expect_end_of_paused_rank() {
+  process_interface=pmi2 model_source=${script%/*}/failed_run.c
+  sed -i -e '/^failure_timeout/d' -e '1i failure_timeout = "3s"' run/job.toml
+  start_slurm
+  submit_sites pause
+  wait_for_output '^farlink: site "ocean": .*rank 1' cat ../ocean.log
+  wait_for_state ocean FAILED
+}
+
+# MPICH speaks PMI-1 to Slurm's PMI-2 plugin.
+test_slurm_pmi1_abort() {
+  mpi=mpich
+  expect_end_of_paused_rank
+}
+
+# Slurm's own client library speaks PMI-2. This case needs tests/mpi_libraries/install.
+test_slurm_pmi2_abort() {
+  local libraries=${FARLINK_MPI_LIBRARIES:-$checkout/target/mpi-libraries}
+  mpi=intel PATH=$PATH:$libraries/bin
+  export I_MPI_PMI_LIBRARY=libpmi2.so.0 I_MPI_ROOT=$libraries/intel I_MPI_FABRICS=shm
+  expect_end_of_paused_rank
 }
 
 # A duplicate would arrive within the second after its signal.

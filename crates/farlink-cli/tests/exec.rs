@@ -1,5 +1,7 @@
 //! `farlink exec` with shell commands as ranks. No relay runs.
 
+#[path = "common/imitated_run.rs"]
+mod imitated_run;
 #[path = "exec/known_issues.rs"]
 mod known_issues;
 #[path = "exec/terminal.rs"]
@@ -19,8 +21,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process, kill_process_group};
 use socket2::{Domain, Socket, Type};
 use tempfile::TempDir;
 
-/// What a shell command does in place of a join.
-const JOIN: &str = "rm $FARLINK_JOIN_MARKER";
+use crate::imitated_run::JOIN;
 
 /// A job whose site `ocean` has 3 ranks.
 struct Fixture {

@@ -9,12 +9,12 @@
 
 use std::ffi::c_void;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farlink_proto::{Cause, Verdict};
+use farlink_proto::{Cause, Verdict, convert_abort_code, find_abort_code};
 
 use crate::abi::{Comm, ErrorClass, get_abi};
 use crate::call::Call;
@@ -37,7 +37,6 @@ const EXIT_REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 const SITE_EXIT_DELAY: Duration = Duration::from_millis(300);
 /// The verdict behind a failure that a peer has passed on, or that ends this site, gets this long to arrive.
 const VERDICT_TIMEOUT: Duration = EXIT_REPORT_TIMEOUT.saturating_add(OUTPUT_DELAY);
-const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The time that the native library gets to abort, or to finalize a failed job. Either may wait for a lost rank.
 pub const NATIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -63,11 +62,13 @@ static HANDLES_ERRORS: AtomicBool = AtomicBool::new(false);
 /// The id of this process if the watcher gets an abort's verdict, or `None` if it has been stopped before.
 static ABORTED_PROCESS: OnceLock<Option<u32>> = OnceLock::new();
 static HAS_ENTERED_NATIVE_ABORT: AtomicBool = AtomicBool::new(false);
-/// The id of this process once the program has got an `Error::Failed`.
-static FAILED_PROCESS: AtomicU32 = AtomicU32::new(0);
+static HAS_RETURNED_FAILURE: AtomicBool = AtomicBool::new(false);
 
+/// Records that the program gets an `Error::Failed`, which a peer may pass on before the verdict of an abort arrives.
 pub fn record_returned_failure() {
-    FAILED_PROCESS.store(std::process::id(), Ordering::Relaxed);
+    if let Some(session) = find_session().filter(|_| !HAS_RETURNED_FAILURE.swap(true, Ordering::Relaxed)) {
+        session.endpoint.record_failed_call();
+    }
 }
 
 pub fn record_error_handler() {
@@ -78,15 +79,6 @@ pub fn print_line(text: &str) {
     let prefix =
         find_session().map(|session| format!("site {:?}: ", session.endpoint.get_job().sites[session.site].name));
     farlink_config::print_diagnostic(&(prefix.unwrap_or_default() + text));
-}
-
-/// Returns the exit status for an abort with `code`, which is never zero.
-fn convert_code(code: i32) -> i32 {
-    if code & 0xff == 0 { 1 } else { code & 0xff }
-}
-
-fn find_abort_code(verdicts: &[Verdict]) -> Option<i32> {
-    verdicts.iter().find_map(|verdict| if let Cause::Aborted { code, .. } = verdict.cause { Some(code) } else { None })
 }
 
 /// Returns whether this rank explains `cause` for its site. A rank that the cause has ended cannot.
@@ -137,9 +129,9 @@ fn sleep_until(time: Instant) {
     thread::sleep(time.saturating_duration_since(Instant::now()));
 }
 
-fn exit_process(status: i32) -> ! {
+fn exit_process(status: u8) -> ! {
     // SAFETY: `_exit` runs no code of the program, whose other threads are still active.
-    unsafe { libc::_exit(status) }
+    unsafe { libc::_exit(status.into()) }
 }
 
 fn notify_watcher(event: Event) {
@@ -188,43 +180,28 @@ pub fn stop_watching() {
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn() = register_exit_handler;
+static CONSTRUCTOR: extern "C" fn() = prepare_abort;
 
-/// A handler that is registered this early runs after the program's handlers and after all destructors, which close
+/// An exit handler that is registered this early runs after the program's handlers and after all destructors, which close
 /// Fortran units. One from `atexit` would run as a destructor of this library.
-extern "C" fn register_exit_handler() {
+extern "C" fn prepare_abort() {
     unsafe extern "C" {
         fn on_exit(handler: extern "C" fn(i32, *mut c_void), argument: *mut c_void) -> i32;
     }
+    crate::launcher::identify_launcher();
     // SAFETY: the handler is a function of this library, which is never unloaded.
     unsafe { on_exit(wait_for_abort, std::ptr::null_mut()) };
 }
 
-/// Leaves the end of an aborted job's process to the watcher, so that the program's own status cannot replace the code.
+/// Leaves the end of an aborted job's process to the watcher: a launcher may kill the other ranks at an exit without
+/// finalize, within their grace period.
 extern "C" fn wait_for_abort(_status: i32, _argument: *mut c_void) {
-    unsafe extern "C" {
-        fn fcloseall() -> i32;
-    }
     // A forked child has no watcher, and the native abort exits with the code.
-    let is_aborted = || ABORTED_PROCESS.get() == Some(&Some(std::process::id()));
-    let is_verdict_pending = || {
-        FAILED_PROCESS.load(Ordering::Relaxed) == std::process::id()
-            && ABORTED_PROCESS.get().is_none()
-            && find_session().is_some_and(|session| !session.has_verdict())
-    };
-    if HAS_ENTERED_NATIVE_ABORT.load(Ordering::Relaxed) || !(is_verdict_pending() || is_aborted()) {
-        return;
-    }
-    // SAFETY: in glibc this is the flush that `exit` would do next, after which the streams remain valid.
-    // `fflush(NULL)` would wait for the lock of a stream that another thread reads.
-    unsafe { fcloseall() };
-    // This takes no lock, because a signal handler may have called `exit`.
-    let deadline = Instant::now() + VERDICT_TIMEOUT;
-    while is_verdict_pending() && Instant::now() < deadline {
-        thread::sleep(VERDICT_POLL_INTERVAL);
-    }
-    while is_aborted() {
-        thread::sleep(NATIVE_TIMEOUT);
+    if ABORTED_PROCESS.get() == Some(&Some(std::process::id())) && !HAS_ENTERED_NATIVE_ABORT.load(Ordering::Relaxed) {
+        crate::stream_flush::flush_streams();
+        loop {
+            thread::sleep(NATIVE_TIMEOUT);
+        }
     }
 }
 
@@ -235,10 +212,10 @@ fn run_watcher(session: &'static Session, events: &Receiver<Event>) {
         match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
             Ok(Event::Verdict(cause @ Cause::Aborted { code, .. })) => {
                 wait_after_verdict(session, &cause);
-                if crate::launcher::request_hydra_abort(convert_code(code)) {
+                if crate::launcher::request_hydra_abort(convert_abort_code(code)) {
                     thread::sleep(OUTPUT_DELAY);
                 }
-                exit_process(convert_code(code));
+                exit_process(convert_abort_code(code));
             }
             Ok(Event::Verdict(cause)) => {
                 announce_verdict(session, &cause);
@@ -253,7 +230,7 @@ fn run_watcher(session: &'static Session, events: &Receiver<Event>) {
             }
             Ok(Event::Abort(time, code)) => {
                 sleep_until(time + NATIVE_TIMEOUT);
-                exit_process(convert_code(code));
+                exit_process(convert_abort_code(code));
             }
             Ok(Event::Finalized) => return,
             Err(_) => end_site(session, site_failure.expect("only a site failure sets a timeout").1),
@@ -308,7 +285,7 @@ fn end_site(session: &Session, cause: Cause) -> ! {
     if farlink_runtime::spawn_progress_thread("farlink-abort", move || abort_site(code)).is_ok() {
         thread::sleep(OUTPUT_DELAY);
     }
-    exit_process(convert_code(code))
+    exit_process(convert_abort_code(code))
 }
 
 /// Waits as `wait_after_verdict` does, and ends this site.
@@ -323,13 +300,15 @@ fn abort_after_verdict(session: &Session, verdicts: &[Verdict]) -> ! {
 
 fn abort_site(code: i32) -> ! {
     // Open MPI crashes if two threads are in its abort.
-    if HAS_ENTERED_NATIVE_ABORT.swap(true, Ordering::Relaxed) || crate::launcher::request_abort(convert_code(code)) {
+    if HAS_ENTERED_NATIVE_ABORT.swap(true, Ordering::Relaxed)
+        || crate::launcher::request_abort(convert_abort_code(code))
+    {
         thread::sleep(OUTPUT_DELAY);
     } else {
         // The native call does not return, unless MPI is not initialized.
-        let _ = native::abort_site(get_abi().comm_world, convert_code(code));
+        let _ = native::abort_site(get_abi().comm_world, convert_abort_code(code).into());
     }
-    exit_process(convert_code(code))
+    exit_process(convert_abort_code(code))
 }
 
 /// Prints `reason` and aborts every site, unless a lower rank with the same reason has done so.
@@ -340,7 +319,7 @@ fn abort_everywhere(reason: &str, code: i32) -> ! {
         thread::sleep(stagger.max(REPORT_DELAY * u32::from(site_rank > 0)));
         print_line(reason);
         thread::sleep(OUTPUT_DELAY);
-        exit_process(convert_code(code))
+        exit_process(convert_abort_code(code))
     };
     thread::sleep(stagger);
     let verdicts = session.endpoint.get_wide_area().get_verdicts();

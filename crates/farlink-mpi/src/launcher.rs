@@ -5,10 +5,12 @@
 #![allow(unsafe_code)]
 
 use std::io::Write;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use parking_lot::ReentrantMutex;
 
@@ -16,11 +18,18 @@ use crate::abi::get_abi;
 
 /// A duplicate of the socket in `PMI_FD`. The native finalize closes that descriptor, and the program may reuse it.
 static PMI_SOCKET: OnceLock<UnixStream> = OnceLock::new();
+static IS_UNDER_HYDRA: AtomicBool = AtomicBool::new(false);
 
 /// Held during the native finalize. Intel MPI's Hydra fails if it reads one of that call's commands together with an abort.
 static FINALIZE_LOCK: ReentrantMutex<()> = ReentrantMutex::new(());
 /// A native finalize that takes longer waits for another rank, and the launcher has read its command.
 const FINALIZE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// On the wire, its length in six characters precedes it.
+const PMI_2_ABORT: &str = "cmd=abort;isworld=TRUE;msg=farlink;";
+/// The time that Slurm gets to read a command. It is below the time for which the process outlives `request_abort`.
+const READ_TIMEOUT: Duration = Duration::from_millis(150);
+const READ_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Runs `finalize`, during which `request_hydra_abort` waits for up to `FINALIZE_TIMEOUT`.
 pub fn run_native_finalize<T>(finalize: impl FnOnce() -> T) -> T {
@@ -39,17 +48,47 @@ pub fn retain_connection() {
     }
 }
 
-/// Sends the abort command of the PMI-1 wire protocol, as MPICH does. Returns whether it was written.
-pub fn request_abort(status: i32) -> bool {
-    let command = format!("cmd=abort exitcode={status}\n");
-    PMI_SOCKET.get().is_some_and(|mut socket| socket.write_all(command.as_bytes()).is_ok())
+/// Call this before the native `MPI_Init`. Hydra sets `MPI_LOCALRANKID`, and so does Intel MPI under any launcher.
+pub fn identify_launcher() {
+    // SAFETY: the name is a C string, and the result is not read.
+    IS_UNDER_HYDRA.store(!unsafe { libc::getenv(c"MPI_LOCALRANKID".as_ptr()) }.is_null(), Ordering::Relaxed);
 }
 
-/// Like `request_abort` at any time and on any thread, but only under Hydra, which sets `MPI_LOCALRANKID`.
+fn is_under_hydra() -> bool {
+    IS_UNDER_HYDRA.load(Ordering::Relaxed)
+}
+
+/// Sends the abort command of the PMI wire protocol, as MPICH does. Returns whether a command was written.
+///
+/// Hydra takes the PMI-1 command from any client. Slurm reads only the version that the native library has chosen, which
+/// nothing shows. So Slurm gets both commands, PMI-2 first: a PMI-1 server only logs that one, whereas a PMI-2 server
+/// takes the other for a finalize, and closes the socket.
+pub fn request_abort(status: u8) -> bool {
+    let Some(mut socket) = PMI_SOCKET.get() else { return false };
+    let is_under_slurm = std::env::var_os("SLURM_STEP_ID").is_some() && !is_under_hydra();
+    let pmi_2_command = format!("{:<6}{PMI_2_ABORT}", PMI_2_ABORT.len());
+    let has_written = is_under_slurm && socket.write_all(pmi_2_command.as_bytes()).is_ok();
+    if has_written {
+        // A PMI-1 server takes all that it can read for one command.
+        let deadline = Instant::now() + READ_TIMEOUT;
+        while has_unread_output(socket) && Instant::now() < deadline {
+            thread::sleep(READ_POLL_INTERVAL);
+        }
+    }
+    socket.write_all(format!("cmd=abort exitcode={status}\n").as_bytes()).is_ok() || has_written
+}
+
+fn has_unread_output(socket: &UnixStream) -> bool {
+    let mut length: libc::c_int = 0;
+    // SAFETY: `TIOCOUTQ` writes one `int` to `length`.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut length) == 0 && length > 0 }
+}
+
+/// Like `request_abort` at any time and on any thread, but only under Hydra.
 ///
 /// After a plain exit, Hydra kills the other ranks, and may report their signal instead of `status`.
-pub fn request_hydra_abort(status: i32) -> bool {
-    std::env::var_os("MPI_LOCALRANKID").is_some() && {
+pub fn request_hydra_abort(status: u8) -> bool {
+    is_under_hydra() && {
         // The caller ends the process, so no native finalize may begin afterwards.
         std::mem::forget(FINALIZE_LOCK.try_lock_for(FINALIZE_TIMEOUT));
         retain_connection();

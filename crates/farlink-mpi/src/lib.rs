@@ -44,6 +44,7 @@ mod request;
 mod retention;
 mod session;
 mod shortcut;
+mod stream_flush;
 mod submission;
 mod thread_activity;
 mod world_attributes;

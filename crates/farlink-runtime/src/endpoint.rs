@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::local::{Listeners, LocalEndpoint};
 use crate::notifier::Notifier;
 use crate::request::Path;
+use crate::run_record::{RunRecorder, RunStage};
 use crate::send_failures::SendFailures;
 use crate::wildcard::{Target, split_receive};
 use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
@@ -65,6 +66,8 @@ pub struct Endpoint {
     send_failures: Arc<SendFailures>,
     /// Whether the wide area has been told the outcome of the local path's finalize.
     has_site_outcome: AtomicBool,
+    /// Absent without `farlink exec`, and after finalize.
+    recorder: Mutex<Option<RunRecorder>>,
 }
 
 impl Endpoint {
@@ -77,6 +80,8 @@ impl Endpoint {
         }
         // An earlier session of this process may have finalized.
         farlink_config::preload::set_finalized(false)?;
+        let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
+        let recorder = RunRecorder::begin_run(options.supervisor, rank - site_ranks.start)?;
         let notifier = Arc::new(Notifier::default());
         let listeners = Listeners::bind_sockets(&options)?;
         let (contact, contact_options) = (listeners.encode_contact(), options.clone());
@@ -85,6 +90,7 @@ impl Endpoint {
         // The host's LAN address may be absent now. It exists once a relay has answered.
         let contact_source = move || source_listeners.lock().as_mut()?.update_contact(&contact_options);
         let (wide_area, run) = WideAreaEndpoint::join_run(&options, contact, contact_source, notifier.clone())?;
+        recorder.iter().try_for_each(|recorder| recorder.record_stage(run.id, RunStage::Joined))?;
         let listeners = shared_listeners.lock().take().expect("contact_source leaves the listeners in place");
         let local = LocalEndpoint::start_endpoint(
             &options,
@@ -97,7 +103,6 @@ impl Endpoint {
         local.set_verdict_reporter(wide_area.create_verdict_reporter());
         local.set_stall_handler(wide_area.create_stall_handler());
         local.wait_for_contacts();
-        let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
         let (sender, receiver) = channel();
         let (site_set, decided_wildcards) = (site_ranks.clone().into(), (sender, Mutex::new(receiver)));
         let (run_id, send_failures) = (run.id, Arc::default());
@@ -113,6 +118,7 @@ impl Endpoint {
             decided_wildcards,
             send_failures,
             has_site_outcome: AtomicBool::new(false),
+            recorder: Mutex::new(recorder),
         })
     }
 
@@ -432,9 +438,20 @@ impl Endpoint {
         self.local.stop_endpoint();
         self.wide_area.stop_endpoint();
         let report = report.expect("the wait has no deadline");
-        // After an error, `farlink exec` reports the exit, which a relay with this rank's confirmation ignores.
-        let _ = farlink_config::preload::set_finalized(!matches!(report.error, Some(Error::Failed(_))));
+        // After a failure, `farlink exec` reports the exit, which a relay with this rank's confirmation ignores.
+        let has_succeeded = !matches!(report.error, Some(Error::Failed(_)));
+        let _ = farlink_config::preload::set_finalized(has_succeeded);
+        if let Some(recorder) = self.recorder.lock().take().filter(|_| has_succeeded) {
+            let _ = recorder.record_stage(self.run_id, RunStage::Finalized);
+        }
         report
+    }
+
+    /// Tells `farlink exec` that the program has got a failure of the job, so that an abort's code replaces its status.
+    pub fn record_failed_call(&self) {
+        if let Some(recorder) = &*self.recorder.lock() {
+            let _ = recorder.record_stage(self.run_id, RunStage::CallFailed);
+        }
     }
 
     /// Returns the counters and gauges of the wide-area path.

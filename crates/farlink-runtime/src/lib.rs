@@ -28,6 +28,7 @@ mod notifier;
 mod options;
 mod probe_cache;
 mod request;
+mod run_record;
 mod send_failures;
 #[allow(unsafe_code)]
 mod signals;
@@ -47,6 +48,7 @@ pub use endpoint::{ClaimedMessage, Endpoint};
 pub use notifier::Notifier;
 pub use options::{JoinOptions, StartError};
 pub use request::{Completion, Request};
+pub use run_record::{RunRecord, RunStage, get_record_path};
 pub use signals::spawn_progress_thread;
 pub use source_watch::SourceWatch;
 pub use wide_area::WideAreaEndpoint;

@@ -200,8 +200,16 @@ test_libraries!(rank_whose_collective_fails_before_the_verdict_leaves_the_abort_
 });
 
 #[test]
+fn exit_before_a_late_verdict_leaves_the_abort_code() {
+    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "exit_without_verdict.c", &["-rdynamic"]);
+    fixture.prologue = ABORT_SIGNAL_PROLOGUE;
+    let outcome = fixture.run_program(LONG_TIMEOUT, &[]);
+    assert_eq!(SITES.map(|site| outcome.get_exit_status(site)), [7, 7], "{}", outcome.output);
+}
+
+#[test]
 fn exit_after_an_abort_flushes_streams_while_a_thread_reads_one() {
-    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "abort_with_reader.c", &[]);
+    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "abort_with_reader.c", &["-rdynamic"]);
     fixture.prologue = ABORT_SIGNAL_PROLOGUE;
     let outcome = fixture.run_program(LONG_TIMEOUT, &[]);
     assert_eq!(SITES.map(|site| outcome.get_exit_status(site)), [7, 7], "{}", outcome.output);
@@ -292,7 +300,7 @@ fn errors_return_lets_each_model_write_a_checkpoint() {
     let fixture = create_fixture();
     let outcome = fixture.run_program(CUT, &["survive"]);
     assert_eq!(count_checkpoints(&fixture), 4, "{}", outcome.output);
-    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) == 0), "{}", outcome.output);
+    assert!(SITES.iter().all(|site| outcome.get_exit_status(site) == 1), "{}", outcome.output);
 }
 
 pub const ABORT_SIGNAL_PROLOGUE: &str = r#"job=$PWD/job-$$.toml
@@ -322,7 +330,9 @@ fn expect_lost_site(fixture: &Fixture, scenario_head: &str, arguments: [&str; 2]
     let is_reason = |line: &str| line.contains("farlink: site \"ocean\": ") && line.contains(reason);
     assert!(outcome.output.lines().any(is_reason), "{}", outcome.output);
     outcome.get_exit_status("ocean");
-    assert_eq!(outcome.get_exit_status("atmosphere"), 0, "{}", outcome.output);
+    // With recovery, the launcher's status does not reflect its ranks'.
+    let expected_status = i32::from(fixture.launcher_options != "--enable-recovery");
+    assert_eq!(outcome.get_exit_status("atmosphere"), expected_status, "{}", outcome.output);
     for name in ["checkpoint-2", "checkpoint-3"] {
         assert!(fixture.directory.path().join(name).exists(), "{name} is missing: {}", outcome.output);
     }

@@ -2,8 +2,7 @@
 
 use std::process::Command;
 
-use crate::failures::ABORT_SIGNAL_PROLOGUE;
-use crate::fixture::{Fixture, Mpi, Outcome, SITES, get_source_path, run_tool};
+use crate::fixture::{Fixture, Mpi, Outcome, get_source_path, run_tool};
 
 /// Calls `MPI_Init` in a constructor, with `services` as the `hosts` line of `nsswitch.conf`. Only the module `literal` has
 /// the relays' names.
@@ -31,15 +30,6 @@ fn known_issue_constructor_cannot_join_through_a_fallback_name_service_module() 
     assert_eq!(outcome.count_lines(" passed"), 4, "{}", outcome.output);
     let outcome = run_with_name_services("files offline [NOTFOUND=return] literal", "join_timeout = '5s'");
     assert!(outcome.output.contains("join_timeout (5s) expired: no relay of site"), "{}", outcome.output);
-}
-
-/// Both sites should exit with the abort's code, 7.
-#[test]
-fn known_issue_exit_before_a_late_verdict_replaces_the_abort_code() {
-    let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "exit_without_verdict.c", &["-rdynamic"]);
-    fixture.prologue = ABORT_SIGNAL_PROLOGUE;
-    let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '10m'", &[]);
-    assert_eq!(SITES.map(|site| outcome.get_exit_status(site)), [7, 3], "{}", outcome.output);
 }
 
 // Both orders should pass.

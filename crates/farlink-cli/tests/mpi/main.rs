@@ -15,6 +15,7 @@ mod libraries;
 mod load_hook;
 mod native_limits;
 mod native_resources;
+mod outcome;
 mod oversubscription;
 mod preload;
 mod process;

@@ -6,6 +6,8 @@ mod drain;
 mod finalize;
 mod fixture;
 mod idle_traffic;
+#[path = "../common/imitated_run.rs"]
+mod imitated_run;
 mod known_issues_operator;
 mod known_issues_scripts;
 mod missed_runs;

@@ -120,6 +120,26 @@ fn exit_with_status_0_and_without_finalize_fails_the_run() {
     let _relays = deployment.start_relays();
     let (mut ocean, _atmosphere) = join_with_script(&deployment, &format!("{RANK_COMMAND} & echo $! > pid; wait"));
     kill_process(read_pid(&deployment).unwrap(), Signal::KILL).unwrap();
-    assert_eq!(ocean.0.wait().unwrap().code(), Some(0));
+    assert_eq!(ocean.0.wait().unwrap().code(), Some(1));
     deployment.wait_for_report("FAILED: rank 0 of site \"ocean\" ended without finalizing (exit status: 0)");
+}
+
+#[test]
+fn successful_second_run_of_a_script_does_not_hide_the_crash_of_the_first() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    deployment.job.failure_timeout = Duration::from_secs(3);
+    let _relays = deployment.start_relays();
+    let script = format!(
+        "{RANK_COMMAND} & until test -e crash; do sleep 0.05; done; kill -KILL $!; wait
+         sed 's/exchanges = 10000/exchanges = 1/' run.toml > $FARLINK_SITE.toml
+         {} && touch $FARLINK_SITE.finished",
+        RANK_COMMAND.replace("run.toml", "$FARLINK_SITE.toml")
+    );
+    let sites = [0, 1].map(|site| SiteProcess::start(&deployment, site, &script));
+    deployment.wait_for_report("HEALTHY: running, 2 of 2 ranks");
+    fs::write(deployment.directory.path().join("crash"), "").unwrap();
+    assert_eq!(sites.map(|mut site| site.0.wait().unwrap().code()), [Some(1); 2]);
+    for name in ["ocean.finished", "atmosphere.finished"] {
+        assert!(deployment.directory.path().join(name).exists(), "{name} is missing");
+    }
 }

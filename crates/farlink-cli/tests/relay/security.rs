@@ -161,7 +161,7 @@ fn secret_is_in_no_log_report_argument_or_environment() {
     }
     let mut exec = deployment.create_command(&with_trace, &deployment.job, &["exec", "--site", "ocean", "-n", "1"]);
     exec.env_clear().env("PATH", "/usr/bin:/bin");
-    exec.args(["--", "sh", "-c", "rm $FARLINK_JOIN_MARKER; env; cat /proc/$PPID/cmdline"]);
+    exec.args(["--", "sh", "-c", &format!("{}; env; cat /proc/$PPID/cmdline", crate::imitated_run::JOIN)]);
     texts.push(expect_output(exec, 0));
     assert_contains(texts.last().unwrap(), "FARLINK_SITE=ocean");
     texts.extend([relay.read_log(), fs::read_to_string(deployment.directory.path().join("statistics")).unwrap()]);

@@ -211,7 +211,7 @@ fn submission_with_the_lower_id_wins_if_each_holds_one_relay() {
 fn list_submission_ids(deployment: &Deployment, launcher: &str) -> Vec<String> {
     let mut command = Command::new("sh");
     command.args(["-c", launcher, "sh", FARLINK, "exec", "--config", "job.toml", "--site", "ocean"]);
-    command.env("RANK_SCRIPT", "rm $FARLINK_JOIN_MARKER; echo $FARLINK_SUBMISSION");
+    command.env("RANK_SCRIPT", format!("{}; echo $FARLINK_SUBMISSION", crate::imitated_run::JOIN));
     let output =
         command.env("TMPDIR", deployment.directory.path()).current_dir(&deployment.directory).output().unwrap();
     assert!(output.status.success(), "{launcher}: {output:?}");

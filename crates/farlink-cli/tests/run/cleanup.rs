@@ -77,6 +77,9 @@ fn kill_of_the_process_group_leaves_nothing() {
 fn shared_memory_files_of_a_program_are_private() {
     let path = format!("/dev/shm/farlink-test-{}", std::process::id());
     let mut command = create_run_command(&[], &get_scenario_path("no-faults"));
-    crate::expect_report(command.args(["--", "sh", "-c", "rm $FARLINK_JOIN_MARKER; touch $0", &path]), 0);
+    crate::expect_report(
+        command.args(["--", "sh", "-c", &format!("{}; touch $0", crate::imitated_run::JOIN), &path]),
+        0,
+    );
     assert!(!Path::new(&path).exists());
 }

@@ -2,6 +2,8 @@
 //! `/dev/net/tun`.
 
 mod cleanup;
+#[path = "../common/imitated_run.rs"]
+mod imitated_run;
 mod known_issues_memory;
 mod privileges;
 mod programs;

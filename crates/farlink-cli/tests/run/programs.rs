@@ -8,8 +8,7 @@ use tempfile::TempDir;
 
 use crate::{FARLINK, create_run_command, expect_report};
 
-/// What a shell command does in place of a join.
-const JOIN: &str = "rm $FARLINK_JOIN_MARKER";
+use crate::imitated_run::JOIN;
 
 /// Returns a directory that holds a scenario, which has 4 + 4 ranks by default, and the command that runs it there.
 fn create_fixture(scenario_text: &str) -> (TempDir, Command) {

@@ -6,6 +6,7 @@ mod launcher;
 pub mod library;
 #[allow(unsafe_code)]
 mod orphans;
+mod outcome;
 #[allow(unsafe_code)]
 mod signals;
 mod submission;
@@ -29,6 +30,7 @@ use farlink_proto::OperatorRequest;
 use tempfile::TempPath;
 
 use self::exit_report::{ExitReporter, PendingStart};
+use self::outcome::LaunchOutcome;
 use self::supervisor::Supervisor;
 
 const EXAMPLES: &str = "\
@@ -38,7 +40,8 @@ Examples:
   farlink exec --config job.toml --site ocean -n 4 -- ./rust_program
 
 Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.
-A program that ends without joining the job has failed, also with status 0.
+A program that ends without joining the job, or without a successful finalize, has failed: status 0 becomes 1. Under a
+launcher, that exit waits for the checkpoints of the other ranks, for up to failure_timeout plus the grace period.
 
 MPI_Init fails on purpose, with an error about farlink_preload_has_no_effect or MPIR_CVAR_REDUCE_SHORT_MSG_SIZE, if the
 program links its MPI statically or is set-user-ID, if a wrapper replaced LD_PRELOAD, or if the program opens an MPI
@@ -102,6 +105,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         OsString::from_iter(["verify_asan_link_order=0:".into(), env::var_os("ASAN_OPTIONS").unwrap_or_default()]);
 
     let supervisor_id = rand::random();
+    let mut outcome = LaunchOutcome::new(&library_path, supervisor_id, job.sites[site].ranks.start)?;
     let (mut join_markers, mut lock_files) = (BTreeMap::new(), Vec::new());
     for rank in launch.ranks.clone() {
         let environment = RankEnvironment {
@@ -154,7 +158,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     start.mark_complete();
 
     thread::scope(|scope| {
-        let (mut exit_code, mut fatal_signal, mut has_reported_preload) = (0, None, false);
+        let (mut fatal_signal, mut has_reported_preload) = (None, false);
         while let Some((rank, pid, status)) = supervisor.wait_for_exit()? {
             let stage = read_join_marker(&join_markers[&rank]);
             let is_early = stage != JoinStage::Joining;
@@ -185,8 +189,8 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
                     ));
                 }
             }
-            if exit_code == 0 {
-                exit_code = convert_exit_status(status).max(is_outside_job.into());
+            if !outcome.is_decided() {
+                outcome.add_exit(rank, status, is_outside_job)?;
                 fatal_signal = status.signal().filter(|_| is_early && launch.has_launcher);
             }
         }
@@ -197,7 +201,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
                 file.disable_cleanup(read_join_marker(marker) == JoinStage::Started);
             }
         }
-        Ok((exit_code, fatal_signal))
+        Ok((outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher), fatal_signal))
     })
 }
 
@@ -223,9 +227,4 @@ fn get_early_exit_advice(stage: JoinStage, status: ExitStatus) -> &'static str {
         }
         _ => "It had called MPI_Init or Session::join_job; see the program's output",
     }
-}
-
-/// Returns the status that a shell would report.
-fn convert_exit_status(status: ExitStatus) -> u8 {
-    status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8
 }

@@ -5,6 +5,9 @@
 
 #include "check.h"
 
+/* Since glibc 2.38, this function takes the lock of every stream. */
+int fcloseall(void) { return fflush(NULL); }
+
 static void *read_stream(void *stream) {
     char line[2];
     CHECK(fgets(line, sizeof line, stream) == NULL);

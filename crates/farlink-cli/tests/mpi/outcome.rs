@@ -1,0 +1,55 @@
+//! A rank that has not finalized successfully fails the launch of its site, after the checkpoints of the other ranks.
+
+use crate::fixture::{Fixture, Mpi, Outcome, SITES};
+
+pub const LONG_TIMEOUT: &str = "expect = 'fails'\nfailure_timeout = '10m'";
+
+pub fn create_fixture(implementations: [Mpi; 2], source: &str) -> Fixture {
+    let mut fixture = Fixture::new(implementations, source, &[]);
+    fixture.timeout = "1m";
+    fixture
+}
+
+pub fn get_exit_statuses(outcome: &Outcome) -> [i32; 2] {
+    SITES.map(|site| outcome.get_exit_status(site))
+}
+
+/// Checks that both launches have failed, and that ranks 1 and 3 have first written their checkpoints.
+#[track_caller]
+fn expect_failure_after_checkpoints(fixture: &Fixture, mode: &str) -> Outcome {
+    let outcome = fixture.run_program(LONG_TIMEOUT, &[mode]);
+    assert!(!get_exit_statuses(&outcome).contains(&0), "{}", outcome.output);
+    for name in ["checkpoint-1", "checkpoint-3"] {
+        assert!(fixture.directory.path().join(name).exists(), "{name} is missing: {}", outcome.output);
+    }
+    outcome
+}
+
+test_libraries!(exit_without_finalize_and_ignored_error_fail_their_launches_after_the_checkpoints, |mpi| {
+    let outcome = expect_failure_after_checkpoints(&create_fixture([mpi; 2], "unfinalized.c"), "exit");
+    for rank in ["rank 0 of site ocean", "rank 2 of site atmosphere"] {
+        let line = format!("{rank} ended with status 0, but did not finalize its run successfully");
+        assert_eq!(outcome.count_lines(&line), 1, "{}", outcome.output);
+    }
+});
+
+#[test]
+fn crash_behind_a_script_fails_both_launches() {
+    let mut fixture = create_fixture([Mpi::OpenMpi, Mpi::Mpich], "unfinalized.c");
+    fixture.prologue = r#""$0" "$@"; echo copied; exit"#;
+    let outcome = expect_failure_after_checkpoints(&fixture, "crash");
+    assert_eq!(outcome.count_lines("copied"), 4, "{}", outcome.output);
+}
+
+test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_mpi], |mpi| {
+    let outcome = expect_failure_after_checkpoints(&create_fixture([mpi; 2], "unfinalized.c"), "own-status");
+    assert_eq!(get_exit_statuses(&outcome), [6, 6], "{}", outcome.output);
+});
+
+/// Open MPI's launcher ends the other ranks at a nonzero exit, also after their finalize.
+#[test]
+fn wait_for_the_other_ranks_ends_after_the_failure_timeout() {
+    let fixture = create_fixture([Mpi::OpenMpi; 2], "unfinalized.c");
+    let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '3s'", &["endless-checkpoint"]);
+    assert_eq!(outcome.get_exit_status("atmosphere"), 1, "{}", outcome.output);
+}
