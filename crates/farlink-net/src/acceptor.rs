@@ -179,12 +179,12 @@ impl<E: Engine> Acceptor<E> {
     }
 
     /// Selects the protocol of a TCP connection once its first byte has arrived.
-    fn select_protocol(&self, stage: Stage, network: Network) -> Result<Stage, ConnectionError> {
+    fn select_protocol(&self, stage: Stage) -> Result<Stage, ConnectionError> {
         let Stage::Silent(socket) = stage else { return Ok(stage) };
         let (mut first_byte, credentials) = ([0], &self.shared.credentials);
         Ok(match socket.peek(&mut first_byte) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Stage::Silent(socket),
-            Ok(1) if network == Network::Wan && is_probe_start(first_byte[0]) => {
+            Ok(1) if is_probe_start(first_byte[0]) => {
                 Stage::Started(Box::new(ProbeTransport::start_server(socket, credentials)))
             }
             result => {
@@ -200,7 +200,7 @@ impl<E: Engine> Acceptor<E> {
     fn continue_handshake(&mut self, port_index: usize, event: &mio::event::Event) {
         let Some(handshake) = self.ports[port_index].handshakes.remove(&event.token()) else { return };
         let (Handshake { stage, peer, start_time }, network) = (handshake, self.ports[port_index].listener.network);
-        let mut stage = match self.select_protocol(stage, network) {
+        let mut stage = match self.select_protocol(stage) {
             Ok(stage) => stage,
             Err(error) => return self.report_failure(peer, &error),
         };

@@ -58,5 +58,5 @@ pub use fork::UninheritedSocket;
 pub use operator::OperatorClient;
 pub use sealed::{get_piped_bytes, get_spliced_bytes};
 pub use shared::read_clock;
-pub use socket::{CONGESTION_CONTROL_VARIABLE, Listener, probe_congestion_control};
+pub use socket::{CONGESTION_CONTROL_VARIABLE, Listener, limit_segment_size, probe_congestion_control};
 pub use thread::spawn_thread;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use farlink_config::{Address, Job, Secret};
 use farlink_proto::{CloseReason, ConnectError, Frame, Network, OperatorRequest, RelayStatus};
 use parking_lot::Mutex;
+use socket2::{Domain, Socket, Type};
 
 use crate::name_servers::{MIN_NAME_SERVER_TIMEOUT, limit_name_server_timeout};
 use crate::resolver::get_relay_address;
@@ -24,6 +25,7 @@ pub struct OperatorClient<'a> {
     job: &'a Job,
     credentials: Credentials,
     timeout: Duration,
+    has_small_segments: bool,
     known_addresses: Arc<Mutex<HashMap<Address, LookupResults>>>,
 }
 
@@ -38,7 +40,12 @@ impl<'a> OperatorClient<'a> {
     /// `timeout` applies to the lookup of a name, and to each address that a request tries.
     pub fn new(job: &'a Job, secret: &Secret, timeout: Duration) -> Self {
         let credentials = Credentials::derive_from_secret(secret.as_bytes());
-        Self { job, credentials, timeout, known_addresses: Arc::default() }
+        Self { job, credentials, timeout, has_small_segments: true, known_addresses: Arc::default() }
+    }
+
+    /// Makes the requests use full-size segments. By default they have small ones, which pass an MTU black hole.
+    pub fn with_full_size_segments(self) -> Self {
+        Self { has_small_segments: false, ..self }
     }
 
     /// Looks up one side of `job.relays[relay]` in the background, so that a later request outlasts a name server outage.
@@ -105,11 +112,14 @@ impl<'a> OperatorClient<'a> {
         let request = farlink_proto::encode_operator_request(self.job, relay, request);
         let mut result = Err(create_error("it has no address".to_owned()));
         for address in self.resolve_name(name).map_err(|error| create_error(error.to_string()))? {
-            let attempt = match exchange_frames(address, &request, &self.credentials, self.timeout) {
-                Ok(response) => farlink_proto::decode_operator_response(&response),
-                Err(ConnectionError::Io(error)) if error.kind() == ErrorKind::TimedOut => Err(ConnectError::Timeout),
-                Err(error) => Err(ConnectError::Closed(error.into())),
-            };
+            let attempt =
+                match exchange_frames(address, &request, &self.credentials, self.timeout, self.has_small_segments) {
+                    Ok(response) => farlink_proto::decode_operator_response(&response),
+                    Err(ConnectionError::Io(error)) if error.kind() == ErrorKind::TimedOut => {
+                        Err(ConnectError::Timeout)
+                    }
+                    Err(error) => Err(ConnectError::Closed(error.into())),
+                };
             // A wrong secret at one address says more than a refused connection at another.
             if attempt.is_ok() || !result.as_ref().is_err_and(ConnectError::is_misconfiguration) {
                 result = attempt;
@@ -145,8 +155,10 @@ impl<'a> OperatorClient<'a> {
         for &address in addresses {
             let (sender, request, credentials, timeout) =
                 (sender.clone(), request.clone(), self.credentials.clone(), self.timeout);
+            let has_small_segments = self.has_small_segments;
             let send_request = move || {
-                let _ = sender.send(exchange_frames(address, &request, &credentials, timeout).is_ok());
+                let _ =
+                    sender.send(exchange_frames(address, &request, &credentials, timeout, has_small_segments).is_ok());
             };
             if crate::spawn_thread("farlink-request".into(), send_request.clone()).is_err() {
                 send_request();
@@ -161,9 +173,15 @@ fn exchange_frames(
     request: &Frame,
     credentials: &Credentials,
     timeout: Duration,
+    has_small_segments: bool,
 ) -> Result<Frame, ConnectionError> {
     let deadline = Instant::now() + timeout;
-    let socket = TcpStream::connect_timeout(&address, timeout)?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    if has_small_segments {
+        crate::limit_segment_size(&socket);
+    }
+    socket.connect_timeout(&address.into(), timeout)?;
+    let socket = TcpStream::from(socket);
     let _ = socket.set_nodelay(true);
     let mut stream = FrameStream::start_client(socket, credentials)?;
     let (mut scratch, mut input, mut request) = (Scratch::default(), Input::default(), Some(request));

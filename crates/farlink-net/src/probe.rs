@@ -116,6 +116,10 @@ impl Transport for ProbeTransport {
         socket::get_segment_size(&self.socket)
     }
 
+    fn get_tcp_stream(&self) -> Option<&TcpStream> {
+        Some(&self.socket)
+    }
+
     fn can_transfer(&self) -> bool {
         self.is_readable || (self.is_writable && self.has_unsent_records())
     }

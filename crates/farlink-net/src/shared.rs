@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use farlink_config::{Address, Job};
-use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Lane, Network, Task, Time};
+use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Lane, Network, SegmentLimiter, Task, Time};
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
@@ -35,6 +35,7 @@ pub(crate) struct Target {
     pub network: Network,
     pub lane: Lane,
     pub protocol: Protocol,
+    pub has_small_segments: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +71,7 @@ struct Inbox {
 
 /// Everything behind the driver's one lock.
 pub(crate) struct State<E> {
-    pub engine: E,
+    pub engine: SegmentLimiter<E>,
     pub accept_statistics: AcceptStatistics,
     hook: Hook<E>,
     pub assignment: Assignment,
@@ -108,14 +109,15 @@ impl<E: Engine> State<E> {
 
     fn dispatch_action(&mut self, job: &Job, caller: &mut Caller, action: Action) {
         match action {
-            Action::Connect { connection, relay, network, lane, uses_udp } => {
+            Action::Connect { connection, relay, network, lane, uses_udp, has_small_segments } => {
                 let protocol = if uses_udp { Protocol::Quic } else { Protocol::Tls };
                 let name = get_relay_address(job, relay, network).clone();
-                self.start_dial(connection, Target { name, network, lane, protocol });
+                self.start_dial(connection, Target { name, network, lane, protocol, has_small_segments });
             }
-            Action::ConnectProbe { connection, relay } => {
-                let (name, network) = (job.relays[relay].wan_address.clone(), Network::Wan);
-                self.start_dial(connection, Target { name, network, lane: Lane::Control, protocol: Protocol::Probe });
+            Action::ConnectProbe { connection, relay, network, has_small_segments } => {
+                let (name, lane, protocol) =
+                    (get_relay_address(job, relay, network).clone(), Lane::Control, Protocol::Probe);
+                self.start_dial(connection, Target { name, network, lane, protocol, has_small_segments });
             }
             Action::ConnectForwarder { connection, relay, lane } => {
                 self.assignment.assign_worker(connection, Network::Lan, None);
@@ -167,7 +169,7 @@ impl<E: Engine> Shared<E> {
             job: options.job.clone(),
             epilogue: OnceLock::new(),
             state: Mutex::new(State {
-                engine,
+                engine: SegmentLimiter::new(engine),
                 accept_statistics: AcceptStatistics::default(),
                 hook,
                 assignment: Assignment::default(),

@@ -4,13 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 
-use farlink_proto::{Lane, Network};
+use farlink_proto::{Lane, Network, SMALL_SEGMENT_SIZE};
 use mio::net::{TcpListener, TcpStream};
 use nix::{setsockopt_impl, sockopt_impl};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::quic::QuicListener;
+use crate::shared::Target;
 
 /// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
 /// most one chunk and a half.
@@ -107,18 +108,29 @@ fn delay_acknowledgments(socket: &Socket) {
     let _ = socket.set_tcp_quickack(false);
 }
 
-pub(crate) fn start_probe(address: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) fn start_probe(address: SocketAddr, target: &Target) -> io::Result<TcpStream> {
+    if target.network == Network::Lan {
+        crate::check_carrier(address)?;
+    }
     let socket = create_socket(address)?;
     delay_acknowledgments(&socket);
-    connect_socket(socket, address)
+    connect_socket(socket, address, target)
 }
 
-pub(crate) fn start_connect(address: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) fn start_connect(address: SocketAddr, target: &Target) -> io::Result<TcpStream> {
     crate::check_carrier(address)?;
-    connect_socket(create_socket(address)?, address)
+    connect_socket(create_socket(address)?, address, target)
 }
 
-fn connect_socket(socket: Socket, address: SocketAddr) -> io::Result<TcpStream> {
+/// Limits the segments of both directions of `socket` to [`SMALL_SEGMENT_SIZE`]. Call it before `connect`.
+pub fn limit_segment_size(socket: &Socket) {
+    let _ = socket.set_tcp_mss(SMALL_SEGMENT_SIZE);
+}
+
+fn connect_socket(socket: Socket, address: SocketAddr, target: &Target) -> io::Result<TcpStream> {
+    if target.has_small_segments {
+        limit_segment_size(&socket);
+    }
     // A dialer's ephemeral port may be the port of a relay that is about to restart on this host.
     socket.set_reuse_address(true)?;
     match socket.connect(&address.into()) {

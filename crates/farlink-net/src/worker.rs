@@ -268,9 +268,11 @@ impl<E: Engine + Send + 'static> Worker<E> {
         let credentials = &self.shared.credentials;
         let transport: Box<dyn Transport> = match target.protocol {
             Protocol::Quic => Box::new(quic::dial_address(address, credentials)?),
-            Protocol::Probe => Box::new(ProbeTransport::start_client(socket::start_probe(address)?, credentials)),
+            Protocol::Probe => {
+                Box::new(ProbeTransport::start_client(socket::start_probe(address, target)?, credentials))
+            }
             Protocol::Tls => Box::new(TcpTransport::new(FrameStream::start_client(
-                SectionSocket::new(socket::start_connect(address)?),
+                SectionSocket::new(socket::start_connect(address, target)?),
                 credentials,
             )?)),
         };
@@ -379,7 +381,13 @@ impl<E: Engine + Send + 'static> Worker<E> {
             && !connection.transport.has_unsent_records()
             && !std::mem::replace(&mut connection.has_started_handshake, true);
         let dial = connection.dial.take_if(|_| connection.transport.is_authenticated());
-        let is_new = dial.inspect(|(name, address)| self.shared.resolver.report_success(name, *address)).is_some();
+        let is_new = dial.is_some();
+        // A probe counts as authenticated after TCP's handshake, which must not select the address of a rank's relay.
+        if let Some((name, address)) =
+            dial.filter(|_| connection.network == Network::Wan || !connection.transport.is_probe())
+        {
+            self.shared.resolver.report_success(&name, address);
+        }
         let segment_size = is_new.then(|| connection.transport.get_segment_size());
         let can_send = result.is_ok() && connection.can_send_frame();
         if has_started || is_new || input.byte_count > 0 || can_send {

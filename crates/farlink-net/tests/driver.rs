@@ -46,6 +46,7 @@ impl ScriptedEngine {
             network: Network::Wan,
             lane,
             uses_udp: self.uses_udp,
+            has_small_segments: false,
         });
     }
 

@@ -9,7 +9,7 @@ use crate::{Frame, Task, Time};
 pub struct ConnectionId(pub u64);
 
 /// One of the two addresses of a relay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Network {
     /// `lan_address`, for the site's ranks.
     Lan,
@@ -56,6 +56,9 @@ pub enum Action {
         lane: Lane,
         /// Whether to dial with QUIC instead of TCP.
         uses_udp: bool,
+        /// Whether to limit TCP's segments to [`SMALL_SEGMENT_SIZE`](crate::SMALL_SEGMENT_SIZE). A
+        /// [`SegmentLimiter`](crate::SegmentLimiter) sets it.
+        has_small_segments: bool,
     },
     /// Like `Connect`, to the [`ForwarderEngine`](crate::ForwarderEngine) of this node. If none runs, start one.
     ConnectForwarder {
@@ -66,13 +69,17 @@ pub enum Action {
         /// The traffic class.
         lane: Lane,
     },
-    /// Like `Connect`, to the wide-area address of a relay, for one liveness probe. The connection is established with
+    /// Like `Connect`, for one liveness probe or one test of a segment size. The connection is established with
     /// TCP's handshake, and the driver seals each frame with the job's secret.
     ConnectProbe {
         /// The id of the new connection.
         connection: ConnectionId,
         /// Index into `Job::relays`.
         relay: usize,
+        /// The address to dial.
+        network: Network,
+        /// As for `Connect`.
+        has_small_segments: bool,
     },
     /// The lane of an accepted connection is now known.
     Classify {

@@ -41,7 +41,7 @@ pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
 pub use relay::startup::{Startup, compute_initialization_report_interval};
-pub use segment_limit::{SMALL_SEGMENT_SIZE, is_small_segment_size};
+pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use time::Time;
 pub use totals::RunTotals;
 pub use wire::routed::Selector;

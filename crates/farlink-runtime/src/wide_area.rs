@@ -214,7 +214,7 @@ impl WideAreaEndpoint {
 
     pub(crate) fn create_stall_handler(&self) -> StallHandler {
         let driver = self.driver.clone();
-        Arc::new(move |peer, duration| driver.with_engine(|engine, _| engine.report_local_stall(peer, duration)))
+        Arc::new(move |report| driver.with_engine(|engine, _| report(engine)))
     }
 
     pub(crate) fn get_budgets(&self) -> Arc<farlink_proto::MessageBudgets> {

@@ -646,7 +646,7 @@ fn receiver_leaves_two_relays_that_pass_it_no_payload() {
         });
         let endpoints = deployment.join_ranks();
         let [first_port, second_port] = [0, 1].map(|relay| deployment.job.relays[relay].lan_address.get_port());
-        set_input_rule(&format!("tcp sport {{ {first_port}, {second_port} }} meta length gt 1300 drop"));
+        set_input_rule(&format!("tcp sport {{ {first_port}, {second_port} }} meta length gt 1000 drop"));
         let payload = create_payload(0, 300_000);
         let start_transfer = |rank: u32| {
             post_send(&endpoints[8], rank, 0, payload.clone());
@@ -654,6 +654,38 @@ fn receiver_leaves_two_relays_that_pass_it_no_payload() {
         };
         for (receiver, receive) in Vec::from_iter((0..8).map(start_transfer)) {
             assert!(wait_payload(receiver, &receive) == payload);
+        }
+    });
+}
+
+/// Rank 3 is at the other site. The rule applies to both ports of each relay.
+#[test]
+fn every_connection_survives_a_black_hole_in_either_direction() {
+    use farlink_config::{Attachment, BulkTransport};
+    run_in_namespace(|| {
+        for (attachment, bulk_transport, direction) in [
+            (Attachment::Direct, BulkTransport::Tcp, "sport"),
+            (Attachment::Direct, BulkTransport::Udp, "dport"),
+            (Attachment::Shared, BulkTransport::Udp, "sport"),
+            (Attachment::Shared, BulkTransport::Tcp, "dport"),
+        ] {
+            set_input_rule("");
+            let deployment = Deployment::start_with_relay_count(&[3, 1], 2, |job| {
+                (job.attachment, job.bulk_transport) = (Some(attachment), bulk_transport);
+                job.failure_timeout = Duration::from_secs(10);
+            });
+            let endpoints = deployment.join_ranks();
+            let addresses = deployment.job.relays.iter().flat_map(|relay| [&relay.lan_address, &relay.wan_address]);
+            let ports = Vec::from_iter(addresses.map(|address| address.get_port().to_string())).join(", ");
+            set_input_rule(&format!("th {direction} {{ {ports} }} meta length gt 1280 drop"));
+            let payload = create_payload(0, 3_000_000);
+            let start_transfer = |(source, destination): (u32, u32)| {
+                post_send(&endpoints[source as usize], destination, 0, payload.clone());
+                (&endpoints[destination as usize], post_receive(&endpoints[destination as usize], source, 0))
+            };
+            for (receiver, receive) in [(0, 3), (2, 3), (3, 1), (3, 2)].map(start_transfer) {
+                assert!(wait_payload(receiver, &receive) == payload);
+            }
         }
     });
 }

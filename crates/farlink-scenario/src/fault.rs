@@ -6,6 +6,9 @@ use std::time::Duration;
 use farlink_config::BitRate;
 use serde::{Deserialize, Serialize};
 
+/// The packets of the small TCP segments on which a path that drops larger ones continues, with their IPv4 headers.
+pub(crate) const SMALL_SEGMENT_PACKET_BYTES: u32 = 1240;
+
 /// A condition that begins at one time and may end at a later one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -22,6 +25,13 @@ pub enum Fault {
         target: Target,
         /// What happens to its interface.
         effect: LanEffect,
+    },
+    /// The LAN drops the packets to a gateway or node that exceed its MTU, without an ICMP error. Small segments pass.
+    LanMtu {
+        /// The machine.
+        target: Target,
+        /// The largest packet that it receives, in bytes.
+        max_packet_size: u32,
     },
     /// Wide-area traffic in `scope` is impaired until the fault ends. Site-local traffic is not affected.
     Link {

@@ -6,7 +6,7 @@ use farlink_config::BitRate;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::fault::{Fault, LanEffect, LinkEffect, LinkScope, SensorKind, Target};
+use crate::fault::{Fault, LanEffect, LinkEffect, LinkScope, SMALL_SEGMENT_PACKET_BYTES, SensorKind, Target};
 use crate::parse::{KeyError, check_probability};
 use crate::scenario::Scenario;
 
@@ -27,6 +27,7 @@ pub enum Action {
     Suspend,
     CutLan,
     CarrierLoss,
+    LanMtu,
     Cut,
     Slow,
     Delay,
@@ -70,7 +71,7 @@ pub struct FaultEntry {
     pub delay: Option<Duration>,
     /// The probability of `loss` for a packet, or of `corrupt` for a frame.
     pub probability: Option<f64>,
-    /// The largest packet, in bytes, that `drop_large_packets` passes.
+    /// The largest packet, in bytes, that `drop_large_packets` or `lan_mtu` passes.
     pub max_packet_size: Option<u32>,
     /// The sensor of `sensor`; the default is the temperature.
     pub sensor: Option<SensorKind>,
@@ -165,6 +166,15 @@ impl FaultEntry {
             }
             Action::CutLan => keys.take_lan_faults("cut the LAN of", LanEffect::Cut)?,
             Action::CarrierLoss => keys.take_lan_faults("carrier loss on", LanEffect::CarrierLoss)?,
+            Action::LanMtu => {
+                let max_packet_size = require_key("max_packet_size", keys.entry.max_packet_size.take())?;
+                if max_packet_size < SMALL_SEGMENT_PACKET_BYTES {
+                    let message = format!("is {max_packet_size}; expected at least {SMALL_SEGMENT_PACKET_BYTES}");
+                    return Err(KeyError::new("max_packet_size", message));
+                }
+                let prefix = format!("drop LAN packets above {max_packet_size} B to");
+                label_all(keys.take_machines()?, &prefix, |target| Fault::LanMtu { target, max_packet_size })
+            }
             Action::Drain => label_all(keys.take_relays()?, "drain", |relay| Fault::Drain { relay }),
             Action::Terminate => label_all(keys.take_relays()?, "terminate", |relay| Fault::Terminate { relay }),
             Action::Corrupt => {

@@ -26,7 +26,8 @@ impl EncoderThread {
     pub fn run_jobs(&mut self, environment: &mut Environment, rank: u32, process: &mut Process<RankEngine>) -> bool {
         if let Some((mut job, _)) = self.job.take_if(|(_, end)| *end <= environment.now) {
             job.encode_chunk(&mut self.encoder);
-            process.engine.finish_encoding_job(process.read_clock(environment), job);
+            let now = process.read_clock(environment);
+            process.engine.finish_encoding_job(now, job);
             return true;
         }
         if let Some(mut job) = process.engine.take_encoding_job() {

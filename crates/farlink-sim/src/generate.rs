@@ -296,7 +296,7 @@ impl Generator {
             Action::Jitter => entry.delay = Some(self.draw_milliseconds(1, 20)),
             Action::Loss => entry.probability = Some(self.choose(&[0.001, 0.01, 0.03])),
             Action::Corrupt => entry.probability = Some(self.choose(&[0.01, 0.1, 1.0])),
-            Action::DropLargePackets => entry.max_packet_size = Some(1400),
+            Action::DropLargePackets => entry.max_packet_size = Some(1000),
             Action::ForgetConnections => entry.duration = None,
             Action::Sensor => {
                 entry.rise_time = Some(self.draw_milliseconds(0, 200));

@@ -35,6 +35,8 @@ pub struct Lans {
     disconnected: BTreeSet<Machine>,
     /// Those of them that have no carrier.
     without_carrier: BTreeSet<Machine>,
+    /// The machines with a low MTU, each with the largest packet that it receives.
+    max_packet_sizes: Vec<(Machine, u32)>,
     /// When each machine last returned to its LAN.
     return_times: FxHashMap<Machine, Duration>,
     /// The entries of each machine that has ever lost its carrier. Every other machine knows all of its neighbors.
@@ -47,6 +49,7 @@ impl Lans {
             rank_nodes,
             disconnected: BTreeSet::new(),
             without_carrier: BTreeSet::new(),
+            max_packet_sizes: Vec::new(),
             return_times: FxHashMap::default(),
             neighbors: FxHashMap::default(),
         }
@@ -77,6 +80,20 @@ impl Lans {
         self.without_carrier = find_machines(&[LanEffect::CarrierLoss]);
         self.return_times.extend(self.disconnected.difference(&disconnected).map(|machine| (*machine, now)));
         self.disconnected = disconnected;
+        let find_limit = |fault: &&Fault| match fault {
+            Fault::LanMtu { target, max_packet_size } => Some((self.find_target(target), *max_packet_size)),
+            _ => None,
+        };
+        self.max_packet_sizes = faults.iter().filter_map(find_limit).collect();
+    }
+
+    /// Returns whether a packet of `packet_size` bytes from another machine is too large for that of `destination`.
+    pub fn exceeds_mtu(&self, source: Host, destination: Host, packet_size: usize) -> bool {
+        self.max_packet_sizes.iter().any(|(machine, max_packet_size)| {
+            packet_size > *max_packet_size as usize
+                && *machine == self.find_machine(destination)
+                && *machine != self.find_machine(source)
+        })
     }
 
     pub fn has_carrier(&self, host: Host) -> bool {

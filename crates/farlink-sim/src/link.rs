@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use farlink_proto::SMALL_SEGMENT_SIZE;
 use farlink_scenario::{Fault, Link, LinkEffect, LinkScope, PACKET_OVERHEAD_BYTES, Scenario, compute_available_rate};
 use rand::Rng;
 use rustc_hash::FxHashSet;
 
 use crate::lan::Lans;
 use crate::{Random, RandomStream, create_random};
+
+/// `TCP_MAXSEG` includes these bytes of each packet.
+const TIMESTAMP_OPTION_LENGTH: u32 = 12;
 
 /// The owner of sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -158,8 +162,9 @@ impl Links {
         (self.relay_sites[source] != self.relay_sites[destination]).then(|| &self.paths[source][destination])
     }
 
-    pub fn get_segment_size(&self) -> usize {
-        self.settings.get_segment_size() as usize
+    pub fn get_segment_size(&self, has_small_segments: bool) -> usize {
+        let limit = if has_small_segments { SMALL_SEGMENT_SIZE - TIMESTAMP_OPTION_LENGTH } else { u32::MAX };
+        self.settings.get_segment_size().min(limit) as usize
     }
 
     pub fn get_round_trip(&self, source: Host, destination: Host) -> Duration {
@@ -168,11 +173,11 @@ impl Links {
     }
 
     /// Returns how many bytes may travel as one event: up to a millisecond of the link, in whole packets.
-    pub fn get_burst_size(&self, source: Host, destination: Host) -> usize {
+    pub fn get_burst_size(&self, source: Host, destination: Host, segment_size: usize) -> usize {
         const MAX_BURST_BYTES: u64 = 64 << 10;
         let rate = self.find_path(source, destination).and_then(|path| path.iter_queues().map(|(_, rate)| rate).min());
         let bytes = rate.map_or(MAX_BURST_BYTES, |rate| rate / 8000);
-        (bytes.min(MAX_BURST_BYTES) as usize / self.get_segment_size()).max(1) * self.get_segment_size()
+        (bytes.min(MAX_BURST_BYTES) as usize / segment_size).max(1) * segment_size
     }
 
     /// Returns when `length` bytes of TCP payload arrive, or `None` if any of their packets is lost.
@@ -182,16 +187,18 @@ impl Links {
         source: Host,
         destination: Host,
         length: usize,
+        segment_size: usize,
     ) -> Option<Duration> {
         if self.silent_hosts.contains(&source) || self.silent_hosts.contains(&destination) {
             return None;
         }
+        let packet_size = (self.settings.mtu - self.settings.get_segment_size()) as usize + length.min(segment_size);
         let Some(path) = self.find_path(source, destination).cloned() else {
-            return self.lans.transmit_packet(now, source, destination).then_some(now + self.lan_delay);
+            let has_passed = self.lans.transmit_packet(now, source, destination)
+                && !self.lans.exceeds_mtu(source, destination, packet_size);
+            return has_passed.then_some(now + self.lan_delay);
         };
-        let segment_size = self.get_segment_size();
         let packet_count = length.div_ceil(segment_size).max(1);
-        let packet_size = self.settings.mtu as usize - segment_size.saturating_sub(length);
         let is_queue_full = path.iter_queues().any(|(index, _)| self.queue_ends[index] > now + self.settings.queue);
         if path.is_cut || is_queue_full || packet_size > path.max_packet_size as usize {
             return None;

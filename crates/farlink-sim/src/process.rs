@@ -5,7 +5,8 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use farlink_proto::{
-    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Network, Time, WireError, describe_frame,
+    Action, CloseReason, ConnectionId, Engine, Frame, FrameDecoder, Hop, Lane, Network, SegmentLimiter, Time,
+    WireError, describe_frame,
 };
 use farlink_scenario::{LinkScope, Scenario};
 use rand::Rng;
@@ -17,7 +18,7 @@ use crate::clock::Clock;
 use crate::collective::LocalMessages;
 use crate::event_queue::EventQueue;
 use crate::link::Host;
-use crate::socket::SocketId;
+use crate::socket::{SocketId, SocketKind};
 use crate::traffic::Traffic;
 use crate::transport::{Input, Transport};
 use crate::{Random, RandomStream, create_random};
@@ -90,7 +91,7 @@ struct Connection {
 
 /// A running engine with its connections and its clock.
 pub struct Process<E> {
-    pub engine: E,
+    pub engine: SegmentLimiter<E>,
     pub clock: Clock,
     /// The probability that a forwarded frame is corrupted.
     pub corruption_probability: f64,
@@ -110,7 +111,7 @@ impl<E: Engine> Process<E> {
         let uptime_bits = environment.random.random_range(20..55);
         let clock = Clock::new(Time(environment.random.random_range(0..1 << uptime_bits)));
         Self {
-            engine: create_engine(clock.read_time(environment.now), environment.random.random()),
+            engine: SegmentLimiter::new(create_engine(clock.read_time(environment.now), environment.random.random())),
             corruption_probability: 0.0,
             received_payload_bytes: 0,
             host,
@@ -168,7 +169,7 @@ impl<E: Engine> Process<E> {
 
     fn run_timers(&mut self, environment: &Environment) {
         let now = self.read_clock(environment);
-        let is_due = |engine: &E| engine.poll_timeout().is_some_and(|time| time <= now);
+        let is_due = |engine: &SegmentLimiter<E>| engine.poll_timeout().is_some_and(|time| time <= now);
         if is_due(&self.engine) {
             self.engine.handle_timeout(now);
             self.immediate_timeout_count = if is_due(&self.engine) { self.immediate_timeout_count + 1 } else { 0 };
@@ -186,7 +187,7 @@ impl<E: Engine> Process<E> {
             let id = self.connection_ids.get(&socket).copied();
             match (input, id) {
                 (Input::Established(peer), _) => {
-                    let segment_size = Some(environment.transport.links.get_segment_size() as u32);
+                    let segment_size = environment.transport.find_segment_size(socket);
                     let is_wide_area = environment.transport.links.is_in_scope(LinkScope::All, self.host, peer);
                     let network = if is_wide_area { Network::Wan } else { Network::Lan };
                     id.inspect(|id| self.engine.handle_connected(now, *id, segment_size));
@@ -242,25 +243,30 @@ impl<E: Engine> Process<E> {
         while let Some(action) = self.engine.poll_action() {
             match action {
                 Action::Connect { connection, network: Network::Lan, .. }
+                | Action::ConnectProbe { connection, network: Network::Lan, .. }
                     if !environment.transport.links.lans.has_carrier(self.host) =>
                 {
                     self.engine.handle_closed(self.read_clock(environment), connection, CloseReason::NoCarrier);
                 }
-                Action::Connect { connection, relay, lane, .. } => {
+                Action::Connect { connection, relay, lane, has_small_segments, .. } => {
+                    let kind = SocketKind { lane, is_probe: false, has_small_segments };
                     let socket =
-                        environment.transport.open_connection(environment.now, self.host, Host::Relay(relay), lane);
+                        environment.transport.open_socket(environment.now, self.host, Host::Relay(relay), kind);
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }
                 Action::ConnectForwarder { connection, lane, .. } => {
                     let Host::Rank(rank) = self.host else { unreachable!("only a rank dials a forwarder") };
                     let forwarder = Host::Forwarder(environment.transport.links.rank_nodes[rank as usize]);
-                    let socket = environment.transport.open_connection(environment.now, self.host, forwarder, lane);
+                    let kind = SocketKind { lane, is_probe: false, has_small_segments: false };
+                    let socket = environment.transport.open_socket(environment.now, self.host, forwarder, kind);
                     environment.forwarder_requests.push(rank);
                     self.add_connection(connection, socket, None);
                 }
-                Action::ConnectProbe { connection, relay } => {
-                    let socket = environment.transport.open_probe(environment.now, self.host, Host::Relay(relay));
+                Action::ConnectProbe { connection, relay, has_small_segments, .. } => {
+                    let kind = SocketKind { lane: Lane::Control, is_probe: true, has_small_segments };
+                    let socket =
+                        environment.transport.open_socket(environment.now, self.host, Host::Relay(relay), kind);
                     debug!("{:.4?} {:?} {socket:?} probes relay {relay}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }

@@ -34,12 +34,21 @@ pub struct Segment {
     pub is_lost: bool,
 }
 
+/// What a dialer selects for both ends of a connection.
+#[derive(Clone, Copy)]
+pub struct SocketKind {
+    pub lane: Lane,
+    /// Whether it carries a probe, and so has no TLS handshake.
+    pub is_probe: bool,
+    pub has_small_segments: bool,
+}
+
 pub struct Socket {
     pub host: Host,
     pub peer_host: Host,
-    pub lane: Lane,
-    /// Whether it carries a liveness probe, and so has no TLS handshake.
-    pub is_probe: bool,
+    pub kind: SocketKind,
+    /// The stream bytes of a full packet.
+    pub segment_size: usize,
     /// The index of the next handshake message to read. The two ends send them in turn.
     pub handshake_index: usize,
     pub is_forgotten: bool,
@@ -69,12 +78,19 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(id: SocketId, host: Host, peer_host: Host, (lane, is_probe): (Lane, bool), window: usize) -> Self {
+    pub fn new(
+        id: SocketId,
+        host: Host,
+        peer_host: Host,
+        kind: SocketKind,
+        segment_size: usize,
+        window: usize,
+    ) -> Self {
         Self {
             host,
             peer_host,
-            lane,
-            is_probe,
+            kind,
+            segment_size,
             handshake_index: usize::from(!id.is_accepted()),
             is_forgotten: false,
             is_reset: false,
@@ -97,7 +113,13 @@ impl Socket {
 
     /// Returns the lengths of the handshake's messages, which the two ends send in turn.
     pub fn get_handshake_lengths(&self) -> &'static [u64] {
-        &HANDSHAKE_LENGTHS[..if self.is_probe { 2 } else { HANDSHAKE_LENGTHS.len() }]
+        &HANDSHAKE_LENGTHS[..if self.kind.is_probe { 2 } else { HANDSHAKE_LENGTHS.len() }]
+    }
+
+    /// Returns whether a black hole is the reason for its small segments. Probes and supervisors always have those.
+    pub fn is_limited_by_fallback(&self) -> bool {
+        let has_supervisor = [self.host, self.peer_host].iter().any(|host| matches!(host, Host::Supervisor(_)));
+        self.kind.has_small_segments && !self.kind.is_probe && !has_supervisor
     }
 
     pub fn is_writable(&self) -> bool {
@@ -109,8 +131,8 @@ impl Socket {
     }
 
     /// The answer acknowledges a SYN, and a short segment of a probe, whose sockets delay their acknowledgments.
-    pub fn receive_segment(&mut self, id: SocketId, offset: u64, length: usize, segment_size: usize) {
-        let is_answered = (offset == 0 && id.is_accepted()) || (self.is_probe && length < segment_size);
+    pub fn receive_segment(&mut self, id: SocketId, offset: u64, length: usize) {
+        let is_answered = (offset == 0 && id.is_accepted()) || (self.kind.is_probe && length < self.segment_size);
         self.needs_acknowledgment |= !is_answered || offset != self.received_offset;
         if offset > self.received_offset {
             self.reordered.insert(offset, length);
@@ -129,11 +151,11 @@ impl Socket {
     }
 
     /// Applies the acknowledgments that have arrived by `now`.
-    pub fn apply_acknowledgments(&mut self, now: Duration, segment_size: usize) {
+    pub fn apply_acknowledgments(&mut self, now: Duration) {
         while let Some((_, offset)) = self.acknowledgments.pop_front_if(|(time, _)| *time <= now) {
             while let Some(Segment { length, .. }) = self.unacknowledged.pop_front_if(|first| first.offset < offset) {
                 let is_slow_start = self.window < self.slow_start_limit;
-                let increase = if is_slow_start { length } else { (length * segment_size).div_ceil(self.window) };
+                let increase = if is_slow_start { length } else { (length * self.segment_size).div_ceil(self.window) };
                 self.window = (self.window + increase).min(MAX_WINDOW);
                 self.timeout_count = 0;
             }
@@ -151,10 +173,10 @@ impl Socket {
     }
 
     /// Marks segment `index` of the unacknowledged ones as lost, and reduces the window.
-    pub fn record_loss(&mut self, index: usize, segment_size: usize) {
+    pub fn record_loss(&mut self, index: usize) {
         self.unacknowledged[index].is_lost = true;
         if self.unacknowledged[index].offset >= self.recovery_offset {
-            self.window = (self.window.min(self.count_bytes_in_flight()) * 7 / 10).max(4 * segment_size);
+            self.window = (self.window.min(self.count_bytes_in_flight()) * 7 / 10).max(4 * self.segment_size);
             (self.slow_start_limit, self.recovery_offset) = (self.window, self.sent_offset);
         }
     }

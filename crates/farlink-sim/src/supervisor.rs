@@ -20,6 +20,7 @@ impl ExitReporter {
             reporter.requests.push(Some(encode_operator_request(job, relay, request)));
             reporter.actions.push(Action::Connect {
                 uses_udp: false,
+                has_small_segments: true,
                 connection: ConnectionId(id),
                 relay,
                 network: Network::Lan,

@@ -15,7 +15,7 @@ use tracing::trace;
 
 use crate::event_queue::EventQueue;
 use crate::link::{Host, Links};
-use crate::socket::{MAX_WINDOW, Segment, Socket, SocketId};
+use crate::socket::{MAX_WINDOW, Segment, Socket, SocketId, SocketKind};
 use crate::{Random, RandomStream, create_random};
 
 const MAX_READ_LENGTH: u64 = 64 << 10;
@@ -83,6 +83,9 @@ pub struct Transport {
     pub timeout_count: u64,
     /// Segments that reached a host that no longer had their socket.
     pub half_open_count: u64,
+    /// The dialed connections for which `is_limited_by_fallback` holds, and the last transmission on any of them.
+    pub small_segment_count: u64,
+    pub last_small_segment_time: Duration,
 }
 
 impl Transport {
@@ -99,6 +102,8 @@ impl Transport {
             random,
             timeout_count: 0,
             half_open_count: 0,
+            small_segment_count: 0,
+            last_small_segment_time: Duration::ZERO,
         }
     }
 
@@ -106,23 +111,21 @@ impl Transport {
         self.listeners.insert(host);
     }
 
-    pub fn open_connection(&mut self, now: Duration, host: Host, peer_host: Host, lane: Lane) -> SocketId {
-        self.open_socket(now, host, peer_host, (lane, false))
-    }
-
-    pub fn open_probe(&mut self, now: Duration, host: Host, peer_host: Host) -> SocketId {
-        self.open_socket(now, host, peer_host, (Lane::Control, true))
+    pub fn find_segment_size(&self, id: SocketId) -> Option<u32> {
+        self.sockets[id.0].as_ref().map(|socket| socket.segment_size as u32)
     }
 
     pub fn is_probe(&self, id: SocketId) -> bool {
-        self.sockets[id.0].as_ref().is_some_and(|socket| socket.is_probe)
+        self.sockets[id.0].as_ref().is_some_and(|socket| socket.kind.is_probe)
     }
 
-    fn open_socket(&mut self, now: Duration, host: Host, peer_host: Host, kind: (Lane, bool)) -> SocketId {
+    pub fn open_socket(&mut self, now: Duration, host: Host, peer_host: Host, kind: SocketKind) -> SocketId {
         let id = SocketId(self.sockets.len());
         self.sockets.resize_with(id.0 + 2, || None);
         self.frames.resize_with(id.0 + 2, VecDeque::new);
         self.add_socket(id, host, peer_host, kind);
+        self.small_segment_count +=
+            u64::from(self.sockets[id.0].as_deref().is_some_and(Socket::is_limited_by_fallback));
         self.send_handshake(now, id, 0);
         id
     }
@@ -134,10 +137,11 @@ impl Transport {
         self.flush_socket(now, id);
     }
 
-    fn add_socket(&mut self, id: SocketId, host: Host, peer_host: Host, kind: (Lane, bool)) {
+    fn add_socket(&mut self, id: SocketId, host: Host, peer_host: Host, kind: SocketKind) {
         let is_wide_area = self.links.is_in_scope(LinkScope::All, host, peer_host);
-        let window = if is_wide_area { INITIAL_WINDOW_SEGMENTS * self.links.get_segment_size() } else { MAX_WINDOW };
-        self.sockets[id.0] = Some(Box::new(Socket::new(id, host, peer_host, kind, window)));
+        let segment_size = self.links.get_segment_size(kind.has_small_segments);
+        let window = if is_wide_area { INITIAL_WINDOW_SEGMENTS * segment_size } else { MAX_WINDOW };
+        self.sockets[id.0] = Some(Box::new(Socket::new(id, host, peer_host, kind, segment_size, window)));
         self.host_sockets.entry(host).or_default().insert(id);
     }
 
@@ -193,7 +197,7 @@ impl Transport {
     /// Returns whether the socket is on the wide area, and its lane.
     pub fn classify_socket(&self, id: SocketId) -> Option<(bool, Lane)> {
         let socket = self.sockets[id.0].as_ref()?;
-        Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.lane))
+        Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.kind.lane))
     }
 
     pub fn is_writable(&self, id: SocketId) -> bool {
@@ -203,7 +207,7 @@ impl Transport {
     /// Appends `length` unsent bytes, from which the peer decodes `frame`. [`Self::flush_socket`] transmits them.
     pub fn write_frame(&mut self, id: SocketId, length: usize, frame: Result<Frame, WireError>) {
         let Some(socket) = &mut self.sockets[id.0] else { return };
-        socket.written_offset += (length + if socket.is_probe { PROBE_SEAL_LENGTH } else { 0 }) as u64;
+        socket.written_offset += (length + if socket.kind.is_probe { PROBE_SEAL_LENGTH } else { 0 }) as u64;
         let end_offset = socket.written_offset;
         if self.sockets[id.get_peer().0].is_some() {
             self.frames[id.get_peer().0].push_back((end_offset, frame));
@@ -220,15 +224,17 @@ impl Transport {
     pub fn flush_socket(&mut self, now: Duration, id: SocketId) {
         while let Some(socket) = self.sockets[id.0].as_mut().filter(|socket| socket.sent_offset < socket.written_offset)
         {
-            socket.apply_acknowledgments(now, self.links.get_segment_size());
+            socket.apply_acknowledgments(now);
             if socket.count_bytes_in_flight() >= socket.window {
                 return self.schedule_window_update(id);
             }
             let mut length = (socket.written_offset - socket.sent_offset) as usize;
-            if length > self.links.get_segment_size() {
-                length = length.min(self.links.get_burst_size(socket.host, socket.peer_host));
+            if length > socket.segment_size {
+                length = length.min(self.links.get_burst_size(socket.host, socket.peer_host, socket.segment_size));
             }
-            if self.split_probability > 0.0 && self.random.random_bool(self.split_probability) {
+            // The padding of a probe fills one segment, which TCP does not divide.
+            if self.split_probability > 0.0 && !socket.kind.is_probe && self.random.random_bool(self.split_probability)
+            {
                 length = self.random.random_range(1..=length);
             }
             socket.unacknowledged.push_back(Segment { offset: socket.sent_offset, length, is_lost: false });
@@ -260,12 +266,12 @@ impl Transport {
                 let arrival = if socket.is_forgotten {
                     None
                 } else {
-                    self.links.transmit_bytes(now, socket.host, socket.peer_host, 0)
+                    self.links.transmit_bytes(now, socket.host, socket.peer_host, 0, socket.segment_size)
                 };
                 let offset = socket.read_offset;
                 match (arrival, &mut self.sockets[id.get_peer().0]) {
                     (None, Some(peer)) => {
-                        peer.apply_acknowledgments(now, self.links.get_segment_size());
+                        peer.apply_acknowledgments(now);
                         self.arm_timer(now, id.get_peer());
                     }
                     (Some(time), Some(peer)) => {
@@ -335,7 +341,8 @@ impl Transport {
             let Packet::Data { offset, .. } = packet else { return false };
             if offset == 0 && id.is_accepted() && self.listeners.contains(&host) {
                 let dialer = self.sockets[id.get_peer().0].as_ref();
-                let kind = dialer.map_or((Lane::Control, false), |dialer| (dialer.lane, dialer.is_probe));
+                let default_kind = SocketKind { lane: Lane::Control, is_probe: false, has_small_segments: false };
+                let kind = dialer.map_or(default_kind, |dialer| dialer.kind);
                 self.add_socket(id, host, source, kind);
                 self.send_handshake(now, id, 1);
             } else {
@@ -351,8 +358,8 @@ impl Transport {
         let Some(socket) = &mut self.sockets[id.0] else { return false };
         match packet {
             Packet::Data { offset, length } => {
-                socket.receive_segment(id, offset, length, self.links.get_segment_size());
-                if socket.is_probe || (offset == 0 && !id.is_accepted()) {
+                socket.receive_segment(id, offset, length);
+                if socket.kind.is_probe || (offset == 0 && !id.is_accepted()) {
                     socket.add_acknowledgment(now, peer_offset);
                 }
             }
@@ -371,7 +378,9 @@ impl Transport {
         packet: Packet,
     ) -> bool {
         let length = if let Packet::Data { length, .. } = packet { length } else { 0 };
-        let arrival = self.links.transmit_bytes(now, source, destination, length);
+        let sender = self.sockets[socket.get_peer().0].as_ref();
+        let segment_size = sender.map_or(self.links.get_segment_size(false), |sender| sender.segment_size);
+        let arrival = self.links.transmit_bytes(now, source, destination, length, segment_size);
         if let Some(time) = arrival {
             self.events.push_event(time, Event::Arrival { source, destination, socket, packet });
         } else if let Some(time) = self.links.lans.find_request_time(now, source, destination) {
@@ -385,6 +394,9 @@ impl Transport {
         let socket = self.sockets[id.0].as_mut().expect("the socket has a segment");
         let Segment { offset, length, ref mut is_lost } = socket.unacknowledged[index];
         *is_lost = false;
+        if socket.is_limited_by_fallback() {
+            self.last_small_segment_time = now;
+        }
         let (source, destination) = (socket.host, socket.peer_host);
         if !socket.is_forgotten
             && self.send_packet(now, source, destination, id.get_peer(), Packet::Data { offset, length })
@@ -392,7 +404,7 @@ impl Transport {
             return true;
         }
         trace!("{now:.4?} {source:?} {id:?} loses {length} bytes to {destination:?}");
-        self.sockets[id.0].iter_mut().for_each(|socket| socket.record_loss(index, self.links.get_segment_size()));
+        self.sockets[id.0].iter_mut().for_each(|socket| socket.record_loss(index));
         self.arm_timer(now, id);
         false
     }
@@ -401,7 +413,7 @@ impl Transport {
         let Some(socket) = self.sockets[id.0].as_mut().filter(|socket| !socket.is_timer_armed) else { return };
         socket.is_timer_armed = true;
         let round_trip = self.links.get_round_trip(socket.host, socket.peer_host);
-        let (base, backoff_count) = match socket.lane {
+        let (base, backoff_count) = match socket.kind.lane {
             _ if socket.read_offset == 0 => (SYN_TIMEOUT, socket.timeout_count),
             // Later segments, or a tail loss probe, reveal the first loss.
             _ if socket.timeout_count == 0 => (round_trip * 2, 0),
@@ -418,7 +430,7 @@ impl Transport {
     fn retransmit_segments(&mut self, now: Duration, id: SocketId) {
         let Some(socket) = &mut self.sockets[id.0] else { return };
         socket.is_timer_armed = false;
-        socket.apply_acknowledgments(now, self.links.get_segment_size());
+        socket.apply_acknowledgments(now);
         if socket.unacknowledged.is_empty() {
             return;
         }
@@ -433,7 +445,7 @@ impl Transport {
         self.timeout_count += 1;
         socket.timeout_count += 1;
         let has_loss = socket.unacknowledged.iter().any(|segment| segment.is_lost);
-        let burst_size = self.links.get_burst_size(socket.host, socket.peer_host);
+        let burst_size = self.links.get_burst_size(socket.host, socket.peer_host, socket.segment_size);
         let received_offset = self.sockets[id.get_peer().0].as_ref().map_or(u64::MAX, |peer| peer.received_offset);
         let mut index = 0;
         while let Some(socket) = &mut self.sockets[id.0]

@@ -60,7 +60,7 @@ fn large_packets_dropped_in_one_direction_end_both_sites_in_time() {
             expect = "fails"
             link = {{ rate = "50 Mbps", mtu = {mtu} }}
             operations = {{ messages = 60, duration = "2s" }}
-            fault = [{{ action = "drop_large_packets", from = "{from}", to = "{to}", max_packet_size = 1400, at = "1s", from_launch = true }}]"#
+            fault = [{{ action = "drop_large_packets", from = "{from}", to = "{to}", max_packet_size = 1000, at = "1s", from_launch = true }}]"#
         );
         run_seeds(4, |seed| {
             let report = simulate_text(seed, &text);

@@ -115,7 +115,7 @@ fn bytes_in_the_socket_of_a_paused_relay_do_not_delay_the_error_for_dropped_larg
         link = { rate = "100 Mbps" }
         operations = { messages = 400, duration = "40s", max_length = "64 KiB" }
         fault = [
-            { action = "drop_large_packets", max_packet_size = 1400, from = "ocean", to = "atmosphere", at = "2s" },
+            { action = "drop_large_packets", max_packet_size = 1000, from = "ocean", to = "atmosphere", at = "2s" },
             { action = "pause", relay = "atmosphere-1", at = "1s", random_delay = "500ms", duration = "27s" },
         ]"#;
     run_seeds(8, |seed| _ = simulate_text(seed, text));

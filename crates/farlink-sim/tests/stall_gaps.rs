@@ -17,7 +17,7 @@ fn full_size_probes_find_the_shortest_gap_at_the_default_timeout() {
 
         [[fault]]
         action = "drop_large_packets"
-        max_packet_size = 1400
+        max_packet_size = 1000
         at = "1s"
         duration = "599s 990ms"
         repeat = 3
@@ -32,7 +32,7 @@ fn single_stall_of_almost_twice_the_timeout_only_delays() {
         site = [{ name = "ocean", ranks = 2, relays = 2 }, { name = "atmosphere", ranks = 2, relays = 2 }]
         link = { rate = "100 Mbps", round_trip = "45ms" }
         operations = { messages = 40, duration = "4s", max_length = "200 kB" }
-        fault = [{ action = "drop_large_packets", max_packet_size = 1400, at = "1s", duration = "39s 990ms" }]"#;
+        fault = [{ action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "39s 990ms" }]"#;
     run_seeds(20, |seed| _ = simulate_text(seed, text));
 }
 
@@ -45,7 +45,7 @@ fn create_stall_scenario(expected: &str, max_length: &str, stall_keys: &str, oth
         link = {{ rate = "100 Mbps" }}
         operations = {{ messages = 300, duration = "180s", max_length = "{max_length}" }}
         fault = [
-            {{ action = "drop_large_packets", max_packet_size = 1500, at = "10s", random_delay = "20s", {stall_keys} }},
+            {{ action = "drop_large_packets", max_packet_size = 1000, at = "10s", random_delay = "20s", {stall_keys} }},
             {other_faults}
         ]"#
     )

@@ -103,6 +103,7 @@ define_scenario_tests! {
     node_pause_while_idle;
     node_power_loss;
     operator_drain: |report| assert_relay_returned(report, 2);
+    payload_stall: |report| assert!(report.measurements.counters["link_lost_packets"] > 0);
     random_faults;
     rank_kill;
     rank_pause;

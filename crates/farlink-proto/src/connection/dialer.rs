@@ -209,7 +209,7 @@ impl Dialer {
             table.get_connection_mut(connection).expect("the connection was just added").is_udp_dial = uses_udp;
             table.push_action(match self.uses_forwarder {
                 true => Action::ConnectForwarder { connection, relay, lane },
-                false => Action::Connect { connection, relay, network, lane, uses_udp },
+                false => Action::Connect { connection, relay, network, lane, uses_udp, has_small_segments: false },
             });
             let syn_timeout = match network {
                 Network::Lan => HANDSHAKE_TIMEOUT,

@@ -227,7 +227,8 @@ impl RelayEngine {
             self.membership.create_probe_report(now, context, relay, is_full_size)
         };
         let estimate_time = |clock: &Clock, relay| estimate_peer_time(&self.links, clock, relay);
-        let answer = self.prober.handle_message(now, context, id, message, create_report, estimate_time);
+        let answer =
+            self.prober.handle_message(now, context, id, (message, frame.payload.len()), create_report, estimate_time);
         if let Some(Answer { relay, identity, is_dialed, send_time, report }) = answer {
             let (link, context) = self.borrow_link(relay);
             // The report of a process that is not in use would replace the true one.
@@ -474,7 +475,7 @@ impl Engine for RelayEngine {
             Some(Role::Sibling { relay }) => self.siblings.send_hello(now, &mut self.context, relay, connection),
             Some(Role::Probe) => {
                 let estimate_time = |clock: &Clock, relay| estimate_peer_time(&self.links, clock, relay);
-                self.prober.handle_connected(now, &mut self.context, connection, segment_size, estimate_time);
+                self.prober.handle_connected(now, &mut self.context, connection, estimate_time);
             }
             _ => {}
         }
@@ -491,9 +492,9 @@ impl Engine for RelayEngine {
         connection
     }
 
-    fn handle_probe_accepted(&mut self, reading: Time, segment_size: Option<u32>) -> Option<ConnectionId> {
+    fn handle_probe_accepted(&mut self, reading: Time, _segment_size: Option<u32>) -> Option<ConnectionId> {
         let now = self.context.clock.set_reading(reading);
-        Some(self.prober.accept_probe(now, &mut self.context, segment_size))
+        Some(self.prober.accept_probe(now, &mut self.context))
     }
 
     fn handle_input(&mut self, reading: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {

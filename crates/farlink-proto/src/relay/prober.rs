@@ -1,10 +1,11 @@
 //! Sends and answers liveness probes, each on a TCP connection of its own, so that none waits for TCP's backoff.
+//!
+//! Every probe has small segments, so a full-size one shows whether any segment size can carry payload.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use farlink_config::Site;
 
 use super::clock::Clock;
@@ -14,16 +15,13 @@ use crate::connection::{LONG_SYN_TIMEOUT, SHORT_SYN_TIMEOUT};
 use crate::liveness::{Direction, FullSizeSchedule, LinkMonitor};
 use crate::wire::handshake::{PROTOCOL_VERSION, RelayIdentity};
 use crate::wire::hop::encode_hop_message;
-use crate::wire::probe::{ProbeMessage, ProbeReport, ReceiverTime};
-use crate::{Action, ConnectError, ConnectionId, Frame, Time};
+use crate::wire::probe::{ProbeMessage, ProbeReport, ReceiverTime, encode_padded_message};
+use crate::{Action, ConnectError, ConnectionId, Frame, Network, SMALL_SEGMENT_SIZE, Time};
 
 /// An exchange that has lasted this long, and for two round trips, has lost a packet, and a new one may replace it.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_millis(200);
 /// Replayed requests cannot hold more connections than this.
 const MAX_PROBE_COUNT: usize = 1024;
-/// A full-size probe fills several short packets, in case TCP divides one differently, or one jumbo packet.
-const MIN_PADDING_LENGTH: usize = 6000;
-const MAX_PADDING_LENGTH: usize = 9216;
 /// The least round trip of this many probes is that of the present path, with little of its jitter or of a short queue.
 const RECENT_PROBE_COUNT: usize = 5;
 /// The schedule of the full-size probes is checked this often.
@@ -32,8 +30,6 @@ const OVERDUE_PROBE_AGE: Duration = Duration::from_secs(1);
 
 /// While a link has been unheard for this long, the cause may be the traffic of the gateway's other links.
 const NEW_OUTAGE_AGES: Range<Duration> = Duration::from_millis(800)..Duration::from_secs(4);
-
-static PADDING: [u8; MAX_PADDING_LENGTH] = [0; MAX_PADDING_LENGTH];
 
 /// What the last probe of a peer has shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +46,6 @@ struct Probe {
     is_dialed: bool,
     start_time: Time,
     deadline: Time,
-    segment_size: Option<u32>,
     /// When this end sent the message whose echo it awaits.
     send_time: Option<Time>,
     /// Until this time, the exchange takes the place of a new one with the same peer.
@@ -67,11 +62,8 @@ impl Probe {
     }
 
     fn encode_message(&self, message: &ProbeMessage) -> Frame {
-        let length = self
-            .segment_size
-            .map_or(MAX_PADDING_LENGTH, |size| (size as usize).clamp(MIN_PADDING_LENGTH, MAX_PADDING_LENGTH));
-        let length = if self.full_size == Some(Direction::Outbound) { length } else { 0 };
-        Frame { payload: Bytes::from_static(&PADDING[..length]), ..encode_hop_message(message) }
+        let padding_length = if self.full_size == Some(Direction::Outbound) { SMALL_SEGMENT_SIZE } else { 0 };
+        encode_padded_message(message, padding_length as usize)
     }
 }
 
@@ -285,7 +277,12 @@ impl Prober {
             LONG_SYN_TIMEOUT
         };
         let connection = self.add_probe(now, context, Some(relay), timeout);
-        context.table.push_action(Action::ConnectProbe { connection, relay });
+        context.table.push_action(Action::ConnectProbe {
+            connection,
+            relay,
+            network: Network::Wan,
+            has_small_segments: true,
+        });
     }
 
     fn add_probe(&mut self, now: Time, context: &mut Context, relay: Option<usize>, timeout: Duration) -> ConnectionId {
@@ -300,7 +297,6 @@ impl Prober {
             is_dialed,
             start_time: now,
             deadline,
-            segment_size: None,
             send_time: None,
             exclusion_end: now,
             request_time: None,
@@ -310,10 +306,8 @@ impl Prober {
         connection
     }
 
-    pub fn accept_probe(&mut self, now: Time, context: &mut Context, segment_size: Option<u32>) -> ConnectionId {
-        let connection = self.add_probe(now, context, None, LONG_SYN_TIMEOUT);
-        self.probes.entry(connection).and_modify(|probe| probe.segment_size = segment_size);
-        connection
+    pub fn accept_probe(&mut self, now: Time, context: &mut Context) -> ConnectionId {
+        self.add_probe(now, context, None, LONG_SYN_TIMEOUT)
     }
 
     /// Sends the request on a dialed connection.
@@ -322,7 +316,6 @@ impl Prober {
         now: Time,
         context: &mut Context,
         id: ConnectionId,
-        segment_size: Option<u32>,
         estimate_time: impl FnOnce(&Clock, usize) -> ReceiverTime,
     ) {
         let Some(&Probe { relay: Some(destination), start_time, .. }) = self.probes.get(&id) else { return };
@@ -347,8 +340,7 @@ impl Prober {
         let full_size = link.monitor.is_up(now).then(|| link.full_size.start_probe(now)).flatten();
         let timeout =
             if full_size.is_some() { LONG_SYN_TIMEOUT } else { SHORT_SYN_TIMEOUT.max(3 * (now - probe.start_time)) };
-        (probe.segment_size, probe.send_time, probe.full_size, probe.deadline) =
-            (segment_size, Some(time), full_size, now + timeout);
+        (probe.send_time, probe.full_size, probe.deadline) = (Some(time), full_size, now + timeout);
         let (version, job_digest, source) = (PROTOCOL_VERSION, context.job_digest, context.relay);
         let request = ProbeMessage::Request {
             version,
@@ -368,7 +360,7 @@ impl Prober {
         now: Time,
         context: &mut Context,
         id: ConnectionId,
-        message: ProbeMessage,
+        (message, padding_length): (ProbeMessage, usize),
         create_report: impl FnOnce(&Context, usize, bool) -> ProbeReport,
         estimate_time: impl FnOnce(&Clock, usize) -> ReceiverTime,
     ) -> Option<Answer> {
@@ -417,6 +409,10 @@ impl Prober {
             {
                 context.table.close_connection(id);
                 (echo_time, identity, report)
+            }
+            ProbeMessage::Echo if probe.relay.is_none() => {
+                context.table.send_frame(id, encode_padded_message(&message, padding_length));
+                return None;
             }
             // Anyone can replay a message, so it says nothing about the peer or the link.
             _ => {

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::liveness::Direction;
 use crate::wire::handshake::RelayIdentity;
-use crate::wire::hop::ContactAges;
-use crate::{Ledger, RankSet, Time};
+use crate::wire::hop::{ContactAges, encode_hop_message};
+use crate::{Frame, Ledger, RankSet, Time};
+
+/// Fills a jumbo packet.
+static PADDING: [u8; 9216] = [0; 9216];
 
 /// The incarnation of a message's receiver, and a lower bound of its time.
 pub(crate) type ReceiverTime = Option<(u64, Time)>;
@@ -37,13 +41,20 @@ pub(crate) enum ProbeMessage {
         identity: RelayIdentity,
         report: ProbeReport,
     },
+    /// The only message of a test of a segment size, on either network. The relay returns it with as much padding.
+    Echo,
+}
+
+/// Returns the frame of `message` with `padding_length` bytes of payload, or at most those of a jumbo packet.
+pub(crate) fn encode_padded_message(message: &ProbeMessage, padding_length: usize) -> Frame {
+    Frame { payload: Bytes::from_static(&PADDING[..padding_length.min(PADDING.len())]), ..encode_hop_message(message) }
 }
 
 impl ProbeMessage {
     pub fn get_receiver_time(&self) -> ReceiverTime {
         match self {
             Self::Request { receiver_time, .. } | Self::Answer { receiver_time, .. } => *receiver_time,
-            Self::Confirmation { .. } => None,
+            Self::Confirmation { .. } | Self::Echo => None,
         }
     }
 }

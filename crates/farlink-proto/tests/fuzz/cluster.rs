@@ -278,7 +278,7 @@ impl Cluster {
                     let accepted = self.relays[relay].handle_accepted(now, network, None);
                     self.connect_endpoints((index, connection), (self.ranks.len() + relay, accepted));
                 }
-                Some(Action::ConnectProbe { connection, relay }) => {
+                Some(Action::ConnectProbe { connection, relay, .. }) => {
                     let accepted = self.relays[relay].handle_probe_accepted(now, None).unwrap();
                     self.connect_endpoints((index, connection), (self.ranks.len() + relay, accepted));
                 }

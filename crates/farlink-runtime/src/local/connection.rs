@@ -13,7 +13,7 @@ use super::record::{HEADER_LENGTH, RecordWriter};
 use super::ring::{Consumer, Producer, get_max_record_length};
 use super::segment::SharedMemory;
 use super::socket::{PeerSocket, SocketStatus};
-use super::stream::{Directions, MAX_RECORD_LENGTH, RecordStream, StallTimer};
+use super::stream::{Directions, MAX_RECORD_LENGTH, RecordStream, SegmentLimit, StallTimer};
 
 /// The payload of one shared-memory record. The receiver copies one out while the sender copies the next one in.
 const SHARED_FRAGMENT_LENGTH: usize = 16 * 1024;
@@ -98,6 +98,11 @@ impl Connection {
     pub(super) fn get_stall_timer(&mut self) -> Option<&mut StallTimer> {
         let Transport::Tcp(stream) = &mut self.transport else { return None };
         Some(&mut stream.stall_timer)
+    }
+
+    pub(super) fn get_segment_limit(&mut self) -> Option<&mut SegmentLimit> {
+        let Transport::Tcp(stream) = &mut self.transport else { return None };
+        Some(&mut stream.segment_limit)
     }
 
     pub(super) fn list_tcp_sockets(&self) -> Vec<&Socket> {

@@ -74,15 +74,22 @@ struct DialTarget {
     delay_count: usize,
 }
 
+/// What the earlier sockets to a rank require of the next one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DialOptions {
+    /// Whether the confirmed address passes handshakes but no payload. The addresses then start one after another, that
+    /// one last, so successive dials use each network.
+    pub follows_stall: bool,
+    pub has_small_segments: bool,
+}
+
 /// A rank that is being dialed.
 #[derive(Default)]
 struct Dial {
     /// Empty until the rank's contact is known, and if that has no address.
     targets: Vec<DialTarget>,
     is_queued: bool,
-    /// Whether the confirmed address passes handshakes but no payload. The addresses then start one after another, that
-    /// one last, so successive dials use each network.
-    follows_stall: bool,
+    options: DialOptions,
     /// The number of times that the contact was missing, which happens only during a join.
     miss_count: u32,
     /// The time of the first refusal or of the last answer through the relays, and the number of refusals since then.
@@ -147,9 +154,24 @@ impl Connector {
     }
 
     /// Dials `peer` from the next `handle_timeout` on, until there is an outcome or `stop_dial` is called.
-    pub(super) fn start_dial(&mut self, peer: u32, follows_stall: bool) {
-        self.dials.entry(peer).or_default().follows_stall = follows_stall;
+    pub(super) fn start_dial(&mut self, peer: u32, options: DialOptions) {
+        self.dials.entry(peer).or_default().options = options;
         self.dial_rank(peer);
+    }
+
+    /// Dials each address of `peer` once, with a handshake that needs full-size segments. Only a success has an outcome.
+    pub(super) fn start_size_test(&mut self, peer: u32) {
+        self.stop_size_test(peer);
+        for address in self.directory.list_addresses(peer) {
+            if let Ok(token) = self.connect_socket(&address, peer, false) {
+                self.handshakes.entry(token).and_modify(|handshake| handshake.is_size_test = true);
+            }
+        }
+    }
+
+    fn stop_size_test(&mut self, peer: u32) {
+        self.handshakes
+            .retain(|_, handshake| !handshake.is_size_test || handshake.peer != peer || handshake.is_committed());
     }
 
     fn dial_rank(&mut self, peer: u32) {
@@ -200,7 +222,10 @@ impl Connector {
             self.accept_connections();
             self.dials.retain(|peer, _| is_needed(*peer));
             self.handshakes.retain(|_, handshake| {
-                !handshake.is_dialer || handshake.is_committed() || self.dials.contains_key(&handshake.peer)
+                !handshake.is_dialer
+                    || handshake.is_size_test
+                    || handshake.is_committed()
+                    || self.dials.contains_key(&handshake.peer)
             });
             for handshake in self.handshakes.values_mut().filter(|handshake| handshake.is_dialer) {
                 observe_handshake(handshake, false, &mut self.observations);
@@ -251,9 +276,9 @@ impl Connector {
         if attempts.any(|token| self.handshakes.get(token).is_some_and(Handshake::is_committed)) {
             return;
         }
-        let mut targets = std::mem::take(&mut dial.targets);
+        let (mut targets, options) = (std::mem::take(&mut dial.targets), dial.options);
         if targets.is_empty() {
-            let (addresses, delay_step) = match dial.follows_stall {
+            let (addresses, delay_step) = match options.follows_stall {
                 true => (self.directory.list_rotated_addresses(peer), 1),
                 false => (self.directory.list_addresses(peer), 0),
             };
@@ -280,7 +305,7 @@ impl Connector {
             if target.attempts.len() > 1 {
                 target.attempts.pop().and_then(|token| self.handshakes.remove(&token));
             }
-            match self.connect_socket(&target.address, peer) {
+            match self.connect_socket(&target.address, peer, options.has_small_segments) {
                 Ok(token) => target.attempts.push(token),
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused && target.address.is_unix() => return false,
                 Err(error) => self.schedule_retry(&error),
@@ -290,9 +315,12 @@ impl Connector {
         self.update_dial(peer, targets);
     }
 
-    fn connect_socket(&mut self, address: &SockAddr, peer: u32) -> io::Result<Token> {
+    fn connect_socket(&mut self, address: &SockAddr, peer: u32, has_small_segments: bool) -> io::Result<Token> {
         address.as_socket().map(farlink_net::check_carrier).transpose()?;
         let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
+        if has_small_segments {
+            farlink_net::limit_segment_size(&socket);
+        }
         match socket.connect(address) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
             _ => self.add_handshake(Handshake::start_dialer(socket, address.is_unix(), peer, &self.directory)),
@@ -357,6 +385,7 @@ impl Connector {
                     self.directory.record_connection(handshake.peer, contact, address.map(|address| address.ip()));
                     return self.outcomes.push(Outcome::Established(handshake));
                 }
+                Ok(Progress::Verified) if handshake.is_size_test => self.stop_size_test(handshake.peer),
                 Ok(Progress::Verified) => {
                     // Without a dial, another connection to the rank was established meanwhile.
                     let Some(Dial { targets, .. }) = self.dials.get_mut(&handshake.peer) else { return };
@@ -364,7 +393,7 @@ impl Connector {
                         self.handshakes.remove(other);
                     }
                 }
-                _ if !handshake.is_dialer => return,
+                _ if !handshake.is_dialer || handshake.is_size_test => return,
                 Ok(Progress::WrongIdentity) => break,
                 Err(error) => {
                     let is_refused = error.kind() == ErrorKind::ConnectionRefused && handshake.is_connecting();
@@ -406,7 +435,7 @@ impl Connector {
 
 /// Appends what the socket of `handshake` shows. It `is_verified` if the peer has just proved its identity.
 fn observe_handshake(handshake: &mut Handshake, is_verified: bool, observations: &mut Vec<Observation>) {
-    if handshake.is_unix || handshake.is_connecting() {
+    if handshake.is_unix || handshake.is_size_test || handshake.is_connecting() {
         return;
     }
     let Some(status) = read_socket_status(&handshake.socket) else { return };

@@ -7,6 +7,8 @@
 //! | dialer | Its proof; on a Unix socket, also the shared memory |
 //! | acceptor | One byte of confirmation |
 //!
+//! In a size test, padding follows the first two messages, so that each fills a segment.
+//!
 //! A proof is an HMAC, keyed with the job's secret, of the role, the dialer's message, and the acceptor's process id,
 //! nonce, IP address and port. Process ids are random and come from the join, so a proof identifies one process of one run,
 //! and the address excludes a proxy. Until the
@@ -36,6 +38,8 @@ const NONCE_LENGTH: usize = 16;
 const PROOF_LENGTH: usize = 32;
 /// Fits a contact with the most addresses.
 const CONTACT_LENGTH: usize = 160;
+/// Fills a jumbo packet.
+const MAX_PADDING_LENGTH: u32 = 9216;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -43,6 +47,7 @@ struct Hello {
     rank: U32,
     contact: [u8; CONTACT_LENGTH],
     nonce: [u8; NONCE_LENGTH],
+    padding_length: U32,
 }
 
 /// The message that a side sends or expects next.
@@ -53,6 +58,7 @@ enum Step {
     SendProof,
     ReceiveConfirmation,
     ReceiveHello,
+    ReceivePadding,
     ReceiveProof,
 }
 
@@ -72,6 +78,8 @@ pub(super) struct Handshake {
     pub socket: PeerSocket,
     pub is_dialer: bool,
     pub is_unix: bool,
+    /// Whether this side has dialed to learn if full-size segments pass.
+    pub is_size_test: bool,
     /// The other rank. An acceptor learns it from the first message.
     pub peer: u32,
     /// The shared memory, on a Unix socket.
@@ -96,6 +104,7 @@ impl Handshake {
             socket: PeerSocket(socket.into()),
             is_dialer,
             is_unix,
+            is_size_test: false,
             peer,
             segment,
             is_swapped,
@@ -112,7 +121,7 @@ impl Handshake {
         let is_big_endian = directory.get_own_contact().is_big_endian;
         let mut contact = [0; CONTACT_LENGTH];
         postcard::to_slice(directory.get_own_contact(), &mut contact).expect("a contact fits CONTACT_LENGTH");
-        let hello = Hello { rank: directory.rank.into(), contact, nonce: rand::random() };
+        let hello = Hello { rank: directory.rank.into(), contact, nonce: rand::random(), padding_length: 0.into() };
         let is_swapped = directory.find_contact(peer).is_some_and(|contact| contact.is_big_endian != is_big_endian);
         Self {
             is_dialer: true,
@@ -153,8 +162,11 @@ impl Handshake {
     fn run_step(&mut self, directory: &Directory) -> io::Result<Option<Progress>> {
         match self.step {
             Step::SendHello => {
+                if self.is_size_test {
+                    self.hello.padding_length = self.socket.tcp_mss()?.min(MAX_PADDING_LENGTH).into();
+                }
                 // While TCP is connecting, a send would block; once it has failed, a send returns the cause.
-                self.send_message(self.hello.as_bytes(), None)?;
+                self.send_message(&[self.hello.as_bytes(), &vec![0; self.get_padding_length()]].concat(), None)?;
                 self.step = Step::ReceiveChallenge;
             }
             Step::ReceiveHello => {
@@ -163,13 +175,17 @@ impl Handshake {
                 self.peer = self.hello.rank.get();
                 let contact = self.decode_dialer_contact().ok_or(ErrorKind::InvalidData)?;
                 self.is_swapped = contact.is_big_endian != directory.get_own_contact().is_big_endian;
+                self.step = Step::ReceivePadding;
+            }
+            Step::ReceivePadding => {
+                let padding = self.receive_message(self.get_padding_length())?;
                 let proof = self.compute_proof(directory, false)?.finalize().into_bytes();
-                self.send_message(&[&self.acceptor_nonce[..], &proof].concat(), None)?;
+                self.send_message(&[&self.acceptor_nonce[..], &proof, &padding].concat(), None)?;
                 self.step = Step::ReceiveProof;
             }
             Step::ReceiveChallenge => {
-                let message = self.receive_message(NONCE_LENGTH + PROOF_LENGTH)?;
-                let (nonce, proof) = message.split_at(NONCE_LENGTH);
+                let message = self.receive_message(NONCE_LENGTH + PROOF_LENGTH + self.get_padding_length())?;
+                let (nonce, proof) = message[..NONCE_LENGTH + PROOF_LENGTH].split_at(NONCE_LENGTH);
                 self.acceptor_nonce.copy_from_slice(nonce);
                 if self.compute_proof(directory, false)?.verify_slice(proof).is_err() {
                     return Ok(Some(Progress::WrongIdentity));
@@ -203,6 +219,10 @@ impl Handshake {
             }
         }
         Ok(None)
+    }
+
+    fn get_padding_length(&self) -> usize {
+        self.hello.padding_length.get().min(MAX_PADDING_LENGTH) as usize
     }
 
     fn compute_proof(&self, directory: &Directory, is_dialer_proof: bool) -> io::Result<Hmac<Sha256>> {

@@ -97,7 +97,7 @@ impl ProgressThread {
             state.handle_faults();
             for peer in state.list_ranks_to_dial() {
                 state.protocol.handle_connecting(peer, now);
-                self.connector.start_dial(peer, state.is_stalled(peer));
+                self.connector.start_dial(peer, state.select_dial_options(peer));
             }
         }
         let protocol = &state.protocol;
@@ -131,7 +131,7 @@ impl ProgressThread {
                 Observation::Congestion => state.protocol.handle_congestion(now),
             }
         }
-        state.check_sockets(now);
+        state.check_sockets(now).into_iter().for_each(|peer| self.connector.start_size_test(peer));
         let deadline = state.protocol.handle_timeout(now);
         retry_time.map_or(deadline, |time| time.min(deadline))
     }

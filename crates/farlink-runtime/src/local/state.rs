@@ -3,12 +3,13 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use farlink_proto::{Cause, FinalizeReport};
+use farlink_proto::{Cause, FinalizeReport, RankSet};
 use mio::{Events, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::connection::Connection;
+use super::connector::DialOptions;
 use super::handshake::Handshake;
 use super::monitor::{CONGESTION_SLACK, MAX_POSTPONEMENT};
 use super::protocol::Protocol;
@@ -197,7 +198,7 @@ impl State {
     /// Takes over the socket of a completed handshake. Only a Unix socket is registered in `registry`.
     pub(super) fn add_connection(&mut self, handshake: Handshake, registry: &Registry) -> io::Result<()> {
         let (peer, is_swapped, is_tcp) = (handshake.peer, handshake.is_swapped, !handshake.is_unix);
-        if is_tcp && handshake.is_dialer && !self.protocol.needs_socket(peer) {
+        if is_tcp && handshake.is_dialer && !handshake.is_size_test && !self.protocol.needs_socket(peer) {
             // The probe that started the dial has ended meanwhile.
             return Ok(());
         }
@@ -218,18 +219,22 @@ impl State {
         self.routes.get(&peer).is_some_and(|key| self.connections[*key].has_socket())
     }
 
-    /// Returns whether the sockets to `peer` have been connecting, but not delivering.
-    pub(super) fn is_stalled(&self, peer: u32) -> bool {
-        self.routes
-            .get(&peer)
-            .is_some_and(|key| self.connections[*key].get_stall_duration([Duration::ZERO; 2]) >= MIN_STALL_DURATION)
+    /// Returns how to dial `peer`, after sockets that have connected but not delivered, or have had small segments.
+    pub(super) fn select_dial_options(&mut self, peer: u32) -> DialOptions {
+        let Some(connection) = self.routes.get(&peer).map(|key| &mut self.connections[*key]) else {
+            return DialOptions::default();
+        };
+        let follows_stall = connection.get_stall_duration([Duration::ZERO; 2]) >= MIN_STALL_DURATION;
+        let has_small_segments = follows_stall || connection.get_segment_limit().is_some_and(|limit| limit.is_active());
+        DialOptions { follows_stall, has_small_segments }
     }
 
     /// Reports each TCP connection's last input and its stall to the protocol, if the failure detector is about to run.
-    pub(super) fn check_sockets(&mut self, now: Instant) {
+    /// Returns the peers that are due a size test.
+    pub(super) fn check_sockets(&mut self, now: Instant) -> Vec<u32> {
         let is_recent = self.last_check_time.is_some_and(|time| now < time + MIN_CHECK_INTERVAL);
         if is_recent || !self.protocol.is_monitor_due(now) {
-            return;
+            return Vec::new();
         }
         self.last_check_time = Some(now);
         self.share_congestion(now);
@@ -237,6 +242,7 @@ impl State {
         let is_congested = |time: Option<Instant>| time.is_some_and(|time| now < time + CONGESTION_SLACK);
         let postponements = self.congestion_times.map(|time| MAX_POSTPONEMENT * u32::from(is_congested(time)));
         let mut longest_stall = self.protocol.find_longest_silence(now);
+        let (mut tested_peers, mut small_segment_peers) = (Vec::new(), RankSet::default());
         for (_, connection) in self.connections.iter_mut().filter(|entry| entry.1.is_tcp() && entry.1.has_socket()) {
             let peer = connection.peer;
             connection.check_tcp_sockets(|status| {
@@ -246,9 +252,16 @@ impl State {
             self.protocol.handle_stall(peer, connection.get_stall_duration(postponements), now);
             if !self.protocol.get_membership().has_failed(peer) {
                 longest_stall = longest_stall.max(Some((connection.get_stall_duration(Default::default()), peer)));
+                let limit = connection.get_segment_limit().expect("the connection uses TCP");
+                tested_peers.extend(limit.poll_size_test(now).then_some(peer));
+                if limit.is_confirmed() {
+                    small_segment_peers.insert_all(&peer.into());
+                }
             }
         }
         self.stall_reporter.record_stall(now, longest_stall.filter(|_| !self.protocol.expects_exits()));
+        self.stall_reporter.record_small_segment_peers(small_segment_peers);
+        tested_peers
     }
 
     /// Applies each connection's evidence of congestion to the stalls of its peer's whole host. Among hundreds of congested

@@ -5,6 +5,7 @@
 //! the peer may lack, and then everything from there. It reads from all sockets, and skips the bytes that it already has.
 //! So either side may dial or close a socket at any time, without agreement.
 
+mod segment_limit;
 mod stall;
 
 use std::collections::VecDeque;
@@ -12,8 +13,10 @@ use std::io::{self, ErrorKind, IoSlice, Read};
 use std::net::Shutdown;
 use std::time::Instant;
 
+use farlink_proto::is_small_segment_size;
 use socket2::Socket;
 
+pub(super) use self::segment_limit::SegmentLimit;
 pub(super) use self::stall::{Directions, MIN_STALL_DURATION, StallTimer};
 use super::socket::{PeerSocket, SocketStatus, estimate_outage_start, read_socket_status};
 
@@ -124,6 +127,7 @@ struct StreamSocket {
     header: Vec<u8>,
     read_offset: u64,
     is_readable: bool,
+    has_small_segments: bool,
 }
 
 impl StreamSocket {
@@ -185,12 +189,15 @@ pub(super) struct RecordStream {
     /// The start of an outage that has closed all sockets, until the owner takes it.
     pub outage_start: Option<Instant>,
     pub stall_timer: StallTimer,
+    pub segment_limit: SegmentLimit,
 }
 
 impl RecordStream {
     /// Continues the output on `socket`, which has completed its handshake.
     pub(super) fn add_socket(&mut self, socket: PeerSocket) {
-        let entry = StreamSocket { socket, header: Vec::new(), read_offset: 0, is_readable: true };
+        let has_small_segments = is_small_segment_size(socket.tcp_mss().ok());
+        self.segment_limit.record_socket(has_small_segments);
+        let entry = StreamSocket { socket, header: Vec::new(), read_offset: 0, is_readable: true, has_small_segments };
         entry.send_header(&[self.input.end_offset, self.output.end_offset]);
         self.sockets.push(entry);
         self.set_ready();
@@ -207,6 +214,10 @@ impl RecordStream {
         if index + 1 == self.sockets.len() {
             self.write_offset = self.delivered_offset;
             entry.send_header(&[self.write_offset]);
+            // Both sides have the socket of a size test now, and those that it replaces would never end.
+            if !entry.has_small_segments {
+                self.sockets.retain(|entry| !entry.has_small_segments);
+            }
             self.is_writable = true;
             self.flush_output();
         }

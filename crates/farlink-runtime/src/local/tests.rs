@@ -18,7 +18,7 @@ use super::*;
 use crate::Completion;
 
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
-const HELLO_SIZE: usize = 180;
+const HELLO_SIZE: usize = 184;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The ranks of one site, before they start.

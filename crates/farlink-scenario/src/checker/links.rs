@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::carrier::list_resolution_delays;
 use super::intervals::{Intervals, NEVER};
 use super::outages::ERROR_SLACK;
-use crate::fault::{Fault, LinkEffect, Target, compute_available_rate};
+use crate::fault::{Fault, LinkEffect, SMALL_SEGMENT_PACKET_BYTES, Target, compute_available_rate};
 use crate::history::{FaultRecord, History};
 use crate::scenario::Scenario;
 
@@ -185,7 +185,7 @@ fn classify_fault(record: &FaultRecord, scenario: &Scenario, relay_sites: &[usiz
                 LinkEffect::ForgetConnections => Effect::PossibleOutage,
                 LinkEffect::Loss(probability) if probability > MAX_TOLERATED_PROBABILITY => Effect::PossibleOutage,
                 LinkEffect::DropLargePackets(size) if size < SMALL_PACKET_BYTES => Effect::PossibleOutage,
-                LinkEffect::DropLargePackets(size) if size < scenario.link.mtu => {
+                LinkEffect::DropLargePackets(size) if size < SMALL_SEGMENT_PACKET_BYTES.min(scenario.link.mtu) => {
                     if is_forward {
                         Effect::CertainStall
                     } else {

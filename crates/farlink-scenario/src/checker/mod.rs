@@ -111,7 +111,11 @@ pub(crate) fn derive_traffic_hits(scenario: &Scenario, history: &History) -> Vec
             let sites = [source, destination].map(|rank| rank_sites[rank as usize]);
             let uses_relay = |relay: usize| sites[0] != sites[1] && sites.contains(&relay_sites[relay]);
             match &record.fault {
-                Fault::Kill(target) | Fault::Pause(target) | Fault::StopClock(target) | Fault::Lan { target, .. } => {
+                Fault::Kill(target)
+                | Fault::Pause(target)
+                | Fault::StopClock(target)
+                | Fault::Lan { target, .. }
+                | Fault::LanMtu { target, .. } => {
                     target.get_relay().is_some_and(uses_relay)
                         || [source, destination].iter().any(|rank| target.get_ranks().contains(rank))
                 }

@@ -9,7 +9,8 @@ use super::builder::Builder;
 use crate::generate::generate_job;
 
 pub const CORRUPTION: &str = r#"action = "corrupt", relay = "ocean", probability = 1.0"#;
-pub const LARGE_PACKETS: &str = r#"action = "drop_large_packets", max_packet_size = 1400"#;
+/// It also drops the small segments to which a path falls back.
+pub const LARGE_PACKETS: &str = r#"action = "drop_large_packets", max_packet_size = 1000"#;
 const OUTBOUND: &str = r#"from = "ocean", to = "atmosphere""#;
 const INBOUND: &str = r#"from = "atmosphere", to = "ocean""#;
 
@@ -37,7 +38,7 @@ pub const IMPAIRMENTS: [&str; 7] = [
     r#"action = "loss", probability = 0.03"#,
     SOME_CORRUPTION,
     r#"action = "corrupt", relay = "atmosphere-2", probability = 1.0"#,
-    r#"action = "drop_large_packets", gateway = "atmosphere-2", max_packet_size = 1400"#,
+    r#"action = "drop_large_packets", gateway = "atmosphere-2", max_packet_size = 1000"#,
 ];
 
 /// A fault that the job must survive ends this long before `failure_timeout`.

@@ -3,6 +3,7 @@
 //! A pattern that generated seeds reach once in a million runs is every run of its family, so a change to the protocol
 //! is evaluated by a rate instead of by single seeds.
 
+mod black_holes;
 mod builder;
 mod cases;
 mod large_jobs;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use farlink_scenario::Scenario;
 
+use self::black_holes::*;
 use self::builder::Builder;
 use self::cases::*;
 use self::large_jobs::*;
@@ -97,13 +99,16 @@ pub static FAMILIES: &[Family] = &[
         add_slowdown_with_long_queue(builder, 1000, 3000)
     }),
     define_family("stall-corruption", "The relays of a site corrupt every frame, for good", add_permanent_corruption),
-    define_family("stall-large-packets", "Large packets are dropped, for good", add_dropped_large_packets),
+    define_family("stall-large-packets", "Even small segments are dropped, for good", add_dropped_large_packets),
     define_family(
         "stall-during-pause",
         "The same in one direction, from when every relay pauses",
         add_dropped_large_packets_during_pause,
     ),
     define_family("stall-beside-outage", "A stall and an outage of almost T, without a gap", add_outage_beside_stall),
+    define_family("black-hole", "A link or a LAN passes only small segments, for good", add_lasting_black_hole),
+    define_family("black-hole-repeated", "Three such faults that begin and end", add_repeated_black_holes),
+    define_family("black-hole-impaired", "One beside an impairment and an outage of almost T", add_impaired_black_hole),
     define_family("stopped-clock", "A machine is suspended with its clock, before an outage", add_stopped_clock),
     define_family("repeated-pauses", "A process stops repeatedly, also while the link is down", add_repeated_pauses),
     define_family("repeated-carrier-loss", "A machine loses its carrier once a second", add_repeated_carrier_loss),

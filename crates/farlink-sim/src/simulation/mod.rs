@@ -256,6 +256,9 @@ impl<'a> Simulation<'a> {
         let Self { mut recorder, mut environment, schedule, scenario, .. } = self;
         recorder.add_count("network.retransmission_timeouts", environment.transport.timeout_count);
         recorder.add_count("network.half_open_segments", environment.transport.half_open_count);
+        recorder.add_count("network.small_segment_connections", environment.transport.small_segment_count);
+        let milliseconds = environment.transport.last_small_segment_time.as_millis() as u64;
+        recorder.add_count("network.last_small_segment_milliseconds", milliseconds);
         recorder.add_count("network.corrupted_frames", environment.corrupted_frame_count);
         environment.traffic.add_counters(&mut recorder);
         recorder.history.end = environment.now;

@@ -60,7 +60,7 @@ fn known_issue_separate_stalls_add_up_at_64_kbps() {
 
         [[fault]]
         action = "drop_large_packets"
-        max_packet_size = 1400
+        max_packet_size = 1000
         at = "5s"
         duration = "59s 990ms"
         repeat = 4

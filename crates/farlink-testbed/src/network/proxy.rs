@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::Rng;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::topology::Topology;
 use crate::priority::request_link_priority;
@@ -63,7 +63,7 @@ impl Proxy {
         thread::spawn(move || {
             while let Ok((client_stream, _)) = listener.accept() {
                 let path = Path::new(shared.clone(), client, server);
-                thread::spawn(move || forward_connection(&path, &client_stream, server_address));
+                thread::spawn(move || forward_connection(path, &client_stream, server_address));
             }
         });
         Ok(address)
@@ -85,11 +85,14 @@ struct Path {
     source: usize,
     destination: usize,
     initial_epoch: u64,
+    /// The stream bytes of a full packet.
+    segment_size: usize,
 }
 
 impl Path {
     fn new(shared: Arc<ProxyState>, source: usize, destination: usize) -> Self {
-        let path = Self { shared, source, destination, initial_epoch: 0 };
+        let segment_size = shared.topology.mtu - HEADER_SIZE;
+        let path = Self { shared, source, destination, initial_epoch: 0, segment_size };
         Self { initial_epoch: path.get_epoch(), ..path }
     }
 
@@ -113,8 +116,7 @@ impl Path {
     /// if the connection can never carry anything again, or if they have to wait and `sender` has reset it. TCP would
     /// not retransmit them then.
     fn transmit_bytes(&self, length: usize, sender: Option<&TcpStream>) -> Option<(Instant, usize)> {
-        let topology = &self.shared.topology;
-        let segment_size = topology.mtu - HEADER_SIZE;
+        let (topology, segment_size) = (&self.shared.topology, self.segment_size);
         let packet_count = length.div_ceil(segment_size).max(1);
         let get_packet_size = |index: usize| segment_size.min(length - index * segment_size) + HEADER_SIZE;
         while self.get_epoch() == self.initial_epoch {
@@ -183,13 +185,22 @@ fn is_reset(stream: &TcpStream) -> bool {
     stream.peer_addr().is_err()
 }
 
-fn forward_connection(path: &Path, client_stream: &TcpStream, server_address: SocketAddr) -> io::Result<()> {
+fn forward_connection(mut path: Path, client_stream: &TcpStream, server_address: SocketAddr) -> io::Result<()> {
+    // A dialer's `TCP_MAXSEG` limits both directions, and the server must see it too.
+    let client_segment_size = SockRef::from(client_stream).tcp_mss()?;
+    let server_socket = Socket::new(Domain::for_address(server_address), Type::STREAM, None)?;
+    if (client_segment_size as usize) < path.segment_size {
+        path.segment_size = client_segment_size as usize;
+        server_socket.set_tcp_mss(client_segment_size)?;
+    }
     // Stands in for the SYN: no connection reaches the server during a cut.
     path.transmit_bytes(0, Some(client_stream)).ok_or(io::ErrorKind::ConnectionReset)?;
-    let server_stream = TcpStream::connect(server_address)?;
+    server_socket.connect(&server_address.into())?;
+    let server_stream = TcpStream::from(server_socket);
     client_stream.set_nodelay(true)?;
     server_stream.set_nodelay(true)?;
-    let reverse_path = Path::new(path.shared.clone(), path.destination, path.source);
+    let reverse_path =
+        Path { segment_size: path.segment_size, ..Path::new(path.shared.clone(), path.destination, path.source) };
     thread::scope(|scope| {
         scope.spawn(|| reverse_path.forward_stream(&server_stream, client_stream));
         path.forward_stream(client_stream, &server_stream);

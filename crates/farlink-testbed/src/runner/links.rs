@@ -62,6 +62,9 @@ impl<'a> Links<'a> {
         active_faults: impl Iterator<Item = &'f Fault> + Clone,
     ) -> io::Result<()> {
         let network = &self.deployment.network;
+        if let Fault::LanMtu { .. } = step.fault {
+            return Err(io::Error::other("the action `lan_mtu` needs the simulator: use `farlink sim`"));
+        }
         if let Fault::Lan { target, .. } = &step.fault {
             let get_node = || self.deployment.list_rank_hosts()[target.get_ranks().start as usize];
             let is_active =

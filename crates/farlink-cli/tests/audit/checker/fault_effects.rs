@@ -38,9 +38,11 @@ fn count_forwarded_bytes(run: &Run, relay: usize, from: f64, to: f64) -> u64 {
 fn has_hit_traffic(run: &Run, transfers: &[Transfer<'_>], fault: &FaultRecord) -> bool {
     let begin = fault.begin.as_secs_f64();
     let (relay, ranks) = match &fault.fault {
-        Fault::Kill(target) | Fault::Pause(target) | Fault::StopClock(target) | Fault::Lan { target, .. } => {
-            (target.get_relay(), target.get_ranks())
-        }
+        Fault::Kill(target)
+        | Fault::Pause(target)
+        | Fault::StopClock(target)
+        | Fault::Lan { target, .. }
+        | Fault::LanMtu { target, .. } => (target.get_relay(), target.get_ranks()),
         Fault::Link { scope: LinkScope::Gateway(relay), .. }
         | Fault::Corrupt { relay, .. }
         | Fault::Sensor { relay, .. }

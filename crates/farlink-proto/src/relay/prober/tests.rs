@@ -25,7 +25,7 @@ fn create_engines() -> [RelayEngine; 2] {
 fn dial_probe(engine: &mut RelayEngine, now: Time, peer: usize) -> Option<(ConnectionId, Frame)> {
     engine.handle_timeout(now);
     let connection = std::iter::from_fn(|| engine.poll_action()).find_map(|action| match action {
-        Action::ConnectProbe { connection, relay } if relay == peer => Some(connection),
+        Action::ConnectProbe { connection, relay, .. } if relay == peer => Some(connection),
         _ => None,
     })?;
     engine.handle_connected(now, connection, None);

@@ -6,7 +6,9 @@ mod namespace;
 use self::namespace::{NETWORK_ADDRESSES, run_in_namespace, run_script, set_input_rule};
 use super::*;
 
-const DROP_LARGE_PACKETS: &str = "meta length gt 1400 drop";
+/// The first rule drops small segments too.
+const DROP_LARGE_PACKETS: &str = "meta length gt 1000 drop";
+const BLACK_HOLE: &str = "meta length gt 1280 drop";
 
 /// Binds two hosts of one rank that share `network_count` networks.
 fn bind_pair(network_count: usize, failure_timeout: Duration) -> Site {
@@ -101,6 +103,81 @@ fn lasting_payload_stall_fails_sender_and_receiver_in_time() {
             let elapsed = start.elapsed();
             assert!((FAILURE_TIMEOUT..2 * FAILURE_TIMEOUT + Duration::from_secs(10)).contains(&elapsed), "{elapsed:?}");
         }
+    });
+}
+
+/// Returns whether the sockets of both ranks have small segments, and whether both report that.
+fn list_segment_limits(endpoints: &[LocalEndpoint]) -> Vec<bool> {
+    let mut limits = Vec::new();
+    for (endpoint, peer) in endpoints.iter().zip([1, 0]) {
+        let state = endpoint.core.lock_state();
+        let sockets = state.connections.iter().flat_map(|(_, connection)| connection.list_tcp_sockets());
+        limits.extend(sockets.map(|socket| farlink_proto::is_small_segment_size(socket.tcp_mss().ok())));
+        limits.push(state.stall_reporter.get_small_segment_peers().contains(peer));
+    }
+    limits
+}
+
+#[track_caller]
+fn wait_for_segment_size(endpoints: &[LocalEndpoint], is_small: bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while list_segment_limits(endpoints).contains(&!is_small) {
+        assert!(Instant::now() < deadline, "{:?}", list_segment_limits(endpoints));
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn black_hole_gets_small_segments_until_its_repair() {
+    run_in_namespace(|| {
+        let endpoints = start_pair(1, FAILURE_TIMEOUT);
+        for sources in [&[0][..], &[1], &[0, 1]] {
+            set_input_rule(BLACK_HOLE);
+            assert_transfer(&endpoints, sources, 3_000_000, || {});
+            wait_for_segment_size(&endpoints, true);
+            set_input_rule("");
+            assert_transfer(&endpoints, sources, 3_000_000, || wait_for_segment_size(&endpoints, false));
+        }
+    });
+}
+
+/// Rank 1 cannot dial, and only the packets toward one of the two ends are too large.
+#[test]
+fn black_hole_in_one_direction_is_survived_if_only_one_rank_can_dial() {
+    run_in_namespace(|| {
+        for (direction, source) in [("dport", 0), ("sport", 1)] {
+            let site = bind_pair(1, FAILURE_TIMEOUT);
+            let [blocked_port, port] = [0, 1].map(|rank| site.listeners[rank].contact.port);
+            set_input_rule(&format!("tcp dport {blocked_port} drop\ntcp {direction} {port} {BLACK_HOLE}"));
+            let endpoints = site.start_ranks();
+            assert_transfer(&endpoints, &[source], 1_000_000, || {});
+            wait_for_segment_size(&endpoints, true);
+        }
+    });
+}
+
+#[test]
+fn ranks_leave_a_network_with_a_black_hole_for_one_with_full_size_segments() {
+    run_in_namespace(|| {
+        let endpoints = start_pair(2, FAILURE_TIMEOUT);
+        for address in &NETWORK_ADDRESSES[..2] {
+            set_input_rule(&format!("ip daddr {address} {BLACK_HOLE}"));
+            assert_transfer(&endpoints, &[0, 1], 1_000_000, || {});
+            wait_for_segment_size(&endpoints, false);
+        }
+    });
+}
+
+#[test]
+fn cut_leaves_full_size_segments() {
+    run_in_namespace(|| {
+        let endpoints = start_pair(1, Duration::from_secs(10));
+        set_input_rule("drop");
+        assert_transfer(&endpoints, &[0, 1], 1_000_000, || {
+            thread::sleep(Duration::from_secs(3));
+            set_input_rule("");
+        });
+        assert!(!list_segment_limits(&endpoints).contains(&true));
     });
 }
 

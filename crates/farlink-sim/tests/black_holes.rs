@@ -1,0 +1,87 @@
+//! A path that drops large packets continues with small segments, and no other fault leaves a path with those.
+
+mod seeds;
+
+use std::time::Duration;
+
+use farlink_sim::{Family, Serialization, run_campaign};
+
+use self::seeds::{run_seeds, simulate_text};
+
+/// Returns a scenario whose messages continue for 30 s. `settings` are top-level keys.
+fn create_scenario(settings: &str, faults: &str) -> String {
+    format!(
+        r#"failure_timeout = "10m"
+        expect = "survives"
+        {settings}
+        site = [{{ name = "ocean", ranks = 4, ranks_per_node = 2, relays = 2 }}, {{ name = "atmosphere", ranks = 2, relays = 2 }}]
+        link = {{ rate = "1 Gbps", round_trip = "45ms" }}
+        operations = {{ messages = 600, duration = "30s", max_length = "300 kB" }}
+        fault = [{faults}]"#
+    )
+}
+
+const BLACK_HOLES: [&str; 4] = [
+    r#"action = "drop_large_packets", max_packet_size = 1500"#,
+    r#"action = "drop_large_packets", max_packet_size = 1280, from = "atmosphere", to = "ocean""#,
+    r#"action = "lan_mtu", max_packet_size = 1500, node = 1"#,
+    r#"action = "lan_mtu", max_packet_size = 1500, gateway = "ocean""#,
+];
+
+#[test]
+fn every_black_hole_only_delays_at_the_shortest_timeouts() {
+    for name in ["black-hole", "black-hole-repeated", "black-hole-impaired"] {
+        let create_scenario = |seed| Family::find_by_name(name).unwrap().create_scenario(seed, None);
+        let campaign = run_campaign(0..64, Serialization::CorruptedFrames, create_scenario, |_| {}).unwrap();
+        assert_eq!((campaign.failures, campaign.error_seed_count), (Vec::new(), 0), "{name}");
+    }
+}
+
+#[test]
+fn job_is_on_schedule_again_seconds_after_a_black_hole_at_the_default_timeout() {
+    for (keys, attachment) in BLACK_HOLES.iter().flat_map(|keys| ["direct", "shared"].map(|name| (keys, name))) {
+        let text = create_scenario(&format!(r#"attachment = "{attachment}""#), &format!(r#"{{ {keys}, at = "20s" }}"#));
+        run_seeds(4, |seed| {
+            let report = simulate_text(seed, &text);
+            assert!(report.duration < Duration::from_secs(35), "{:?}: seed {seed} of {text}", report.duration);
+            assert!(report.measurements.counters["network.small_segment_connections"] > 0, "seed {seed} of {text}");
+        });
+    }
+}
+
+#[test]
+fn path_returns_to_full_size_segments_after_its_repair() {
+    for keys in BLACK_HOLES {
+        let text = create_scenario("", &format!(r#"{{ {keys}, at = "1s", duration = "15s" }}"#));
+        run_seeds(4, |seed| {
+            let counters = simulate_text(seed, &text).measurements.counters;
+            assert!(counters["network.small_segment_connections"] > 0, "seed {seed} of {text}");
+            assert!(
+                counters["network.last_small_segment_milliseconds"] < 26_000,
+                "{counters:?}: seed {seed} of {text}"
+            );
+        });
+    }
+}
+
+#[test]
+fn other_faults_give_no_connection_small_segments() {
+    for keys in [
+        r#"action = "cut", duration = "700ms""#,
+        r#"action = "cut", from = "ocean", to = "atmosphere", duration = "2s""#,
+        r#"action = "cut_lan", node = 1, duration = "2s""#,
+        r#"action = "pause", relay = "ocean", duration = "2s""#,
+        r#"action = "pause", node = 0, duration = "2s""#,
+        r#"action = "forget_connections""#,
+        r#"action = "slow", rate = "1 Mbps", duration = "2s""#,
+        r#"action = "loss", probability = 0.05, duration = "2s""#,
+        r#"action = "competing_traffic", rate = "990 Mbps", duration = "2s""#,
+        r#"action = "drop_large_packets", max_packet_size = 1000, duration = "2s""#,
+    ] {
+        let text = create_scenario("", &format!(r#"{{ {keys}, at = "1s", repeat = 8, period = "3100ms" }}"#));
+        run_seeds(4, |seed| {
+            let counters = simulate_text(seed, &text).measurements.counters;
+            assert_eq!(counters["network.small_segment_connections"], 0, "seed {seed} of {text}");
+        });
+    }
+}
