@@ -11,7 +11,7 @@ use farlink_scenario::{
 };
 
 const CUT: Fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::Cut };
-const STALL: Fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::DropLargePackets(1400) };
+const STALL: Fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::DropLargePackets(1000) };
 const LINK: FailureCause = FailureCause::Link(0, 1);
 
 struct Recording(History);
@@ -147,14 +147,32 @@ fn adjoining_outages_count_as_one() {
 #[test]
 fn outage_and_stall_are_timed_separately() {
     let cut = || Recording::new().add_fault(CUT, 1.0, Some(10.0));
-    let fail_after_stall = |end| cut().add_fault(STALL, 10.0, Some(end)).add_failure(0, LINK, 21.0);
-    fail_after_stall(19.0).assert_violations(&[Promise::NoSpuriousErrors]);
-    fail_after_stall(20.1).assert_violations(&[]);
+    let fail_after_stall = |end| cut().add_fault(STALL, 10.0, Some(end)).add_failure(0, LINK, 31.0);
+    fail_after_stall(29.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_after_stall(30.1).assert_violations(&[]);
     let fail_after_second_cut =
         |begin| cut().add_fault(STALL, 10.0, Some(begin)).add_fault(CUT, begin, Some(19.0)).add_failure(0, LINK, 20.0);
     fail_after_second_cut(11.0).assert_violations(&[Promise::NoSpuriousErrors]);
     fail_after_second_cut(10.5).assert_violations(&[]);
-    cut().add_fault(STALL, 1.0, None).add_failure(0, LINK, 11.1).assert_violations(&[]);
+    cut().add_fault(STALL, 1.0, None).add_failure(0, LINK, 21.1).assert_violations(&[]);
+}
+
+#[test]
+fn stall_justifies_an_error_only_after_twice_the_timeout() {
+    let fail_in_stall = |end, time| Recording::new().add_fault(STALL, 1.0, end).add_failure(0, LINK, time);
+    fail_in_stall(Some(20.9), 25.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_in_stall(Some(21.1), 25.0).assert_violations(&[]);
+    fail_in_stall(None, 20.9).assert_violations(&[Promise::NoSpuriousErrors]);
+}
+
+#[test]
+fn black_hole_that_passes_small_segments_justifies_no_error() {
+    let fail_with_limit = |size| {
+        let fault = Fault::Link { scope: LinkScope::All, effect: LinkEffect::DropLargePackets(size) };
+        Recording::new().add_fault(fault, 1.0, None).add_failure(0, LINK, 25.0)
+    };
+    fail_with_limit(1240).assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_with_limit(1239).assert_violations(&[]);
 }
 
 #[test]
@@ -181,7 +199,7 @@ fn stall_has_the_same_deadline_at_the_sender() {
     let fail_send = |end| {
         let send = Operation::Send { destination: 4, context: 0, tag: 0, length: 8, digest: 1, is_synchronous: true };
         let outcome = Outcome::Failed { cause: LINK, message: String::new() };
-        let recording = Recording::new().add_fault(STALL, 1.0, None).add_failure(0, LINK, 12.0);
+        let recording = Recording::new().add_fault(STALL, 1.0, None).add_failure(0, LINK, 22.0);
         recording.add_operation(0, send, 1.0, Some((end, outcome)))
     };
     fail_send(deadline).assert_violations(&[]);

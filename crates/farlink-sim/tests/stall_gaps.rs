@@ -2,9 +2,6 @@
 
 mod seeds;
 
-use farlink_scenario::Scenario;
-use farlink_sim::simulate_scenario;
-
 use self::seeds::{run_seeds, simulate_text};
 
 /// The messages are short, so only the full-size probes can show a gap.
@@ -70,23 +67,16 @@ fn lasting_stall_between_two_probes_is_an_error_in_time() {
     }
 }
 
-/// Correct: the stall only delays. The new relay process cannot tell when it began, so it counts from the last probe.
 #[test]
-fn known_issue_stall_is_timed_from_the_last_probe_after_a_relay_restart() {
+fn stall_of_almost_twice_the_timeout_only_delays_with_a_relay_restart() {
     let restart = r#"{ action = "kill", relay = "atmosphere", at = "70s", duration = "1s" }"#;
     let text = create_stall_scenario("survives", "64 KiB", r#"duration = "119s""#, restart);
-    assert!((1..=100).any(|seed| has_early_error(seed, &text)));
+    run_seeds(24, |seed| _ = simulate_text(seed, &text));
 }
 
-/// Correct: the stall only delays. A connection's timeout in the cut counts as its start, in 2 of 48 seeds.
 #[test]
-fn known_issue_stall_is_timed_from_an_earlier_timeout_of_a_connection() {
-    let [text, control_text] = [r#"{ action = "cut", at = "5s", duration = "2s" }"#, ""]
-        .map(|cut| create_stall_scenario("survives", "64 KiB", r#"duration = "119s 990ms""#, cut));
-    assert!((1..=400).any(|seed| has_early_error(seed, &text) && !has_early_error(seed, &control_text)));
-}
-
-fn has_early_error(seed: u64, text: &str) -> bool {
-    let report = simulate_scenario(&Scenario { seed, ..Scenario::parse(text).unwrap() }).unwrap();
-    format!("{:?}", report.check.find_first_violation()).contains("no full-size packet")
+fn stall_of_almost_twice_the_timeout_only_delays_after_a_cut() {
+    let cut = r#"{ action = "cut", at = "5s", duration = "2s" }"#;
+    let text = create_stall_scenario("survives", "64 KiB", r#"duration = "119s 990ms""#, cut);
+    run_seeds(48, |seed| _ = simulate_text(seed, &text));
 }

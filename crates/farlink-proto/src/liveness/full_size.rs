@@ -1,33 +1,26 @@
-//! The schedule of the probes that show that full-size packets pass a link whose small packets do.
+//! The schedule of the probes that show that payload can pass a link whose short packets do.
 //!
-//! One jumbo packet occupies 64 kbps for over a second. So these probes are rare, and a rank allows twice
-//! `failure_timeout` for them. Both count time with a `StallWatchdog`, so a probe is never late by the rank's count.
+//! Such a probe fills one small segment. A rank times a stall from the last answered one, so they are frequent enough for
+//! its margin beyond twice `failure_timeout`. Both count time with a `StallWatchdog`, so a probe is never late by the
+//! rank's count.
 //!
-//! Every probe tells its peer of the newest answered ones. The relays of both sites wait for different times, so one of
-//! them probes for all, and the others only if it fails.
+//! Probes and the reports between siblings carry the time of the newest answered ones. So one relay of the two sites
+//! probes for all, and the others only if it fails.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::stall_evidence::{ConnectionActivity, StallEvidence};
 use crate::Time;
 use crate::rank::stall_watchdog::StallWatchdog;
 
-/// A direction is probed after this part of `failure_timeout` without an answer, and again after each such part.
-const INTERVAL_DIVISOR: u32 = 4;
-const RETRY_DIVISOR: u32 = 16;
-/// Limits that part for the first retry, so that it precedes the 2 s after which `status` reports a stall.
-const MAX_FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The relays' additional delays are spread evenly over this part.
-const STAGGER_DIVISOR: u32 = 2;
-/// Added to the interval. A rank's allowance has 6 s beyond its multiple of `failure_timeout`, which leaves time for retries.
-const MIN_INTERVAL: Duration = Duration::from_secs(2);
-/// The least time between the probes of the two directions.
+/// The first relay probes a direction after this time without an answer.
+const INTERVAL: Duration = Duration::from_secs(2);
+/// The others wait longer by one to two times this, in which they learn of its answer.
+const STAGGER: Duration = Duration::from_millis(800);
+/// The least time between the probes of the two directions. An unanswered one is repeated after twice this, so that no
+/// gap between two stalls is missed.
 const SPACING: Duration = Duration::from_millis(250);
-/// A stall is a failure after twice `failure_timeout` and this since its first evidence. That leaves time for a probe
-/// after a shorter stall, and precedes the verdict of a waiting pair, which cannot name the cause.
-const EVIDENCE_MARGIN: Duration = Duration::from_secs(4);
 
 /// The direction of a full-size packet, as one relay sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +39,6 @@ impl Direction {
 
 /// Its arrays are indexed by [`Direction`].
 pub(crate) struct FullSizeSchedule {
-    failure_timeout: Duration,
     stagger: Duration,
     /// The send time of the newest answered probe.
     answered_times: [Option<Time>; 2],
@@ -54,28 +46,16 @@ pub(crate) struct FullSizeSchedule {
     unanswered_times: [Option<Time>; 2],
     /// The time that the link must be heard until the next probe is due.
     delays: [Duration; 2],
-    /// The time that the link has been heard since the newest answered probe.
-    stall_durations: [Duration; 2],
-    evidence: [StallEvidence; 2],
     /// Counts the time in which the link is heard, from its first answer.
     watchdog: Option<StallWatchdog>,
 }
 
 impl FullSizeSchedule {
-    /// `phase` is below 1, and differs among the relays of both sites.
-    pub fn new(now: Time, failure_timeout: Duration, phase: f64) -> Self {
-        let stagger = (failure_timeout / STAGGER_DIVISOR).mul_f64(phase);
+    /// `phase` is below 1, and differs among the relays of both sites. That of the first relay is 0.
+    pub fn new(phase: f64) -> Self {
+        let stagger = if phase > 0.0 { STAGGER.mul_f64(1.0 + phase) } else { Duration::ZERO };
         let (answered_times, unanswered_times) = Default::default();
-        Self {
-            failure_timeout,
-            stagger,
-            answered_times,
-            unanswered_times,
-            delays: [SPACING + stagger; 2],
-            stall_durations: [Duration::ZERO; 2],
-            evidence: [StallEvidence::new(now); 2],
-            watchdog: None,
-        }
+        Self { stagger, answered_times, unanswered_times, delays: [SPACING + stagger; 2], watchdog: None }
     }
 
     /// Counts the time up to the link's `heard_time`.
@@ -85,19 +65,6 @@ impl FullSizeSchedule {
         watchdog.record_heard_time(heard_time);
         let elapsed = watchdog.get_stall_duration() - previous_duration;
         self.delays = self.delays.map(|delay| delay.saturating_sub(elapsed));
-        self.stall_durations = self.stall_durations.map(|duration| duration + elapsed);
-        self.evidence.iter_mut().for_each(|evidence| evidence.add_heard_duration(elapsed));
-    }
-
-    pub fn record_activity(&mut self, now: Time, activity: ConnectionActivity) {
-        for direction in Direction::ALL {
-            self.evidence[direction as usize].record_activity(now, activity, direction);
-        }
-    }
-
-    /// Records another relay's [`get_answered_time`](Self::get_answered_time). It does not change the schedule.
-    pub fn record_sibling_time(&mut self, answered_time: Time) {
-        self.evidence.iter_mut().for_each(|evidence| evidence.forget_timeouts_before(answered_time));
     }
 
     pub fn is_due(&self) -> bool {
@@ -108,28 +75,19 @@ impl FullSizeSchedule {
     pub fn start_probe(&mut self, now: Time) -> Option<Direction> {
         let direction = Direction::ALL.into_iter().find(|direction| self.delays[*direction as usize].is_zero())?;
         self.delays = self.delays.map(|delay| delay.max(SPACING));
-        // Beyond `failure_timeout`, one more stall could exhaust a rank's allowance, so no gap before it may be missed.
-        let remainder = self.failure_timeout.saturating_sub(self.stall_durations[direction as usize]);
-        let mut delay = (self.failure_timeout / RETRY_DIVISOR).min(remainder);
-        if self.unanswered_times[direction as usize].is_none() {
-            self.unanswered_times[direction as usize] = Some(now);
-            delay = delay.min(MAX_FIRST_RETRY_DELAY);
-        }
-        self.delays[direction as usize] = delay + 2 * SPACING;
-        self.evidence[direction as usize].record_probe();
+        self.delays[direction as usize] = 2 * SPACING;
+        self.unanswered_times[direction as usize].get_or_insert(now);
         Some(direction)
     }
 
     /// Records that a probe of any relay, which was sent at `send_time`, has passed. Returns whether that is news.
     pub fn record_answer(&mut self, now: Time, direction: Direction, send_time: Time) -> bool {
         let index = direction as usize;
-        let is_new = self.answered_times[index] < Some(send_time);
+        // The clocks drift, so each report dates the same probe a little differently.
+        let is_new = self.answered_times[index].is_none_or(|time| send_time > time + SPACING);
         if is_new {
-            let interval = self.failure_timeout / INTERVAL_DIVISOR + MIN_INTERVAL;
             (self.answered_times[index], self.unanswered_times[index]) = (Some(send_time), None);
-            self.evidence[index].record_answer(send_time);
-            self.stall_durations[index] = self.stall_durations[index].min(now - send_time);
-            self.delays[index] = interval.saturating_sub(now - send_time).max(SPACING) + self.stagger;
+            self.delays[index] = (INTERVAL + self.stagger).saturating_sub(now - send_time).max(SPACING);
         }
         is_new
     }
@@ -148,84 +106,64 @@ impl FullSizeSchedule {
     pub fn find_stall_start(&self) -> Option<Time> {
         self.unanswered_times.into_iter().flatten().min()
     }
-
-    /// Returns whether the evidence of a direction's stall is old enough for a verdict.
-    pub fn is_stall_expired(&self) -> bool {
-        let timeout = 2 * self.failure_timeout + EVIDENCE_MARGIN;
-        self.evidence.iter().any(|evidence| evidence.measure_duration() >= Some(timeout))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// `status` reports a stall after 2 s. A second probe precedes that.
-    #[test]
-    fn unanswered_probe_is_retried_before_it_counts_as_a_stall() {
-        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(600), 0.0);
-        let mut inbound_probe_times = Vec::new();
-        for milliseconds in (0..=30_000).step_by(250) {
-            let now = Time(0) + Duration::from_millis(milliseconds);
-            schedule.record_heard_time(now);
-            match schedule.start_probe(now) {
-                Some(Direction::Outbound) => assert!(schedule.record_answer(now, Direction::Outbound, now)),
-                Some(Direction::Inbound) => inbound_probe_times.push(now),
-                None => {}
-            }
-        }
-        let expected_time = Time(0) + 2 * SPACING;
-        assert_eq!(inbound_probe_times, [expected_time, expected_time + Duration::from_millis(1500)]);
-        assert_eq!(schedule.find_stall_start(), Some(expected_time));
-    }
-
-    #[test]
-    fn only_the_first_retry_is_early_with_a_long_timeout() {
-        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(600), 0.0);
-        let outbound_times = (0..=60_000).step_by(250).filter(|milliseconds| {
-            let now = Time(0) + Duration::from_millis(*milliseconds);
-            schedule.record_heard_time(now);
-            schedule.start_probe(now) == Some(Direction::Outbound)
-        });
-        assert_eq!(Vec::from_iter(outbound_times), [250, 1750, 39_750]);
+    fn create_time(milliseconds: u64) -> Time {
+        Time(0) + Duration::from_millis(milliseconds)
     }
 
     #[test]
     fn blocked_direction_is_retried_and_an_outage_does_not_count() {
-        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(16), 0.0);
+        let mut schedule = FullSizeSchedule::new(0.0);
         let mut probes = Vec::new();
-        for milliseconds in (0..=18_000).step_by(250) {
-            let now = Time(0) + Duration::from_millis(milliseconds);
-            if !(2250..12_500).contains(&milliseconds) {
+        for milliseconds in (0..=13_000).step_by(250) {
+            let now = create_time(milliseconds);
+            if !(1250..11_500).contains(&milliseconds) {
                 schedule.record_heard_time(now);
             }
-            if schedule.is_due() {
-                let direction = schedule.start_probe(now).unwrap();
+            if let Some(direction) = schedule.start_probe(now) {
                 probes.push((milliseconds, direction));
                 if direction == Direction::Outbound {
                     schedule.record_answer(now, direction, now);
                 }
             }
         }
-        let list_times = |direction| probes.iter().filter(move |probe| probe.1 == direction).map(|probe| probe.0);
-        assert!(list_times(Direction::Outbound).eq([250, 16_250]));
-        assert!(list_times(Direction::Inbound).eq([500, 2000, 13_500, 15_000, 16_500, 18_000]));
-        assert_eq!((schedule.get_answered_time(), schedule.find_stall_start()), (None, Some(Time(500_000_000))));
+        let list_times =
+            |direction| Vec::from_iter(probes.iter().filter(|probe| probe.1 == direction).map(|probe| probe.0));
+        assert_eq!(list_times(Direction::Outbound), [250, 12_250]);
+        assert_eq!(list_times(Direction::Inbound), [500, 1000, 11_500, 12_000, 12_500, 13_000]);
+        assert_eq!((schedule.get_answered_time(), schedule.find_stall_start()), (None, Some(create_time(500))));
     }
 
     #[test]
-    fn relay_probes_only_if_those_before_it_have_not() {
-        let convert_time = |seconds| Time(0) + Duration::from_secs(seconds);
-        let mut schedule = FullSizeSchedule::new(Time(0), Duration::from_secs(80), 0.25);
-        let first_due_time = (0..200).find(|seconds| {
-            schedule.record_heard_time(convert_time(*seconds));
-            if [2, 26, 50].contains(seconds) {
-                let (now, send_time) = (convert_time(*seconds), convert_time(seconds - 1));
+    fn relay_probes_only_if_the_first_one_has_not() {
+        let mut schedule = FullSizeSchedule::new(0.25);
+        let first_due_time = (0..20_000).step_by(250).find(|milliseconds| {
+            let now = create_time(*milliseconds);
+            schedule.record_heard_time(now);
+            if [1000, 3000, 5000].contains(milliseconds) {
+                let send_time = create_time(milliseconds - 750);
                 assert!(Direction::ALL.into_iter().all(|direction| schedule.record_answer(now, direction, send_time)));
             }
             schedule.is_due()
         });
-        assert_eq!(first_due_time, Some(81));
-        assert!(!schedule.record_answer(convert_time(82), Direction::Inbound, convert_time(49)));
+        assert_eq!(first_due_time, Some(7250));
+        assert!(!schedule.record_answer(create_time(8000), Direction::Inbound, create_time(4250)));
+    }
+
+    #[test]
+    fn repeated_report_of_an_old_answer_neither_postpones_a_probe_nor_ends_a_stall() {
+        let (mut schedule, mut probe_count) = (FullSizeSchedule::new(0.0), 0);
+        for step in 0..=100 {
+            let now = create_time(100 * step);
+            schedule.record_heard_time(now);
+            Direction::ALL.into_iter().for_each(|direction| _ = schedule.record_answer(now, direction, Time(step)));
+            probe_count += usize::from(schedule.start_probe(now).is_some());
+        }
+        assert!(probe_count > 20 && schedule.find_stall_start() < Some(create_time(2500)), "{probe_count}");
     }
 }

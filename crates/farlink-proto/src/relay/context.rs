@@ -11,7 +11,6 @@ use super::budget::Budget;
 use super::clock::Clock;
 use super::timers::Timers;
 use crate::connection::ConnectionTable;
-use crate::liveness::ConnectionActivity;
 use crate::wire::handshake::{Client, RelayIdentity, encode_hello};
 use crate::wire::routed::{JOIN_RUN_ID, Route};
 use crate::{Frame, Lane, Network, Refusal, Time};
@@ -61,8 +60,6 @@ pub(super) struct Context {
     pub clock: Clock,
     pub timers: Timers,
     pub statistics: RelayStatistics,
-    /// Indexed like `Job::sites`. The peers record it, and the prober takes it.
-    pub connection_activity: Vec<ConnectionActivity>,
     events: VecDeque<RelayEvent>,
     /// Frames whose sources must be told of their loss, each with whether its receiver was too slow.
     lost_frames: VecDeque<(Route, bool)>,
@@ -86,7 +83,6 @@ impl Context {
             clock: Clock::new(now),
             timers: Timers::new(now),
             statistics: RelayStatistics::default(),
-            connection_activity: vec![ConnectionActivity::default(); job.sites.len()],
             events: VecDeque::new(),
             lost_frames: VecDeque::new(),
             are_routes_stale: false,
@@ -115,11 +111,6 @@ impl Context {
 
     pub fn encode_hello(&self, relay: usize, client: Client) -> Frame {
         encode_hello(self.job_digest, relay, client)
-    }
-
-    /// Returns the activity of the link to the site of `relay`.
-    pub fn get_activity_mut(&mut self, relay: usize) -> &mut ConnectionActivity {
-        &mut self.connection_activity[self.job.relays[relay].site]
     }
 
     pub fn push_event(&mut self, event: RelayEvent) {

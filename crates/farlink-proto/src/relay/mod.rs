@@ -288,7 +288,7 @@ impl RelayEngine {
         let Some(time) = time else { return self.membership.request_report(&mut self.context) };
         for (site, ages) in (0..self.context.job.sites.len()).zip(report.answer_ages) {
             self.update_heard_time(now, site, |prober| {
-                prober.record_sibling_times(site, ages.map(|age| Some(time - age?)))
+                prober.record_sibling_times(now, site, ages.map(|age| Some(time - age?)))
             });
         }
     }

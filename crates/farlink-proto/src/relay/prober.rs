@@ -115,7 +115,7 @@ impl Prober {
             let phase = relays.clone().filter(|relay| *relay < context.relay).count() as f64 / relays.count() as f64;
             ProbedLink {
                 monitor: LinkMonitor::new(own_relays.len(), phase),
-                full_size: FullSizeSchedule::new(now, context.job.failure_timeout, phase),
+                full_size: FullSizeSchedule::new(phase),
                 probe_count: context.relay,
                 round_trip_time: Duration::ZERO,
                 min_round_trip_time: Duration::MAX,
@@ -202,14 +202,15 @@ impl Prober {
         self.links[site].full_size.find_stall_start()
     }
 
-    /// Returns whether a full-size probe to `site` is overdue, in a stall whose evidence is old enough for a verdict.
+    /// Returns whether a full-size probe to `site` is overdue.
     pub fn is_probe_overdue(&self, now: Time, site: usize) -> bool {
         self.find_stall_start(site).is_some_and(|time| now - time > OVERDUE_PROBE_AGE)
-            && self.links[site].full_size.is_stall_expired()
     }
 
-    pub fn record_sibling_times(&mut self, site: usize, times: [Option<Time>; 2]) {
-        times[1].inspect(|time| self.links[site].full_size.record_sibling_time(*time));
+    pub fn record_sibling_times(&mut self, now: Time, site: usize, times: [Option<Time>; 2]) {
+        for direction in Direction::ALL {
+            times[1].inspect(|time| _ = self.links[site].full_size.record_answer(now, direction, *time));
+        }
         let known_times = &mut self.links[site].sibling_times;
         *known_times = [0, 1].map(|index| known_times[index].max(times[index]));
     }
@@ -236,7 +237,6 @@ impl Prober {
             move |site| *site != own_site
         }) {
             let ProbedLink { monitor, full_size, .. } = &mut self.links[site];
-            full_size.record_activity(now, std::mem::take(&mut context.connection_activity[site]));
             let is_full_size_due = full_size.is_due() && monitor.is_up(now);
             if monitor.poll_probe(now, is_full_size_due) {
                 self.dial_next_peer(now, context, site);

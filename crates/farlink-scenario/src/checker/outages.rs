@@ -164,13 +164,13 @@ impl Outages {
             (add_rank_outages(&link.possible_interruptions), add_rank_outages(&link.possible_outages));
 
         // A stall lasts as long as the interruption, less the outages that alone explain it. The start of each of
-        // those may go unnoticed.
+        // those may go unnoticed. It justifies an error after twice `failure_timeout`.
         let stops = Intervals::merge_ranges(stops(), Duration::ZERO).subtract_set(&link.possible_interruptions);
         let outages = link.certain_outages.subtract_set(&link.stall_faults).unite_with(&stops);
         let noticed = outages.iter_ranges().map(|outage| outage.start + self.max_gap..outage.end);
         let noticed = Intervals::merge_ranges(noticed.filter(|outage| !outage.is_empty()), Duration::ZERO);
         let stall_expiry = possible.iter_ranges().find_map(|interruption| {
-            Some(noticed.add_time_outside(interruption.start, self.failure_timeout))
+            Some(noticed.add_time_outside(interruption.start, 2 * self.failure_timeout))
                 .filter(|time| *time < interruption.end)
         });
         let expiries = [possible_outages.find_expiry(self.failure_timeout), stall_expiry, kill];

@@ -324,6 +324,22 @@ pub fn add_repeated_pauses(builder: &mut Builder) {
     builder.set_duration(last_start);
 }
 
+/// Two stalls of almost twice the timeout with the shortest gap. Odd seeds add an outage within the first.
+pub fn add_two_long_stalls(builder: &mut Builder) {
+    let (timeout, start) = (select_short_timeout(builder), builder.draw_integer(0..6000));
+    let (one_way, duration) = (format!("{LARGE_PACKETS}, {INBOUND}"), 2 * timeout - MARGIN);
+    let second_start = start + duration + builder.compute_min_gap();
+    for time in [start, second_start] {
+        let keys = builder.choose_value(&[LARGE_PACKETS, CORRUPTION, &one_way]);
+        builder.add_fault(keys, time, duration);
+    }
+    if !builder.seed.is_multiple_of(2) {
+        let (offset, outage_duration) = (builder.draw_integer(0..timeout), builder.draw_integer(1..timeout - MARGIN));
+        builder.add_fault(select_by_index(OUTAGES, builder.seed / 2), start + offset, outage_duration);
+    }
+    builder.set_duration(second_start + duration);
+}
+
 /// An outage and a stall follow each other without a gap, and each ends just before the timeout.
 pub fn add_outage_beside_stall(builder: &mut Builder) {
     let timeout = select_short_timeout(builder);

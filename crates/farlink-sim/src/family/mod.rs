@@ -106,6 +106,7 @@ pub static FAMILIES: &[Family] = &[
         add_dropped_large_packets_during_pause,
     ),
     define_family("stall-beside-outage", "A stall and an outage of almost T, without a gap", add_outage_beside_stall),
+    define_family("stall-twice", "Two stalls of almost 2 T, with the shortest gap", add_two_long_stalls),
     define_family("black-hole", "A link or a LAN passes only small segments, for good", add_lasting_black_hole),
     define_family("black-hole-repeated", "Three such faults that begin and end", add_repeated_black_holes),
     define_family("black-hole-impaired", "One beside an impairment and an outage of almost T", add_impaired_black_hole),

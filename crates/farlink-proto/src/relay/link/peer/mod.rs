@@ -23,7 +23,6 @@ use self::stalls::StallSeries;
 use self::streams::{Confirmation, Streams};
 use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use crate::connection::extend_quarantine;
-use crate::liveness::Direction;
 use crate::relay::api::RelayEvent;
 use crate::relay::context::{Context, PeerRole};
 use crate::relay::succession::Succession;
@@ -80,8 +79,6 @@ pub(in crate::relay) struct Peer {
     /// Bulk bytes read from any process of the peer, and when the last of them arrived.
     read_bytes: u64,
     bulk_input_time: Time,
-    /// The value of `read_bytes` at the peer's last heartbeat.
-    heartbeat_read_bytes: u64,
     /// The last failure to reach it.
     error: Option<ConnectError>,
 }
@@ -103,7 +100,6 @@ impl Peer {
             round_trip_time: None,
             read_bytes: 0,
             bulk_input_time: Time(0),
-            heartbeat_read_bytes: 0,
             error: None,
         }
     }
@@ -407,7 +403,6 @@ impl Peer {
             heartbeat.sources.get(context.get_own_index()).ok_or(WireError("a heartbeat lacks a source"))?;
         let site_count = heartbeat.sources.iter().fold(0u64, |sum, source| sum.wrapping_add(source.read_bytes));
         let (counts, old_cost) = ([own_source.read_bytes, site_count], self.compute_path_cost(estimate));
-        self.record_activity(context, own_source.read_bytes);
         let (is_slow, chunk_length) =
             (estimate.is_slow() || self.is_rate_low(), estimate.get_chunk_length().min(MIN_CHUNK_LENGTH));
         if !self.is_live() || is_slow {
@@ -448,22 +443,8 @@ impl Peer {
         Ok(confirmation)
     }
 
-    /// Records the bulk bytes since the previous heartbeat, and the end of a silence. The peer has read `delivered_bytes`.
-    fn record_activity(&mut self, context: &mut Context, delivered_bytes: u64) {
-        let old_source = self.session.get_heartbeat().and_then(|old| old.sources.get(context.get_own_index()));
-        let outbound_bytes = old_source.map_or(0, |old| delivered_bytes.saturating_sub(old.read_bytes));
-        let inbound_bytes = self.read_bytes - std::mem::replace(&mut self.heartbeat_read_bytes, self.read_bytes);
-        let activity = context.get_activity_mut(self.relay);
-        activity.record_bytes(Direction::Outbound, outbound_bytes);
-        activity.record_bytes(Direction::Inbound, inbound_bytes);
-        if !self.is_live() {
-            activity.record_timeout();
-        }
-    }
-
     /// Counts a stall toward [`measure_blocked_duration`](Self::measure_blocked_duration), unless it holds only short frames.
-    fn record_stall(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate) {
-        context.get_activity_mut(self.relay).record_timeout();
+    fn record_stall(&mut self, now: Time, estimate: &LinkEstimate) {
         if self.connections.streams.get_unconfirmed_bytes() >= estimate.get_chunk_length().min(MIN_CHUNK_LENGTH) {
             self.stalls.record_stall(now);
         }
@@ -480,7 +461,7 @@ impl Peer {
         let timeout = self.compute_stall_timeout(estimate);
         let mut stalled = self.connections.streams.list_stalled_streams(time, timeout);
         if !stalled.is_empty() {
-            self.record_stall(now, context, estimate);
+            self.record_stall(now, estimate);
         }
         let streams = &mut self.connections.streams;
         let is_blocked = if estimate.is_slow() { !stalled.is_empty() } else { streams.check_backlog(time, timeout) };
@@ -510,7 +491,7 @@ impl Peer {
         let timeout = STALL_TIMEOUT + 4 * self.get_round_trip_time();
         let mut ids = self.connections.streams.list_stalled_streams(heard_time, timeout);
         if !ids.is_empty() {
-            self.record_stall(now, context, estimate);
+            self.record_stall(now, estimate);
             ids.extend(self.connections.iter_control_ids());
             self.connections.replace_connections(now, context, ids);
             self.handle_disconnection(now, context);
