@@ -26,7 +26,7 @@ enum Transport {
         consumer: Consumer<SharedMemory>,
         fragment_length: usize,
     },
-    Tcp(RecordStream),
+    Tcp(Box<RecordStream>),
 }
 
 pub(super) struct Connection {
@@ -41,7 +41,7 @@ impl Connection {
     pub(super) fn new(handshake: Handshake, registry: &Registry, token: Token) -> io::Result<Self> {
         let Handshake { socket, peer, segment, .. } = handshake;
         let Some((producer, consumer, ring_capacity)) = segment else {
-            let mut connection = Self { peer, transport: Transport::Tcp(RecordStream::default()), error: None };
+            let mut connection = Self { peer, transport: Transport::Tcp(Box::default()), error: None };
             connection.add_tcp_socket(socket, registry, token)?;
             return Ok(connection);
         };
