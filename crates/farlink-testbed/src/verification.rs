@@ -53,11 +53,9 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
     // A job file may give its relays other names than the scenario does.
     let relay_count = relay_names.len();
     for name in list_statistics_names(directory)? {
-        // The file may be another tool's, and any JSON object parses as a sample.
-        let samples = if relay_names.contains(&name) { Vec::new() } else { read_samples(&name).unwrap_or_default() };
-        if samples.iter().flatten().any(|sample| sample.monotonic_nanoseconds > 0) {
+        if !relay_names.contains(&name) && has_relay_sample(&directory.join(format!("{name}.jsonl")))? {
+            relay_samples.push(read_samples(&name)?);
             relay_names.push(name);
-            relay_samples.push(samples);
         }
     }
     let mut measurements = recording.measurements;
@@ -75,6 +73,10 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
     };
     let mut report = Report::new(&scenario, LinkKind::Real, &history, measurements);
     report.pending_faults = schedule.list_pending_faults();
+    // The checker has counted the peak of 0 of each relay without samples.
+    for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise == Promise::BoundedMemory) {
+        verdict.checked_count -= relay_samples.iter().filter(|samples| samples.is_empty()).count() as u64;
+    }
     let limit = scenario.compute_relay_memory_limit();
     for (name, peak) in relay_names[relay_count..].iter().zip(other_peaks) {
         let violation = (peak > limit).then(|| format!("relay {name} reached {peak} bytes; the limit is {limit}"));
@@ -97,6 +99,14 @@ fn list_statistics_names(directory: &Path) -> io::Result<BTreeSet<String>> {
         names.extend(entry?.file_name().to_str().and_then(|name| name.strip_suffix(".jsonl")).map(str::to_owned));
     }
     Ok(names)
+}
+
+/// Returns whether any line of the file at `path` is a relay's sample. The file may be another tool's, in any encoding.
+fn has_relay_sample(path: &Path) -> anyhow::Result<bool> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut samples = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice::<Sample>(line).ok());
+    // Any JSON object parses as a sample.
+    Ok(samples.any(|sample| sample.monotonic_nanoseconds > 0))
 }
 
 /// Returns whether a rank called finalize, or failed to join.

@@ -69,6 +69,8 @@ fn complete_run_passes_and_a_truncated_history_fails() {
         assert_contains(&report, expected);
     }
     assert_contains(&expect_output(create_rank_command(&deployment, 0), 1), "rank-0.history: File exists");
+    // Three budgets of each of four ranks, and the one relay that has a statistics file.
+    assert_contains(&report, " 13 checked");
 
     let file = fs::OpenOptions::new().write(true).open(deployment.directory.path().join("run/rank-3.history")).unwrap();
     file.set_len(file.metadata().unwrap().len() - 1).unwrap();
@@ -164,6 +166,6 @@ fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
 }
 
 #[test]
-fn known_issue_verify_ignores_a_damaged_statistics_file_of_a_relay_with_its_own_name() {
-    verify_inflated_samples(&[0xff], 0, "PASSED");
+fn verify_refuses_a_damaged_statistics_file_of_a_relay_with_its_own_name() {
+    verify_inflated_samples(&[0xff], 1, "cannot read run/other.jsonl");
 }
