@@ -1,4 +1,4 @@
-# `verify` ignores a damaged statistics file (open)
+# `verify` ignores a damaged statistics file
 
 **Found by** an independent, model-run test of the fix for [relays with their own names](bug-verify-ignores-named-relays.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** `verify_run` takes a file that it cannot read for another tool's.
 
-**Left to try.** No fix was tried. It could decode the file lossily.
+**Fix.** A file is a relay's if any of its lines, read as bytes, is a sample. Such a file must then be UTF-8, as one with the scenario's name always had to be.
+A relay without a file no longer counts as a checked case.
 
-**Test.** `known_issue_verify_ignores_a_damaged_statistics_file_of_a_relay_with_its_own_name`.
+**Rejected, and not built.** Decoding the file lossily would drop the damaged line, which may be the one with the peak.
+
+**Test.** `verify_refuses_a_damaged_statistics_file_of_a_relay_with_its_own_name`.

@@ -8,7 +8,7 @@
 
 **Fix.** It checks every `NAME.jsonl` of the directory that has a relay's samples.
 
-**What failed.** The first version failed on a file that was not UTF-8, and took another tool's `resident_bytes` for a relay's. A relay without a file still counts as a checked case.
+**What failed.** The first version failed on a file that was not UTF-8, and took another tool's `resident_bytes` for a relay's.
 
 **Rejected.** Refusing such a file: stored runs must keep loading.
 
