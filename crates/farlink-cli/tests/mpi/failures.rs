@@ -390,14 +390,14 @@ fn site_that_has_lost_a_rank_lives_for_the_grace_period() {
 }
 
 /// Gives an ocean rank a host of its own on the site's bridge, and isolates its port once the file `fault` exists.
-/// Isolated ports reach the gateways, but not each other.
+/// Isolated ports reach the gateways, but not each other. Bash selects the descriptor, because any fixed one can be `PMI_FD`.
 const HOST_SCRIPT: &str = r#"case "$*" in *./ocean*) ;; *) exec "$@" ;; esac
     port=host$PMI_RANK
     address=$(ip -4 -o address show lan | sed -E 's/.* inet ([0-9]+[.][0-9]+).*/\1/').200.$((PMI_RANK + 1))/16
     (until [ -e fault ]; do sleep 0.02; done; bridge link set dev $port isolated on) >&- 2>&- &
-    exec 9</proc/self/ns/net
-    exec unshare --net sh -ec "ip link add lan type veth peer name $port netns /proc/self/fd/9
-        nsenter --net=/proc/self/fd/9 ip link set $port master lan up
+    exec {namespace}</proc/self/ns/net
+    exec unshare --net sh -ec "ip link add lan type veth peer name $port netns /proc/self/fd/$namespace
+        nsenter --net=/proc/self/fd/$namespace ip link set $port master lan up
         ip address add $address dev lan; ip link set lan up; ip link set lo up; exec \"\$@\"" sh "$@""#;
 
 /// Each rank of the atmosphere runs `farlink status` after its program.
@@ -412,7 +412,7 @@ fn cut_between_two_hosts_ends_their_site_and_fails_the_other_in_time() {
     for state in ["receive", "barrier"] {
         let mut fixture = Fixture::new([Mpi::Mpich; 2], "failures.c", &[]);
         std::fs::write(fixture.directory.path().join("host.sh"), HOST_SCRIPT).unwrap();
-        (fixture.wrapper, fixture.timeout, fixture.prologue) = ("sh host.sh", "1m", STATUS_PROLOGUE);
+        (fixture.wrapper, fixture.timeout, fixture.prologue) = ("bash host.sh", "1m", STATUS_PROLOGUE);
         let reason = "was unreachable from rank";
         let outcome = expect_lost_site(&fixture, "expect = 'fails'\nfailure_timeout = '3s'", ["cut", state], reason);
         assert_ne!(outcome.get_exit_status("ocean"), 0, "{}", outcome.output);
