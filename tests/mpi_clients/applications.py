@@ -25,7 +25,21 @@ NETPIPE_RUN_COUNT = 11
 NO_YIELD = {"OMPI_MCA_mpi_yield_when_idle": "0"}
 # A shell expression that gives the two ranks of a site a processor each.
 RANK_PROCESSOR = f"$(({max(os.sched_getaffinity(0))} - ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} % 2))"
-RELAY_KILL = "[[fault]]\naction = 'kill'\nrelay = 'ocean-1'\nat = '8s'\n"
+# The first kill repeats, so that one hits the coupled traffic however long the setup takes. The second is permanent.
+RELAY_KILLS = """
+[[fault]]
+action = 'kill'
+relay = 'ocean-1'
+at = '3s'
+duration = '2s'
+period = '5s'
+repeat = 120
+
+[[fault]]
+action = 'kill'
+relay = 'atmosphere-1'
+at = '8s'
+"""
 
 
 def create_directory(path: Path) -> Path:
@@ -40,16 +54,25 @@ def require_success(outcome: Outcome) -> Outcome:
 
 
 def require_kill_in_traffic(outcome: Outcome) -> None:
-    """Checks that the killed relay forwarded data in its last second, and the other one after that."""
-
-    def get_seconds(sample: dict[str, dict[str, int]]) -> float:
-        return sample["time"]["secs"] + sample["time"]["nanos"] / 1e9
-
+    """Checks that ocean-1 forwarded data in the second before one of its kills, and ocean-2 while ocean-1 was dead."""
     samples = {relay["name"]: relay["samples"] for relay in outcome.report["measurements"]["relays"]}
-    kill_time = get_seconds(samples["ocean-1"][-1])
-    for name, start in (("ocean-1", kill_time - 1), ("ocean-2", kill_time + 0.5)):
-        counts = [sample["forwarded_bytes"] for sample in samples[name] if get_seconds(sample) >= start]
-        require(counts and counts[-1] - counts[0] > 10_000, f"relay {name} forwarded no data around the kill")
+
+    def get_seconds(duration: dict[str, int]) -> float:
+        return duration["secs"] + duration["nanos"] / 1e9
+
+    def has_forwarded(name: str, start: float, end: float) -> bool:
+        counts = [sample["forwarded_bytes"] for sample in samples[name] if start <= get_seconds(sample["time"]) <= end]
+        return bool(counts) and counts[-1] - counts[0] > 10_000
+
+    # Only the kills of ocean-1 have an end.
+    outages = [
+        (get_seconds(item["begin"]), get_seconds(item["end"])) for item in outcome.report["faults"] if item["end"]
+    ]
+    has_hit_traffic = any(
+        has_forwarded("ocean-1", begin - 1, begin) and has_forwarded("ocean-2", begin + 0.5, end)
+        for begin, end in outages
+    )
+    require(has_hit_traffic, f"the relays forwarded no data around any outage of ocean-1: {outages}")
 
 
 def build_oasis(directory: Path) -> None:
@@ -82,7 +105,7 @@ def check_oasis(launcher: Launcher, directory: Path) -> str:
     require_success(launcher.run_natively([(2, [f"./{site}"]) for site in SITES], native, 600))
     # The atmosphere would compute these weights from grid files that both models write.
     shutil.copy(native / OASIS_WEIGHTS, template)
-    for name, faults in (("plain", ""), ("relay-kill", RELAY_KILL)):
+    for name, faults in (("plain", ""), ("relay-kill", RELAY_KILLS)):
         run = template.with_name(name)
         for site in SITES:
             shutil.copytree(template, run / site)
@@ -107,7 +130,7 @@ def check_yac(launcher: Launcher, directory: Path, python: Path) -> str:
     native = create_directory(directory / "yac/native")
     require_success(launcher.run_natively([(2, [*program, site]) for site in SITES], native, 600))
     require(len(read_hashes(native)) == 4, "the native run did not write four hashes")
-    for name, faults in (("plain", ""), ("relay-kill", RELAY_KILL)):
+    for name, faults in (("plain", ""), ("relay-kill", RELAY_KILLS)):
         run = native.with_name(name)
         for site in SITES:
             create_directory(run / site)
