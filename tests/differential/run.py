@@ -11,7 +11,8 @@ import tempfile
 import textwrap
 import time
 from collections import Counter, defaultdict
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Executor, ProcessPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import groupby
@@ -36,8 +37,11 @@ class Finding:
     is_native_defect: bool
 
 
-def run_batch(launcher: Launcher, modes: list[str], plans: list[Plan]) -> tuple[list[Finding], Counter[str]]:
-    """Returns the findings, and the number of programs that avoid each known defect."""
+# The findings, and the number of programs that avoid each known defect.
+BatchResult = tuple[list[Finding], Counter[str]]
+
+
+def run_batch(launcher: Launcher, modes: list[str], plans: list[Plan]) -> BatchResult:
     seed = plans[0].seed
     job, programs = get_job(seed), [generate_program(plan) for plan in plans]
     native_kinds: dict[Plan, set[str]] = defaultdict(set)
@@ -84,14 +88,20 @@ def report_findings(launcher: Launcher, findings: list[Finding], arguments: argp
         print(f"  Rerun: {sys.argv[0]} {options} --repeat 20", flush=True)
 
 
-def test_library(library: str, directory: Path, arguments: argparse.Namespace) -> bool:
-    start = time.monotonic()
+def start_library(library: str, directory: Path, pool: Executor, arguments: argparse.Namespace) -> Callable[[], bool]:
+    """Submits the batches of `library` to `pool`. Returns a function that waits for them and prints the report."""
     launcher = Launcher(library, arguments.farlink.resolve(), directory / library / "interpreter", arguments.timeout)
     launcher.build_interpreter()
     plans = list_plans(library, arguments)
     batches = [list(batch) * arguments.repeat for _, batch in groupby(plans, lambda plan: plan.seed // BATCH_SIZE)]
-    with ProcessPoolExecutor(arguments.jobs) as pool:
-        results = list(pool.map(partial(run_batch, launcher, arguments.modes), batches))
+    results = pool.map(partial(run_batch, launcher, arguments.modes), batches)
+    return lambda: report_library(launcher, len(plans), list(results), arguments)
+
+
+def report_library(
+    launcher: Launcher, program_count: int, results: list[BatchResult], arguments: argparse.Namespace
+) -> bool:
+    library = launcher.library
     findings = [finding for batch_findings, _ in results for finding in batch_findings]
     report_findings(launcher, findings, arguments)
     print()
@@ -100,11 +110,11 @@ def test_library(library: str, directory: Path, arguments: argparse.Namespace) -
     failed = {finding.plan for finding in findings if not finding.is_native_defect}
     shared = {finding.plan for finding in findings if finding.mode != "native"} - failed
     native = {finding.plan for finding in findings if finding.is_native_defect}
-    summary = f"{library}: {len(plans)} programs in {time.monotonic() - start:.0f} s."
+    summary = f"{library}: {program_count} programs."
     if "native" in arguments.modes:
         summary += f" Natively, {len(native)} showed a defect."
     if modes := " and ".join(mode for mode in arguments.modes if mode != "native"):
-        summary += f" In mode {modes}, {len(plans) - len(failed) - len(shared)} passed, {len(failed)} failed"
+        summary += f" In mode {modes}, {program_count - len(failed) - len(shared)} passed, {len(failed)} failed"
         summary += f", and {len(shared)} showed only a defect of the native library."
     print(summary, flush=True)
     return not failed
@@ -156,8 +166,10 @@ def main() -> int:
         return 0
     libraries = Path(os.environ.get("FARLINK_MPI_LIBRARIES", TARGET_DIRECTORY / "mpi-libraries")).resolve()
     os.environ["PATH"] += f":{libraries / 'bin'}"
-    with tempfile.TemporaryDirectory() as directory:
-        results = [test_library(library, Path(directory), arguments) for library in arguments.mpi]
+    # All libraries share the pool, so that a native hang, which lasts until the timeout, delays only one worker.
+    with tempfile.TemporaryDirectory() as directory, ProcessPoolExecutor(arguments.jobs) as pool:
+        reports = [start_library(library, Path(directory), pool, arguments) for library in arguments.mpi]
+        results = [print_report() for print_report in reports]
     return 0 if all(results) else 1
 
 
