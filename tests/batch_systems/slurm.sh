@@ -59,7 +59,7 @@ submit_sites() {
   local site
   for site in ocean atmosphere; do
     submit_job $site-1 --nodelist localhost "$examples/relay.sbatch" $site-1
-    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site ./model "$1"
+    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site step-0 ./model "$1"
   done
 }
 
@@ -114,7 +114,7 @@ test_slurm_cancellation() {
   expect_failure_of_other_site CANCELLED
   local site
   for site in ocean atmosphere; do
-    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site ./model stop
+    submit_job $site --ntasks 2 "$examples/ranks.sbatch" $site step-0 ./model stop
   done
   wait_for_progress
   touch stop
@@ -227,7 +227,7 @@ test_pbs() {
   for site in ocean atmosphere; do
     : > ../$site.log
     job_ids[$site-1]=$(qsub -j oe -o ../$site-1.log -V -v RELAY=$site-1 "$examples/relay.pbs")
-    job_ids[$site]=$(qsub -j oe -o ../$site.log -l nodes=1:ppn=2 -V -v SITE=$site,PROGRAM=./program "$examples/ranks.pbs")
+    job_ids[$site]=$(qsub -j oe -o ../$site.log -l nodes=1:ppn=2 -V -v SITE=$site,LABEL=step-0,PROGRAM=./program "$examples/ranks.pbs")
   done
   wait_for_progress
   crash_relay_and_finish

@@ -21,6 +21,7 @@ mod environment;
 mod error;
 mod job;
 mod job_file;
+mod label;
 pub mod limits;
 pub mod preload;
 mod secret;
@@ -33,7 +34,10 @@ pub use diagnostic::print_diagnostic;
 pub use environment::{RankEnvironment, parse_variable};
 pub use error::{ConfigError, parse_toml, read_text};
 pub use job::{Attachment, BulkTransport, Job, Link, Relay, Site, UnsupportedCalls};
+pub use label::{LABEL_VARIABLE, RunLabel, describe_label};
 pub use secret::Secret;
 pub use sensor::{Alarm, AlarmLevel, Sensor, SensorSource, Thresholds};
 pub use trusted_path::check_ancestors;
-pub use values::{BitRate, ValueError, duration, format_duration, format_size, parse_duration, parse_size, size};
+pub use values::{
+    BitRate, ValueError, duration, format_duration, format_past_time, format_size, parse_duration, parse_size, size,
+};

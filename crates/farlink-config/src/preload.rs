@@ -17,6 +17,9 @@ pub const LIBRARY_NAME_PREFIX: &str = "libfarlink_mpi-";
 /// Names a file that `farlink exec` creates for a rank, and through which the rank shows its [`JoinStage`].
 pub const JOIN_MARKER_VARIABLE: &str = "FARLINK_JOIN_MARKER";
 
+/// Has the reading of `CLOCK_MONOTONIC_RAW`, in nanoseconds, at the start of a rank's `farlink exec`.
+pub const LAUNCH_TIME_VARIABLE: &str = "FARLINK_LAUNCH_TIME";
+
 /// A setting of Open MPI, and one of MPICH and its derivatives, such as Intel MPI. With `GUARD_PREFIX`, each is invalid
 /// and makes the native `MPI_Init` fail.
 const GUARD_VARIABLES: [&str; 2] = ["OMPI_MCA_hook", "MPIR_CVAR_REDUCE_SHORT_MSG_SIZE"];
@@ -127,6 +130,12 @@ pub fn register_rank() -> io::Result<()> {
     mark_initialization();
     // An earlier program of the same script may have finalized.
     set_finalized(false)
+}
+
+/// Returns the value of [`LAUNCH_TIME_VARIABLE`], unless a script repeats its program after a failure: that is a new start.
+pub fn find_launch_time() -> Option<u64> {
+    let marker = PathBuf::from(env::var_os(JOIN_MARKER_VARIABLE)?);
+    env::var(LAUNCH_TIME_VARIABLE).ok()?.parse().ok().filter(|_| read_join_marker(&marker) != JoinStage::Joining)
 }
 
 /// Tells the `farlink exec` of a registered rank that it connects to the relays now. They know nothing of an earlier exit.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::de::{self, Deserializer};
 use serde::{Deserialize, Serialize, Serializer};
@@ -93,6 +93,12 @@ pub fn parse_duration(text: &str) -> Result<Duration, ValueError> {
     humantime::parse_duration(text).map_err(|error| {
         ValueError(format!("invalid duration {text:?}: {error}; expected a value such as \"90s\" or \"1m 30s\""))
     })
+}
+
+/// Formats the time that was `age` ago by this machine's clock, in RFC 3339 and whole seconds.
+pub fn format_past_time(age: Duration) -> String {
+    let time = SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH).max(UNIX_EPOCH);
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 /// Formats a duration so that [`parse_duration`] returns it exactly.

@@ -15,6 +15,7 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use crate::connection::{Connection, Transport};
+use crate::operator::SECRET_NOTICE;
 use crate::probe::{ProbeTransport, is_probe_start};
 use crate::sealed::SectionSocket;
 use crate::shared::{Command, Shared, WAKER_TOKEN};
@@ -49,6 +50,11 @@ enum Stage {
     /// A TCP connection whose first byte, which tells a probe from TLS, has not arrived.
     Silent(TcpStream),
     Started(Box<dyn Transport>),
+}
+
+fn has_secret_notice(stage: &Stage) -> bool {
+    let mut bytes = [0; SECRET_NOTICE.len()];
+    matches!(stage, Stage::Silent(socket) if socket.peek(&mut bytes).is_ok() && bytes == SECRET_NOTICE)
 }
 
 struct Handshake {
@@ -200,6 +206,11 @@ impl<E: Engine> Acceptor<E> {
     fn continue_handshake(&mut self, port_index: usize, event: &mio::event::Event) {
         let Some(handshake) = self.ports[port_index].handshakes.remove(&event.token()) else { return };
         let (Handshake { stage, peer, start_time }, network) = (handshake, self.ports[port_index].listener.network);
+        if network == Network::Lan && has_secret_notice(&stage) {
+            return self
+                .shared
+                .access_state(None, |state, now| state.engine.handle_secret_notice(now, peer.ip().to_canonical()));
+        }
         let mut stage = match self.select_protocol(stage) {
             Ok(stage) => stage,
             Err(error) => return self.report_failure(peer, &error),

@@ -1,7 +1,7 @@
 //! The blocking client of `farlink status`, `drain`, `check` and `exec`.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -18,6 +18,9 @@ use crate::{ConnectionError, Credentials};
 
 /// A name whose addresses are known is given this long to resolve again.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What `farlink exec` sends in place of a TLS handshake once the relay has shown another secret.
+pub(crate) const SECRET_NOTICE: &[u8] = b"farlink: another secret\n";
 
 /// Sends requests to the relays of a job, each on a new connection.
 #[derive(Debug)]
@@ -134,7 +137,7 @@ impl<'a> OperatorClient<'a> {
     /// Sends `request`, which a relay may get twice, to all original and all current addresses of one side of
     /// `job.relays[relay]` at once. A rank may use any of them, and its supervisor may be killed within a timeout.
     ///
-    /// Returns whether any address has answered.
+    /// Returns whether any address has answered. A relay with another secret gets a notice of that instead.
     pub fn send_report(&self, relay: usize, network: Network, request: OperatorRequest) -> bool {
         let name = get_relay_address(self.job, relay, network);
         let request = farlink_proto::encode_operator_request(self.job, relay, request);
@@ -157,8 +160,11 @@ impl<'a> OperatorClient<'a> {
                 (sender.clone(), request.clone(), self.credentials.clone(), self.timeout);
             let has_small_segments = self.has_small_segments;
             let send_request = move || {
-                let _ =
-                    sender.send(exchange_frames(address, &request, &credentials, timeout, has_small_segments).is_ok());
+                let result = exchange_frames(address, &request, &credentials, timeout, has_small_segments);
+                if matches!(result, Err(ConnectionError::Authentication)) {
+                    let _ = send_secret_notice(address, timeout);
+                }
+                let _ = sender.send(result.is_ok());
             };
             if crate::spawn_thread("farlink-request".into(), send_request.clone()).is_err() {
                 send_request();
@@ -166,6 +172,14 @@ impl<'a> OperatorClient<'a> {
         }
         receiver
     }
+}
+
+/// Returns once the relay has handled the notice, which it shows by closing the connection.
+fn send_secret_notice(address: SocketAddr, timeout: Duration) -> io::Result<()> {
+    let mut socket = TcpStream::connect_timeout(&address, timeout)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.write_all(SECRET_NOTICE)?;
+    socket.read(&mut [0]).map(drop)
 }
 
 fn exchange_frames(

@@ -129,6 +129,9 @@ pub trait Engine {
         None
     }
 
+    /// A client at `address` on the LAN claims to be a `farlink exec` with another secret. Nothing authenticates that claim.
+    fn handle_secret_notice(&mut self, _now: Time, _address: std::net::IpAddr) {}
+
     /// Reports that `byte_count` more plaintext bytes were read, and passes the frames that they completed.
     ///
     /// Call it also when no frame is complete: on a slow link, partial frames are the evidence of progress.

@@ -40,10 +40,12 @@ pub use rank::{
 pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
+pub use relay::launches::{LAUNCH_LIFETIME, LAUNCH_REPORT_INTERVAL};
 pub use relay::startup::{Startup, compute_initialization_report_interval};
 pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use time::Time;
 pub use totals::RunTotals;
+pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;
 pub use wire::{
     Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, Hop, INITIAL_SEQUENCE, MAX_PAYLOAD_LENGTH, PooledBuffer, WireError,

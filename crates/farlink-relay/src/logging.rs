@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::{Job, Secret};
+use farlink_config::{Job, RunLabel, Secret};
 use farlink_proto::{RankSet, RelayEvent, RunStatus, RunTotals};
 
 use crate::health::Surveyor;
@@ -81,6 +81,7 @@ impl SummaryLogger {
             self.logged_run_ids.push(run.run_id);
             let totals = self.complete_totals(run.run_id, totals);
             tracing::info!(
+                label = run.label.as_ref().map(RunLabel::as_str),
                 outcome = if has_failed { "failed" } else { "finished" },
                 elapsed_seconds = totals.elapsed_milliseconds as f64 / 1e3,
                 waiting_seconds = totals.waiting_milliseconds as f64 / 1e3,

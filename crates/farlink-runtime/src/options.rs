@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::{env, io};
 
 use farlink_codec::compute_crc;
-use farlink_config::{ConfigError, Job, RankEnvironment, Secret};
-use farlink_proto::JoinError;
+use farlink_config::{ConfigError, Job, RankEnvironment, RunLabel, Secret};
+use farlink_proto::{JoinError, RankLaunch, Time};
 
 /// The parameters of [`Endpoint::join`](crate::Endpoint::join).
 #[derive(Clone, Debug)]
@@ -20,6 +20,9 @@ pub struct JoinOptions {
     /// An id that only the site's ranks of one launch share. A run never has two for one site. A site with several
     /// ranks needs one: nothing else tells its ranks from those that an earlier launch has left waiting.
     pub submission: Option<u64>,
+    /// The label of the run: ranks join only if their labels are equal. The default is `FARLINK_LABEL`, which
+    /// `farlink exec --label` sets, or else no label.
+    pub label: Option<RunLabel>,
     /// The random id of the `farlink exec` that reports this process's exit, if there is one.
     pub supervisor: Option<u64>,
     /// The network interface on which other hosts of the site reach this rank. The default is every interface, because
@@ -40,6 +43,7 @@ impl JoinOptions {
             secret,
             rank,
             submission: None,
+            label: None,
             supervisor: None,
             local_interface: None,
             local_addresses: None,
@@ -56,10 +60,17 @@ impl JoinOptions {
         let (secret, rank) = (Secret::load(&job.secret_file)?, environment.find_world_rank(&job)?);
         Ok(Self {
             submission: environment.submission.map(|text| compute_crc(text.as_bytes()).into()),
+            label: RunLabel::read_variable()?,
             supervisor: environment.supervisor,
             local_interface: env::var_os("FARLINK_LOCAL_INTERFACE").map(|name| name.to_string_lossy().into_owned()),
             ..Self::new(Arc::new(job), secret, rank)
         })
+    }
+
+    /// Returns the label and the start time of this rank. Call it before the join marker is removed.
+    pub(crate) fn find_launch(&self) -> Result<RankLaunch, ConfigError> {
+        let label = if self.label.is_some() { self.label.clone() } else { RunLabel::read_variable()? };
+        Ok(RankLaunch { label, start_time: farlink_config::preload::find_launch_time().map(Time) })
     }
 
     /// Returns the id of the submission, or an error if the site has several ranks and no id.

@@ -147,6 +147,7 @@ impl WideAreaEndpoint {
             supervisor,
             byte_order: ByteOrder::NATIVE,
             contact,
+            launch: options.find_launch()?,
         };
         farlink_config::preload::remove_join_marker()?;
         let mut engine = RankEngine::new(read_clock(), job.clone(), rank_options);

@@ -20,7 +20,9 @@ pub(crate) fn describe_failure(error: &Error, job: &Job, rank: u32, peer: Option
 pub(crate) fn describe_join_failure(error: &StartError) -> Outcome {
     let cause = match error {
         StartError::Join(JoinError::Timeout { .. }) => FailureCause::JoinTimeout,
-        StartError::Join(JoinError::LeaderUnreachable { leader, .. }) => FailureCause::Rank(*leader),
+        StartError::Join(JoinError::LeaderUnreachable { leader: rank, .. } | JoinError::FailedStart { rank, .. }) => {
+            FailureCause::Rank(*rank)
+        }
         _ => FailureCause::Other,
     };
     Outcome::Failed { cause, message: error.to_string() }

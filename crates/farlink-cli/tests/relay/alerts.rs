@@ -110,7 +110,8 @@ fn start_alert_outlasts_the_restart_of_one_relay() {
     let start_relay = |relay| deployment.start_relay_with(&deployment.job, relay, &METRICS_OPTIONS);
     let mut relays = [0, 1, 2].map(start_relay);
     let client = OperatorClient::new(&deployment.job, &deployment.secret, TEST_TIMEOUT);
-    let request = OperatorRequest::ReportEarlyExit { rank: 0, status: "exit status: 3".into() };
+    let request =
+        OperatorRequest::ReportEarlyExit { rank: 0, status: "exit status: 3".into(), launch: Default::default() };
     for relay in [0, 1] {
         client.send_request(relay, Network::Lan, request.clone()).unwrap();
     }

@@ -142,7 +142,7 @@ impl Deployment {
 
     /// Does what the supervisor of an ocean rank does.
     pub fn report_early_exit(&self, rank: u32, status: &str) {
-        let request = OperatorRequest::ReportEarlyExit { rank, status: status.to_owned() };
+        let request = OperatorRequest::ReportEarlyExit { rank, status: status.to_owned(), launch: Default::default() };
         OperatorClient::new(&self.job, &self.secret, TEST_TIMEOUT).send_request(0, Network::Lan, request).unwrap();
     }
 

@@ -1,14 +1,10 @@
 //! Open bugs of the operator's commands. Each test passes while its bug shows.
 
-use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use farlink_config::{Job, Secret};
-
-use crate::fixture::{Deployment, assert_contains, wait_until};
-use crate::ranks::{finalize_ranks, join_ranks};
-use crate::site_process::{RANK_COMMAND, create_exec_command, join_with_script};
+use crate::fixture::{Deployment, wait_until};
+use crate::site_process::{RANK_COMMAND, join_with_script};
 
 /// Longer than the silence after which `status` reports a rank.
 const DETECTION_TIME: Duration = Duration::from_secs(4);
@@ -22,22 +18,6 @@ fn known_issue_rank_killed_with_exec_is_only_silent() {
     drop(ocean);
     sleep(DETECTION_TIME);
     deployment.wait_for_report("STALLED: no relay hears rank 0 of site ocean");
-}
-
-/// The ocean's secret file has been replaced without a restart of its relay. The start should be `FAILED`.
-#[test]
-fn known_issue_start_with_another_secret_leaves_the_outcome_of_the_previous_run() {
-    let deployment = Deployment::new([1, 1], [1, 1]);
-    let _relays = deployment.start_relays();
-    finalize_ranks(join_ranks(&deployment));
-    let job = Job { secret_file: deployment.directory.path().join("other.secret"), ..deployment.job.clone() };
-    Secret::generate().save(&job.secret_file).unwrap();
-    let script = r#""$FARLINK" rank --scenario run.toml --history-directory ."#;
-    create_exec_command(&deployment, &job, 0, &["sh", "-c", script]).status().unwrap();
-    let history = fs::read(deployment.directory.path().join("rank-0.history")).unwrap();
-    assert_contains(&String::from_utf8_lossy(&history), "authentication failed");
-    sleep(DETECTION_TIME);
-    deployment.wait_for_report("HEALTHY: finished");
 }
 
 /// `FarlinkRanksSilent` or `FarlinkLinkStalled` should fire, but each takes the minimum of these gauges over the relays.

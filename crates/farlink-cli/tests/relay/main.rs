@@ -10,6 +10,7 @@ mod idle_traffic;
 mod imitated_run;
 mod known_issues_operator;
 mod known_issues_scripts;
+mod labels;
 mod missed_runs;
 mod operator;
 mod probes;

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use farlink_codec::{ByteOrder, Layout};
 use farlink_net::{Driver, DriverOptions};
-use farlink_proto::{Pattern, RankEngine, RankEvent, RankOptions, ReceiveRequest, SendMode, SendRequest};
+use farlink_proto::{Pattern, RankEngine, RankEvent, RankLaunch, RankOptions, ReceiveRequest, SendMode, SendRequest};
 
 use crate::fixture::{Deployment, TEST_TIMEOUT};
 
@@ -21,9 +21,29 @@ impl Rank {
     }
 
     pub fn start_with_byte_order(deployment: &Deployment, index: u32, byte_order: ByteOrder) -> Self {
+        Self::start_engine(deployment, index, byte_order, RankLaunch::default())
+    }
+
+    pub fn start_with_label(deployment: &Deployment, index: u32, label: &str) -> Self {
+        Self::start_engine(
+            deployment,
+            index,
+            ByteOrder::NATIVE,
+            RankLaunch { label: label.parse().ok(), start_time: None },
+        )
+    }
+
+    fn start_engine(deployment: &Deployment, index: u32, byte_order: ByteOrder, launch: RankLaunch) -> Self {
         let (job, incarnation) = (Arc::new(deployment.job.clone()), rand::random());
-        let options =
-            RankOptions { rank: index, incarnation, submission: 0, supervisor: None, byte_order, contact: Vec::new() };
+        let options = RankOptions {
+            rank: index,
+            incarnation,
+            submission: 0,
+            supervisor: None,
+            byte_order,
+            contact: Vec::new(),
+            launch,
+        };
         let engine = RankEngine::new(farlink_net::read_clock(), job.clone(), options);
         let (sender, events) = mpsc::channel();
         let forward_events = move |engine: &mut RankEngine, _| {
@@ -49,6 +69,15 @@ impl Rank {
 
     pub fn wait_for_join(&self) {
         self.wait_for_event(|event| matches!(event, RankEvent::Joined { .. }).then_some(()));
+    }
+
+    pub fn wait_for_join_error(&self) -> String {
+        loop {
+            match self.events.recv_timeout(TEST_TIMEOUT).unwrap() {
+                RankEvent::JoinFailed(error) => return error.to_string(),
+                event => assert!(matches!(event, RankEvent::JoinWaiting { .. }), "rank {} has joined", self.index),
+            }
+        }
     }
 
     /// Sends 1 MB to `destination`, and verifies it there.

@@ -67,11 +67,12 @@ fn failure_of_one_script_is_reported_while_another_rank_of_its_site_waits() {
     let _relays = deployment.start_relays();
     let first_program = format!("sed s/10000/1/ run.toml > $$.toml; {}", RANK_COMMAND.replace("run.toml", "$$.toml"));
     let script = format!("{first_program} && test \"$FARLINK_RANK\" = 0 || exit 3; exec {RANK_COMMAND}");
+    let script = format!("export FARLINK_LABEL=1; {script}");
     let _sites = [0, 1].map(|site| SiteProcess::start(&deployment, site, &script));
     let cause = "rank 1 of site ocean ended (exit status: 3, in its script after an earlier run)";
     deployment.wait_for_report(&format!("FAILED: {cause}"));
 
-    let _ocean = SiteProcess::start(&deployment, 0, RANK_COMMAND);
+    let _ocean = SiteProcess::start(&deployment, 0, &format!("FARLINK_LABEL=1 {RANK_COMMAND}"));
     deployment.wait_for_report("HEALTHY: running, 3 of 3 ranks");
 }
 

@@ -175,13 +175,16 @@ fn submission_with_a_dead_rank_does_not_replace_one_with_a_late_rank() {
 fn rank_of_the_lower_id_outlasts_the_other_submission_without_any_relay() {
     let deployment = create_deployment();
     let _relays = deployment.start_relays();
-    let loser = start_ranks(&deployment, "1", "0 1 2");
+    // Without a label, the atmosphere fails if it starts before the loser's connections have closed.
+    let start_site =
+        |site, launcher: &str| Submission::start(&deployment, site, &format!("export FARLINK_LABEL=1; {launcher}"));
+    let loser = start_site("ocean", &RANK_VARIABLE.replace("$$", "1"));
     wait_for_connected_ranks(&deployment, 3);
-    let winner = start_ranks(&deployment, "2", "0 1 2");
+    let winner = start_site("ocean", &RANK_VARIABLE.replace("$$", "2"));
     // The ranks of the higher id end after 5 s, and those of the lower id after 15 s.
     std::thread::sleep(Duration::from_secs(7));
     drop(loser);
-    let atmosphere = Submission::start(&deployment, "atmosphere", OWN_RANKS);
+    let atmosphere = start_site("atmosphere", OWN_RANKS);
     verify_run(&deployment, [winner, atmosphere]);
 }
 
@@ -239,11 +242,25 @@ fn each_launcher_gives_one_id_to_the_ranks_of_a_launch() {
         imitate_launcher("PALS_RANKID=$rank PALS_APID=$$ FARLINK_SUBMISSION=inherited"),
         imitate_launcher("SLURM_PROCID=$rank SLURM_STEP_NUM_TASKS=3 SLURM_JOB_ID=7 SLURM_STEP_ID=$$"),
         imitate_launcher("PMIX_RANK=$rank PMIX_NAMESPACE=$$"),
+        // A requeued job has the same job id and step id.
+        imitate_launcher(
+            "SLURM_PROCID=$rank SLURM_STEP_NUM_TASKS=3 SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_RESTART_COUNT=$$",
+        ),
+        imitate_launcher("PMI_RANK=$rank PMI_SIZE=3 PMI_JOBID=7.0 SLURM_RESTART_COUNT=$$"),
+        imitate_launcher("PALS_RANKID=$rank PALS_APID=7.0 SLURM_RESTART_COUNT=$$"),
+        format!("export FARLINK_SUBMISSION=$$ MPIEXEC_PORT_RANGE=21000:21999; {MPICH}"),
     ] {
         let [first, second] = [(); 2].map(|()| list_submission_ids(&deployment, &launcher));
         assert_eq!([&first, &second], [&vec![first[0].clone(); 3], &vec![second[0].clone(); 3]], "{launcher}");
         assert_ne!(first, second, "{launcher}");
     }
+}
+
+/// The first free port of the range is that of the previous launch, whose ranks may have outlived their `mpiexec`.
+#[test]
+fn mpich_gives_no_id_under_a_port_range() {
+    let launcher = format!("export MPIR_CVAR_CH3_PORT_RANGE=21000:21999; {MPICH}");
+    assert_eq!(list_submission_ids(&create_deployment(), &launcher), [""; 3]);
 }
 
 #[test]

@@ -68,7 +68,11 @@ impl Fixture {
             supervisor: None,
             byte_order: ByteOrder::Little,
         };
-        let hello = encode_hello(job.compute_digest(), 0, Client::Rank { identity, lane: Lane::Control });
+        let hello = encode_hello(
+            job.compute_digest(),
+            0,
+            Client::Rank { identity, launch: Default::default(), lane: Lane::Control },
+        );
         forwarder.handle_input(START_TIME, channel, 0, vec![hello]);
         let dialed = std::iter::from_fn(|| forwarder.poll_action()).find_map(|action| match action {
             Action::Connect { connection, .. } => Some(connection),

@@ -4,9 +4,10 @@ use std::any::Any;
 use std::sync::Arc;
 
 use farlink_codec::{ByteOrder, Layout};
+use farlink_config::RunLabel;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, Contacts, Envelope, Pattern, RankSet, Verdict};
+use crate::{Cause, Contacts, Envelope, Pattern, RankSet, Time, Verdict};
 
 /// The most sends that one rank may have outstanding.
 pub const OUTSTANDING_SEND_LIMIT: usize = 1 << 22;
@@ -200,6 +201,14 @@ pub enum JoinError {
         "a run of this job is already in progress at site {site:?}, and its first rank, {leader}, was unreachable for longer than failure_timeout ({timeout:?})"
     )]
     LeaderUnreachable { site: String, leader: u32, timeout: std::time::Duration },
+    /// Two ranks have unequal labels. `first` and `second` each name a rank and its label.
+    #[error("the labels differ: {first}, and {second}; give every site the same --label or FARLINK_LABEL")]
+    UnequalLabels { first: String, second: String },
+    /// This rank has no label, and has waited for a submission of another site whose `rank` has ended.
+    #[error(
+        "this submission waited for one that has failed: {cause}; submit both sites again, or give them a --label, with which a site outlives such a failure"
+    )]
+    FailedStart { rank: u32, cause: String },
     /// `join_timeout` expired.
     #[error("join_timeout ({timeout:?}) expired: {obstacle}")]
     Timeout { timeout: std::time::Duration, obstacle: String },
@@ -236,6 +245,15 @@ pub enum RankEvent {
     Finalized(FinalizeReport),
 }
 
+/// What decides with which submissions of the other sites a rank may form a run.
+#[derive(Clone, Debug, Default)]
+pub struct RankLaunch {
+    /// All ranks of a run have equal labels, or none.
+    pub label: Option<RunLabel>,
+    /// When the rank's `farlink exec` started. The default is the creation of the engine.
+    pub start_time: Option<Time>,
+}
+
 /// The identity of a rank process.
 #[derive(Clone, Debug)]
 pub struct RankOptions {
@@ -251,6 +269,8 @@ pub struct RankOptions {
     pub byte_order: ByteOrder,
     /// The addresses of the local path, which join passes to other ranks of the site. See [`crate::ContactTable`].
     pub contact: Vec<u8>,
+    /// The label and the start time.
+    pub launch: RankLaunch,
 }
 
 #[cfg(test)]
@@ -263,6 +283,7 @@ impl RankOptions {
             supervisor: None,
             byte_order: ByteOrder::NATIVE,
             contact: Vec::new(),
+            launch: RankLaunch::default(),
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use farlink_config::Job;
+use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
 pub use super::link::{LinkReason, LinkState};
 pub use super::site_end::SiteEnd;
-use crate::{CloseReason, Ledger, RankSet, RunTotals, Startup, WireError};
+use crate::{CloseReason, Launch, Ledger, RankSet, RunTotals, Startup, WireError};
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,21 +144,29 @@ pub enum OperatorRequest {
         /// World rank.
         rank: u32,
     },
-    /// Reports that a supervised process ended before it connected. The other ranks keep waiting for a new one.
+    /// Reports that the supervisor of a site's first rank is alive, until that rank connects.
+    ReportLaunch(Launch),
+    /// Reports that a supervised process ended before it connected. Sites with a label keep waiting for a new one.
     ReportEarlyExit {
         /// World rank.
         rank: u32,
         /// A description, such as `exit status 3`.
         status: String,
+        /// The supervisor's start.
+        launch: Launch,
     },
     /// Reports a launch whose ranks do not fit the site. It has no valid rank, so it says nothing about any submission.
     ReportInvalidLaunch {
         /// A description of the exit, with its cause.
         status: String,
+        /// The supervisor's start.
+        launch: Launch,
     },
     /// Reports that a supervised script failed after one of its programs had finalized. That counts as a failed start
     /// only while ranks wait for a next run.
     ReportScriptFailure {
+        /// The supervisor's start.
+        launch: Launch,
         /// World rank.
         rank: u32,
         /// A description, such as `exit status 3`.
@@ -309,6 +317,8 @@ pub enum StallSubject {
 pub struct RunStatus {
     /// The run id.
     pub run_id: u64,
+    /// The label of its ranks. A relay that has heard none of them may not know it.
+    pub label: Option<RunLabel>,
     /// A lower bound of the time since the run began.
     pub age: Duration,
     /// The time since the relay last heard of the run.

@@ -10,7 +10,7 @@ use super::siblings::Siblings;
 use super::timers::Timer;
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::wire::handshake::{Client, Hello, PROTOCOL_VERSION, encode_answer};
-use crate::{Action, ConnectError, ConnectionId, Frame, Network, Time, WireError};
+use crate::{Action, ConnectError, ConnectionId, Frame, Launch, Network, Time, WireError};
 
 /// A refused peer dials again within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
@@ -78,12 +78,12 @@ impl Listener {
     }
 
     /// Records the `refusal` of the LAN client that sent `hello`, if that may be a rank with another release or job file.
-    /// Returns its rank if it is known to be one.
-    pub fn record_mismatch(&mut self, now: Time, hello: &Frame, refusal: &Refusal) -> Option<u32> {
+    /// Returns its rank and its launch if it is known to be one.
+    pub fn record_mismatch(&mut self, now: Time, hello: &Frame, refusal: &Refusal) -> Option<(u32, Launch)> {
         let (client, rank) = match (refusal, hello.decode_message()) {
             (Refusal::VersionMismatch { .. }, _) => ("a rank or a command", None),
-            (Refusal::JobMismatch { .. }, Ok(Hello { client: Client::Rank { identity, .. }, .. })) => {
-                ("a rank", Some(identity.rank))
+            (Refusal::JobMismatch { .. }, Ok(Hello { client: Client::Rank { identity, launch, .. }, .. })) => {
+                ("a rank", Some((identity.rank, launch)))
             }
             _ => return None,
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::context::Context;
 use super::lan_monitor::LanMonitor;
+use super::launches::Launches;
 use super::ranks::Attachments;
 use super::runs::{RunState, Runs};
 use super::startup::{Startup, StartupReports};
@@ -16,7 +17,7 @@ use crate::{Ledger, RankSet, Time};
 /// The longest interval between two reports to the peers.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// An older report shows an outage.
-const MAX_REPORT_AGE: Duration = Duration::from_secs(1);
+pub(super) const MAX_REPORT_AGE: Duration = Duration::from_secs(1);
 /// The shortest interval between two refreshes, and its increase for each rank that a change is pushed to.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(5);
 const REFRESH_COST_PER_RANK: Duration = Duration::from_micros(100);
@@ -41,6 +42,7 @@ pub(super) struct Membership {
     pub runs: Runs,
     pub lan: LanMonitor,
     pub startup: StartupReports,
+    pub launches: Launches,
     /// This relay's own ranks, and a time that follows none of their last heartbeats by more than one interval.
     reports: Vec<RunReport>,
     report_time: Time,
@@ -59,7 +61,7 @@ pub(super) struct Membership {
 
 impl Membership {
     pub fn new(context: &Context) -> Self {
-        Self { lan: LanMonitor::new(context.job.sites.len()), ..Self::default() }
+        Self { lan: LanMonitor::new(context.job.sites.len()), launches: Launches::new(context.site), ..Self::default() }
     }
 
     /// Returns this relay's own reports, and their time.
@@ -96,6 +98,9 @@ impl Membership {
     ) {
         let waiting_ranks = Startup::combine_reports(reports.iter().filter(|report| report.run_id.is_none())).started;
         self.waiting_ranks.extend(time.map(|time| (relay, (time, waiting_ranks))));
+        if let Some((time, report)) = time.zip(reports.iter().find_map(|report| report.launches.as_deref())) {
+            self.launches.handle_report(relay, time, report.clone());
+        }
         self.merge_reports(now, context, relay, time, (contact, reports));
     }
 
@@ -130,6 +135,7 @@ impl Membership {
         for (run_id, report) in reports.iter().filter_map(|report| Some((report.run_id?, report))) {
             self.runs.record_heard_ranks(context, run_id, &report.heard, time);
             self.runs.record_member_state(now, context, relay, report);
+            self.runs.record_label(run_id, report.label.as_ref());
             if !self.heard.contains_all(&report.heard) {
                 context.invalidate_routes();
             }
@@ -222,7 +228,14 @@ impl Membership {
             siblings.flat_map(|(_, reports)| reports).flat_map(|report| &report.submissions).collect();
         let submissions = attachments.update_submissions(now, context, &self.runs, &elsewhere);
         let startup_report = RunReport { submissions, ..self.startup.create_report(now, context, &self.runs) };
+        let first_rank = context.job.sites[context.site].ranks.start;
+        if let Some((alive_time, launch)) = attachments.find_waiting_launch(now, first_rank) {
+            self.launches.record_presence(alive_time, launch);
+        }
+        let run_idle_time = self.startup.find_live_run_idle_time(now, context, &self.runs);
+        self.launches.apply_runs(now, context, &self.runs, self.startup.get_unclosed_run_time(), run_idle_time);
         let create_report = |(run_id, run): (u64, &RunState)| RunReport {
+            label: run.label.clone(),
             run_id: Some(run_id),
             ledger: select_reported_facts(now, run),
             ..RunReport::default()
@@ -239,11 +252,12 @@ impl Membership {
             old_reports.any(|old| old.heard.contains_all(&new.heard) && old.ledger == new.ledger)
         };
         let has_grown = !reports.iter().filter(|report| report.run_id.is_some()).all(is_known);
-        self.reports.iter_mut().for_each(|report| report.run_time = None);
+        self.reports.iter_mut().for_each(|report| (report.run_time, report.launches) = (None, None));
         let is_report_due = now >= self.next_report_time || reports != self.reports;
         for report in &mut reports {
             report.run_time = self.runs.find_run_time(context, report.run_id, self.report_time);
         }
+        reports[0].launches = Some(Box::new(self.launches.create_report(self.report_time)));
         if is_report_due {
             self.next_report_time = now + REPORT_INTERVAL;
         }
@@ -296,6 +310,7 @@ impl Membership {
         let mut startup = Startup::combine_reports(reports.map(|(_, report)| report));
         let recent = self.waiting_ranks.values().filter(|(time, _)| now - *time < MAX_REPORT_AGE);
         recent.for_each(|(_, ranks)| startup.started.insert_all(ranks));
+        startup.add_launch_reports(self.launches.list_reports(now));
         startup
     }
 }

@@ -19,6 +19,8 @@ mod context;
 mod drain;
 mod forward;
 mod lan_monitor;
+mod launch_reports;
+pub(crate) mod launches;
 mod link;
 mod listener;
 mod membership;
@@ -164,9 +166,10 @@ impl RelayEngine {
     /// Returns the role of the client's connection, and the answer to its hello.
     fn admit_client(&mut self, now: Time, id: ConnectionId, client: Client) -> Result<(Role, Frame), Refusal> {
         let role = match client {
-            Client::Rank { identity, lane } => {
+            Client::Rank { identity, launch, lane } => {
                 self.attachments.admit_rank(now, &mut self.context, &self.membership.runs, identity)?;
                 self.attachments.attach_rank(now, &mut self.context, identity, id, lane);
+                self.record_attached_launch(now, identity, launch);
                 Role::Rank { rank: identity.rank, lane }
             }
             Client::Relay { relay, identity, lane, stream_id } => {
@@ -248,6 +251,8 @@ impl RelayEngine {
                 if let Some((run_id, ledger, totals)) = run {
                     self.membership.runs.merge_ledger(now, &mut self.context, run_id, &ledger);
                     self.membership.runs.record_totals(run_id, rank, totals);
+                    let label = self.attachments.get_attachment(rank).and_then(|process| process.launch.label.as_ref());
+                    self.membership.runs.record_label(run_id, label);
                 }
                 self.views.send_status(now, &mut self.context, borrow_view_sources!(self), rank, true);
             }
@@ -490,6 +495,12 @@ impl Engine for RelayEngine {
         let connection = self.listener.accept_connection(now, &mut self.context, network);
         self.context.table.record_segment_size(connection, segment_size);
         connection
+    }
+
+    fn handle_secret_notice(&mut self, reading: Time, address: std::net::IpAddr) {
+        let now = self.context.clock.set_reading(reading);
+        self.report_other_secret(now, address);
+        self.apply_effects(now);
     }
 
     fn handle_probe_accepted(&mut self, reading: Time, _segment_size: Option<u32>) -> Option<ConnectionId> {

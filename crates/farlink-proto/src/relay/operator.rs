@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::RelayEngine;
 use super::api::{DrainState, OperatorRequest, RelayEvent, RelayStatistics, RelayStatus, RunStatus};
+use super::launches::LaunchRecord;
 use super::link::SiteLink;
 use super::runs::RunState;
 use super::timers::Timer;
@@ -25,14 +26,11 @@ impl RelayEngine {
     /// Records the `refusal` of the LAN client that sent `hello`. A rank with another job file ends, and the report of its
     /// supervisor is refused too, so this counts as its exit.
     pub(super) fn record_lan_refusal(&mut self, now: Time, hello: &Frame, refusal: &Refusal) {
-        if let Some(rank) = self.listener.record_mismatch(now, hello, refusal) {
+        if let Some((rank, launch)) = self.listener.record_mismatch(now, hello, refusal) {
             let (job, ranks) = (&self.context.job, &self.context.job.sites[self.context.site].ranks);
             let status = format!("relay {} refused it, because {refusal}", job.relays[self.context.relay].name);
-            self.membership.startup.report_early_exit(
-                now,
-                if ranks.contains(&rank) { rank } else { ranks.start },
-                status,
-            );
+            let rank = if ranks.contains(&rank) { rank } else { ranks.start };
+            self.report_early_exit(now, rank, status, &LaunchRecord::new(now, launch));
         }
     }
 
@@ -70,6 +68,7 @@ impl RelayEngine {
             let totals = RunTotals::combine_ranks(run.totals.values());
             RunStatus {
                 run_id,
+                label: run.label.clone(),
                 rank_totals: Vec::new(),
                 age: self
                     .membership
@@ -150,17 +149,20 @@ impl RelayEngine {
                 let startup = if is_lowest { self.membership.describe_startup(now) } else { Startup::default() };
                 return RelayStatus { startup, ..self.describe_relay(now) };
             }
-            OperatorRequest::ReportEarlyExit { rank, status } => {
-                self.membership.startup.report_early_exit(now, rank, status);
+            OperatorRequest::ReportLaunch(launch) => {
+                self.report_launch(now, launch);
                 return self.describe_relay(now);
             }
-            OperatorRequest::ReportInvalidLaunch { status } => {
-                let rank = self.context.job.sites[self.context.site].ranks.start;
-                self.membership.startup.report_early_exit(now, rank, status);
+            OperatorRequest::ReportEarlyExit { rank, status, launch } => {
+                self.report_early_exit(now, rank, status, &LaunchRecord::new(now, launch));
                 return self.describe_relay(now);
             }
-            OperatorRequest::ReportScriptFailure { rank, status } => {
-                self.membership.startup.report_script_failure(now, rank, status);
+            OperatorRequest::ReportInvalidLaunch { status, launch } => {
+                self.report_early_exit(now, self.get_first_rank(), status, &LaunchRecord::new(now, launch));
+                return self.describe_relay(now);
+            }
+            OperatorRequest::ReportScriptFailure { rank, status, launch } => {
+                self.report_script_failure(now, rank, status, launch);
                 return self.describe_relay(now);
             }
             OperatorRequest::Echo(text) => {
@@ -184,6 +186,7 @@ impl RelayEngine {
                 return self.describe_relay(now);
             }
         }
+        self.publish_launch_change(now);
         self.describe_job(now)
     }
 
@@ -191,7 +194,7 @@ impl RelayEngine {
         let attachment = self.attachments.get_attachment(rank);
         let Some(attachment) = attachment.filter(|attachment| attachment.get_identity().supervisor == Some(supervisor))
         else {
-            return;
+            return self.report_unattached_exit(now, rank, supervisor, status);
         };
         let Some(run_id) = attachment.get_run_id() else {
             let failed_run_id = self.membership.runs.find_run_failed_since(now, &self.context, attachment.start_time);
@@ -200,7 +203,7 @@ impl RelayEngine {
             return match failed_run_id {
                 // The process was waiting for its welcome, so its end is the last activity of that run.
                 Some(run_id) => self.membership.runs.merge_ledger(now, &mut self.context, run_id, &Ledger::default()),
-                None => self.membership.startup.report_unjoined_exit(now, rank, status),
+                None => self.report_unjoined_exit(now, rank, status),
             };
         };
         if !self.membership.runs.get_run(run_id).is_some_and(|run| run.ledger.confirmed.contains(rank)) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use farlink_config::{Job, Site};
+use farlink_config::{Job, RunLabel, Site};
 
 use super::api::RelayEvent;
 use super::context::Context;
@@ -23,6 +23,7 @@ const MAX_SEPARATE_VERDICT_COUNT: usize = 64;
 #[derive(Default)]
 pub(super) struct RunState {
     pub ledger: Ledger,
+    pub label: Option<RunLabel>,
     /// Verdicts that `ledger` is known to imply. Each report repeats them, and a comparison with all would be quadratic.
     implied_verdicts: HashSet<Verdict>,
     /// Failed ranks that wait for a common verdict, and the cause for the first.
@@ -149,6 +150,12 @@ impl Runs {
             |run: &RunState| !run.ledger.verdicts.is_empty() && now - run.active_time < LAUNCHER_DELAY;
         let is_later = |run_id| self.find_run_time(context, Some(run_id), time).is_none_or(|age| age.is_zero());
         self.iter_runs().find(|(run_id, run)| has_just_failed(run) && is_later(*run_id)).map(|(run_id, _)| run_id)
+    }
+
+    pub fn record_label(&mut self, run_id: u64, label: Option<&RunLabel>) {
+        if let Some(run) = self.runs.get_mut(&run_id).filter(|run| run.label.is_none()) {
+            run.label = label.cloned();
+        }
     }
 
     pub fn record_totals(&mut self, run_id: u64, rank: u32, totals: RunTotals) {

@@ -1,5 +1,5 @@
 //! Ranks that wait to join, or have ended before they joined. Those in their site's own `MPI_Init` have no connection,
-//! so their supervisors report them. This only informs operators, and never decides a join.
+//! so their supervisors report them. This only informs operators. What affects a join is in `launches`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::context::Context;
 use super::runs::Runs;
 use crate::wire::hop::RunReport;
+use crate::wire::launch::{LaunchReport, LaunchStatus};
 use crate::{Cause, Ledger, RankSet, Time, Verdict};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +35,12 @@ pub struct Startup {
     pub started: RankSet,
     /// Ranks that ended before they joined, each with its exit status. They may have started again since.
     pub early_exits: BTreeMap<u32, String>,
+    /// Replaces `early_exits` while `run_idle_time` is present. Those ranks may be duplicates of the ranks of that run.
+    pub exits_beside_run: BTreeMap<u32, String>,
+    /// The time since the latest run was heard, if any relay knows that run and it may still be alive.
+    pub run_idle_time: Option<Duration>,
+    /// The latest launch of each site, unless a run has followed.
+    pub launches: Vec<LaunchStatus>,
 }
 
 impl Startup {
@@ -54,6 +61,23 @@ impl Startup {
     pub fn merge_view(&mut self, other: &Self) {
         self.started.insert_all(&other.started);
         self.early_exits.extend(other.early_exits.clone());
+        self.exits_beside_run.extend(other.exits_beside_run.clone());
+        self.add_launches(other.launches.iter().cloned(), other.run_idle_time);
+    }
+
+    pub(super) fn add_launch_reports(&mut self, reports: Vec<LaunchReport>) {
+        reports.into_iter().for_each(|report| self.add_launches(report.latest.into_iter(), report.run_idle_time));
+        if self.run_idle_time.is_some() {
+            self.exits_beside_run = std::mem::take(&mut self.early_exits);
+        }
+    }
+
+    /// Keeps the launch of each site that was alive last, and the least `run_idle_time`.
+    fn add_launches(&mut self, launches: impl Iterator<Item = LaunchStatus>, run_idle_time: Option<Duration>) {
+        self.launches.extend(launches);
+        self.launches.sort_by_key(|launch| (launch.site, launch.idle_time));
+        self.launches.dedup_by_key(|launch| launch.site);
+        self.run_idle_time = self.run_idle_time.into_iter().chain(run_idle_time).min();
     }
 
     /// Describes the exit of one of `ranks`, unless it has started again.
@@ -127,15 +151,28 @@ impl StartupReports {
         }
     }
 
+    pub fn discard_early_exit(&mut self) {
+        self.early_exit = None;
+    }
+
+    pub fn get_unclosed_run_time(&self) -> Option<Time> {
+        self.unclosed_run_time
+    }
+
+    /// Returns the time since the latest run was heard, unless it has ended. A paused run lives for `failure_timeout`.
+    pub fn find_live_run_idle_time(&self, now: Time, context: &Context, runs: &Runs) -> Option<Duration> {
+        let (run_id, run) = runs.iter_runs().max_by_key(|(_, run)| run.active_time)?;
+        let has_ended = self.closed_run_ids.contains(&run_id) || run.has_ended_site(&context.job);
+        Some(now - run.active_time).filter(|idle_time| !has_ended && *idle_time <= context.job.failure_timeout)
+    }
+
     pub fn report_script_failure(&mut self, now: Time, rank: u32, status: String) {
         self.script_failure.get_or_insert((now, rank, status));
     }
 
-    /// Records the exit of a rank that this relay has not heard in a run. It may have joined one through other relays.
-    pub fn report_unjoined_exit(&mut self, now: Time, rank: u32, status: String) {
-        if self.has_waited(rank) && self.wait_start_time.is_some() {
-            self.report_early_exit(now, rank, status);
-        }
+    /// Returns whether `rank` has waited to join, and ranks of some site still do.
+    pub fn is_waiting(&self, rank: u32) -> bool {
+        self.has_waited(rank) && self.wait_start_time.is_some()
     }
 
     /// Starts the report on the ranks that have not joined. Its ledger belongs to no run, and only carries the exit.
@@ -167,21 +204,7 @@ impl StartupReports {
             second: RankSet::default(),
             cause: Cause::Exited { rank, site: context.job.sites[context.site].name.clone(), status },
         };
-        // Beside a paused run, the exit is that of a duplicate submission. The run's next heartbeat makes it void.
-        let has_live_run = runs.iter_runs().any(|(run_id, run)| {
-            !self.closed_run_ids.contains(&run_id)
-                && !run.has_ended_site(&context.job)
-                && now - run.present_time < REPORT_EXPIRY
-                && now - run.active_time <= context.job.failure_timeout
-        });
-        let verdicts = self
-            .early_exit
-            .clone()
-            .or(script_failure)
-            .filter(|_| !has_live_run)
-            .map(create_verdict)
-            .into_iter()
-            .collect();
+        let verdicts = self.early_exit.clone().or(script_failure).map(create_verdict).into_iter().collect();
         let (heard, ledger) = (self.initializing.keys().copied().collect(), Ledger { verdicts, ..Ledger::default() });
         RunReport { heard, ledger, ..RunReport::default() }
     }

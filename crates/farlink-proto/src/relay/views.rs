@@ -131,7 +131,7 @@ impl ViewSources<'_> {
             is_run_active: self.membership.get_reports().1.iter().any(is_active),
             run_ids: self.membership.runs.iter_runs().map(|(run_id, _)| run_id).collect(),
             peer_errors: silent_peers.map(|peer| (peer.get_relay(), explain_error(peer))).collect(),
-            startup: Default::default(),
+            ..JoinReport::default()
         };
         View { routes, join_report: Some(join_report), ..View::default() }
     }
@@ -250,7 +250,11 @@ impl Views {
             bulk_counts,
             is_answer,
             join_report: view.join_report.map(|report| match is_leader {
-                true => JoinReport { startup: sources.membership.describe_startup(now), ..report },
+                true => JoinReport {
+                    startup: sources.membership.describe_startup(now),
+                    start_failures: sources.membership.launches.list_failures(now),
+                    ..report
+                },
                 false => report,
             }),
         };

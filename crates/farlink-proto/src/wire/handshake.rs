@@ -7,7 +7,7 @@ use farlink_config::Job;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConnectError, Frame, Lane, OperatorRequest, Refusal, RelayStatus};
+use crate::{ConnectError, Frame, Lane, Launch, OperatorRequest, Refusal, RelayStatus};
 
 /// Every version keeps the frame header, the first field of `Hello` and the first variant of `Refusal`.
 pub(crate) const PROTOCOL_VERSION: u32 = 6;
@@ -25,6 +25,7 @@ pub(crate) struct Hello {
 pub(crate) enum Client {
     Rank {
         identity: RankIdentity,
+        launch: Launch,
         lane: Lane,
     },
     Relay {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use farlink_config::RunLabel;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rank_times::RankAges;
 use crate::time::Timestamp;
 use crate::wire::INITIAL_BYTE_COUNT;
+use crate::wire::launch::{LaunchReport, StartFailure};
 use crate::{ConnectError, Frame, Lane, Ledger, RankSet, RunTotals, Stall, Time};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
@@ -218,6 +220,8 @@ pub(crate) struct JoinReport {
     pub peer_errors: Vec<(usize, ConnectError)>,
     /// Empty except for a site's first rank, which prints what the join waits for.
     pub startup: crate::Startup,
+    /// Also only for that rank: each [`LaunchReport::failure`] that the relay knows.
+    pub start_failures: Vec<(Duration, StartFailure)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -331,6 +335,10 @@ pub(crate) struct RunReport {
     pub submissions: Vec<(u64, RankSet)>,
     /// Absent if the relay has no evidence, as after its own restart or pause.
     pub member_state: Option<MemberState>,
+    /// With `run_id`, for a relay that has missed the run. Other sites get it only once the run has no heard rank.
+    pub label: Option<RunLabel>,
+    /// Without `run_id`. A probe omits it.
+    pub launches: Option<Box<LaunchReport>>,
 }
 
 /// What a relay has seen of the processes of a run that have attached to it. The greater value takes precedence.

@@ -5,6 +5,7 @@ mod describe;
 pub(crate) mod frame;
 pub(crate) mod handshake;
 pub(crate) mod hop;
+pub(crate) mod launch;
 pub(crate) mod pool;
 pub(crate) mod probe;
 pub(crate) mod routed;

@@ -1,12 +1,14 @@
 //! Messages that travel from rank to rank. Relays read the [`Route`], and the segments only to convert byte order.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use farlink_codec::Layout;
-use farlink_config::Job;
+use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::launch::Rejection;
 use crate::{Frame, Lane, RankSet};
 
 /// The most message data in one frame, before compression.
@@ -210,15 +212,17 @@ impl Route {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum JoinMessage {
     /// From a rank to its site's first rank, the leader.
-    Request { incarnation: u64, contact: Vec<u8> },
+    Request { incarnation: u64, label: Option<RunLabel>, contact: Vec<u8> },
     /// From a leader to the other leaders. `run_id` is present once the sender has the digests of all sites.
-    Proposal { incarnation: u64, site_digest: u64, run_id: Option<u64> },
+    Proposal { incarnation: u64, label: Option<RunLabel>, launch_age: Duration, site_digest: u64, run_id: Option<u64> },
     /// From a leader that has committed, in answer to a proposal.
     Committed { run_id: u64 },
     /// From a leader to a rank of its table.
     Welcome { incarnation: u64, run_id: u64, contacts: crate::Contacts },
     /// From a leader that has committed, to a process that is not in its table.
     Excluded { incarnation: u64 },
+    /// From a leader to the process `incarnation`, a member or another leader, whose join must fail.
+    Rejected { incarnation: u64, rejection: Rejection },
     /// From a relay to the recipients of a process's requests or proposals, if it has ended before that relay heard it in
     /// a run. Only they know whether a run has it.
     Exited { incarnation: u64, status: String },

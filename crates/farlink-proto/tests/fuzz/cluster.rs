@@ -87,6 +87,7 @@ impl Cluster {
                 supervisor: Some(rank.into()),
                 byte_order,
                 contact: vec![],
+                launch: Default::default(),
             };
             RankEngine::new(now, job.clone(), options)
         };

@@ -7,7 +7,8 @@ use std::time::Duration;
 use farlink_codec::ByteOrder;
 use farlink_config::Job;
 use farlink_proto::{
-    Cause, Engine, JoinError, Network, OperatorRequest, RankEngine, RankEvent, RankOptions, encode_operator_request,
+    Cause, Engine, JoinError, Network, OperatorRequest, RankEngine, RankEvent, RankLaunch, RankOptions,
+    encode_operator_request,
 };
 
 use crate::cluster::Cluster;
@@ -117,7 +118,15 @@ fn exit_before_the_welcome_to_a_failed_run_is_no_failed_start() {
     assert_eq!(list_failed_starts(&cluster), []);
 
     let (supervisor, byte_order) = (Some(1), ByteOrder::Little);
-    let options = RankOptions { rank: 1, incarnation: 101, submission: 1, supervisor, byte_order, contact: vec![] };
+    let options = RankOptions {
+        rank: 1,
+        incarnation: 101,
+        submission: 1,
+        supervisor,
+        byte_order,
+        contact: vec![],
+        launch: Default::default(),
+    };
     cluster.ranks[1] = RankEngine::new(cluster.now, cluster.job.clone(), options);
     cluster.paused.remove(&1);
     cluster.run_for(JOIN_DURATION);
@@ -129,18 +138,33 @@ fn exit_before_the_welcome_to_a_failed_run_is_no_failed_start() {
 /// Returns the engine of a second process of `rank`.
 fn create_second_process(cluster: &Cluster, rank: u32, submission: u64) -> RankEngine {
     let (incarnation, byte_order) = (100 + u64::from(rank), ByteOrder::Little);
-    let options = RankOptions { rank, incarnation, submission, supervisor: None, byte_order, contact: vec![] };
+    let options = RankOptions {
+        rank,
+        incarnation,
+        submission,
+        supervisor: None,
+        byte_order,
+        contact: vec![],
+        launch: Default::default(),
+    };
     RankEngine::new(cluster.now, cluster.job.clone(), options)
 }
 
 #[test]
 fn exit_before_the_join_is_no_verdict_on_the_restarted_rank() {
+    let create_process = |cluster: &Cluster, rank: u32, incarnation| {
+        let (supervisor, byte_order) = (Some(rank.into()), ByteOrder::Little);
+        let launch = RankLaunch { label: "1".parse().ok(), start_time: None };
+        let options = RankOptions { rank, incarnation, submission: 0, supervisor, byte_order, contact: vec![], launch };
+        RankEngine::new(cluster.now, cluster.job.clone(), options)
+    };
     let mut cluster = create_cluster(2);
+    cluster.ranks = (0..4).map(|rank| create_process(&cluster, rank, rank.into())).collect();
     cluster.paused = [3].into();
     cluster.run_for(JOIN_DURATION);
     kill_supervised_rank(&mut cluster, 1);
     cluster.run_for(Duration::from_millis(100));
-    cluster.ranks[1] = create_second_process(&cluster, 1, 0);
+    cluster.ranks[1] = create_process(&cluster, 1, 101);
     cluster.paused = [3].into();
     cluster.run_for(JOIN_DURATION);
     cluster.paused.clear();
@@ -350,7 +374,8 @@ fn delayed_first_join_is_not_attributed_to_an_earlier_run() {
 
 /// Reports to the first relay that another process of rank 0 has exited before it joined.
 fn report_failed_start(cluster: &mut Cluster) {
-    let request = OperatorRequest::ReportEarlyExit { rank: 0, status: "exit status: 1".to_owned() };
+    let request =
+        OperatorRequest::ReportEarlyExit { rank: 0, status: "exit status: 1".to_owned(), launch: Default::default() };
     let frame = encode_operator_request(&cluster.job, 0, request);
     let connection = cluster.relays[0].handle_accepted(cluster.now, Network::Lan, None);
     cluster.relays[0].handle_input(cluster.now, connection, frame.get_length(), vec![frame]);
@@ -375,10 +400,10 @@ fn failed_start_is_reported_beside_a_killed_job_but_not_beside_a_paused_one() {
     }
 }
 
-/// Correct: the relays report the failed start at once in both cases. But none can tell silent ranks from paused ones.
+/// No relay can tell silent ranks from paused ones, so each reports the failed start beside the run until that has expired.
 #[test]
-fn known_issue_failed_start_is_hidden_after_a_job_has_died_silently() {
-    for (is_silent, expected_counts) in [(false, [4, 4]), (true, [0, 4])] {
+fn failed_start_is_reported_after_a_job_has_died_silently() {
+    for (is_silent, expected_counts) in [(false, [[4, 0], [4, 0]]), (true, [[0, 4], [4, 0]])] {
         let mut cluster = create_cluster(2);
         join_ranks(&mut cluster, 0..4);
         if is_silent {
@@ -391,15 +416,15 @@ fn known_issue_failed_start_is_hidden_after_a_job_has_died_silently() {
         // The samples are 1 s before and 2 s after the end of `failure_timeout`.
         let report_counts = [Duration::from_secs(3); 2].map(|duration| {
             cluster.run_for(duration);
-            count_failed_start_reports(&cluster)
+            let startups = cluster.relays.iter().map(|relay| relay.get_status(cluster.now).startup);
+            [count_failed_start_reports(&cluster), startups.map(|startup| startup.exits_beside_run.len()).sum()]
         });
         assert_eq!(report_counts, expected_counts, "is_silent is {is_silent}");
     }
 }
 
-/// Correct: no relay reports the duplicate's failed start, because the paused job resumes without a verdict.
 #[test]
-fn known_issue_failed_start_is_reported_beside_a_paused_job_after_a_relay_restart_or_a_cut() {
+fn failed_duplicate_leaves_a_paused_job_alive_after_a_relay_restart_or_a_cut() {
     let count_reports = |relay_count, inject_fault: fn(&mut Cluster)| {
         let mut cluster = start_job(relay_count);
         cluster.paused.extend(0..4);
@@ -417,8 +442,9 @@ fn known_issue_failed_start_is_reported_beside_a_paused_job_after_a_relay_restar
         report_count
     };
     assert_eq!(count_reports(2, |_| {}), 0);
-    assert_eq!(count_reports(2, |cluster| cluster.restart_relay(0)), 4);
+    assert_eq!(count_reports(2, |cluster| cluster.restart_relay(0)), 0);
+    assert_eq!(count_reports(1, |cluster| cluster.restart_relay(0)), 0);
     let cut_link =
         |cluster: &mut Cluster| cluster.is_dropped = |source, destination, _| source.min(destination) >= FIRST_RELAY;
-    assert_eq!(count_reports(1, cut_link), 1);
+    assert_eq!(count_reports(1, cut_link), 0);
 }

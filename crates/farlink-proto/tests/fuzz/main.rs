@@ -11,6 +11,7 @@ mod finalize;
 mod flow_control;
 mod known_issues_promises;
 mod known_issues_verdicts;
+mod labels;
 mod max_rate;
 mod memory;
 mod overlaps;

@@ -1,5 +1,6 @@
 //! The health of a job, derived from the answers of whichever relays can be reached.
 
+mod launches;
 mod paths;
 mod report;
 mod routes;
@@ -17,6 +18,7 @@ use farlink_proto::{
     compute_stall_timeout,
 };
 
+pub use launches::RunIdentity;
 pub use report::{Condition, Finding, JobHealth, LinkHealth, RankHealth, RelayHealth, SiteTotals, Subject};
 pub use routes::find_dependent_ranks;
 use routes::{find_attached_ranks, find_unrouted_ranks};
@@ -50,6 +52,7 @@ impl JobHealth {
         let sites = (0..job.sites.len()).filter(|_| !matches!(ranks.phase, "joining" | "not started"));
         let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
+        let runs = evaluator.list_identities();
         let mut findings = evaluator.findings;
         sort_findings(&mut findings);
         let (condition, summary) = match findings.first() {
@@ -66,7 +69,7 @@ impl JobHealth {
                 )
             }
         };
-        Self { condition, summary, findings, ranks, relays, links, totals }
+        Self { condition, summary, findings, runs, ranks, relays, links, totals }
     }
 
     /// Adds a finding that the relays' answers do not show.
@@ -168,7 +171,8 @@ impl<'a> Evaluator<'a> {
         let waits = self.statuses.iter().filter_map(|status| status.last_wait.as_ref());
         let (mut ranks, age) = waits.min_by_key(|(_, age)| *age)?.clone();
         ranks.remove_all(&self.unobserved);
-        let is_latest = self.find_run().is_none_or(|run| age + WAIT_REPORT_LAG < run.idle_time);
+        let is_latest = self.find_run().is_none_or(|run| age + WAIT_REPORT_LAG < run.idle_time)
+            && self.find_launch_wait().is_none_or(|launch_age| age < launch_age);
         (is_latest && !ranks.is_empty()).then(|| {
             let (ranks, age) = (ranks.describe_by_site(self.job), format_seconds(age.as_secs()));
             format!("{ranks} stopped waiting to join {age} ago, and no run began")
@@ -380,28 +384,35 @@ impl<'a> Evaluator<'a> {
         });
         let mut start_failures: Vec<_> =
             self.job.sites.iter().filter(|_| !is_running).filter_map(describe_exit).collect();
+        let launch_wait = self.find_launch_wait().filter(|_| !is_running && startup.run_idle_time.is_none());
         if start_failures.is_empty() && startup.started.is_empty() {
-            start_failures.extend(self.describe_abandoned_wait());
+            let has_live_run = is_running || startup.run_idle_time.is_some();
+            start_failures
+                .extend(self.describe_abandoned_wait().or(self.describe_lost_launch().filter(|_| !has_live_run)));
         }
+        self.evaluate_silent_run(&startup);
         for cause in &start_failures {
-            let advice = "see that site's output, and submit it again; other sites wait up to join_timeout";
+            let advice = "see that site's output, and submit it again; sites with a label wait up to join_timeout";
             self.add_finding(Condition::Failed, Subject::Run, format!("{cause} ({advice})"));
             (ranks.phase, ranks.has_start_failed) = ("not started", true);
         }
         let mut joining = startup.started;
         let is_superseded = |run: &RunStatus| match start_failures.is_empty() {
             false => run.heard.is_empty() || run.ledger.closed.contains_all(&world),
-            true => run.heard.is_empty() && !joining.is_empty(),
+            true => {
+                (run.heard.is_empty() && !joining.is_empty())
+                    || (launch_wait.is_some() && (run.heard.is_empty() || run.ledger.settled.contains_all(&world)))
+            }
         };
         let Some(run) = self.find_run().filter(|run| !is_superseded(run)) else {
-            if !joining.is_empty() {
+            if !joining.is_empty() || (launch_wait.is_some() && start_failures.is_empty()) {
                 (ranks.phase, ranks.missing) = ("joining", world);
                 joining.remove_all(&ranks.connected);
                 ranks.missing.remove_all(&ranks.connected);
                 ranks.missing.remove_all(&joining);
                 ranks.initializing = joining;
                 let wait_times = self.statuses.iter().filter_map(|status| status.join_wait_time);
-                ranks.join_wait_seconds = wait_times.max().map(|time| time.as_secs());
+                ranks.join_wait_seconds = wait_times.max().or(launch_wait).map(|time| time.as_secs());
             }
             return ranks;
         };

@@ -120,6 +120,8 @@ pub struct JobHealth {
     pub summary: String,
     /// The problems, the most severe first.
     pub findings: Vec<Finding>,
+    /// The submissions that have not joined, and then the recent runs, the latest first.
+    pub runs: Vec<super::RunIdentity>,
     /// The ranks.
     pub ranks: RankHealth,
     /// The relays, in job file order.

@@ -57,6 +57,7 @@ fn create_status(relay: usize) -> RelayStatus {
         site_end: None,
         runs: vec![RunStatus {
             run_id: 1,
+            label: None,
             age: Duration::from_secs(100),
             idle_time: Duration::ZERO,
             heard: (0..8).into(),

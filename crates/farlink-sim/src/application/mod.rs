@@ -121,6 +121,7 @@ impl Application {
                 supervisor,
                 byte_order,
                 contact: rank.to_le_bytes().into(),
+                launch: Default::default(),
             };
             RankEngine::new(now, job.clone(), options)
         };
@@ -204,7 +205,9 @@ impl Application {
                 self.stage = Stage::Exited;
                 let cause = match error {
                     JoinError::Timeout { .. } => FailureCause::JoinTimeout,
-                    JoinError::LeaderUnreachable { leader, .. } => FailureCause::Rank(leader),
+                    JoinError::LeaderUnreachable { leader: rank, .. } | JoinError::FailedStart { rank, .. } => {
+                        FailureCause::Rank(rank)
+                    }
                     _ => FailureCause::Other,
                 };
                 (operation, Outcome::Failed { cause, message: error.to_string() })

@@ -128,7 +128,15 @@ impl Site {
                 let mut contact = u64::from(first_rank).to_le_bytes().to_vec();
                 contact.resize(CONTACT_LENGTH, 0);
                 let (incarnation, byte_order) = (rand::random(), ByteOrder::NATIVE);
-                let options = RankOptions { rank, incarnation, submission: 0, supervisor: None, byte_order, contact };
+                let options = RankOptions {
+                    rank,
+                    incarnation,
+                    submission: 0,
+                    supervisor: None,
+                    byte_order,
+                    contact,
+                    launch: Default::default(),
+                };
                 RankEngine::new(read_clock() + clock_offset, job.clone(), options)
             };
             let engines = (first_rank..ranks.end.min(first_rank + ranks_per_node)).map(create_rank).collect();

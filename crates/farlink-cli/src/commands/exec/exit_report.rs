@@ -7,6 +7,7 @@ use farlink_net::OperatorClient;
 use farlink_proto::{Network, OperatorRequest};
 
 use super::REPORT_TIMEOUT;
+use super::launch_report::LaunchIdentity;
 
 pub struct ExitReporter<'a> {
     job: &'a Job,
@@ -54,6 +55,7 @@ impl<'a> ExitReporter<'a> {
 /// A start that is in progress. Dropping it reports that the world rank `rank` has ended with `exit_code`.
 pub struct PendingStart<'a> {
     pub reporter: &'a ExitReporter<'a>,
+    pub identity: &'a LaunchIdentity,
     pub rank: u32,
     pub exit_code: u8,
 }
@@ -70,7 +72,7 @@ impl PendingStart<'_> {
 impl Drop for PendingStart<'_> {
     fn drop(&mut self) {
         let (rank, status) = (self.rank, format!("exit status: {}", self.exit_code));
-        let request = OperatorRequest::ReportEarlyExit { rank, status };
+        let request = OperatorRequest::ReportEarlyExit { rank, status, launch: self.identity.describe_launch() };
         thread::scope(|scope| self.reporter.send_report(scope, rank, &request));
     }
 }

@@ -2,6 +2,7 @@
 
 mod exit_report;
 mod initialization;
+mod launch_report;
 mod launcher;
 pub mod library;
 #[allow(unsafe_code)]
@@ -23,20 +24,22 @@ use std::{env, fs, io, thread};
 
 use farlink_config::limits::{FILE_SIZE, FiniteLimits, MEMORY_LIMITS, THREAD_LIMITS, add_limits};
 use farlink_config::preload::{
-    JOIN_MARKER_VARIABLE, JoinStage, find_finalized_process, get_lock_path, list_guarded_variables, read_join_marker,
+    JOIN_MARKER_VARIABLE, JoinStage, LAUNCH_TIME_VARIABLE, find_finalized_process, get_lock_path,
+    list_guarded_variables, read_join_marker,
 };
-use farlink_config::{Job, RankEnvironment, Secret, print_diagnostic};
+use farlink_config::{Job, LABEL_VARIABLE, RankEnvironment, RunLabel, Secret, print_diagnostic};
 use farlink_proto::OperatorRequest;
 use tempfile::TempPath;
 
 use self::exit_report::{ExitReporter, PendingStart};
+use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
 use self::supervisor::Supervisor;
 
 const EXAMPLES: &str = "\
 Examples:
   mpirun -np 480 farlink exec --config job.toml --site ocean -- ./ocean_model
-  srun farlink exec --config job.toml --site atmosphere -- ./atmosphere_model --restart
+  srun farlink exec --config job.toml --site atmosphere --label step-40 -- ./atmosphere_model --restart
   farlink exec --config job.toml --site ocean -n 4 -- ./rust_program
 
 Exit status: that of the program, or 128 plus the number of the signal that ended it; with -n, of the first to fail.
@@ -63,6 +66,9 @@ pub struct Arguments {
     /// The site that the ranks belong to
     #[arg(long, env = "FARLINK_SITE")]
     site: String,
+    /// Join only submissions with the same label, such as the restart step; without one, another site's failed start fails this one
+    #[arg(long, value_name = "TEXT", env = LABEL_VARIABLE)]
+    label: Option<OsString>,
     /// Start the site's N ranks without a launcher; an MPI program with several ranks needs its MPI's launcher
     #[arg(short = 'n', long = "ranks", value_name = "N")]
     rank_count: Option<u32>,
@@ -82,18 +88,32 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// Returns the exit code, and the signal that has ended a launcher's rank before its join. The launcher must see that
 /// signal: Hydra ignores any exit code of a process that has not initialized PMI, and leaves the other ranks waiting.
 fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
+    let (start_time, supervisor_id) = (farlink_net::read_clock(), rand::random());
     // The path is absolute because the program may change its directory before it joins.
     let config = path::absolute(&arguments.config)?;
     let job = Job::load(&config)?;
     let secret = Secret::load(&job.secret_file)?;
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let reporter = &ExitReporter::new(&job, &secret, site);
-    let launch = launcher::plan_launch(&job.sites[site], arguments.rank_count).inspect_err(|error| {
-        let request = OperatorRequest::ReportInvalidLaunch { status: format!("exit status: 2; {error}") };
+    let mut identity = LaunchIdentity { supervisor_id, submission: None, label: None, start_time };
+    let label = arguments.label.as_deref().map(RunLabel::parse_argument).transpose();
+    let launch = label.and_then(|label| {
+        identity.label = label;
+        launcher::plan_launch(&job.sites[site], arguments.rank_count)
+    });
+    let launch = launch.inspect_err(|error| {
+        let (status, launch) = (format!("exit status: 2; {error}"), identity.describe_launch());
+        let request = OperatorRequest::ReportInvalidLaunch { status, launch };
         thread::scope(|scope| reporter.send_report(scope, job.sites[site].ranks.start, &request));
     })?;
+    identity.submission = launch.submission.as_ref().map(|text| farlink_codec::compute_crc(text.as_bytes()).into());
     let mut supervisor = Supervisor::new();
-    let mut start = PendingStart { reporter, rank: job.sites[site].ranks.start + launch.ranks.start, exit_code: 1 };
+    let mut start = PendingStart {
+        reporter,
+        identity: &identity,
+        rank: job.sites[site].ranks.start + launch.ranks.start,
+        exit_code: 1,
+    };
     let library_path = library::extract_library()?;
     let mut preload = library_path.clone().into_os_string();
     // Libraries that the user preloads come first, so that a profiler's PMPI_ calls reach Farlink.
@@ -104,7 +124,6 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let sanitizer_options =
         OsString::from_iter(["verify_asan_link_order=0:".into(), env::var_os("ASAN_OPTIONS").unwrap_or_default()]);
 
-    let supervisor_id = rand::random();
     let mut outcome = LaunchOutcome::new(&library_path, supervisor_id, job.sites[site].ranks.start)?;
     let (mut join_markers, mut lock_files) = (BTreeMap::new(), Vec::new());
     for rank in launch.ranks.clone() {
@@ -122,6 +141,8 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         command.args(&arguments.program[1..]).envs(environment.to_variables()).env("LD_PRELOAD", &preload);
         let marker = library::create_join_marker(&library_path)?;
         command.envs(list_guarded_variables()).env(JOIN_MARKER_VARIABLE, marker.path());
+        command.envs(identity.label.as_ref().map(|label| (LABEL_VARIABLE, label.as_str())));
+        command.env(LAUNCH_TIME_VARIABLE, start_time.0.to_string());
         command.env("ASAN_OPTIONS", &sanitizer_options);
         lock_files.push(TempPath::try_from_path(get_lock_path(marker.path()))?);
         fs::File::create(get_lock_path(marker.path()))?;
@@ -155,6 +176,9 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         .map_err(|error| add_limits(error, "start a process", THREAD_LIMITS))?;
     let markers = join_markers.iter().map(|(rank, marker)| (*rank, marker.to_path_buf())).collect();
     initialization::start_reporting(job.clone(), secret.clone(), site, markers)?;
+    if let Some(marker) = join_markers.get(&job.sites[site].ranks.start) {
+        launch_report::start_reporting(&job, &secret, site, &identity, marker.to_path_buf())?;
+    }
     start.mark_complete();
 
     thread::scope(|scope| {
@@ -167,9 +191,13 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
                 // A relay that has missed a finalize would take a `ReportExit` for a failure.
                 Some(finalized_pid) => (finalized_pid != pid && !status.success()).then(|| {
                     let status = format!("{status}, in its script after an earlier run");
-                    OperatorRequest::ReportScriptFailure { rank, status }
+                    OperatorRequest::ReportScriptFailure { rank, status, launch: identity.describe_launch() }
                 }),
-                None if is_early => Some(OperatorRequest::ReportEarlyExit { rank, status: status.to_string() }),
+                None if is_early => Some(OperatorRequest::ReportEarlyExit {
+                    rank,
+                    status: status.to_string(),
+                    launch: identity.describe_launch(),
+                }),
                 None => {
                     Some(OperatorRequest::ReportExit { rank, supervisor: supervisor_id, status: status.to_string() })
                 }
@@ -183,9 +211,12 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
                 // A launcher ends the other ranks when the first one exits, so usually only one of them prints the line.
                 if !(launch.has_launcher && launch.ranks.start > 0 && supervisor.wait_for_signal(STAGGER_DELAY)) {
                     let (site, advice) = (&arguments.site, get_early_exit_advice(stage, status));
+                    let effect = match identity.label {
+                        Some(_) => "The other sites keep waiting for this one",
+                        None => "Sites that wait for this one without a label fail too",
+                    };
                     print_diagnostic(&format!(
-                        "rank {rank} of site {site} ended ({status}) without joining the job. The other sites \
-                         keep waiting for this one. {advice}"
+                        "rank {rank} of site {site} ended ({status}) without joining the job. {effect}. {advice}"
                     ));
                 }
             }

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use farlink_config::{Job, format_duration};
-use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, SiteTotals};
+use farlink_config::{Job, RunLabel, format_duration};
+use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, RunIdentity, SiteTotals};
 
 use super::{ConnectionArguments, escape_controls, format_rate};
 
@@ -17,8 +17,10 @@ const EXAMPLES: &str = "\
 Examples:
   farlink status --config job.toml
   farlink status --config job.toml --site ocean --watch
+  farlink status --config job.toml --site ocean --label step-40
 
-Exit status: 0 if the job is healthy or degraded; 1 if it is stalled or has failed, or if no relay answers.";
+Exit status: 0 if the job is healthy or degraded; 1 if it is stalled or has failed, if no relay answers, or if
+the relays know nothing with the given label.";
 
 /// Show the health of a job's relays, links and ranks
 #[derive(clap::Args)]
@@ -26,6 +28,9 @@ Exit status: 0 if the job is healthy or degraded; 1 if it is stalled or has fail
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
+    /// Report only on the latest run or submission with this label
+    #[arg(long, value_name = "TEXT")]
+    label: Option<RunLabel>,
     /// Repeat every second
     #[arg(long)]
     watch: bool,
@@ -37,7 +42,10 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let surveyor = arguments.connection.create_surveyor()?;
     loop {
-        let mut health = super::lan_packets::survey_health(&surveyor);
+        let mut health = match &arguments.label {
+            Some(label) => JobHealth::evaluate_label(&surveyor.job, surveyor.collect_answers(), Some(label)),
+            None => super::lan_packets::survey_health(&surveyor),
+        };
         super::totals::complete_totals(&surveyor, &mut health);
         let report =
             if arguments.json { serde_json::to_string(&health)? } else { format_report(&surveyor.job, &health) };
@@ -82,6 +90,7 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
         };
         lines.push(format!("  {advice}"));
     }
+    append_table(&mut lines, ["Run", "Label", "Started", "State"], health.runs.iter().map(format_run).collect());
     let titles = ["Site", "Run time", "Waiting", "Messages", "Sent", "Saved", "Resent", "Disruptions", "Unreceived"];
     append_table(&mut lines, titles, health.totals.iter().map(format_totals).collect());
     let titles = ["Relay", "State", "Uptime", "Sent", "Delivered", "Held", "Dropped frames"];
@@ -99,6 +108,11 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
 
 fn format_bytes(byte_count: u64) -> String {
     ByteSize(byte_count).display().si().to_string()
+}
+
+fn format_run(RunIdentity { site, label, start_time, state }: &RunIdentity) -> [String; 4] {
+    let sites = site.as_ref().map_or("all sites".to_owned(), |site| format!("only {site}"));
+    [sites, label.as_ref().map_or("none".to_owned(), RunLabel::to_string), start_time.clone(), (*state).to_owned()]
 }
 
 fn format_totals(SiteTotals { site, totals, .. }: &SiteTotals) -> [String; 9] {

@@ -32,7 +32,8 @@ use crate::wire::hop::{
 };
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
 use crate::{
-    Action, CloseReason, ConnectError, ConnectionId, Frame, Lane, Ledger, RankSet, RunTotals, Time, WireError,
+    Action, CloseReason, ConnectError, ConnectionId, Frame, Lane, Launch, Ledger, RankLaunch, RankSet, RunTotals, Time,
+    WireError,
 };
 
 /// Round trips that differ by less than this, beyond a factor of 2, show no congestion.
@@ -80,6 +81,7 @@ pub(super) struct Loss {
 pub(super) struct RelayConnections {
     identity: Identity,
     process: RankIdentity,
+    launch: RankLaunch,
     job_digest: u64,
     run_id: Option<u64>,
     /// Present from the first heartbeat of the run.
@@ -114,6 +116,7 @@ impl RelayConnections {
         };
         Self {
             process: RankIdentity { rank, incarnation, submission, run_id: None, supervisor, byte_order },
+            launch: options.launch.clone(),
             job_digest: job.compute_digest(),
             run_id: None,
             run_clock: None,
@@ -285,7 +288,13 @@ impl RelayConnections {
         }
         let session = &mut self.sessions[relay_index];
         let identity = RankIdentity { run_id: self.run_id, ..self.process };
-        let hello = encode_hello(self.job_digest, session.relay, Client::Rank { identity, lane });
+        let launch = Launch {
+            id: identity.supervisor.unwrap_or(identity.incarnation),
+            submission: None,
+            label: self.launch.label.clone(),
+            age: now - *self.launch.start_time.get_or_insert(now),
+        };
+        let hello = encode_hello(self.job_digest, session.relay, Client::Rank { identity, launch, lane });
         let timeout = session.get_replacement_timeout();
         session.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, timeout);
         timers.schedule_timer(Timer::Connections, now + timeout);

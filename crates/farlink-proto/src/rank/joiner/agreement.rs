@@ -2,15 +2,20 @@
 //!
 //! Each rank repeats a request to its site's first rank, the leader. Leaders exchange the digests of their tables
 //! and derive the run id from all of them. A leader commits once every other leader echoes the same run id. The relays
-//! ensure that the requests come from the leader's own submission.
+//! ensure that the requests come from the leader's own submission. A leader neither proposes nor echoes unless
+//! [`Compatibility`] accepts every member and every other leader, so no run has unequal labels.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use farlink_config::RunLabel;
 use sha2::{Digest, Sha256};
 
+use super::compatibility::Compatibility;
+use super::withdrawal::Withdrawal;
 use crate::rank::connections::JoinPath;
 use crate::rank::identity::Identity;
+use crate::wire::launch::Rejection;
 use crate::wire::routed::JoinMessage;
 use crate::{ContactTable, Contacts, RankOptions, RankSet, Time};
 
@@ -26,6 +31,7 @@ const MAX_ECHO_COUNT: usize = 8;
 #[derive(Clone)]
 struct Member {
     incarnation: u64,
+    label: Option<RunLabel>,
     contact: Vec<u8>,
     request_time: Time,
     /// The index of the relay that carried the request.
@@ -34,6 +40,9 @@ struct Member {
 
 struct Proposal {
     incarnation: u64,
+    label: Option<RunLabel>,
+    /// An upper bound.
+    launch_time: Time,
     site_digest: u64,
     run_id: Option<u64>,
     arrival_time: Time,
@@ -50,6 +59,7 @@ struct Echo {
 pub(super) enum JoinOutcome {
     Committed { run_id: u64, contacts: Contacts },
     Excluded,
+    Rejected(Rejection),
 }
 
 /// Messages to send, each with its destination.
@@ -63,6 +73,7 @@ fn compute_digest(values: impl IntoIterator<Item = u64>) -> u64 {
 pub(super) struct Agreement {
     identity: Identity,
     own: Member,
+    pub compatibility: Compatibility,
     /// The time in which the leader handles one request of each rank.
     site_request_duration: Duration,
     request_count: usize,
@@ -70,6 +81,8 @@ pub(super) struct Agreement {
     members: BTreeMap<u32, Member>,
     proposals: BTreeMap<usize, Proposal>,
     last_proposal: Option<(u64, Option<u64>)>,
+    /// Why this site must withdraw, unless another site has already committed to one of `echoes`.
+    rejection: Option<Rejection>,
     /// The run ids that this leader has echoed, each with its table. Another site may have committed to any of them,
     /// even if a rank has restarted since. After the commit, only that run remains.
     echoes: VecDeque<Echo>,
@@ -82,19 +95,22 @@ pub(super) struct Agreement {
 }
 
 impl Agreement {
-    pub fn new(identity: Identity, options: &RankOptions) -> Self {
+    pub fn new(now: Time, identity: Identity, options: &RankOptions) -> Self {
         Self {
             own: Member {
                 incarnation: options.incarnation,
+                label: options.launch.label.clone(),
                 contact: options.contact.clone(),
                 request_time: Time(0),
                 relay_index: 0,
             },
             site_request_duration: TIME_PER_REQUEST * identity.get_own_site().ranks.len() as u32,
+            compatibility: Compatibility::new(now, &identity, &options.launch),
             request_count: 0,
             members: BTreeMap::new(),
             proposals: BTreeMap::new(),
             last_proposal: None,
+            rejection: None,
             echoes: VecDeque::new(),
             exits: BTreeMap::new(),
             contact_table: None,
@@ -124,7 +140,8 @@ impl Agreement {
     /// Repeats the request or the proposal. `reachable` has the ranks that any relay can reach.
     pub fn repeat_messages(&mut self, now: Time, reachable: &RankSet, output: &mut JoinOutput) -> Option<JoinOutcome> {
         if !self.identity.is_leader() {
-            let request = JoinMessage::Request { incarnation: self.own.incarnation, contact: self.own.contact.clone() };
+            let Member { incarnation, label, contact, .. } = self.own.clone();
+            let request = JoinMessage::Request { incarnation, label, contact };
             self.request_count += 1;
             output.push((
                 self.identity.get_own_site().ranks.start,
@@ -146,7 +163,7 @@ impl Agreement {
     ) -> Option<JoinOutcome> {
         let source_site = self.identity.job.find_site_of_rank(source);
         match message {
-            JoinMessage::Request { incarnation, contact }
+            JoinMessage::Request { incarnation, label, contact }
                 if self.identity.is_leader() && source_site == self.identity.site =>
             {
                 if self.is_committed {
@@ -154,14 +171,16 @@ impl Agreement {
                     return None;
                 }
                 let previous =
-                    self.members.insert(source, Member { incarnation, contact, request_time: now, relay_index });
+                    self.members.insert(source, Member { incarnation, label, contact, request_time: now, relay_index });
                 // A mere repetition changes nothing, and must not cost a pass over the table.
                 let is_repetition = |old: Member| {
                     old.incarnation == incarnation && now - old.request_time <= self.get_request_lifetime()
                 };
                 if previous.is_some_and(is_repetition) { None } else { self.advance_agreement(now, reachable, output) }
             }
-            JoinMessage::Proposal { incarnation, site_digest, run_id } if self.identity.is_leader() => {
+            JoinMessage::Proposal { incarnation, label, launch_age, site_digest, run_id }
+                if self.identity.is_leader() =>
+            {
                 if self.is_committed {
                     let announce = |Echo { run_id, .. }: &Echo| {
                         (source, JoinPath::All, JoinMessage::Committed { run_id: *run_id })
@@ -169,7 +188,11 @@ impl Agreement {
                     output.extend(self.echoes.front().map(announce));
                     return None;
                 }
-                self.proposals.insert(source_site, Proposal { incarnation, site_digest, run_id, arrival_time: now });
+                let launch_time = now - launch_age;
+                self.proposals.insert(
+                    source_site,
+                    Proposal { incarnation, label, launch_time, site_digest, run_id, arrival_time: now },
+                );
                 self.advance_agreement(now, reachable, output)
             }
             JoinMessage::Exited { incarnation, status } => {
@@ -183,8 +206,51 @@ impl Agreement {
                 Some(JoinOutcome::Committed { run_id, contacts })
             }
             JoinMessage::Excluded { incarnation } if incarnation == self.own.incarnation => Some(JoinOutcome::Excluded),
+            JoinMessage::Rejected { incarnation, rejection } if incarnation == self.own.incarnation => {
+                if !self.identity.is_leader() {
+                    return Some(JoinOutcome::Rejected(rejection));
+                }
+                self.rejection.get_or_insert(rejection);
+                None
+            }
             _ => None,
         }
+    }
+
+    /// Returns why this complete site must withdraw. Otherwise it rejects and removes the proposals of the sites that
+    /// have waited for an earlier submission of this one.
+    fn check_compatibility(&mut self, output: &mut JoinOutput) -> Option<Rejection> {
+        let (compatibility, sites) = (&self.compatibility, &self.identity.job.sites);
+        let members = self.members.iter().map(|(rank, member)| (*rank, &member.label));
+        let leaders = self.proposals.iter().map(|(site, proposal)| (sites[*site].ranks.start, &proposal.label));
+        let mismatch = members.chain(leaders).find_map(|(rank, label)| compatibility.compare_labels(rank, label));
+        if let Some(rejection) = mismatch.or_else(|| compatibility.find_awaited_failure()) {
+            return Some(rejection);
+        }
+        self.proposals.retain(|site, Proposal { incarnation, launch_time, .. }| {
+            let Some(rejection) = compatibility.find_preceding_failure(*launch_time) else { return true };
+            output.push((
+                sites[*site].ranks.start,
+                JoinPath::All,
+                JoinMessage::Rejected { incarnation: *incarnation, rejection },
+            ));
+            false
+        });
+        None
+    }
+
+    /// Begins to withdraw, if this leader is rejected. Unequal labels of two sites end every site that waits.
+    pub fn start_withdrawal(&mut self) -> Option<Withdrawal> {
+        let rejection = self.rejection.take()?;
+        let members = self.members.iter().filter(|(rank, _)| **rank != self.identity.rank);
+        let members =
+            members.map(|(rank, member)| (*rank, (member.incarnation, JoinPath::Reverse(member.relay_index))));
+        let (sites, own_ranks) = (&self.identity.job.sites, &self.identity.get_own_site().ranks);
+        let is_shared = matches!(&rejection, Rejection::UnequalLabels(labels) if labels.iter().any(|(rank, _)| !own_ranks.contains(rank)));
+        let leaders = self.proposals.iter().filter(|_| is_shared);
+        let leaders = leaders.map(|(site, proposal)| (sites[*site].ranks.start, (proposal.incarnation, JoinPath::All)));
+        let recipients = members.chain(leaders).collect();
+        Some(Withdrawal::new(rejection, recipients))
     }
 
     fn advance_agreement(&mut self, now: Time, reachable: &RankSet, output: &mut JoinOutput) -> Option<JoinOutcome> {
@@ -199,6 +265,10 @@ impl Agreement {
         let site_digest = compute_digest(self.members.values().map(|member| member.incarnation));
         self.proposals
             .retain(|_, proposal| now - proposal.arrival_time <= LIFETIME_INTERVAL_COUNT * MIN_RETRY_INTERVAL);
+        self.rejection = self.rejection.take().or_else(|| self.check_compatibility(output));
+        if self.rejection.is_some() {
+            return None;
+        }
         let digests = (0..self.identity.job.sites.len()).map(|site| match site == self.identity.site {
             true => Some(site_digest),
             false => self.proposals.get(&site).map(|proposal| proposal.site_digest),
@@ -206,7 +276,13 @@ impl Agreement {
         let run_id = digests.collect::<Option<Vec<_>>>().map(compute_digest);
         if self.last_proposal.replace((site_digest, run_id)) != Some((site_digest, run_id)) {
             let leaders = self.identity.list_join_recipients();
-            let create_proposal = || JoinMessage::Proposal { incarnation: self.own.incarnation, site_digest, run_id };
+            let create_proposal = || JoinMessage::Proposal {
+                incarnation: self.own.incarnation,
+                label: self.own.label.clone(),
+                launch_age: now - self.compatibility.launch_time,
+                site_digest,
+                run_id,
+            };
             output.extend(leaders.iter_ranks().map(|leader| (leader, JoinPath::All, create_proposal())));
         }
         let run_id = run_id?;
@@ -282,7 +358,8 @@ mod tests {
 
     #[test]
     fn all_ranks_commit_to_one_run_and_a_restarted_rank_is_excluded() {
-        let mut ranks = [0, 1, 2, 3].map(|rank| Agreement::new(Identity::for_test(rank), &RankOptions::for_test(rank)));
+        let mut ranks =
+            [0, 1, 2, 3].map(|rank| Agreement::new(Time(0), Identity::for_test(rank), &RankOptions::for_test(rank)));
         let (reachable, mut outcomes, mut queue) = ((0..4).into(), BTreeMap::new(), VecDeque::new());
         let mut run_ranks = |ranks: &mut [Agreement; 4], sources: &[u32]| {
             for source in sources {
@@ -295,6 +372,7 @@ mod tests {
                 match ranks[rank as usize].handle_message(Time(0), &reachable, (source, 0, message), &mut output) {
                     Some(JoinOutcome::Committed { run_id, .. }) => outcomes.insert(rank, Some(run_id)),
                     Some(JoinOutcome::Excluded) => outcomes.insert(rank, None),
+                    Some(JoinOutcome::Rejected(rejection)) => panic!("{rejection:?}"),
                     None => None,
                 };
                 queue.extend(output.into_iter().map(|message| (rank, message)));
@@ -304,7 +382,8 @@ mod tests {
         assert_eq!(run_ranks(&mut ranks, &[0, 1, 2]), []);
         let run_ids = run_ranks(&mut ranks, &[3]);
         assert!(run_ids[0].is_some() && run_ids == [run_ids[0]; 4]);
-        ranks[3] = Agreement::new(Identity::for_test(3), &RankOptions { incarnation: 9, ..RankOptions::for_test(3) });
+        ranks[3] =
+            Agreement::new(Time(0), Identity::for_test(3), &RankOptions { incarnation: 9, ..RankOptions::for_test(3) });
         assert_eq!(run_ranks(&mut ranks, &[3])[3], None);
     }
 }

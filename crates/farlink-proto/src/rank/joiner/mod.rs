@@ -1,23 +1,28 @@
 //! A rank's join: its timeouts, its outcome, and the contacts of other ranks afterwards.
 
 mod agreement;
+mod compatibility;
 mod contact_queries;
 mod diagnosis;
 mod relay_requests;
+mod withdrawal;
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use self::agreement::{Agreement, JoinOutcome, JoinOutput};
+use self::compatibility::convert_rejection;
 use self::contact_queries::ContactQueries;
 use self::diagnosis::{describe_blocking_reason, find_conflict, find_misconfiguration, find_provisional_refusal};
 use self::relay_requests::RelayRequests;
+use self::withdrawal::Withdrawal;
 use super::api::{JoinError, RankEvent, RankOptions};
 use super::connections::{JoinNeeds, JoinPath, RelayConnections};
 use super::failure_detector::RANK_SLACK;
 use super::identity::Identity;
 use crate::rank_times::RankAges;
+use crate::wire::launch::StartFailure;
 use crate::wire::routed::JoinMessage;
 use crate::{Cause, ConnectError, ConnectionId, Contacts, RankSet, Refusal, Time, Verdict};
 
@@ -36,6 +41,7 @@ enum Stage {
         contacts: Contacts,
     },
     Announced,
+    Withdrawing(Withdrawal),
     /// Has the error until the engine takes it.
     Failed(Option<JoinError>),
 }
@@ -61,7 +67,7 @@ pub(super) struct Joiner {
 impl Joiner {
     pub fn new(now: Time, identity: Identity, options: &RankOptions) -> Self {
         Self {
-            agreement: Agreement::new(identity.clone(), options),
+            agreement: Agreement::new(now, identity.clone(), options),
             identity,
             stage: Stage::Waiting,
             contact_queries: ContactQueries::new(options.contact.clone()),
@@ -107,6 +113,10 @@ impl Joiner {
         (source, relay_index, message): (u32, usize, JoinMessage),
     ) {
         let (mut output, mut outcome) = (JoinOutput::new(), None);
+        if let Stage::Withdrawing(withdrawal) = &mut self.stage {
+            withdrawal.handle_message((source, relay_index, message), &mut output);
+            return connections.send_join_messages(now, output);
+        }
         match message {
             JoinMessage::Contact { run_id, .. }
             | JoinMessage::ReportedExit { run_id }
@@ -128,6 +138,11 @@ impl Joiner {
             }
         }
         self.apply_step(now, connections, output, outcome);
+    }
+
+    /// Records the failed starts in a status that was sent at `send_time` or later.
+    pub fn record_start_failures(&mut self, send_time: Time, failures: &[(Duration, StartFailure)]) {
+        self.agreement.compatibility.record_failures(&self.identity.job, send_time, failures);
     }
 
     /// Returns the ranks that a table may have. While another process has this leader's place at one relay there are
@@ -253,6 +268,7 @@ impl Joiner {
         let deadline = self.start_time + self.identity.job.join_timeout;
         match self.stage {
             Stage::Waiting => {}
+            Stage::Withdrawing(_) => return self.continue_withdrawal(now, connections),
             Stage::Committed { .. } if now < deadline => return Some(deadline),
             _ => {
                 self.announce_join(events);
@@ -264,6 +280,10 @@ impl Joiner {
         let mut outcome = run_ids.find_map(|run_id| self.agreement.commit_run(*run_id, &mut output));
         drop(run_ids);
         if outcome.is_none() {
+            if let Some(withdrawal) = self.agreement.start_withdrawal() {
+                self.stage = Stage::Withdrawing(withdrawal);
+                return self.continue_withdrawal(now, connections);
+            }
             let is_run_active = connections.iter_join_reports().any(|report| report.is_run_active);
             if let Some(error) = self.find_error(now, connections, is_run_active) {
                 self.stage = Stage::Failed(Some(error));
@@ -277,6 +297,16 @@ impl Joiner {
         }
         self.apply_step(now, connections, output, outcome);
         Some(self.next_retry_time.min(deadline).max(now))
+    }
+
+    fn continue_withdrawal(&mut self, now: Time, connections: &mut RelayConnections) -> Option<Time> {
+        let (Stage::Withdrawing(withdrawal), mut output) = (&mut self.stage, JoinOutput::new()) else { return None };
+        let next_time = withdrawal.run_timer(now, connections.get_reachable_ranks(), &mut output);
+        connections.send_join_messages(now, output);
+        if next_time.is_none() {
+            self.stage = Stage::Failed(Some(convert_rejection(&self.identity.job, withdrawal.rejection.clone())));
+        }
+        next_time
     }
 
     fn find_error(&mut self, now: Time, connections: &RelayConnections, is_run_active: bool) -> Option<JoinError> {
@@ -330,6 +360,9 @@ impl Joiner {
             Some(JoinOutcome::Excluded) => {
                 let site = self.identity.get_own_site().name.clone();
                 self.stage = Stage::Failed(Some(JoinError::RunInProgress { site }));
+            }
+            Some(JoinOutcome::Rejected(rejection)) => {
+                self.stage = Stage::Failed(Some(convert_rejection(&self.identity.job, rejection)));
             }
             None => {}
         }

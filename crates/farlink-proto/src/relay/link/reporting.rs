@@ -122,6 +122,7 @@ impl Reporter<'_> {
     fn send_report(&mut self, peer: &Peer) {
         let (now, job, mut runs) = (self.now, &self.context.job, self.local.reports.to_vec());
         runs.iter_mut().for_each(|run| run.submissions.clear());
+        runs.iter_mut().filter(|run| !run.heard.is_empty()).for_each(|run| run.label = None);
         let site = job.relays[peer.get_relay()].site;
         let (relays, turn) =
             (&job.sites[site].relays, self.context.relay + (now - Time(0)).div_duration_f64(REPORT_INTERVAL) as usize);

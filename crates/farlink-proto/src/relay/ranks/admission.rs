@@ -6,8 +6,10 @@
 
 use super::{Attachment, Attachments, DETACHMENT_TIMEOUT, HEARD_DURATION};
 use crate::relay::context::Context;
+use crate::relay::launches::LaunchRecord;
 use crate::relay::runs::Runs;
 use crate::wire::handshake::RankIdentity;
+use crate::wire::hop::RANK_HEARTBEAT_INTERVAL;
 use crate::{Lane, RankSet, Refusal, Time};
 
 /// Returns whether `rank` has neither finalized nor failed in the run. A relay that has just started knows no run.
@@ -153,6 +155,18 @@ impl Attachments {
             self.select_submission(now, context, successor);
         }
         presence
+    }
+
+    /// Returns whether every rank of some submission waits to join.
+    pub fn has_complete_submission(&self) -> bool {
+        self.submissions.is_holder_complete()
+    }
+
+    /// Returns the launch of `rank` and when it was last known to be alive, if that process is connected and waits to join.
+    pub fn find_waiting_launch(&self, now: Time, rank: u32) -> Option<(Time, &LaunchRecord)> {
+        let attachment =
+            self.table.get(&rank).filter(|attachment| attachment.is_connected() && attachment.is_waiting())?;
+        Some((now.min(attachment.heartbeat_time? + RANK_HEARTBEAT_INTERVAL), &attachment.launch))
     }
 
     fn find_any_member_refusal(&self, now: Time, context: &Context, runs: &Runs) -> Option<Refusal> {

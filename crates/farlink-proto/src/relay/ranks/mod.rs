@@ -14,6 +14,7 @@ use self::submissions::Submissions;
 use self::table::RankTable;
 use super::RelayEngine;
 use super::context::Context;
+use super::launches::LaunchRecord;
 use super::runs::Runs;
 use super::unconfirmed::Unconfirmed;
 use crate::load::{compute_batch_delay, compute_load_allowance};
@@ -44,6 +45,9 @@ pub(super) struct Attachment {
     identity: RankIdentity,
     /// When the process first connected.
     pub start_time: Time,
+    pub launch: LaunchRecord,
+    /// When its control connection closed, unless it has a new one.
+    pub close_time: Option<Time>,
     run_id: Option<u64>,
     /// Indexed by lane.
     connections: [Option<ConnectionId>; 2],
@@ -67,6 +71,8 @@ impl Attachment {
         Self {
             identity,
             start_time: now,
+            launch: LaunchRecord::default(),
+            close_time: None,
             run_id: None,
             connections: [None; 2],
             unconfirmed: Unconfirmed::default(),
@@ -158,6 +164,10 @@ impl Attachments {
         self.table.get(&rank)
     }
 
+    pub fn set_launch(&mut self, rank: u32, launch: LaunchRecord) {
+        self.table.get_mut(&rank).expect("the rank has an attachment").launch = launch;
+    }
+
     pub fn record_unjoined_exit(&mut self, rank: u32) {
         self.table.get_mut(&rank).into_iter().for_each(|attachment| attachment.has_unjoined_exit = true);
     }
@@ -201,7 +211,7 @@ impl Attachments {
         (attachment.input_time, attachment.connections[lane as usize]) = (now, Some(connection));
         (attachment.identity, attachment.is_silent) = (identity, false);
         match lane {
-            Lane::Control => attachment.subscription.known_verdict_count = 0,
+            Lane::Control => (attachment.subscription.known_verdict_count, attachment.close_time) = (0, None),
             Lane::Bulk => self.grants.open_account(rank, connection),
         }
         context.invalidate_routes();
@@ -221,6 +231,7 @@ impl Attachments {
         let Some(connection) = attachment.connections[lane as usize].take() else { return };
         context.table.close_connection(connection);
         if lane == Lane::Control {
+            attachment.close_time = Some(context.clock.get_time());
             attachment.was_heard_at_close = attachment.is_heard(context.clock.get_time());
         } else {
             let unconfirmed = std::mem::take(&mut attachment.unconfirmed);
@@ -330,7 +341,9 @@ impl Attachments {
             if report.run_id.is_some() {
                 report.member_state = report.member_state.max(attachment.find_member_state(&report.ledger));
             }
-            if let Some(time) = attachment.heartbeat_time.filter(|_| attachment.is_heard(now)) {
+            if let Some(time) =
+                attachment.heartbeat_time.filter(|_| attachment.is_heard(now) && !attachment.has_unjoined_exit)
+            {
                 report.heard.insert(rank);
                 report_time = report_time.min(time + RANK_HEARTBEAT_INTERVAL);
             }

@@ -62,7 +62,7 @@ impl Submissions {
         self.holder.and_then(|id| self.by_id.get(&id)).is_some_and(|holder| !holder.dial_times.is_empty())
     }
 
-    fn is_holder_complete(&self) -> bool {
+    pub fn is_holder_complete(&self) -> bool {
         self.holder.and_then(|id| self.by_id.get(&id)).is_some_and(|holder| holder.is_complete)
     }
 

@@ -1,0 +1,86 @@
+//! Passes the starts and early exits that supervisors and ranks report to the relay's records of them.
+
+use super::RelayEngine;
+use super::launches::LaunchRecord;
+use crate::Time;
+use crate::wire::handshake::RankIdentity;
+use crate::wire::launch::{Launch, StartFailure};
+
+impl RelayEngine {
+    pub(super) fn get_first_rank(&self) -> u32 {
+        self.context.job.sites[self.context.site].ranks.start
+    }
+
+    pub(super) fn report_launch(&mut self, now: Time, launch: Launch) {
+        let launch = LaunchRecord::new(now, launch);
+        if self.membership.launches.is_resubmission(&launch) {
+            self.membership.startup.discard_early_exit();
+        }
+        self.membership.launches.record_presence(now, &launch);
+    }
+
+    /// Records the `launch` of the process `identity`, which has just been attached.
+    pub(super) fn record_attached_launch(&mut self, now: Time, identity: RankIdentity, launch: Launch) {
+        let launch = LaunchRecord::new(now, launch);
+        if identity.run_id.is_none() && identity.rank == self.get_first_rank() {
+            self.membership.launches.record_admission(now, identity.rank, &launch);
+        }
+        self.attachments.set_launch(identity.rank, launch);
+    }
+
+    /// Records the exit of a process of `rank` that this relay has never attached.
+    pub(super) fn report_early_exit(&mut self, now: Time, rank: u32, status: String, launch: &LaunchRecord) {
+        let (cause, is_duplicate) =
+            (StartFailure { rank, status: status.clone() }, self.attachments.has_complete_submission());
+        self.membership.launches.record_exit(now, launch, cause, is_duplicate);
+        self.membership.startup.report_early_exit(now, rank, status);
+        self.context.invalidate_routes();
+    }
+
+    /// Records the exit of a process of `rank` that was refused, or has ended while it dialed.
+    pub(super) fn report_unattached_exit(&mut self, now: Time, rank: u32, supervisor: u64, status: String) {
+        if let Some(launch) = self.membership.launches.find_record(supervisor).cloned() {
+            self.report_early_exit(now, rank, status, &launch);
+        }
+    }
+
+    /// Records the exit of the attached process of `rank`, which this relay has not heard in a run.
+    pub(super) fn report_unjoined_exit(&mut self, now: Time, rank: u32, status: String) {
+        let attachment = self.attachments.get_attachment(rank).expect("the rank has an attachment");
+        // After the activity of a run, the process may have joined that run through other relays.
+        if self.membership.startup.is_waiting(rank)
+            || Some(attachment.start_time) > self.membership.runs.find_active_time()
+        {
+            let (exit_time, cause) =
+                (attachment.close_time.unwrap_or(now), StartFailure { rank, status: status.clone() });
+            self.membership.launches.record_exit(exit_time, &attachment.launch, cause, false);
+            self.membership.startup.report_early_exit(now, rank, status);
+            self.context.invalidate_routes();
+        }
+    }
+
+    /// Records a launch at `address` that could not authenticate. Anyone can claim that, so it fails no submission.
+    pub(super) fn report_other_secret(&mut self, now: Time, address: std::net::IpAddr) {
+        let name = &self.context.job.relays[self.context.relay].name;
+        let status = format!("relay {name} refused a launch from {address}, which has another secret");
+        self.membership.startup.report_early_exit(now, self.get_first_rank(), status);
+        self.membership.launches.mark_change();
+        self.context.invalidate_routes();
+    }
+
+    pub(super) fn report_script_failure(&mut self, now: Time, rank: u32, status: String, launch: Launch) {
+        if let Some(run_time) = self.membership.startup.get_unclosed_run_time() {
+            let cause = StartFailure { rank, status: status.clone() };
+            self.membership.launches.record_script_failure(now, &LaunchRecord::new(now, launch), cause, run_time);
+        }
+        self.membership.startup.report_script_failure(now, rank, status);
+    }
+
+    /// Refreshes the reports if a launch has begun or ended, so that no request gets the state before that.
+    pub(super) fn publish_launch_change(&mut self, now: Time) {
+        if self.membership.launches.take_change() {
+            self.membership.request_report(&mut self.context);
+            self.refresh_membership(now);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+# Which submissions form a run
+
+## Problem
+
+Any waiting submission of one site joined any waiting submission of the other. In a chain of batch jobs, atmosphere segment 1 waited,
+ocean segment 1 failed at its start, and ocean segment 2 joined the atmosphere. Both exited 0, and `status` said `HEALTHY: finished`.
+A model-run trial showed the same with mismatched restart files of MITgcm. `status` also gave the previous run's success for a later
+submission: while its program had yet to call `MPI_Init`, when it had another secret, and for a moment after each failed start.
+
+## Labels
+
+| Option | Result |
+| --- | --- |
+| Relays compare the labels in the hellos | Not built. A restarted relay has no other site's label yet, so safety would depend on a race |
+| The label is a part of the run id | Not built. Safe, but both sites wait for `join_timeout`, and neither can name the other label |
+| Requests and proposals carry the label, and a leader echoes nothing beside another one | Chosen. A run needs the echo of every leader, so this holds for any number of sites, whatever the relays forget |
+
+A leader compares only once its own site is complete, so the survivors of an old submission cannot fail a new one. It then *withdraws*:
+it sends the cause to each process by incarnation, and ends when those have disconnected, after 0.25 to 5 s. A corrected submission has other incarnations, and is not affected.
+A leader withdraws only after it has checked that no relay knows a run that it has echoed.
+
+An empty label is refused: `--label "$STEP"` with an unset variable would otherwise remove the protection at both sites at once.
+
+## Without labels
+
+A failed start has a *cutoff* time, and fails the submissions of other sites that were launched before it.
+
+| Question | Wrong first guess | What holds |
+| --- | --- | --- |
+| Who has waited? | The ranks that are connected | A model may read input for minutes before `MPI_Init`, so the start of `exec` counts. A script that repeats its program after a failed join starts anew, or it would fail forever |
+| Is the exit of a site that was failed in this way a failed start too? | Yes | It would fail the first site's next segment, and that the other's, through the whole chain. An exit of a launch that precedes a known cutoff sets no new one |
+| Do the relays' reports suffice? | Yes | After a cut, the next submission's proposal can arrive first. So its leader, which has the failure from its own relays, rejects the older proposal |
+| Which side compares the times? | The proposal carries the age of the failure | A delayed proposal would then fail a later submission. It carries the age of the launch instead, which a delay only shortens. Relays date a cutoff by lower bounds for the same reason |
+| What if no exit is reported? | Nothing can be done | The first rank's `exec` reports its launch every second. Silence may be a cut, so it fails nobody, but the admission of a later launch of that site does |
+| Is every early exit a failed start? | Yes | Failing the others for a mistyped duplicate would leave its original to join their next segment. An exit beside a complete or live earlier submission fails nobody |
+| Is a script that fails after its run? | Yes, or never | Only for programs of the scripts that were in that run. Its cutoff is the end of the run |
+
+No process can tell the resubmission of segment 1 from segment 2 if the other site is launched after the failure. That, concurrent submissions as
+in a job array, and a restart of every relay that knows the failure, need labels.
+
+## `status`
+
+- The stale success after a failed start was the relay's report cache, which was up to 200 ms old. A status request now refreshes it after any launch or exit.
+  The first test of unequal labels then showed `HEALTHY: joining`: a waiting rank counted as heard for 750 ms after its reported exit.
+- Each relay withheld exits beside a silent run by its own knowledge, which a restart or a cut removed, and which hid a real failure after a power loss. Now relays always
+  pass exits on, with the idle time of a run that may be alive. `status` says `STALLED`, and names the failed start beside it.
+- An `exec` with another secret cannot report. Counting every failed authentication would turn a `status` with a wrong secret file into a failed start, and rustls's unbuffered
+  server does not expose a server name to mark launches with. So `exec` sends a fixed plaintext notice. Anyone on the LAN can, so it changes only reports, and not beside a run.
+
+## Ids of launches
+
+Slurm keeps the job id at a requeue and numbers the steps from 0 again, so `SLURM_RESTART_COUNT` is now a part of the ids that derive from them. Under a port range, consecutive
+launches of Hydra have one control port. Its other unique value is behind `PMI_FD`, which belongs to the program, so a Rust program of several ranks then needs `FARLINK_SUBMISSION`.
+
+## Rejected
+
+`abort_signal` stays unset in the examples. Its default action ends a model without a handler, which gains no checkpoint.
+
+## Cost
+
+A hello has about 20 bytes more, and the label. A running job's reports to other sites have no label. The first rank's `exec` has one thread and one handshake a second for each relay until it joins.
