@@ -12,3 +12,5 @@ During the cut, no other relay reports members of the run, so `present_time` exp
 **Open.** No fix has been tried.
 
 **Test.** `known_issue_failed_start_is_reported_beside_a_paused_job_after_a_relay_restart_or_a_cut` checks the relays' reports of the exit. `HEALTHY: idle` has no test.
+
+**Later.** The open case is fixed, and its test is a normal one: see [run labels](run-labels.md#status).

@@ -11,3 +11,5 @@ heartbeat, `status` said `STALLED` and `farlink_start_failed` was 0: 2 of 2 real
 while without it a live job is reported as failed, with the advice to submit it again.
 
 **Test.** `known_issue_failed_start_is_hidden_after_a_job_has_died_silently` checks the relays' reports, from which `status` and the gauge follow.
+
+**Later.** The open case is fixed, and its test is a normal one: see [run labels](run-labels.md#status).

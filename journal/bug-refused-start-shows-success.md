@@ -14,3 +14,5 @@
 **Cost.** None.
 
 **Tests.** `status_reports_refused_ranks_until_others_are_admitted`, which expected `DEGRADED` and now expects `FAILED` at both sites.
+
+**Later.** The open case is fixed, and its test is a normal one: see [run labels](run-labels.md#status).
