@@ -37,7 +37,7 @@ impl Handle for Comm {
     }
 
     fn free_natively(self) -> Result<()> {
-        communicator::free_handle(self, || native::free_comm(&mut native::Variable::new(self)))
+        communicator::free_handle(self)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::abi::{
 };
 use crate::background_finalize::finalize_in_background;
 use crate::call::Call;
-use crate::communicator::Communicator;
+use crate::communicator::{Communicator, verify_private_structures};
 use crate::datatype::{FormatDifferences, Formats};
 use crate::error::{Error, Result, check_code};
 use crate::native;
@@ -132,6 +132,7 @@ fn join_job() -> Result<()> {
     }
     load_name_services(&options.job);
     error_handler::install_fatal_handler()?;
+    verify_private_structures()?;
     // MPICH 4.0.2 sets the status that its operations with MPI_PROC_NULL share only in this call, which Farlink may not
     // forward.
     let (null, byte) = (get_abi().proc_null, get_abi().byte);
@@ -165,10 +166,9 @@ fn join_job() -> Result<()> {
     communicator.register_communicator();
     environment::correct_process_count(get_abi().info_env)?;
 
-    // MPI_Finalize first deletes the attributes of MPI_COMM_SELF, and in MPICH then those of MPI_COMM_WORLD, the oldest
-    // one last. So the program's own callbacks can still communicate across sites.
-    world_attributes::locate_table()?;
-    native::add_delete_callback(if get_abi().is_open_mpi { get_abi().comm_self } else { world }, leave_job)
+    // MPICH's finalize deletes the attributes of MPI_COMM_SELF and then those of MPI_COMM_WORLD, the oldest one last. So
+    // the program's own callbacks can still communicate across sites. For Open MPI, see `world_attributes`.
+    if get_abi().is_open_mpi { Ok(()) } else { native::add_delete_callback(world, leave_job) }
 }
 
 fn exchange_properties(world: &Communicator) -> Result<Agreement> {
@@ -238,16 +238,6 @@ extern "C-unwind" fn leave_job() -> i32 {
     0
 }
 
-/// Serves the function with which Open MPI deletes an object's attributes. It stops at the error of a callback, which
-/// `MPI_Finalize` ignores, so that of `leave_job` may not have run.
-pub fn delete_open_mpi_attributes(call: &Call, _kind: i32, object: Comm, _table: Address) -> Result<()> {
-    let result = call.forward_natively();
-    if result.is_err() && object == get_abi().comm_self && find_session().is_some() {
-        leave_job();
-    }
-    result
-}
-
 /// Initializes the native library and joins the job.
 pub fn initialize_session(call: &Call) -> Result<()> {
     native::remove_initialization_guard();
@@ -270,6 +260,9 @@ pub fn forward_without_guard(call: &Call) -> Result<()> {
 /// MPICH's finalize returns early after the error of a delete callback, and does nothing while an MPI session is open. So
 /// it may not have called `leave_job`.
 pub fn finalize_session(call: &Call) -> Result<()> {
+    if find_session().is_some() && get_abi().is_open_mpi {
+        leave_job();
+    }
     let result = launcher::run_native_finalize(|| call.forward_natively());
     let Some(session) = find_session() else { return result };
     let is_library_finalized = result.is_ok() && HAS_LEFT_JOB.load(Ordering::Relaxed);

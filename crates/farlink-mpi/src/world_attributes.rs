@@ -1,72 +1,86 @@
-//! Runs the delete callbacks of `MPI_COMM_WORLD` under Open MPI 4 while they can still communicate.
+//! Runs the delete callbacks of `MPI_COMM_SELF` and `MPI_COMM_WORLD` under Open MPI, before Farlink leaves the job.
 //!
-//! That library runs them after `MPI_Finalized` has become true, which is too late for Farlink to leave the job. MPI has
-//! no function that lists attributes, so this module uses the one that Open MPI's finalize calls. Open MPI 5 never runs them.
+//! Open MPI's own finalize skips older callbacks after an error, and Open MPI 4 runs those of the world when no call is
+//! permitted. So Farlink cannot leave in a callback of its own. MPI has no function that lists attributes, so this module
+//! calls the one that Open MPI's finalize calls, with a table from the private `ompi_communicator_t`.
 #![allow(unsafe_code)]
 
+use std::ffi::CStr;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::abi::{Address, Comm, Slot, Symbol, find_symbol, get_abi};
-use crate::call::Call;
+use crate::abi::{Symbol, find_object, find_symbol, get_abi};
 use crate::error::Result;
 use crate::native;
 
-/// Open MPI's code for the attributes of communicators, and the address of the pointer to the world's table.
-static WORLD_TABLE: OnceLock<(i32, usize)> = OnceLock::new();
+/// `PREDEFINED_COMMUNICATOR_PAD`: the least size of a predefined communicator.
+pub const PREDEFINED_SIZE: usize = 512;
+const SELF_OBJECT: &CStr = c"ompi_mpi_comm_self";
+const WORLD_OBJECT: &CStr = c"ompi_mpi_comm_world";
 
-extern "C-unwind" fn delete_nothing() -> i32 {
+/// Each communicator whose attributes are deleted in finalize, with the offset of the pointer to its table.
+static TABLES: OnceLock<Vec<(usize, usize)>> = OnceLock::new();
+static TEST_CALLBACK_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+extern "C-unwind" fn count_test_callback() -> i32 {
+    TEST_CALLBACK_COUNT.fetch_add(1, Relaxed);
     0
 }
 
 /// Returns whether the library is Open MPI 5 or later, which has introduced instances.
 pub fn has_instances() -> bool {
-    static HAS_INSTANCES: OnceLock<bool> = OnceLock::new();
-    *HAS_INSTANCES.get_or_init(|| find_symbol(c"ompi_mpi_instance_init").is_some())
+    find_symbol(c"ompi_mpi_instance_init").is_some()
 }
 
-/// Returns the offset of the pointer to the table in each communicator, or `None` unless a rank runs under Open MPI.
-pub fn find_table_offset() -> Option<usize> {
-    WORLD_TABLE.get().map(|(_, address)| address - get_abi().comm_world.0)
-}
-
-/// Makes Open MPI call `record_table` for `MPI_COMM_WORLD`, also if only Fortran sets its attributes.
-pub fn locate_table() -> Result<()> {
-    if !get_abi().is_open_mpi {
-        return Ok(());
-    }
-    // The look-up can take the dynamic linker's lock, which another thread may hold during a later call.
-    has_instances();
-    native::add_delete_callback(get_abi().comm_world, delete_nothing)
-}
-
-/// Serves the function with which Open MPI sets any attribute.
-pub fn record_table(
-    call: &Call,
-    kind: i32,
-    object: Comm,
-    table: Slot<isize>,
-    _key: i32,
-    _value: Address,
-    _is_predefined: i32,
-) -> Result<()> {
-    if object == get_abi().comm_world {
-        WORLD_TABLE.get_or_init(|| (kind, table.get_address()));
-    }
-    call.forward_natively()
-}
-
-/// Deletes the attributes of `MPI_COMM_WORLD`, the newest first. As natively, the error of a callback is not reported, and
-/// no older attribute is deleted after it.
-pub fn delete_attributes() {
+/// Deletes the attributes of `object`, the newest first, until a callback fails. Returns whether none has.
+///
+/// # Safety
+///
+/// `object` must be a predefined communicator, with the pointer to its table at `offset`.
+unsafe fn delete_table_entries(object: usize, offset: usize) -> bool {
+    /// `COMM_ATTR`. The function rejects the attributes of a communicator under any other value.
+    const ATTRIBUTE_KIND: usize = 1;
     static DELETE_ALL: Symbol = Symbol::new(c"ompi_attr_delete_all");
-    if let Some(&(kind, address)) = WORLD_TABLE.get().filter(|_| !has_instances()) {
-        let table = address as *mut usize;
-        // SAFETY: `table` points to a field of the static `MPI_COMM_WORLD`, which is null for an object without attributes.
-        // The function takes the kind, the object and its table, which stays allocated.
+    // SAFETY: the function takes the kind, the object, and its table or null.
+    unsafe { DELETE_ALL.call_function(&[ATTRIBUTE_KIND, object, *((object + offset) as *const usize)]) == Some(0) }
+}
+
+/// Finds and tests the table, and returns whether `delete_attributes` can use it. Call this in `MPI_Init`.
+///
+/// The pointer to the table is the only word of `MPI_COMM_SELF` that its first attribute changes.
+pub fn verify_table() -> Result<bool> {
+    let [Some(self_object), Some(world_object)] = [SELF_OBJECT, WORLD_OBJECT].map(find_object) else {
+        return Ok(false);
+    };
+    // SAFETY: the object is static, and has this size.
+    let read_words = || unsafe { (self_object as *const [usize; PREDEFINED_SIZE / 8]).read_volatile() };
+    let old_words = read_words();
+    native::add_delete_callback(get_abi().comm_self, count_test_callback)?;
+    let new_words = read_words();
+    let changed_indexes = Vec::from_iter((0..old_words.len()).filter(|index| old_words[*index] != new_words[*index]));
+    let offset = match changed_indexes[..] {
+        [index] if old_words[index] == 0 => index * 8,
+        _ => return Ok(false),
+    };
+    // SAFETY: the library has stored the attribute behind the word at `offset`.
+    if !unsafe { delete_table_entries(self_object, offset) } || TEST_CALLBACK_COUNT.load(Relaxed) != 1 {
+        return Ok(false);
+    }
+    // Open MPI 5 never runs the callbacks of the world.
+    let objects = [Some(self_object), (!has_instances()).then_some(world_object)];
+    TABLES.get_or_init(|| objects.into_iter().flatten().map(|object| (object, offset)).collect());
+    Ok(true)
+}
+
+/// Deletes the attributes as the native finalize would: the error of a callback is not reported, and no older attribute of
+/// that communicator is deleted. Without a verified table, the native finalize deletes them.
+pub fn delete_attributes() {
+    for &(object, offset) in TABLES.get().into_iter().flatten() {
+        // SAFETY: `verify_table` has tested `offset`, and the table of an object without attributes is null.
         unsafe {
-            if DELETE_ALL.call_function(&[kind as usize, get_abi().comm_world.0, *table]) != Some(0) {
-                // The attribute of the failed callback remains, and the native finalize would run that again.
-                *table = 0;
+            if !delete_table_entries(object, offset) {
+                // The attribute of the failed callback remains, and the native finalize would run that callback again.
+                *((object + offset) as *mut usize) = 0;
             }
         }
     }

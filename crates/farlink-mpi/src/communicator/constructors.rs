@@ -52,6 +52,7 @@ pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_grou
     let (session, all_members) = (get_session(), combine_groups(&group, remote_group.as_ref()));
     let handle = match &remote_group {
         Some(remote_group) if !all_members.spans_sites() => {
+            super::open_mpi_fields::check_flag_access()?;
             // The libraries' leaders exchange messages with a fixed tag, so concurrent creations cannot share a peer.
             let peer = create_native_comm(all_members.get_members(), context)?;
             let remote_leader = all_members.find_index(remote_group.get_members()[0]).expect("it is a member") as i32;
@@ -93,7 +94,7 @@ fn confirm_creation(parent: &Communicator, created: Result<Comm>) -> Result<Comm
         Err(error) => error,
     };
     if handle != get_abi().comm_null {
-        super::free_handle(handle, || native::free_comm(&mut Variable::new(handle)))?;
+        super::free_handle(handle)?;
     }
     Err(error)
 }

@@ -10,33 +10,33 @@ use super::open_mpi_fields::find_flags;
 use crate::abi::Comm;
 use crate::error::Result;
 use crate::native::{self, Variable};
-use crate::world_attributes::find_table_offset;
 
 /// `OMPI_COMM_INTER`.
 const INTERCOMMUNICATOR_FLAG: u32 = 1;
 /// `OMPI_COMM_EXTRA_RETAIN`. No later 5.0 release uses the bit.
 const EXTRA_REFERENCE_FLAG: u32 = 0x4000;
 
-/// Returns the addresses of the flags and of the pointer to the attribute table, if `handle` has the extra reference.
-fn find_marked_fields(handle: Comm) -> Option<(*mut u32, *const usize)> {
-    let (flags, table_offset) = (find_flags(handle).filter(|_| handle.0 != 0)?, find_table_offset()?);
-    let expected_flags = INTERCOMMUNICATOR_FLAG | EXTRA_REFERENCE_FLAG;
+/// Returns the address of the flags, if `handle` has the extra reference.
+fn find_marked_flags(handle: Comm) -> Option<*mut u32> {
+    let (flags, expected_flags) =
+        (find_flags(handle).filter(|_| handle.0 != 0)?, INTERCOMMUNICATOR_FLAG | EXTRA_REFERENCE_FLAG);
     // SAFETY: the program passes a valid communicator, whose flags the native free reads too.
-    (unsafe { *flags } & expected_flags == expected_flags).then_some((flags, (handle.0 + table_offset) as *const usize))
+    (unsafe { *flags } & expected_flags == expected_flags).then_some(flags)
 }
 
-/// Runs `free_natively`, which frees `handle`, and then drops the extra reference through the handle instead of the id.
-pub(super) fn free_with_extra_reference(handle: Comm, free_natively: impl FnOnce() -> Result<()>) -> Result<()> {
-    let Some((flags, table)) = find_marked_fields(handle) else { return free_natively() };
+/// Runs `free_natively`, which frees `handle` and returns its new value. Then drops the extra reference through the handle
+/// instead of the id.
+pub(super) fn free_with_extra_reference(handle: Comm, free_natively: impl FnOnce() -> Result<Comm>) -> Result<()> {
+    let Some(flags) = find_marked_flags(handle) else { return free_natively().map(drop) };
     // SAFETY: no other thread may change a communicator during its free.
     unsafe { *flags &= !EXTRA_REFERENCE_FLAG };
-    let result = free_natively();
-    // The table remains after a failed delete callback, which ends the free. `MPI_Comm_disconnect` still succeeds.
-    // SAFETY: the extra reference keeps the communicator allocated.
-    if result.is_err() || unsafe { *table } != 0 {
-        // SAFETY: as above.
-        unsafe { *flags |= EXTRA_REFERENCE_FLAG };
-        return result;
+    match free_natively() {
+        Ok(new_handle) if new_handle != handle => native::free_comm(&mut Variable::new(handle)),
+        // A failed delete callback ends the free. `MPI_Comm_disconnect` still succeeds, but leaves the handle.
+        result => {
+            // SAFETY: the extra reference keeps the communicator allocated.
+            unsafe { *flags |= EXTRA_REFERENCE_FLAG };
+            result.map(drop)
+        }
     }
-    native::free_comm(&mut Variable::new(handle))
 }

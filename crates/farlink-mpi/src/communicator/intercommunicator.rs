@@ -9,7 +9,7 @@ use super::constructors::{
     create_among_members, create_child, create_communicator, create_native_comm, gather_choices,
 };
 use super::native_creation::run_creation;
-use super::open_mpi_fields::find_context_id;
+use super::open_mpi_fields::get_context_id;
 use super::{Communicator, find_communicator, find_groups};
 use crate::abi::{Address, Array, Comm, Datatype, ErrorClass, Family, Request, Slot, get_abi};
 use crate::call::{AnyCommunicator, Call, Spanning};
@@ -38,19 +38,17 @@ fn describe_words(words: &mut [[u8; 8]]) -> Data {
 
 /// Returns the leaders' context beside the native `peer` under Open MPI, whose own constructors send with the program's
 /// tags. Without threads, two leaders make their calls in the same order, so one context serves every `peer`.
-fn find_native_peer_context(peer: Comm) -> Option<u64> {
+fn get_native_peer_context(peer: Comm) -> Result<u64> {
     if !get_session().get_agreement().has_threaded_rank {
-        return (get_abi().family == Family::OpenMpi).then_some(NATIVE_PEER_CONTEXT);
+        return Ok(NATIVE_PEER_CONTEXT);
     }
     // Ids that differ only within 32 consecutive bits have different checksums.
-    let checksum = farlink_codec::compute_crc(find_context_id(peer)?.map(u64::to_le_bytes).as_flattened());
-    Some(NATIVE_PEER_CONTEXT | u64::from(checksum))
+    let checksum = farlink_codec::compute_crc(get_context_id(peer)?.map(u64::to_le_bytes).as_flattened());
+    Ok(NATIVE_PEER_CONTEXT | u64::from(checksum))
 }
 
 /// Returns a communicator whose messages cannot match those of the program on `peer`, and the remote leader's rank in
 /// it. Concurrent calls with other values of `peer` or `tag` get other channels.
-///
-/// Under an Open MPI for which `find_native_peer_context` has no result, the result for a native `peer` is `peer` itself.
 fn open_leader_channel(
     peer: &AnyCommunicator,
     groups: (Group, Option<Group>),
@@ -63,12 +61,13 @@ fn open_leader_channel(
     if leaders[0] == leaders[1] {
         return Err(Error::new(ErrorClass::Rank, format!("remote_leader {remote_leader} is the local leader")));
     }
-    let own_context = peer.spanning.as_ref().map(|communicator| communicator.context | LEADER_CONTEXT_BITS);
-    if let Some(context) = own_context.or_else(|| find_native_peer_context(peer.handle)) {
+    let context = match &peer.spanning {
+        Some(communicator) => Some(communicator.context | LEADER_CONTEXT_BITS),
+        None if get_abi().family == Family::OpenMpi => Some(get_native_peer_context(peer.handle)?),
+        None => None,
+    };
+    if let Some(context) = context {
         return Ok((Arc::new(Communicator::new(peer.handle, context, group, remote_group)).into(), remote_leader));
-    }
-    if get_abi().family == Family::OpenMpi {
-        return Ok((AnyCommunicator { handle: peer.handle, spanning: None }, remote_leader));
     }
     // Only the native library can tell two native communicators apart.
     let (handle, remote_rank) = if remote_group.is_some() {

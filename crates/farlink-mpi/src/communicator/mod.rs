@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use farlink_collective::Group;
 use farlink_proto::RankSet;
+pub use open_mpi_fields::verify_private_structures;
 pub use registry::{find_communicator, may_span_sites};
 use wildcard_turn::WildcardTurn;
 
@@ -189,14 +190,21 @@ pub fn compare_communicators(
     result.write(similarity.get_code())
 }
 
-/// Removes the spanning communicator of `handle`, if it has one, around the native call `free_natively`.
-pub fn free_handle(handle: Comm, free_natively: impl FnOnce() -> Result<()>) -> Result<()> {
+/// Frees `handle` as `MPI_Comm_free` does.
+pub fn free_handle(handle: Comm) -> Result<()> {
+    let mut variable = native::Variable::new(handle);
+    run_free(handle, || native::free_comm(&mut variable).map(|()| variable.get()))
+}
+
+/// Removes the spanning communicator of `handle`, if it has one, around the native call `free_natively`, which returns the
+/// new value of the handle.
+fn run_free(handle: Comm, free_natively: impl FnOnce() -> Result<Comm>) -> Result<()> {
     let Some(communicator) = find_communicator(handle) else {
         return extra_reference::free_with_extra_reference(handle, free_natively);
     };
     let is_returning_errors = crate::error_handler::peek_handler(handle)? == get_abi().get_errors_return();
     communicator.was_returning_errors.store(is_returning_errors, Ordering::Relaxed);
-    registry::remove_communicator(&communicator, free_natively)
+    registry::remove_communicator(&communicator, || free_natively().map(drop))
 }
 
 /// Unlike `MPI_Comm_free`, it is collective, and waits for the communicator's operations.
@@ -206,7 +214,7 @@ pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
         request::wait_for_freed_requests(&communicator)?;
         collective::wait_for_members(&communicator)?;
     }
-    free_handle(handle.read()?, || call.forward_natively())
+    run_free(handle.read()?, || call.forward_natively().and_then(|()| handle.read()))
 }
 
 pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
@@ -214,5 +222,5 @@ pub fn free_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
     if handle.read()? != get_abi().comm_world && defer_free(handle.read()?) {
         return handle.write(get_abi().comm_null);
     }
-    free_handle(handle.read()?, || call.forward_natively())
+    run_free(handle.read()?, || call.forward_natively().and_then(|()| handle.read()))
 }

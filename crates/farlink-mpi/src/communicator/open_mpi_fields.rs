@@ -1,54 +1,147 @@
-//! Locates fields of Open MPI's `ompi_communicator_t` for which that library has no function.
+//! Locates and verifies the fields of Open MPI's `ompi_communicator_t` for which that library has no function.
 //!
-//! Their offsets depend on the version and the build. Each is found by its known values in two communicators. Every
-//! function returns `None` under another library, or for an unknown layout.
+//! Their offsets depend on the version and the build. They are found by known values, and tested against public calls.
 #![allow(unsafe_code)]
 
 use std::sync::OnceLock;
 
-use crate::abi::{Comm, get_abi};
-use crate::native;
-use crate::session::get_session;
-use crate::world_attributes::{find_table_offset, has_instances};
+use crate::abi::{Address, Comm, ErrorClass, Family, get_abi};
+use crate::error::{Error, Result};
+use crate::native::{self, Variable};
+use crate::world_attributes::{PREDEFINED_SIZE, has_instances, verify_table};
 
-/// Returns the first offset, before that of the attribute table, at which each valid communicator of `samples` has its
-/// value. `T` must consist of integers.
-fn find_offset<T: Copy + PartialEq>(table_offset: usize, samples: [(Comm, T); 2]) -> Option<usize> {
-    (0..=table_offset.checked_sub(size_of::<T>())?).step_by(align_of::<T>()).find(|offset| {
-        // SAFETY: the value is aligned, and ends before a field of `comm`.
-        samples.iter().all(|(comm, value)| unsafe { ((comm.0 + offset) as *const T).read_volatile() } == *value)
+native::declare_functions! {
+    fn set_comm_name = Comm_set_name(comm: Comm, name: Address);
+}
+
+/// The index of a communicator in this process, this process's rank, and the flags.
+type Header = [u32; 3];
+
+/// `OMPI_COMM_NAMEISSET`.
+const NAMED_FLAG: u32 = 2;
+
+struct Offsets {
+    header: usize,
+    /// That of the extended context id of Open MPI 5. In earlier versions, the id is the index.
+    extended_id: Option<usize>,
+}
+
+static OFFSETS: OnceLock<Offsets> = OnceLock::new();
+
+/// # Safety
+///
+/// `comm` must be valid, and have an aligned `T` that consists of integers at `offset`.
+unsafe fn read_field<T>(comm: Comm, offset: usize) -> T {
+    // SAFETY: guaranteed by the caller.
+    unsafe { ((comm.0 + offset) as *const T).read_volatile() }
+}
+
+/// Returns the first offset at which each communicator of `samples` has its value.
+///
+/// # Safety
+///
+/// Each communicator must have at least `size` bytes, and `T` must consist of integers.
+unsafe fn find_offset<T: Copy + PartialEq>(size: usize, samples: [(Comm, T); 2]) -> Option<usize> {
+    (0..=size.checked_sub(size_of::<T>())?).step_by(align_of::<T>()).find(|offset| {
+        // SAFETY: the value is aligned, and ends within `size`.
+        samples.iter().all(|(comm, value)| unsafe { read_field::<T>(*comm, *offset) } == *value)
     })
 }
 
-/// Returns the fields of `handle` that hold its index in this process, this process's rank, and its flags.
-fn find_index_fields(handle: Comm) -> Option<*mut [u32; 3]> {
-    static OFFSET: OnceLock<Option<usize>> = OnceLock::new();
-    let (table_offset, abi) = (find_table_offset()?, get_abi());
+/// `duplicates` are two unnamed duplicates of `MPI_COMM_SELF`.
+fn find_offsets(duplicates: [Comm; 2]) -> Option<Offsets> {
+    let abi = get_abi();
     let samples = [(abi.comm_null, [2, abi.proc_null]), (abi.comm_self, [1, 0])];
-    Some((handle.0 + (*OFFSET.get_or_init(|| find_offset(table_offset, samples)))?) as *mut [u32; 3])
+    // SAFETY: both are predefined, and the size leaves room for the flags.
+    let header = unsafe { find_offset(PREDEFINED_SIZE - size_of::<u32>(), samples) }?;
+    // SAFETY: every communicator has the fields of a predefined one.
+    let read_headers = || duplicates.map(|comm| unsafe { read_field::<Header>(comm, header) });
+    let [first, second] = read_headers();
+    set_comm_name(duplicates[0], Address::from_reference(b"farlink\0")).ok()?;
+    let has_named_flag = first[2] & NAMED_FLAG == 0 && read_headers() == [[first[0], 0, first[2] | NAMED_FLAG], second];
+    if !has_named_flag || first[0] == second[0] {
+        return None;
+    }
+    // The members' indexes can differ after `MPI_Comm_create_from_group`. Each of `duplicates` has its index as its id.
+    let samples = [(duplicates[0], [0, u64::from(first[0])]), (duplicates[1], [0, u64::from(second[0])])];
+    // SAFETY: the header follows the searched bytes.
+    let extended_id = if has_instances() { Some(unsafe { find_offset(header, samples) }?) } else { None };
+    Some(Offsets { header, extended_id })
 }
 
-/// Returns the address of `c_flags` in Open MPI 3.1 to 5.0, which implement MPI 3.
+/// Verifies every private structure of Open MPI that Farlink uses, and returns the calls that it refuses for lack of one.
+/// Call this once, before the program can make a call.
+pub fn verify_private_structures() -> Result<Vec<&'static str>> {
+    let (abi, mut refused_calls) = (get_abi(), Vec::new());
+    if abi.is_open_mpi && !verify_table()? {
+        refused_calls.push(CALLBACK_CALLS);
+    }
+    if abi.family == Family::OpenMpi {
+        let duplicates = [native::duplicate_comm(abi.comm_self)?, native::duplicate_comm(abi.comm_self)?];
+        match find_offsets(duplicates) {
+            Some(offsets) => _ = OFFSETS.set(offsets),
+            None => refused_calls.extend(has_extra_references().then_some(FLAG_CALLS).into_iter().chain([ID_CALLS])),
+        }
+        duplicates.into_iter().try_for_each(|comm| native::free_comm(&mut Variable::new(comm)))?;
+    }
+    Ok(refused_calls)
+}
+
+const CALLBACK_CALLS: &str = "communication on a communicator that spans sites in a delete callback of MPI_Finalize";
+const FLAG_CALLS: &str = "the creation of an intercommunicator within one site";
+const ID_CALLS: &str = "MPI_Intercomm_create with a peer_comm within one site under MPI_THREAD_MULTIPLE";
+
+fn get_offsets(calls: &str) -> Result<&'static Offsets> {
+    OFFSETS.get().ok_or_else(|| {
+        let cause = format!("{calls} is not supported, because this Open MPI has an unknown ompi_communicator_t");
+        Error::new(ErrorClass::Unsupported, cause)
+    })
+}
+
+/// Returns whether the library is Open MPI 3.1 to 5.0, which implement MPI 3. See `extra_reference`.
+fn has_extra_references() -> bool {
+    get_abi().family == Family::OpenMpi && native::get_version().is_ok_and(|version| version.0 == 3)
+}
+
+/// Refuses a native intercommunicator that Farlink could not free safely.
+pub(super) fn check_flag_access() -> Result<()> {
+    if has_extra_references() { get_offsets(FLAG_CALLS).map(drop) } else { Ok(()) }
+}
+
+/// Returns the address of `c_flags`, if the library has extra references and the field is verified.
 pub(super) fn find_flags(handle: Comm) -> Option<*mut u32> {
-    let fields = find_index_fields(handle)?;
-    (native::get_version().ok()?.0 == 3).then_some(fields.cast::<u32>().wrapping_add(2))
+    let offsets = OFFSETS.get().filter(|_| has_extra_references())?;
+    Some(((handle.0 + offsets.header) as *mut u32).wrapping_add(2))
 }
 
 /// Returns `c_contextid` of the valid communicator `handle`. It is the same at all members, and unique within each.
-pub(super) fn find_context_id(handle: Comm) -> Option<[u64; 2]> {
-    static EXTENDED_ID_OFFSET: OnceLock<Option<usize>> = OnceLock::new();
-    // SAFETY: `comm` is valid, and its index is constant.
-    let find_index_id = |comm: Comm| find_index_fields(comm).map(|fields| [0, unsafe { (*fields)[0] }.into()]);
-    let index_id = find_index_id(handle)?;
-    if !has_instances() {
-        return Some(index_id);
+pub(super) fn get_context_id(handle: Comm) -> Result<[u64; 2]> {
+    let offsets = get_offsets(ID_CALLS)?;
+    // SAFETY: `handle` is valid, and both fields are constant.
+    Ok(unsafe {
+        match offsets.extended_id {
+            Some(offset) => read_field(handle, offset),
+            None => [0, read_field::<u32>(handle, offsets.header).into()],
+        }
+    })
+}
+
+/// Serves `farlink check --program`. Initializes the native library as a single process, and stores a C string with the
+/// refused calls, which is empty if there are none. Returns 0 if the verification has run.
+///
+/// # Safety
+///
+/// `buffer` must be writable for `capacity` bytes, which must not be 0. The process must make no other MPI call.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn farlink_verify_library(buffer: *mut u8, capacity: usize) -> i32 {
+    native::declare_functions! {
+        fn initialize_library = Init(argument_count: Address, arguments: Address);
+        fn finalize_library = Finalize();
     }
-    // The members' indexes can differ after `MPI_Comm_create_from_group`. A duplicate of the world has its index as its id.
-    let offset = (*EXTENDED_ID_OFFSET.get_or_init(|| {
-        let samples = [get_session().private_world, get_session().creation_world];
-        let [first, second] = samples.map(|comm| Some((comm, find_index_id(comm)?)));
-        find_offset(find_table_offset()?, [first?, second?])
-    }))?;
-    // SAFETY: `handle` is valid, and its id is constant.
-    Some(unsafe { *((handle.0 + offset) as *const [u64; 2]) })
+    let refused_calls = initialize_library(Address::NULL, Address::NULL).and_then(|()| verify_private_structures());
+    let Ok(refused_calls) = refused_calls.and_then(|calls| finalize_library().map(|()| calls)) else { return 1 };
+    let text = refused_calls.join("; ");
+    // SAFETY: guaranteed by the caller. `text` has the length that the format reads.
+    unsafe { libc::snprintf(buffer.cast(), capacity, c"%.*s".as_ptr(), text.len() as i32, text.as_ptr()) };
+    0
 }

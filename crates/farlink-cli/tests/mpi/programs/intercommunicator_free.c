@@ -73,12 +73,18 @@ static void check_concurrent_creations(void) {
     CHECK(delete_count == 1);
 }
 
-/* Without Farlink, this duplicate has a higher id than its parent. */
-static void check_pending_receive(void) {
-    MPI_Comm parent, duplicate;
+/* Without Farlink, this duplicate has a higher id than its parent. If `has_earlier_free`, two other communicators take the two
+ * ids that an earlier intercommunicator releases natively. */
+static void check_pending_receive(int has_earlier_free) {
+    MPI_Comm earlier, successors[2], parent, duplicate;
     MPI_Request request;
     int value = -1;
+    if (has_earlier_free) MPI_Intercomm_create(MPI_COMM_SELF, 0, MPI_COMM_WORLD, rank ^ 1, 0, &earlier);
     MPI_Intercomm_create(MPI_COMM_SELF, 0, MPI_COMM_WORLD, rank ^ 1, 0, &parent);
+    if (has_earlier_free) {
+        MPI_Comm_free(&earlier);
+        for (int index = 0; index < 2; index++) MPI_Comm_dup(MPI_COMM_SELF, &successors[index]);
+    }
     MPI_Comm_dup(parent, &duplicate);
     if (rank % 2 == 0) {
         MPI_Irecv(&value, 1, MPI_INT, 0, 0, duplicate, &request);
@@ -100,6 +106,6 @@ int main(int argument_count, char **arguments) {
     start_test(has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE);
     MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, count_deletion, &key, NULL);
     if (has_threads) check_concurrent_creations();
-    else check_pending_receive();
+    else check_pending_receive(strcmp(arguments[1], "pending_receive_after_free") == 0);
     return finish_test();
 }

@@ -25,7 +25,7 @@ const IMPLEMENTATION_TEXTS: [&str; 2] = ["MPIR_PARAM_BCAST_SHORT_MSG_SIZE", "omp
 pub(super) fn check_program(program: &Path, report: &mut Report) {
     // A shared library need not be executable.
     let path = which::which(program).unwrap_or_else(|_| program.to_owned());
-    let result = path.canonicalize().map_err(Into::into).and_then(|path| inspect_program(&path));
+    let result = path.canonicalize().map_err(Into::into).and_then(|path| inspect_program(&path, true));
     for (outcome, message) in result.unwrap_or_else(|error| vec![(Outcome::Failure, format!("{error:#}"))]) {
         report.add_check(outcome, format!("program {}: {message}", program.display()));
     }
@@ -36,7 +36,7 @@ pub(super) fn check_default_library(report: &mut Report) {
     let advice = "to test the MPI library of your executable, pass --program";
     let (outcome, message) = match compile_probe() {
         Err(error) => (Outcome::Warning, format!("no MPI library was tested, because {error:#}; {advice}")),
-        Ok((_directory, path)) => match inspect_program(&path).map(|mut findings| findings.remove(0)) {
+        Ok((_directory, path)) => match inspect_program(&path, false).map(|mut findings| findings.remove(0)) {
             Ok((outcome, message)) => (outcome, format!("a program from the mpicc in PATH: {message}")),
             Err(error) => (Outcome::Failure, format!("a program from the mpicc in PATH: {error:#}; {advice}")),
         },
@@ -56,8 +56,21 @@ fn compile_probe() -> anyhow::Result<(tempfile::TempDir, PathBuf)> {
     Ok((directory, path))
 }
 
+fn describe_verification(refused_calls: anyhow::Result<String>) -> (Outcome, String) {
+    let subject = "the private structures of its Open MPI";
+    match refused_calls {
+        Ok(calls) if calls.is_empty() => (Outcome::Ok, format!("{subject} are verified")),
+        Ok(calls) => (Outcome::Warning, format!("{subject} are unknown, so Farlink refuses: {calls}")),
+        Err(error) => (
+            Outcome::Warning,
+            format!("{subject} were not verified, because it does not initialize on this host: {error:#}"),
+        ),
+    }
+}
+
 /// Returns the findings, first that on the MPI library. An error is a reason why the program cannot work.
-fn inspect_program(path: &Path) -> anyhow::Result<Vec<(Outcome, String)>> {
+/// If `may_initialize`, an Open MPI is initialized in a child process.
+fn inspect_program(path: &Path, may_initialize: bool) -> anyhow::Result<Vec<(Outcome, String)>> {
     let contents = fs::read(path).context("it is not readable")?;
     let check_permission = || rustix::fs::access(path, Access::EXEC_OK).context("it is not executable");
     if contents.starts_with(b"#!") {
@@ -90,14 +103,18 @@ fn inspect_program(path: &Path) -> anyhow::Result<Vec<(Outcome, String)>> {
     let paths = if program.has_dependencies { elf::list_libraries(path)? } else { Vec::new() };
     let libraries = paths.into_iter().map(read_library).collect::<Result<Vec<_>, _>>()?;
     let static_refusal = "it links MPI statically; link it with the shared MPI library";
-    let identify_library = |mpi_path: &Path| {
-        identification::identify_library(mpi_path, libraries.iter().filter_map(|(path, _)| path.parent()))
+    let directories = libraries.iter().filter_map(|(path, _)| path.parent());
+    let inspect_library = |verb: &str, mpi_path: &Path| {
+        let description = identification::identify_library(mpi_path, directories.clone())?;
+        let verification = (may_initialize && description.contains("Open MPI"))
+            .then(|| describe_verification(identification::verify_library(mpi_path, directories.clone())));
+        anyhow::Ok(Vec::from_iter([(Outcome::Ok, format!("it {verb} {description}"))].into_iter().chain(verification)))
     };
     if program.defines_mpi() {
         // Only the name distinguishes an MPI library from a module that contains one.
         let has_mpi_name = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"libmpi"));
         ensure!(program.is_library && has_mpi_name, static_refusal);
-        return Ok(vec![(Outcome::Ok, format!("it is {}", identify_library(path)?))]);
+        return inspect_library("is", path);
     }
     let Some((mpi_path, _)) = libraries.iter().find(|(_, library)| library.defines_mpi()) else {
         let contains_text = |text: &str| memchr::memmem::find(&contents, text.as_bytes()).is_some();
@@ -115,7 +132,7 @@ fn inspect_program(path: &Path) -> anyhow::Result<Vec<(Outcome, String)>> {
         };
         return Ok(vec![(Outcome::Warning, message.to_owned())]);
     };
-    let mut findings = vec![(Outcome::Ok, format!("it uses {}", identify_library(mpi_path)?))];
+    let mut findings = inspect_library("uses", mpi_path)?;
 
     // The bindings import every function, whichever the program calls.
     let clients = libraries.iter().filter(|(_, library)| !library.is_part_of_mpi());
