@@ -52,6 +52,7 @@ pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_grou
     let (session, all_members) = (get_session(), combine_groups(&group, remote_group.as_ref()));
     let handle = match &remote_group {
         Some(remote_group) if !all_members.spans_sites() => {
+            super::open_mpi_fields::check_flag_access()?;
             // The libraries' leaders exchange messages with a fixed tag, so concurrent creations cannot share a peer.
             let peer = create_native_comm(all_members.get_members(), context)?;
             let remote_leader = all_members.find_index(remote_group.get_members()[0]).expect("it is a member") as i32;
@@ -60,9 +61,9 @@ pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_grou
             let created = run_creation(members, || {
                 let local = native::split_comm(peer, remote_leader, 0)?;
                 let created = native::create_intercomm(local, 0, peer, remote_leader, 0);
-                created.inspect(|handle| super::TEMPORARIES.insert(*handle, [local, peer]))
+                native::free_comm(&mut Variable::new(local)).and(created)
             });
-            created.map_err(convert_private_error)?
+            native::free_comm(&mut Variable::new(peer)).and(created).map_err(convert_private_error)?
         }
         _ => create_native_comm(all_members.get_site_members(session.site), context)?,
     };

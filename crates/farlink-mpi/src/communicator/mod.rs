@@ -31,9 +31,6 @@ use crate::request::{self};
 use crate::retention::defer_free;
 use crate::session::get_session;
 
-/// The two communicators from which Farlink has created each site-local intercommunicator.
-static TEMPORARIES: crate::handle_table::HandleTable<Comm, [Comm; 2]> = crate::handle_table::HandleTable::new();
-
 /// A communicator with members at more than one site.
 pub struct Communicator {
     /// The program's handle: a native intracommunicator of this site's part of `all_members`, in that order.
@@ -203,9 +200,7 @@ pub fn free_handle(handle: Comm) -> Result<()> {
 /// new value of the handle.
 fn run_free(handle: Comm, free_natively: impl FnOnce() -> Result<Comm>) -> Result<()> {
     let Some(communicator) = find_communicator(handle) else {
-        let temporaries = TEMPORARIES.remove(handle);
-        free_natively()?;
-        return temporaries.into_iter().flatten().try_for_each(free_handle);
+        return extra_reference::free_with_extra_reference(handle, free_natively);
     };
     let is_returning_errors = crate::error_handler::peek_handler(handle)? == get_abi().get_errors_return();
     communicator.was_returning_errors.store(is_returning_errors, Ordering::Relaxed);
