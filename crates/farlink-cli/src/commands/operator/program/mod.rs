@@ -133,6 +133,7 @@ fn inspect_program(path: &Path, may_initialize: bool) -> anyhow::Result<Vec<(Out
         return Ok(vec![(Outcome::Warning, message.to_owned())]);
     };
     let mut findings = inspect_library("uses", mpi_path)?;
+    let library_finding_count = findings.len();
 
     // The bindings import every function, whichever the program calls.
     let clients = libraries.iter().filter(|(_, library)| !library.is_part_of_mpi());
@@ -147,7 +148,7 @@ fn inspect_program(path: &Path, may_initialize: bool) -> anyhow::Result<Vec<(Out
             findings.push((Outcome::Warning, message));
         }
     }
-    if findings.len() == 1 {
+    if findings.len() == library_finding_count {
         findings.push((Outcome::Ok, "it imports no function that is refused across sites".to_owned()));
     }
     Ok(findings)
