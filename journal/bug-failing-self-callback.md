@@ -9,3 +9,5 @@
 **Fix.** Farlink intercepts `ompi_attr_delete_all`, and leaves the job there after such an error. That costs one forwarded call for each object with attributes.
 
 **Test.** `finalize::rank_finalizes_after_a_failing_delete_callback_of_comm_self`.
+
+**Later.** [open-mpi-private-structures.md](open-mpi-private-structures.md) changed how Farlink reaches the private structure, and what an unknown layout means.

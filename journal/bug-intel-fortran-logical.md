@@ -13,3 +13,5 @@ break programs compiled with `-fpscomp logicals`. Farlink's logical reductions a
 **Cost.** None. A gfortran site's `.true.` still reaches such a program as 1, which `docs/mpi.md` states.
 
 **Test.** `libraries::logicals_of_an_unknown_compiler_keep_their_bits`, where a C program stands for the compiler.
+
+**Later.** [datatype-formats.md](datatype-formats.md) turned the remaining wrong value into an error.

@@ -37,3 +37,5 @@ A first search for the extended id used `MPI_COMM_NULL` and `MPI_COMM_SELF`, in 
 
 **Tests.** In `libraries`: `intercommunicator_creation_leaves_the_programs_messages`, `threaded_intercommunicator_creation_leaves_the_programs_messages` and
 `concurrent_leaders_distinguish_duplicates_of_a_local_peer`.
+
+**Later.** [open-mpi-private-structures.md](open-mpi-private-structures.md) changed how Farlink reaches the private structure, and what an unknown layout means.

@@ -23,3 +23,5 @@ that cannot be freed safely.
 
 **Tests.** In `requests`: `intercommunicator_free_leaves_the_communicators_of_other_threads`, which forces the order of the threads, and
 `receive_completes_on_a_freed_local_intercommunicator`. Both fail without the fix under 4.1.4 and 5.0.8.
+
+**Later.** [open-mpi-private-structures.md](open-mpi-private-structures.md) changed how Farlink reaches the private structure, and what an unknown layout means.

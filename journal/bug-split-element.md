@@ -15,3 +15,5 @@ was considered, and would lose bytes without an error.
 **Cost.** One allocation for each split element, where there were two. Not timed.
 
 **Test.** `elements::elements_that_chunks_split_are_unpacked_whole` in `crates/farlink/tests/api`: 195 wrong elements without the fix.
+
+**Later.** [datatype-formats.md](datatype-formats.md) turned the remaining wrong value into an error.

@@ -15,3 +15,5 @@
 from another callback, and check that `MPI_Finalized` is true in theirs.
 
 **Test.** `delete_callback_of_the_world_communicates_across_sites` in `crates/farlink-cli/tests/mpi`.
+
+**Later.** [open-mpi-private-structures.md](open-mpi-private-structures.md) changed how Farlink reaches the private structure, and what an unknown layout means.
