@@ -41,7 +41,7 @@ fn crash_behind_a_script_fails_both_launches() {
     assert_eq!(outcome.count_lines("copied"), 4, "{}", outcome.output);
 }
 
-test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_mpi], |mpi| {
+test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_mpi, mpich], |mpi| {
     let outcome = expect_failure_after_checkpoints(&create_fixture([mpi; 2], "unfinalized.c"), "own-status");
     assert_eq!(get_exit_statuses(&outcome), [6, 6], "{}", outcome.output);
 });

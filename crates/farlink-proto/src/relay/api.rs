@@ -136,6 +136,8 @@ pub enum OperatorRequest {
         run_id: u64,
         /// World rank.
         rank: u32,
+        /// The exit status of the process.
+        code: u8,
     },
     /// Fills both directions of every link with padding for this long, at most 10 s, or until they carry payload.
     SendPadding(Duration),

@@ -176,9 +176,9 @@ impl RelayEngine {
                 }
                 return status;
             }
-            OperatorRequest::AwaitSiteEnd { run_id, rank } => {
+            OperatorRequest::AwaitSiteEnd { run_id, rank, code } => {
                 let is_own_rank = self.context.job.sites[self.context.site].ranks.contains(&rank);
-                let site_end = is_own_rank.then(|| self.membership.runs.add_waiting_rank(run_id, rank));
+                let site_end = is_own_rank.then(|| self.membership.runs.add_waiting_rank(run_id, rank, code));
                 return RelayStatus { site_end, ..self.describe_relay(now) };
             }
             OperatorRequest::ReportExit { rank, supervisor, status } => {

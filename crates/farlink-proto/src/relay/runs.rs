@@ -166,8 +166,8 @@ impl Runs {
         self.runs.entry(run_id).and_modify(|run| run.exited_ranks.insert_all(&rank.into()));
     }
 
-    pub fn add_waiting_rank(&mut self, run_id: u64, rank: u32) -> SiteEnd {
-        self.waiting_ranks.add_rank(run_id, rank, self.runs.get(&run_id))
+    pub fn add_waiting_rank(&mut self, run_id: u64, rank: u32, code: u8) -> SiteEnd {
+        self.waiting_ranks.add_rank(run_id, rank, code, self.runs.get(&run_id))
     }
 
     pub fn record_member_state(&mut self, now: Time, context: &Context, relay: usize, report: &RunReport) {

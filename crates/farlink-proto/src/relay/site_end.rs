@@ -17,6 +17,8 @@ pub struct SiteEnd {
     pub waiting_ranks: RankSet,
     /// The ranks whose supervisors have reported an exit.
     pub exited_ranks: RankSet,
+    /// The first nonzero exit status in a request.
+    pub program_code: Option<u8>,
     /// The code with which a rank of any site has aborted the run.
     pub abort_code: Option<i32>,
 }
@@ -26,6 +28,7 @@ impl SiteEnd {
     pub fn merge_answer(&mut self, answer: &Self) {
         self.waiting_ranks.insert_all(&answer.waiting_ranks);
         self.exited_ranks.insert_all(&answer.exited_ranks);
+        self.program_code = self.program_code.or(answer.program_code);
         self.abort_code = self.abort_code.or(answer.abort_code);
     }
 }
@@ -33,23 +36,24 @@ impl SiteEnd {
 /// The waiting ranks of recent run ids, the latest last. A request creates no [`RunState`]: a restarted relay would show
 /// that run without its verdicts.
 #[derive(Default)]
-pub(super) struct WaitingRanks(VecDeque<(u64, RankSet)>);
+pub(super) struct WaitingRanks(VecDeque<(u64, SiteEnd)>);
 
 impl WaitingRanks {
-    /// Adds `rank` to the waiting ranks of `run_id`. `run` is absent if the relay has not heard of that run.
-    pub fn add_rank(&mut self, run_id: u64, rank: u32, run: Option<&RunState>) -> SiteEnd {
+    /// Adds `rank`, which has ended with `code`, to the waiting ranks of `run_id`. `run` is absent at a restarted relay.
+    pub fn add_rank(&mut self, run_id: u64, rank: u32, code: u8, run: Option<&RunState>) -> SiteEnd {
         let index = self.0.iter().position(|(id, _)| *id == run_id);
-        let mut waiting_ranks = index.and_then(|index| self.0.remove(index)).unwrap_or_default().1;
-        waiting_ranks.insert_all(&rank.into());
+        let mut end = index.and_then(|index| self.0.remove(index)).unwrap_or_default().1;
+        end.merge_answer(&SiteEnd {
+            waiting_ranks: rank.into(),
+            exited_ranks: run.map(|run| run.exited_ranks.clone()).unwrap_or_default(),
+            program_code: Some(code).filter(|code| *code != 0),
+            abort_code: run.and_then(|run| find_abort_code(&run.ledger.verdicts)),
+        });
         if self.0.len() == RETAINED_RUN_COUNT {
             self.0.pop_front();
         }
-        self.0.push_back((run_id, waiting_ranks.clone()));
-        SiteEnd {
-            waiting_ranks,
-            exited_ranks: run.map(|run| run.exited_ranks.clone()).unwrap_or_default(),
-            abort_code: run.and_then(|run| find_abort_code(&run.ledger.verdicts)),
-        }
+        self.0.push_back((run_id, end.clone()));
+        end
     }
 }
 
@@ -61,9 +65,10 @@ mod tests {
     fn ranks_wait_in_their_own_run_and_only_recent_runs_are_retained() {
         let mut ranks = WaitingRanks::default();
         for (run_id, rank) in [(1, 0), (2, 1), (3, 2), (4, 3), (1, 1), (5, 0)] {
-            ranks.add_rank(run_id, rank, None);
+            ranks.add_rank(run_id, rank, rank as u8, None);
         }
-        assert_eq!(ranks.add_rank(1, 2, None).waiting_ranks, (0..3).into());
-        assert_eq!(ranks.add_rank(2, 0, None).waiting_ranks, 0.into());
+        let expected = SiteEnd { waiting_ranks: (0..3).into(), program_code: Some(1), ..SiteEnd::default() };
+        assert_eq!(ranks.add_rank(1, 2, 2, None), expected);
+        assert_eq!(ranks.add_rank(2, 0, 0, None), SiteEnd { waiting_ranks: 0.into(), ..SiteEnd::default() });
     }
 }

@@ -37,7 +37,7 @@ pub struct LaunchOutcome {
     first_rank: u32,
     /// The first nonzero status of a program, as a shell reports it.
     program_code: Option<u8>,
-    /// The rank of `program_code` if an abort's code replaces that. Without `program_code`, the first that has failed.
+    /// The rank of `program_code` if it has exited by itself within a run. Without `program_code`, the first failed one.
     failed_rank: Option<FailedRank>,
 }
 
@@ -61,7 +61,8 @@ impl LaunchOutcome {
         let failed_rank = FailedRank { rank, code, record };
         if code != 0 || is_outside_job {
             self.program_code = Some(code.max(1));
-            self.failed_rank = (record.stage == RunStage::CallFailed && status.code().is_some()).then_some(failed_rank);
+            let is_in_run = matches!(record.stage, RunStage::Joined | RunStage::CallFailed) && !is_outside_job;
+            self.failed_rank = (is_in_run && status.code().is_some()).then_some(failed_rank);
         } else if !record.has_succeeded() {
             self.failed_rank.get_or_insert(failed_rank);
         }
@@ -81,10 +82,17 @@ impl LaunchOutcome {
             return 1;
         };
         let client = OperatorClient::new(job, secret, REPORT_TIMEOUT);
-        let mut watch = SiteWatch { job, site, client, run_id, rank, end: SiteEnd::default() };
+        let mut watch = SiteWatch { job, site, client, run_id, rank, code, end: SiteEnd::default() };
         watch.ask_all_relays();
-        let exit_code = watch.end.abort_code.map_or(code.max(1), convert_abort_code);
-        if exit_code == code {
+        // Hydra combines the statuses of a launch by a bitwise or, so a 1 would change that of another rank's program.
+        let select_exit_code = |end: &SiteEnd| match (code, end.abort_code) {
+            (0, None) => end.program_code.unwrap_or(1),
+            (_, Some(abort_code)) if code == 0 || record.stage == RunStage::CallFailed => {
+                convert_abort_code(abort_code)
+            }
+            _ => code,
+        };
+        if select_exit_code(&watch.end) == code {
             return code;
         }
         let timeout = (has_launcher && job.sites[site].ranks.len() > 1).then(|| {
@@ -98,28 +106,29 @@ impl LaunchOutcome {
             });
             print_diagnostic(&format!(
                 "rank {rank} of site {} ended with status {code}, but did not finalize {run} successfully; \
-                 the launch fails with status {exit_code}{wait}",
+                 the launch fails{wait}",
                 job.sites[site].name
             ));
         }
         timeout.into_iter().for_each(|timeout| watch.wait_for_site(timeout));
-        watch.end.abort_code.map_or(exit_code, convert_abort_code)
+        select_exit_code(&watch.end)
     }
 }
 
-/// Tells the relays of `site` that the world rank `rank` of `run_id` has ended, and merges their answers into `end`.
+/// Tells the relays of `site` that the world rank `rank` of `run_id` has ended with `code`. Their answers merge into `end`.
 struct SiteWatch<'a> {
     job: &'a Job,
     site: usize,
     client: OperatorClient<'a>,
     run_id: u64,
     rank: u32,
+    code: u8,
     end: SiteEnd,
 }
 
 impl SiteWatch<'_> {
     fn ask_relay(&self, relay: usize) -> Option<SiteEnd> {
-        let request = OperatorRequest::AwaitSiteEnd { run_id: self.run_id, rank: self.rank };
+        let request = OperatorRequest::AwaitSiteEnd { run_id: self.run_id, rank: self.rank, code: self.code };
         self.client.send_request(relay, Network::Lan, request).ok()?.site_end
     }
 
@@ -145,7 +154,7 @@ impl SiteWatch<'_> {
             let mut ended_ranks = self.end.waiting_ranks.clone();
             ended_ranks.insert_all(&self.end.exited_ranks);
             if ended_ranks.contains_all(&site_ranks) {
-                // A supervisor that does not wait has its program's own status, which the launcher must see first.
+                // The other supervisors have the statuses of crashes, which the launcher must see first.
                 deadline = deadline.min(Instant::now() + 2 * REPORT_TIMEOUT);
             }
             thread::sleep(std::mem::replace(&mut delay, interval).min(deadline - Instant::now()));
