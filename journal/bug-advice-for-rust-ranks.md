@@ -8,7 +8,7 @@
 
 **Fix.** The advice names the calls of both.
 
-**Not changed.** `exec` exits 0 if its rank exits 0 without finalize. That is a death, which every other rank and `status` report
+**Not changed then; [now it is](launch-outcome.md).** `exec` exits 0 if its rank exits 0 without finalize. That is a death, which every other rank and `status` report
 (`exit_with_status_0_and_without_finalize_fails_the_run`). A status of 1 was rejected without building: the program's status is documented, and a launcher that ends a
 step at its first failure would kill the ranks that still write their checkpoints after a signal or a revoke.
 

@@ -15,7 +15,7 @@ code, but a failed vote in a communicator's constructor has no such text.
 **Cost.** After such an error without a verdict, an `exit` without finalize takes 1.7 s longer.
 
 **Limit.** The peer ends the site within 1 s and the grace period. With `abort_signal`, a rank whose verdict is over 1.7 s late can therefore still exit first.
-`known_issue_exit_before_a_late_verdict_replaces_the_abort_code` shows that: its site exits with 3 instead of 7.
+A test showed that: its site exited with 3 instead of 7. [`exec` now takes the code from the relays](launch-outcome.md#the-code-of-an-abort), and this wait is gone.
 
 **Test.** `rank_whose_collective_fails_before_the_verdict_leaves_the_abort_code` delays one rank's input from its relay.
 Without the fix it failed under MPICH only. With it, all of 234 runs of the original cases on an overloaded machine gave 7 at both sites.

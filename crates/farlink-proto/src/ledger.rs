@@ -33,6 +33,9 @@ pub enum Cause {
     Aborted { rank: u32, site: String, code: i32 },
     /// `rank` of `site` revoked all cross-site communication.
     Revoked { rank: u32, site: String },
+    /// `destination` of `site` finalized without receiving a message from `source` with `tag` and `length` bytes, which is
+    /// above 64 KiB.
+    Unreceived { source: u32, destination: u32, site: String, tag: u32, length: u64 },
 }
 
 impl fmt::Display for Cause {
@@ -47,6 +50,10 @@ impl fmt::Display for Cause {
             }
             Cause::Revoked { rank, site } => {
                 return write!(formatter, "rank {rank} of site {site:?} revoked cross-site communication");
+            }
+            Cause::Unreceived { source, destination, site, tag, length } => {
+                write!(formatter, "the message of {length} bytes with tag {tag} from rank {source}")?;
+                return write!(formatter, " to rank {destination} of site {site:?} was never received");
             }
             Cause::LinkStalled { sites: [first, second], duration } => {
                 write!(formatter, "the link between sites {first:?} and {second:?} passed small packets")?;

@@ -22,6 +22,7 @@ mod segment_limit;
 mod summary;
 mod time;
 mod totals;
+mod unreceived;
 mod wire;
 
 pub use contacts::{ContactTable, Contacts};
@@ -45,6 +46,7 @@ pub use relay::startup::{Startup, compute_initialization_report_interval};
 pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use time::Time;
 pub use totals::RunTotals;
+pub use unreceived::{MAX_UNRECEIVED_LENGTH, UnreceivedMessages, create_cancellation};
 pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;
 pub use wire::{

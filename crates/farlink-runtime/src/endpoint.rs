@@ -416,6 +416,9 @@ impl Endpoint {
         let verdict = local.error.as_ref().and_then(|error| self.create_site_verdict(error));
         // A rank that settled before the job is closed would let the last rank succeed across a cut of any earlier time.
         if (is_job_closed || verdict.is_some()) && !self.has_site_outcome.swap(true, Ordering::Relaxed) {
+            if verdict.is_none() {
+                self.wide_area.check_unreceived_messages(&self.local.get_unreceived_messages());
+            }
             self.wide_area.record_site_outcome(verdict);
         }
         let wide_area = self.wide_area.get_finalize_report()?;

@@ -41,6 +41,8 @@ struct Shared {
     is_exhausted: AtomicBool,
     /// The id of a receive on each [`Path`], or `NO_ID`.
     receive_ids: [AtomicU64; 2],
+    /// The sequence number of a send above `MAX_UNRECEIVED_LENGTH`, or `NO_ID`.
+    send_sequence: AtomicU64,
     outcome: Mutex<Outcome>,
 }
 
@@ -93,7 +95,8 @@ impl Request {
     fn with_completion(completion: Option<Completion>) -> Self {
         let (is_complete, receive_ids) = (AtomicBool::new(completion.is_some()), [NO_ID; 2].map(AtomicU64::new));
         let outcome = Mutex::new(Outcome { completion, ..Outcome::default() });
-        Self(Arc::new(Shared { is_complete, is_exhausted: AtomicBool::new(false), receive_ids, outcome }))
+        let (is_exhausted, send_sequence) = (AtomicBool::new(false), AtomicU64::new(NO_ID));
+        Self(Arc::new(Shared { is_complete, is_exhausted, receive_ids, send_sequence, outcome }))
     }
 
     /// Returns whether the operation has completed. It is one atomic load.
@@ -199,6 +202,17 @@ impl Request {
     #[inline]
     pub(crate) fn set_receive_id(&self, path: Path, id: u64) {
         self.0.receive_ids[path as usize].store(id, Ordering::Relaxed);
+    }
+
+    pub(crate) fn set_send_sequence(&self, sequence: u64) {
+        self.0.send_sequence.store(sequence, Ordering::Relaxed);
+    }
+
+    /// Returns the sequence number for [`farlink_proto::create_cancellation`], if this is a send that is too long to stay
+    /// unreceived.
+    #[inline]
+    pub fn get_send_sequence(&self) -> Option<u64> {
+        Some(self.0.send_sequence.load(Ordering::Relaxed)).filter(|sequence| *sequence != NO_ID)
     }
 
     pub(crate) fn get_receive_id(&self, path: Path) -> Option<u64> {

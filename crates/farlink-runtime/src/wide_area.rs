@@ -8,8 +8,9 @@ use farlink_codec::ByteOrder;
 use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
-    ClaimedMessage, Envelope, Error, FinalizeReport, JoinError, OperationId, Pattern, RankEngine, RankEvent,
-    RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, Time, Verdict,
+    ClaimedMessage, Envelope, Error, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
+    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, Time,
+    UnreceivedMessages, Verdict,
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -236,6 +237,9 @@ impl WideAreaEndpoint {
             }
         }
         self.driver.with_engine(|engine, now| {
+            if length > MAX_UNRECEIVED_LENGTH {
+                request.set_send_sequence(engine.get_next_sequence(send.destination));
+            }
             let operation = engine.post_send(now, send);
             self.shared.outcomes.lock().sends.insert(operation, (request.clone(), envelope));
         });
@@ -335,6 +339,10 @@ impl WideAreaEndpoint {
 
     pub(crate) fn is_job_closed(&self) -> bool {
         self.shared.is_job_closed.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn check_unreceived_messages(&self, local: &UnreceivedMessages) {
+        self.driver.with_engine(|engine, now| engine.check_unreceived_messages(now, local));
     }
 
     pub(crate) fn record_site_outcome(&self, verdict: Option<Verdict>) {

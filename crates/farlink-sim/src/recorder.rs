@@ -204,6 +204,7 @@ impl Recorder {
             Cause::Unreachable { .. } => "verdict.unreachable",
             Cause::Aborted { .. } => "verdict.aborted",
             Cause::Revoked { .. } => "verdict.revoked",
+            Cause::Unreceived { .. } => "verdict.unreceived",
         };
         self.add_count(name, 1);
     }

@@ -73,8 +73,8 @@ impl Session {
     ///
     /// # Errors
     ///
-    /// A failure of any rank or link of the job, the failure of a send that no other call has reported, or
-    /// [`Error::UnreceivedMessages`]. The session is finalized in each case.
+    /// A failure of any rank or link of the job, an unreceived message above 64 KiB at any rank, the failure of a send that
+    /// no other call has reported, or [`Error::UnreceivedMessages`]. The session is finalized in each case.
     pub fn finalize_job(self) -> Result<()> {
         let report = self.world.get_endpoint().finalize();
         match (report.error, report.unreceived_message_count) {

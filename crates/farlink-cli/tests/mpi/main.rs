@@ -23,6 +23,7 @@ mod program_cache;
 mod requests;
 mod site_messages;
 mod type_formats;
+mod unreceived;
 
 use farlink_scenario::Promise;
 use fixture::{Fixture, Mpi};

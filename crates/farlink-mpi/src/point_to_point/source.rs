@@ -62,6 +62,7 @@ struct State {
     /// The first bytes of the message, which are never again read from `buffer`. It covers `read_end`.
     copy: Option<Vec<u8>>,
     _charge: Option<Charge>,
+    is_buffered: bool,
 }
 
 fn extend_copy(copy: &mut Vec<u8>, buffer: &Buffer, end: u64) {
@@ -85,8 +86,8 @@ impl Wake for Source {
 
 impl Source {
     /// `copy` replaces the whole of `buffer`.
-    pub fn new(buffer: Buffer, copy: Option<Vec<u8>>) -> Self {
-        Self(Arc::new(Mutex::new(State { buffer, read_end: 0, copy, _charge: None })))
+    pub fn new(buffer: Buffer, copy: Option<Vec<u8>>, is_buffered: bool) -> Self {
+        Self(Arc::new(Mutex::new(State { buffer, read_end: 0, copy, _charge: None, is_buffered })))
     }
 
     /// Reads each byte of the buffer at most once more, and none after the message may have been received. The
@@ -144,6 +145,10 @@ impl SendBuffer for Source {
         } else {
             state.buffer.read_range(offset, destination);
         }
+    }
+
+    fn is_buffered(&self) -> bool {
+        self.0.lock().is_buffered
     }
 
     /// Leaves `read_end` unchanged unless the message has a copy, because the receiver gets no byte of a sample.

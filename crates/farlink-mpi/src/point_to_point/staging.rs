@@ -12,7 +12,7 @@ use crate::abi::{Datatype, Request, Status, get_abi};
 use crate::datatype::Buffer;
 use crate::error::{Error, Result};
 use crate::native::{self, Variable, declare_functions};
-use crate::request::{Completion, Operation};
+use crate::request::{Completion, LongSend, Operation};
 use crate::retention::Retained;
 use crate::session::get_session;
 
@@ -130,6 +130,10 @@ impl Operation for StagedTransfer {
 
     fn request_cancellation(&mut self) {
         self.transfer.request_cancellation();
+    }
+
+    fn find_long_send(&self) -> Option<LongSend> {
+        self.transfer.find_long_send()
     }
 
     fn find_stall(&self) -> Option<Error> {

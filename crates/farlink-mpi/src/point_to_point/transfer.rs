@@ -14,13 +14,14 @@ use crate::call::Spanning;
 use crate::datatype::Buffer;
 use crate::error::{Error, Result};
 use crate::progress::wait_until;
-use crate::request::{Completion, Operation};
+use crate::request::{Completion, LongSend, Operation};
 use crate::session::get_session;
 
 pub struct Send {
     request: Request,
     mode: SendMode,
-    is_to_self: bool,
+    /// World rank.
+    destination: u32,
     /// Absent for a blocking send that is not buffered.
     source: Option<Source>,
     /// Present for a buffered send. It is a standard one until its copy fits an attached buffer.
@@ -44,7 +45,7 @@ impl Send {
         let (source, buffer): (_, Box<dyn SendBuffer>) = if is_blocking && mode != BUFFERED && copy.is_none() {
             (None, Box::new(buffer))
         } else {
-            let source = Source::new(buffer, copy);
+            let source = Source::new(buffer, copy, mode == BUFFERED);
             (Some(source.clone()), Box::new(source))
         };
         let budget = (mode == BUFFERED).then(|| communicator.copy_budget.clone());
@@ -53,14 +54,13 @@ impl Send {
             _ if is_blocking => SendMode::Blocking,
             _ => SendMode::Standard,
         };
-        let is_to_self = destination == session.rank;
-        if is_to_self {
+        if destination == session.rank {
             connect_to_self();
         }
         let (context, tag) = (communicator.context, tag as u32);
         let request =
             session.endpoint.post_checked_send(SendRequest { destination, context, tag, layout, mode, buffer })?;
-        Ok(Box::new(Self { request, mode, is_to_self, source, budget }))
+        Ok(Box::new(Self { request, mode, destination, source, budget }))
     }
 }
 
@@ -70,16 +70,20 @@ impl Operation for Send {
             // A copied send continues without an owner. The next operation with the peer reports a later failure.
             return self.source.as_ref()?.try_copy(self.budget.as_ref()?).then(|| Ok(()).into());
         };
-        if self.is_to_self {
+        if self.destination == get_session().rank {
             // Natively, a posted receive is complete once the rank's send to itself is.
             get_session().endpoint.drain_local_input();
         }
         let result = match completion.result {
-            // Native libraries let a program finalize with messages that it has not received.
+            // The receiver counts the message, and fails finalize if it is long, unless the program still cancels it.
             Err(farlink_proto::Error::PeerFinalized { .. }) if self.mode != SendMode::Synchronous => Ok(()),
             result => result.map(drop).map_err(Error::from),
         };
         Some(result.into())
+    }
+
+    fn find_long_send(&self) -> Option<LongSend> {
+        self.request.get_send_sequence().map(|sequence| LongSend { destination: self.destination, sequence })
     }
 
     fn set_waker(&self, waker: Waker) {

@@ -40,6 +40,13 @@ impl From<Result<()>> for Completion {
     }
 }
 
+/// A message that fails the run if it stays unreceived, unless the program cancels its send.
+pub struct LongSend {
+    /// World rank.
+    pub destination: u32,
+    pub sequence: u64,
+}
+
 /// Work in progress. Its methods run on the program's threads, inside MPI calls.
 pub trait Operation: Send {
     /// Advances the operation without blocking. It is not called again once it has returned a completion.
@@ -47,6 +54,11 @@ pub trait Operation: Send {
 
     /// Asks the operation to complete early, as cancelled. Only receives can.
     fn request_cancellation(&mut self) {}
+
+    /// Returns the message of a send above `MAX_UNRECEIVED_LENGTH`.
+    fn find_long_send(&self) -> Option<LongSend> {
+        None
+    }
 
     /// Tells a pending operation that the program has freed its request.
     fn detach_operation(&mut self) {}
@@ -111,6 +123,8 @@ pub struct OwnRequest {
     kind: Kind,
     handle: Request,
     state: Mutex<State>,
+    /// That of the latest operation. A poll for another request may end the operation before the program cancels it.
+    long_send: Mutex<Option<LongSend>>,
 }
 
 static REQUESTS: HandleTable<Request, Arc<OwnRequest>> = HandleTable::new();
@@ -122,6 +136,9 @@ impl OwnRequest {
         let (needs_polling, has_deferred_store) = (operation.needs_polling(), operation.has_deferred_store());
         if let Some(waker) = PendingSet::get_set().insert_handle(self.handle) {
             operation.set_waker(waker);
+        }
+        if let Some(long_send) = operation.find_long_send() {
+            *self.long_send.lock() = Some(long_send);
         }
         *self.state.lock() = State::Active(operation);
         if needs_polling {
@@ -204,7 +221,8 @@ impl OwnRequest {
     fn create_request(communicator: Spanning, kind: Kind, output: Slot<Request>) -> Result<Arc<Self>> {
         let handle = handle_pool::allocate_handle()?;
         output.write(handle)?;
-        let request = Arc::new(Self { communicator, kind, handle, state: Mutex::new(State::Inactive) });
+        let (state, long_send) = (Mutex::new(State::Inactive), Mutex::new(None));
+        let request = Arc::new(Self { communicator, kind, handle, state, long_send });
         REQUESTS.insert(handle, request.clone());
         Ok(request)
     }
@@ -311,6 +329,10 @@ pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
         operation.request_cancellation();
     }
     PendingSet::get_set().remove_handle(request.handle);
+    let long_send = request.long_send.lock().take();
+    if let Some(LongSend { destination, sequence }) = long_send.filter(|_| !request.is_inactive()) {
+        get_session().endpoint.post_checked_send(farlink_proto::create_cancellation(destination, sequence))?;
+    }
     Ok(())
 }
 

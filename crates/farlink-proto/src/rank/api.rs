@@ -24,6 +24,11 @@ pub trait SendBuffer: Any + Send {
     fn read_sample(&self, offset: u64, destination: &mut [u8]) {
         self.read_range(offset, destination);
     }
+
+    /// Returns whether the program has provided a buffer for the message, so that it may stay unreceived at any length.
+    fn is_buffered(&self) -> bool {
+        false
+    }
 }
 
 /// The destination of a message. Offsets refer to the packed message, and ranges end on primitive boundaries.

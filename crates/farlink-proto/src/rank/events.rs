@@ -320,10 +320,9 @@ impl RankEngine {
             pending => self.timers.schedule_timer(Timer::Finalize, pending.map(|(_, time)| time)),
         }
         if let Some(finalizer) = self.finalizer.as_mut().filter(|finalizer| !finalizer.has_outcome()) {
-            self.meter.unreceived_message_count = self.receiver.get_unreceived_message_count();
             let is_closed = self.run_state.get_ledger().closed.contains(self.identity.rank);
             // The sender of a stored message learns of its rejection only from a notice, and must before it confirms.
-            let are_rejections_acknowledged = self.receiver.get_unreceived_message_count() == 0
+            let are_rejections_acknowledged = self.receiver.get_unreceived_messages().get_count() == 0
                 || self.run_state.get_ledger().settled.contains(self.identity.rank)
                 || !self.pairs.iter_active_pairs().any(|pair| pair.is_active());
             let progress = SendProgress {
@@ -358,7 +357,7 @@ impl RankEngine {
         {
             self.publish_run_state(now);
         }
-        let unreceived_message_count = self.receiver.get_unreceived_message_count();
+        let unreceived_message_count = self.receiver.get_unreceived_messages().get_count();
         self.push_event(RankEvent::Finalized(FinalizeReport { error, unreceived_message_count }));
     }
 }

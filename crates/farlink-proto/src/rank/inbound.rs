@@ -16,10 +16,10 @@ use super::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use super::sink::{Piece, Sink, StoreTask};
 use super::storage::{Area, Storage};
 use super::task::{MIN_TASK_LENGTH, Work};
-use crate::Envelope;
 use crate::defect::Defect;
 use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::routed::{Notice, Segment, Selector};
+use crate::{Envelope, UnreceivedMessages};
 
 /// The receive budget allows one unmatched envelope for this many bytes.
 const BYTES_PER_ENVELOPE: u64 = 512;
@@ -66,6 +66,7 @@ enum Destination {
 struct Message {
     envelope: Envelope,
     is_synchronous: bool,
+    is_buffered: bool,
     /// The data that has not been verified.
     missing: ByteRanges,
     /// The number of unfinished tasks that write verified data to its receive.
@@ -146,6 +147,7 @@ impl Inbound {
         let message = Message {
             envelope: Envelope { source, context: segment.class.context, tag: segment.tag, length },
             is_synchronous: segment.class.is_synchronous,
+            is_buffered: segment.class.is_buffered,
             missing: ByteRanges::from_length(length),
             store_count: 0,
             destination: Destination::Undecided,
@@ -323,8 +325,15 @@ impl Inbound {
         }
     }
 
-    /// Discards an unmatched message, and tells the sender.
-    pub fn reject_message(&mut self, resources: &mut PairResources, sequence: u64) {
+    /// Discards an unmatched message, adds it to `unreceived`, and tells the sender.
+    pub fn reject_message(
+        &mut self,
+        resources: &mut PairResources,
+        sequence: u64,
+        unreceived: &mut UnreceivedMessages,
+    ) {
+        let message = self.messages.get(&sequence).expect("an unmatched message is retained");
+        unreceived.add_message(sequence, &message.envelope, message.is_buffered);
         self.remove_message(resources, sequence, None);
         self.credit.record_consumption();
         self.rejected.insert(sequence..sequence + 1);

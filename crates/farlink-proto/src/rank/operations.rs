@@ -8,7 +8,7 @@ use super::api::{
 use super::compression::{find_job, finish_job, take_job};
 use super::finalizer::{Finalizer, SiteOutcome};
 use super::{EncodingJob, MessageBudgets, RankEngine};
-use crate::{Cause, Envelope, Pattern, RankSet, Time, Verdict};
+use crate::{Cause, Envelope, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages, Verdict};
 
 impl RankEngine {
     /// Returns the next output for the front end.
@@ -43,6 +43,11 @@ impl RankEngine {
             Err(_) => self.push_event(RankEvent::SendCompleted { operation, result, buffer: request.buffer }),
         }
         operation
+    }
+
+    /// Returns the sequence number that the next message to `destination` gets, for [`crate::create_cancellation`].
+    pub fn get_next_sequence(&self, destination: u32) -> u64 {
+        self.pairs.get_pair(destination).map_or(INITIAL_SEQUENCE, |pair| pair.outbound.get_next_sequence())
     }
 
     /// Posts a receive. Every result, also an immediate one, arrives as an event.
@@ -152,6 +157,24 @@ impl RankEngine {
     /// before [`record_site_outcome`](Self::record_site_outcome). With `keeps_receives`, the posted receives still match.
     pub fn begin_finalize_with_site(&mut self, now: Time, keeps_receives: bool) {
         self.start_finalizer(now, keeps_receives, SiteOutcome::Pending);
+    }
+
+    /// Counts the unreceived messages of this path and the `local` one, and fails the run if one of them is lost.
+    ///
+    /// Call it once [`is_job_closed`](Self::is_job_closed), so that every cancellation has arrived, and before
+    /// [`record_site_outcome`](Self::record_site_outcome), so that no rank can succeed without this verdict.
+    pub fn check_unreceived_messages(&mut self, now: Time, local: &UnreceivedMessages) {
+        let paths = [self.receiver.get_unreceived_messages(), local];
+        self.meter.unreceived_message_count = paths.iter().map(|messages| messages.get_count()).sum();
+        let lost_message = paths.iter().find_map(|messages| messages.find_lost_message());
+        if let Some(Envelope { source, tag, length, .. }) = lost_message
+            && self.run_state.get_ledger().verdicts.is_empty()
+        {
+            let (site, world) = (self.identity.get_own_site().name.clone(), self.identity.get_world());
+            let cause = Cause::Unreceived { source, destination: self.identity.rank, site, tag, length };
+            // One such verdict implies those of all other ranks.
+            self.report_verdict(now, Verdict { first: world.clone(), second: world, cause });
+        }
     }
 
     /// Reports the end of the local path's finalize, with the verdict on its failure if it has failed.

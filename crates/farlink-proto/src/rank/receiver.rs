@@ -12,7 +12,7 @@ use super::pair_table::PairTable;
 use super::resources::PairResources;
 use super::run_state::RunState;
 use crate::wire::routed::{Route, Selector, Transfer, locate_chunks};
-use crate::{Envelope, Frame, Pattern, RankSet, Time, WireError};
+use crate::{Envelope, Frame, Pattern, RankSet, Time, UnreceivedMessages, WireError};
 
 /// While a peer has no credit, demands are repeated at this interval.
 pub(super) const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,12 +28,12 @@ pub(super) struct Receiver {
     probed_sources: RefCell<RankSet>,
     /// Whether the rank finalizes, and rejects every message without a receive.
     is_closed: bool,
-    unreceived_message_count: u64,
+    unreceived: UnreceivedMessages,
 }
 
 impl Receiver {
-    pub fn get_unreceived_message_count(&self) -> u64 {
-        self.unreceived_message_count
+    pub fn get_unreceived_messages(&self) -> &UnreceivedMessages {
+        &self.unreceived
     }
 
     pub fn has_blocked_peers(&self) -> bool {
@@ -239,10 +239,13 @@ impl Receiver {
     }
 
     fn reject_unmatched_messages(&mut self, pairs: &mut PairTable) {
+        let mut unreceived = std::mem::take(&mut self.unreceived);
         for (peer, sequence) in self.matching.remove_messages(|_| true) {
-            self.unreceived_message_count += 1;
-            self.update_inbound(pairs, peer, |inbound, resources| inbound.reject_message(resources, sequence));
+            self.update_inbound(pairs, peer, |inbound, resources| {
+                inbound.reject_message(resources, sequence, &mut unreceived)
+            });
         }
+        self.unreceived = unreceived;
     }
 
     fn run_matching(&mut self, pairs: &mut PairTable, context: u64) {

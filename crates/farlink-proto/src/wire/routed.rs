@@ -120,6 +120,8 @@ pub(crate) struct MessageClass {
     pub context: u64,
     pub layout: Layout,
     pub is_synchronous: bool,
+    /// See [`SendBuffer::is_buffered`](crate::SendBuffer::is_buffered).
+    pub is_buffered: bool,
 }
 
 /// An envelope, with or without a range of the message's data. Any segment can be the first to arrive.
@@ -277,6 +279,7 @@ mod tests {
                 context: u64::MAX - index / 500,
                 layout: Layout::primitive(8),
                 is_synchronous: false,
+                is_buffered: false,
             },
             tag: 300,
             message_length: 8000,

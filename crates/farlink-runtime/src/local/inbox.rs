@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use farlink_proto::{
     Claim, Envelope, Error, MatchGate, Matcher, MessageBudgets, Pattern, PayloadCharge, RankSet, ReceiveBuffer,
-    ReceiveRequest,
+    ReceiveRequest, UnreceivedMessages,
 };
 use rustc_hash::FxHashMap;
 
@@ -117,6 +117,7 @@ struct IncomingMessage {
     destination: Destination,
     /// Whether the message is in `Inbox::unpack_queue`, and so still charged to the budget.
     is_unpacking: bool,
+    is_buffered: bool,
 }
 
 impl IncomingMessage {
@@ -169,8 +170,8 @@ pub(super) struct Inbox {
     reserve_step: u64,
     /// Replies by destination rank, which the caller moves to the outboxes.
     pub replies: Vec<(u32, Reply)>,
-    /// The number of messages that were rejected because this rank is finalizing.
-    pub rejected_message_count: u64,
+    /// The messages that were rejected because this rank is finalizing.
+    pub unreceived: UnreceivedMessages,
     is_closed: bool,
 }
 
@@ -186,7 +187,7 @@ impl Inbox {
             reserve_step: budgets.receive_budget.get_capacity() / 8 / u64::from(MAX_LENGTH_BIT_COUNT),
             budgets,
             replies: Vec::new(),
-            rejected_message_count: 0,
+            unreceived: UnreceivedMessages::default(),
             is_closed: false,
         }
     }
@@ -299,6 +300,7 @@ impl Inbox {
         sequence: u64,
         envelope: Envelope,
         transfer: Transfer,
+        is_buffered: bool,
         payload: &[u8],
     ) -> io::Result<()> {
         let (source, length, is_pushed) = (envelope.source, envelope.length, transfer == Transfer::Pushed);
@@ -307,8 +309,13 @@ impl Inbox {
         }
         let (key, charge) = ((source, sequence), compute_charge(length));
         let credit = (source, Reply::Credit { byte_count: charge });
-        let mut message =
-            IncomingMessage { envelope, received_length: 0, destination: Destination::Sender, is_unpacking: false };
+        let mut message = IncomingMessage {
+            envelope,
+            received_length: 0,
+            destination: Destination::Sender,
+            is_unpacking: false,
+            is_buffered,
+        };
         if let Some(mut receive) = self.take_receive(&envelope) {
             self.replies.push((source, Reply::Consumption));
             self.replies.push(if is_pushed { credit } else { (source, Reply::Request { sequence }) });
@@ -320,7 +327,7 @@ impl Inbox {
             message.destination = Destination::Receive(receive);
             self.completion_order.insert((source, envelope.context, envelope.tag, sequence));
         } else if self.is_closed {
-            self.reject_message(key);
+            self.reject_message(key, &message);
             return Ok(());
         } else {
             let id = self.allocate_id();
@@ -412,8 +419,8 @@ impl Inbox {
         self.remove_unmatched_messages(|_| true);
         self.remove_deferred_sources(|_| true);
         let unmatched = self.messages.extract_if(|_, message| !matches!(message.destination, Destination::Receive(_)));
-        for key in unmatched.map(|(key, _)| key).collect::<Vec<_>>() {
-            self.reject_message(key);
+        for (key, message) in unmatched.collect::<Vec<_>>() {
+            self.reject_message(key, &message);
         }
     }
 
@@ -446,8 +453,8 @@ impl Inbox {
         self.budgets.receive_budget.try_add_payload(self.create_charge(length))
     }
 
-    fn reject_message(&mut self, (source, sequence): MessageKey) {
-        self.rejected_message_count += 1;
+    fn reject_message(&mut self, (source, sequence): MessageKey, message: &IncomingMessage) {
+        self.unreceived.add_message(sequence, &message.envelope, message.is_buffered);
         self.replies.extend([(source, Reply::Reject { sequence }), (source, Reply::Consumption)]);
     }
 

@@ -38,8 +38,8 @@ use std::time::{Duration, Instant};
 use std::{hint, io};
 
 use farlink_proto::{
-    Contacts, Envelope, Error, FinalizeReport, MessageBudgets, Pattern, RankSet, ReceiveBuffer, ReceiveRequest,
-    SendMode, SendRequest,
+    Contacts, Envelope, Error, FinalizeReport, MAX_UNRECEIVED_LENGTH, MessageBudgets, Pattern, RankSet, ReceiveBuffer,
+    ReceiveRequest, SendMode, SendRequest, UnreceivedMessages,
 };
 use mio::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
@@ -172,7 +172,9 @@ impl LocalEndpoint {
                 send.buffer.read_range(0, payload);
             }
         };
-        if send.mode != SendMode::Synchronous && self.try_send(send.destination, &envelope, fill) {
+        // A direct record has no sequence number for a cancellation, and no mark of a buffered send.
+        let is_direct = send.mode != SendMode::Synchronous && envelope.length <= MAX_UNRECEIVED_LENGTH;
+        if is_direct && self.try_send(send.destination, &envelope, fill) {
             return Request::new_complete(envelope, send.buffer);
         }
         let request = Request::new();
@@ -275,6 +277,10 @@ impl LocalEndpoint {
     pub(crate) fn end_staged_finalize(&self) {
         self.update_protocol(Protocol::end_staged_finalize);
         self.core.wake_thread();
+    }
+
+    pub(crate) fn get_unreceived_messages(&self) -> UnreceivedMessages {
+        self.core.lock_state().protocol.get_unreceived_messages().clone()
     }
 
     /// A staged finalize settles only once `is_job_closed`.

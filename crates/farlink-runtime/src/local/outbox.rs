@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use farlink_codec::Layout;
 use farlink_proto::{
-    CopyCharge, Envelope, Error, MessageBudgets, OutstandingSend, SendBuffer, SendCredit, SendMode, SendRequest,
+    CopyCharge, Envelope, Error, MAX_UNRECEIVED_LENGTH, MessageBudgets, OutstandingSend, SendBuffer, SendCredit,
+    SendMode, SendRequest,
 };
 use rustc_hash::FxHashMap;
 
@@ -73,6 +74,7 @@ struct OutgoingMessage {
     layout: Layout,
     envelope: Envelope,
     is_synchronous: bool,
+    is_buffered: bool,
     sequence: u64,
     /// The number of messages that entered `Outbox::streaming` before this one.
     streaming_number: u64,
@@ -182,7 +184,11 @@ impl Outbox {
         let SendRequest { layout, buffer, mode, .. } = send;
         let (is_synchronous, sequence) = (mode == SendMode::Synchronous, self.get_next_sequence());
         self.envelope_credit.add_message((envelope.context, envelope.tag));
+        if envelope.length > MAX_UNRECEIVED_LENGTH {
+            request.set_send_sequence(sequence);
+        }
         self.posted.push_back(OutgoingMessage {
+            is_buffered: buffer.is_buffered(),
             owner: Owner::Caller(request),
             _outstanding_send: budgets.add_send(),
             buffer,
@@ -366,7 +372,7 @@ impl Outbox {
             && charge <= self.credit
             && self.envelope_credit.is_admitted(self.get_next_sequence())
             && envelope.length <= writer.get_fragment_length() as u64
-            && writer.write_envelope(envelope, Transfer::Pushed, envelope.length as usize, fill);
+            && writer.write_envelope(envelope, Transfer::Pushed, false, envelope.length as usize, fill);
         if is_written {
             self.credit -= charge;
             self.record_envelope(envelope.length);
@@ -421,7 +427,7 @@ impl Outbox {
             (Transfer::Pushed, message.get_next_length(writer.get_fragment_length()))
         };
         let fill = |payload: &mut [u8]| message.read_payload(payload, self.swaps_bytes);
-        if !writer.write_envelope(&message.envelope, transfer, length, fill) {
+        if !writer.write_envelope(&message.envelope, transfer, message.is_buffered, length, fill) {
             return false;
         }
         self.record_envelope(length as u64);

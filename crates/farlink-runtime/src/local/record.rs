@@ -17,6 +17,8 @@ const KIND_SYNCHRONOUS: u32 = 3;
 const KIND_FRAGMENT: u32 = 4;
 const KIND_CONTROL: u32 = 5;
 const KIND_CONTACTS: u32 = 6;
+/// Marks the kind of an envelope whose send is buffered.
+const BUFFERED_FLAG: u32 = 1 << 8;
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
@@ -45,6 +47,7 @@ pub(super) enum Record<'a> {
     Envelope {
         envelope: Envelope,
         transfer: Transfer,
+        is_buffered: bool,
         payload: &'a [u8],
     },
     /// The next bytes of a message's payload.
@@ -152,6 +155,7 @@ pub(super) trait RecordWriter {
         &mut self,
         envelope: &Envelope,
         transfer: Transfer,
+        is_buffered: bool,
         length: usize,
         fill: impl FnOnce(&mut [u8]),
     ) -> bool {
@@ -159,7 +163,7 @@ pub(super) trait RecordWriter {
             Transfer::Pushed => KIND_PUSHED,
             Transfer::Announced => KIND_ANNOUNCED,
             Transfer::Synchronous => KIND_SYNCHRONOUS,
-        };
+        } | if is_buffered { BUFFERED_FLAG } else { 0 };
         self.write_record(HEADER_LENGTH + length, |record| {
             fill(encode_header(record, kind, envelope.tag, envelope.context, envelope.length));
         })
@@ -200,7 +204,7 @@ fn encode_header(record: &mut [u8], kind: u32, tag: u32, identifier: u64, length
 #[inline]
 pub(super) fn decode_record(source: u32, bytes: &[u8]) -> io::Result<Record<'_>> {
     let (header, payload) = Header::read_from_prefix(bytes).map_err(|_| io::Error::other("record has no header"))?;
-    let transfer = match header.kind.get() {
+    let transfer = match header.kind.get() & !BUFFERED_FLAG {
         KIND_PUSHED => Transfer::Pushed,
         KIND_ANNOUNCED => Transfer::Announced,
         KIND_SYNCHRONOUS => Transfer::Synchronous,
@@ -210,5 +214,6 @@ pub(super) fn decode_record(source: u32, bytes: &[u8]) -> io::Result<Record<'_>>
         kind => return Err(io::Error::other(format!("record has the unknown kind {kind}"))),
     };
     let (context, tag, length) = (header.identifier.get(), header.tag.get(), header.length.get());
-    Ok(Record::Envelope { envelope: Envelope { source, context, tag, length }, transfer, payload })
+    let is_buffered = header.kind.get() & BUFFERED_FLAG != 0;
+    Ok(Record::Envelope { envelope: Envelope { source, context, tag, length }, transfer, is_buffered, payload })
 }

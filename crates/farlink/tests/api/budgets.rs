@@ -294,16 +294,13 @@ fn finalize_reports_the_rejection_of_a_copied_send() {
         let deployment = Deployment::start_relays(&RANK_COUNTS, |job| job.receive_buffer = MIB as u64);
         let barrier = Barrier::new(2);
         run_sessions(&deployment, |session| {
-            let mut expected = Ok(());
             if session.get_world().get_rank() == 0 {
                 session.get_world().send_message(peer, 0, &create_payload(0, 2 * MIB)).unwrap();
-                expected = Err(Error::PeerFinalized { world_rank: peer });
                 barrier.wait();
             } else if session.get_world().get_rank() == peer {
-                expected = Err(Error::UnreceivedMessages { count: 1 });
                 barrier.wait();
             }
-            assert_eq!(session.finalize_job(), expected, "rank {peer}");
+            assert_eq!(session.finalize_job(), Err(crate::finalize::create_lost_message_error(peer, 2 * MIB)));
         });
     }
 }

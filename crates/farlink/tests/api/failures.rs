@@ -103,8 +103,7 @@ fn finalize_reports_unreceived_messages_and_ends_waits_for_the_rank() {
             3 => assert_eq!(world.probe_message(0, 0).unwrap().count_elements::<u64>(), Some(UNBUFFERED_COUNT)),
             _ => assert_eq!(world.receive_message(3, 0, &mut [0u8]), Err(peer_finalized)),
         }
-        let expected = if world.get_rank() == 3 { Err(Error::UnreceivedMessages { count: 1 }) } else { Ok(()) };
-        assert_eq!(session.finalize_job(), expected);
+        assert_eq!(session.finalize_job(), Err(crate::finalize::create_lost_message_error(3, 8 * UNBUFFERED_COUNT)));
         assert_eq!(world.send_message(1, 0, &[1u8]), Err(Error::Finalized));
     });
 }

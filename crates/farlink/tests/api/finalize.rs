@@ -4,10 +4,10 @@ use std::sync::{Barrier, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farlink::{Communicator, Error, RequestSet, Source, Tag, open_scope};
+use farlink::{Cause, Communicator, Error, RequestSet, Source, Tag, open_scope};
 use farlink_proto::OUTSTANDING_SEND_LIMIT;
 
-use crate::{PEERS, UNBUFFERED_COUNT, generate_words, run_job, run_sessions, start_deployment};
+use crate::{PEERS, RANK_COUNTS, UNBUFFERED_COUNT, generate_words, run_job, run_sessions, start_deployment};
 
 const LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -40,11 +40,29 @@ fn expect_rejection_in_finalize(sender: impl Fn(&Communicator, u32) + Sync, rece
     }
 }
 
+/// Returns the error of every rank's finalize after `destination` has left `length` bytes from rank 0 unreceived.
+pub fn create_lost_message_error(destination: u32, length: usize) -> Error {
+    let site = format!("site-{}", u32::from(destination >= RANK_COUNTS[0]));
+    Error::Failed(Cause::Unreceived { source: 0, destination, site, tag: 0, length: length as u64 }.into())
+}
+
 #[test]
 fn finalize_reports_the_rejection_of_a_send_whose_request_was_dropped() {
-    let send =
-        |world: &Communicator, peer| drop(world.start_send(peer, 0, generate_words(0, UNBUFFERED_COUNT)).unwrap());
+    let send = |world: &Communicator, peer| drop(world.start_send(peer, 0, vec![0u8; 64 << 10]).unwrap());
     expect_rejection_in_finalize(send, |world| _ = world.probe_message(0, 0).unwrap());
+}
+
+#[test]
+fn long_unreceived_message_fails_finalize_at_every_rank() {
+    for peer in PEERS {
+        run_sessions(&start_deployment(LONG_TIMEOUT), |session| {
+            let world = session.get_world();
+            if world.get_rank() == 0 {
+                drop(world.start_send(peer, 0, generate_words(0, UNBUFFERED_COUNT)).unwrap());
+            }
+            assert_eq!(session.finalize_job(), Err(create_lost_message_error(peer, 8 * UNBUFFERED_COUNT)));
+        });
+    }
 }
 
 #[test]

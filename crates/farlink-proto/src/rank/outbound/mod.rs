@@ -190,11 +190,11 @@ impl Outbound {
         let pipeline = is_candidate.then(|| self.history.add_message(now, resources, sequence, &request)).flatten();
         self.compressible_count += usize::from(pipeline.is_some());
         let SendRequest { destination, context, tag, layout, mode, buffer } = request;
-        let length = buffer.get_length();
+        let (length, is_buffered) = (buffer.get_length(), buffer.is_buffered());
         let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
         let message = Message {
             id: (destination, sequence),
-            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous },
+            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous, is_buffered },
             pipeline,
             tag,
             length,
@@ -220,6 +220,10 @@ impl Outbound {
             self.update_message(resources, sequence, |message, resources| message.try_buffer(resources, u64::MAX));
         }
         admitted.for_each(|sequence| self.admit_message(resources, sequence));
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.credit.get_next_sequence()
     }
 
     /// Repeats the attempt to copy the blocking send `sequence`, unless its receiver has begun to acknowledge the payload.

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use farlink_config::Job;
 use farlink_proto::{
     Contacts, Envelope, Error, FinalizeReport, MatchGate, MessageBudgets, Pattern, RankSet, ReceiveCredit, SendMode,
-    SendRequest,
+    SendRequest, UnreceivedMessages,
 };
 use rustc_hash::FxHashMap;
 
@@ -272,7 +272,7 @@ impl Protocol {
         capacity: u64,
         write: impl FnOnce(&[u8]),
     ) -> Option<Envelope> {
-        let Ok(Record::Envelope { envelope, transfer: Transfer::Pushed, payload }) = decode_record(source, bytes)
+        let Ok(Record::Envelope { envelope, transfer: Transfer::Pushed, payload, .. }) = decode_record(source, bytes)
         else {
             return None;
         };
@@ -409,8 +409,12 @@ impl Protocol {
             if self.is_staged { self.membership.is_site_settled() } else { self.membership.is_site_finished() };
         is_ready.then(|| FinalizeReport {
             error: failure.or(self.first_rejection.as_ref()).cloned(),
-            unreceived_message_count: self.inbox.rejected_message_count,
+            unreceived_message_count: self.inbox.unreceived.get_count(),
         })
+    }
+
+    pub(super) fn get_unreceived_messages(&self) -> &UnreceivedMessages {
+        &self.inbox.unreceived
     }
 
     /// Fails every present and future operation with [`Error::NotRunning`].
@@ -426,11 +430,11 @@ impl Protocol {
             return Ok(());
         }
         match decode_record(source, bytes)? {
-            Record::Envelope { envelope, transfer, payload } => {
+            Record::Envelope { envelope, transfer, is_buffered, payload } => {
                 let peer = self.get_peer(source);
                 let sequence = peer.next_incoming_sequence;
                 peer.next_incoming_sequence += 1;
-                self.inbox.handle_envelope(sequence, envelope, transfer, payload)?;
+                self.inbox.handle_envelope(sequence, envelope, transfer, is_buffered, payload)?;
                 if transfer == Transfer::Announced && envelope.length <= PUSH_LIMIT {
                     self.grant_push_credit(source);
                 }
