@@ -86,7 +86,7 @@ fn errors_pass_only_with_the_fault_that_caused_them() {
     wait_until(|| fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 1000));
     let kill_time = UNIX_EPOCH.elapsed().unwrap().as_millis();
     kill_process(Pid::from_child(&ranks[3]), Signal::TERM).unwrap();
-    assert_eq!(list_exit_codes(ranks), [Some(0), Some(0), Some(0), Some(1)]);
+    assert_eq!(list_exit_codes(ranks), [Some(1); 4]);
 
     assert_contains(&verify_run(&deployment, "", 1), "no fault justifies this error");
     let describe_kill = |time| format!("fault = [{{ action = 'kill', rank = 3, at = '{time}ms' }}]");
