@@ -39,11 +39,24 @@ groups:
         annotations:
           summary: Ranks ended before they joined. `farlink status` names them.
       - alert: FarlinkRanksSilent
-        expr: min(farlink_silent_ranks) > 0
+        expr: min(farlink_silent_ranks and on (instance) farlink_run_known == 1) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: No relay hears {{ $value }} ranks.
+      - alert: FarlinkRanksUnrouted
+        # Each relay has the whole route table, unless a cut hides some relays from it.
+        expr: max(farlink_unrouted_ranks) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The payload of {{ $value }} ranks has no route. `farlink status` names the paths.
+      - alert: FarlinkPathFaulty
+        expr: max(farlink_faulty_paths) > 0 or min(farlink_route_table_complete) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A path loses large packets, is missing or is untested. `farlink status` names it.
       - alert: FarlinkRelayDown
         expr: up{job="farlink"} == 0
         for: 1m

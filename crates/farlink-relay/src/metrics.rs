@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use farlink_config::{AlarmLevel, Job};
 use farlink_net::AcceptStatistics;
-use farlink_proto::{DrainState, RankSet, RelayStatus, StallSubject};
+use farlink_proto::{DrainState, RankSet, RelayStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::encoding::{EncodeMetric, text};
@@ -19,7 +19,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::health::JobHealth;
+use crate::health::{JobHealth, Subject};
 use crate::log_limit::SUPPRESSED_LINE_COUNT;
 use crate::memory;
 
@@ -121,10 +121,11 @@ impl Snapshot {
         let silent_rank_count = run.map_or(0, |run| crate::health::find_silent_ranks(job, run).count_ranks());
         let answers: Vec<_> =
             (0..job.relays.len()).map(|relay| (relay == status.relay).then(|| Ok(status.clone()))).collect();
-        let has_start_failed = JobHealth::evaluate_answers(job, &answers).ranks.has_start_failed;
-        let own_stalls = status.stalls.iter().filter(|stall| stall.observer == status.relay);
-        let local_stalls = own_stalls.filter(|stall| matches!(stall.subject, StallSubject::Pair { .. }));
-        let local_stall_seconds = local_stalls.map(|stall| stall.duration.as_secs()).max().unwrap_or(0);
+        let health = JobHealth::evaluate_answers(job, &answers);
+        let has_start_failed = health.ranks.has_start_failed;
+        let path_findings = health.findings.iter().filter(|finding| finding.subject == Subject::Path);
+        let has_route_table = health.has_route_table;
+        let local_stall_seconds = status.stalls.iter().map(|stall| stall.duration.as_secs()).max().unwrap_or(0);
         let count_ranks = |ranks: &RankSet| Some(ranks.count_ranks() as u64);
         for (name, help, value) in [
             ("uptime_seconds", "Time since the relay started.", Some(status.uptime.as_secs())),
@@ -134,6 +135,18 @@ impl Snapshot {
             ("socket_bytes", "Kernel memory in socket queues.", memory::measure_socket_bytes().ok()),
             ("reachable_ranks", "Ranks of all sites that the relay reaches.", count_ranks(&status.reachable)),
             ("silent_ranks", "Unfinished ranks of the latest run that are not heard.", Some(silent_rank_count as u64)),
+            ("run_known", "1 if the relay knows of a run.", Some(run.is_some().into())),
+            (
+                "route_table_complete",
+                "1 if every relay that is heard has tested its routes.",
+                Some(has_route_table.into()),
+            ),
+            ("unrouted_ranks", "Ranks whose payload has no route to some rank.", count_ranks(&health.ranks.unrouted)),
+            (
+                "faulty_paths",
+                "Paths that are lost, missing or need small segments.",
+                Some(path_findings.count() as u64),
+            ),
             ("local_stall_seconds", "Longest wait of messages between ranks of this site.", Some(local_stall_seconds)),
             ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.ledger.verdicts.len() as u64))),
             ("start_failed", "1 if ranks ended before they joined.", Some(has_start_failed.into())),
@@ -175,7 +188,7 @@ impl Snapshot {
         })?;
         family.encode_gauge(
             "link_payload_stall_seconds",
-            "Time in which no relay of the site passed payload.",
+            "Time in which this relay's ranks have waited for a receipt of payload.",
             |link| Some(link.payload_wait.unwrap_or_default().as_secs_f64()),
         )?;
 

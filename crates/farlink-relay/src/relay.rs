@@ -216,7 +216,10 @@ impl Relay {
             (state.sensor.name.clone(), state.level, state.get_result(Instant::now()).and_then(Result::ok))
         };
         let sensors = self.health.lock().sensors.iter().map(summarize_sensor).collect();
-        let status = self.driver.with_engine(|inner, now| inner.engine.get_status(now));
+        let status = self.driver.with_engine(|inner, now| {
+            inner.engine.monitor_routes(now);
+            inner.engine.get_status(now)
+        });
         metrics::Snapshot {
             job: self.job.clone(),
             status,

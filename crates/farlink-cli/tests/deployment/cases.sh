@@ -26,6 +26,8 @@ source "${0%/*}/host_names.sh"
 source "${0%/*}/status.sh"
 # shellcheck source=drain_evidence.sh
 source "${0%/*}/drain_evidence.sh"
+# shellcheck source=routes.sh
+source "${0%/*}/routes.sh"
 
 create_ipv4_job() {
   create_job 10.1.0.1,10.1.0.2 10.2.0.1,10.2.0.2
@@ -335,14 +337,16 @@ test_tools_report_lost_large_packets_on_the_lan() {
   start_relay ocean-1
   start_relay atmosphere-1
   local message='between this machine and relay ocean-1 .* large packets are lost'
-  add_input_rule ocean-compute1 'tcp sport 7400 meta length > 1400 drop'
+  add_input_rule ocean-compute1 'tcp sport 7400 meta length > 1000 drop'
   expect_status 1 run_farlink ocean-compute1 check --site ocean
   expect_output "FAILURE $message"
   delete_input_rules ocean-compute1
-  add_input_rule ocean-gw1 'tcp dport 7400 meta length > 1400 drop'
+  add_input_rule ocean-gw1 'tcp dport 7400 meta length > 1000 drop'
   start_site ocean
   start_site atmosphere
-  wait_for_output "^STALLED: $message" run_farlink ocean-compute1 status --site ocean
+  wait_for_output '^STALLED' run_farlink ocean-compute1 status --site ocean
+  wait_for_output 'between ranks 0-1 of site ocean and relay ocean-1, small packets pass but large packets are lost' \
+    run_farlink ocean-compute1 status --site ocean
   delete_input_rules ocean-gw1
   wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean
   finish_job
@@ -353,7 +357,7 @@ test_tools_report_lost_large_packets_at_one_gateway() {
   create_ipv4_job
   start_relays
   wait_for_output '^0 of .* checks failed' run_farlink atmosphere-compute1 check --site atmosphere
-  add_input_rule ocean-gw1 'ip saddr 10.2.0.0/24 meta length > 1400 drop'
+  add_input_rule ocean-gw1 'ip saddr 10.2.0.0/24 meta length > 1000 drop'
   local message='from relay atmosphere-[12] to relay ocean-1, small packets pass but large packets are lost'
   expect_status 1 run_farlink atmosphere-compute1 check --site atmosphere
   expect_output "FAILURE $message"
@@ -389,7 +393,7 @@ test_drained_relay_carries_the_job_beside_a_sibling_without_streams() {
   expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
   local direction
   for direction in 'oifname atmosphere ip saddr' 'iifname atmosphere ip daddr'; do
-    nft "add rule inet firewall forward $direction 10.1.0.2 meta length > 1400 drop
+    nft "add rule inet firewall forward $direction 10.1.0.2 meta length > 1000 drop
       add rule inet firewall forward $direction 10.1.0.2 tcp flags syn drop"
   done
   for _ in {1..20}; do wait_for_progress; done
@@ -414,7 +418,7 @@ expect_refused_drain() {
 
 test_drain_refuses_a_sibling_whose_lan_loses_large_packets() {
   create_ipv4_job
-  expect_refused_drain ocean-gw2 'tcp dport 7400 meta length > 1400 drop'
+  expect_refused_drain ocean-gw2 'tcp dport 7400 meta length > 1000 drop'
 }
 
 test_drain_refuses_a_sibling_whose_wide_area_loses_large_packets() {

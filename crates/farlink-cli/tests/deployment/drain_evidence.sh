@@ -16,7 +16,7 @@ test_drain_refuses_a_sibling_that_passes_only_short_frames() {
   start_job_with_failure_timeout 10m
   # Padding that is still in flight would block the path before the command.
   sleep 8
-  add_input_rule ocean-gw2 'ip saddr 10.2.0.0/24 meta length > 1400 drop'
+  add_input_rule ocean-gw2 'ip saddr 10.2.0.0/24 meta length > 1000 drop'
   expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 8s
   expect_output 'cannot stop after 8s'
   delete_input_rules ocean-gw2

@@ -18,22 +18,6 @@ test_known_issue_replacement_without_a_drain_ends_a_job_if_the_old_gateway_keeps
   wait_for_output '(no relay heard|was unreachable from) rank [01] of site "ocean"' cat atmosphere.log
 }
 
-# `status` should say STALLED on any machine, as it does with --site on a node whose packets are lost.
-test_known_issue_status_elsewhere_misses_lost_large_packets_on_the_lan() {
-  create_job 10.1.0.1 10.2.0.1
-  add_input_rule ocean-gw1 'tcp dport 7400 meta length > 1400 drop'
-  start_relay ocean-1
-  start_relay atmosphere-1
-  start_site ocean
-  start_site atmosphere
-  wait_for_output '^HEALTHY: running' run_farlink atmosphere-compute1 status --site atmosphere
-  expect_no_progress 5
-  wait_for_output '^HEALTHY: running' run_farlink atmosphere-compute1 status --site atmosphere
-  expect_status 1 grep 'rank 0 of 4 verified' ocean.log
-  delete_input_rules ocean-gw1
-  finish_job
-}
-
 # The rank should return to the old relay, which alone has a link until the WAN name moves too.
 test_known_issue_replacement_ends_a_job_if_the_wide_area_name_moves_late() {
   block_dialing ocean
@@ -78,54 +62,4 @@ test_known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number
   wait_for_output 'wan_address has only an IPv6 listener' cat ocean-1.log
   wait_for_output 'fd01::1\]:7401' run_on ocean-gw1 ss --tcp --listening --numeric
   reject_output '0.0.0.0:7401'
-}
-
-# `drain` should refuse on every machine, as it does on the node whose packets are lost.
-test_known_issue_drain_misses_a_node_that_loses_large_packets_to_the_sibling() {
-  create_ipv4_job
-  start_relays
-  start_site ocean
-  wait_for_output 'waiting for ranks 2-3' run_farlink ocean-compute1 status
-  wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
-  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
-  add_input_rule ocean-gw2 'ip saddr 10.1.0.12 meta length > 1400 drop'
-  expect_status 1 run_farlink ocean-compute2 drain --name ocean-1 --timeout 5s
-  expect_output 'it is the only known route for ranks'
-  expect_status 0 run_farlink ocean-compute1 drain --name ocean-1
-  expect_output 'It can stop without a resend'
-}
-
-# `status` should say DEGRADED, because rank 1 does not reach ocean-2.
-test_known_issue_status_misses_a_node_that_reaches_only_one_relay() {
-  create_ipv4_job
-  add_input_rule ocean-gw2 'ip saddr 10.1.0.12 drop'
-  start_relays
-  start_job
-  sleep 5
-  wait_for_output '^HEALTHY: running' run_farlink ocean-compute1 status --site ocean
-}
-
-# `drain` should refuse, because rank 1 reaches only ocean-1.
-test_known_issue_drain_ignores_a_job_that_is_wholly_paused() {
-  create_ipv4_job
-  add_input_rule ocean-gw2 'ip saddr 10.1.0.12 drop'
-  start_relays
-  start_job
-  expect_status 1 run_farlink ocean-compute1 drain --name ocean-1 --timeout 2s
-  local node
-  for node in {ocean,atmosphere}-compute{1,2}; do
-    ip netns pids "$node" | xargs kill -STOP
-  done
-  expect_status 0 run_farlink ocean-spare drain --name ocean-1
-  expect_output 'It can stop without a resend'
-}
-
-# `status` should still say DEGRADED, because the job continues through ocean-1, which only ignores the command.
-test_known_issue_status_takes_a_relay_without_an_answer_for_a_stopped_one() {
-  start_job_with_failure_timeout 10m
-  add_input_rule ocean-gw2 'ip saddr 10.1.0.3 tcp dport 7400 meta length > 1400 drop'
-  wait_for_output '^DEGRADED: between this machine and relay ocean-2' run_farlink ocean-spare status --site ocean
-  add_input_rule ocean-gw1 'ip saddr 10.1.0.3 drop'
-  wait_for_output '^STALLED: between this machine and relay ocean-2' run_farlink ocean-spare status --site ocean
-  finish_job
 }

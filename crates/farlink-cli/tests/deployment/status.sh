@@ -6,7 +6,7 @@ test_tools_report_lost_large_packets_at_the_receiving_site() {
   create_ipv4_job
   start_relays
   wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
-  add_input_rule ocean-gw1 'ip saddr 10.2.0.0/24 meta length > 1400 drop'
+  add_input_rule ocean-gw1 'ip saddr 10.2.0.0/24 meta length > 1000 drop'
   local message='from relay atmosphere-[12] to relay ocean-1, small packets pass but large packets are lost'
   expect_status 1 run_farlink ocean-compute1 check --site ocean
   expect_output "FAILURE $message"
@@ -28,7 +28,7 @@ test_check_reports_lost_large_packets_of_a_gateway_whose_link_is_slow() {
   create_ipv4_job
   start_relays
   wait_for_output '^0 of .* checks failed' run_farlink ocean-compute1 check --site ocean
-  nft 'add rule inet firewall forward ip saddr 10.1.0.1 ip daddr 10.2.0.0/24 meta length > 1400 drop'
+  nft 'add rule inet firewall forward ip saddr 10.1.0.1 ip daddr 10.2.0.0/24 meta length > 1000 drop'
   wait_for_output 'state=Slow reason=BlockedStreams' print_log_after_check ocean-1
   local site
   for site in ocean ocean atmosphere; do
@@ -42,7 +42,7 @@ test_check_reports_lost_large_packets_of_a_gateway_whose_link_is_slow() {
 # With this timeout, no full-size probe is due during the test.
 test_status_reports_a_payload_stall_of_every_path() {
   start_job_with_failure_timeout 10h
-  nft 'add rule inet firewall forward ip saddr 10.1.0.0/24 ip daddr 10.2.0.0/24 meta length > 1400 drop'
+  nft 'add rule inet firewall forward ip saddr 10.1.0.0/24 ip daddr 10.2.0.0/24 meta length > 1000 drop'
   wait_for_output '^STALLED: the link from ocean to atmosphere .* before a stalled transfer fails' \
     run_farlink ocean-compute1 status --site ocean
   nft flush chain inet firewall forward
@@ -75,7 +75,7 @@ test_status_reports_a_cut_between_two_nodes() {
 }
 
 test_status_reports_lost_large_packets_between_two_nodes() {
-  expect_stall_between_two_nodes 'meta length > 1400 drop'
+  expect_stall_between_two_nodes 'meta length > 1000 drop'
 }
 
 # The resolver would wait for 30 s.
@@ -128,7 +128,7 @@ test_metrics_count_stalls_of_payload_and_between_nodes() {
   wait_for_output '^2 of 2$' count_raised_gauges local_stall_seconds
   delete_input_rules ocean-compute2
   wait_for_progress
-  nft 'add rule inet firewall forward ip saddr 10.1.0.0/24 ip daddr 10.2.0.0/24 meta length > 1400 drop'
+  nft 'add rule inet firewall forward ip saddr 10.1.0.0/24 ip daddr 10.2.0.0/24 meta length > 1000 drop'
   wait_for_output '^[12] of 2$' count_raised_gauges link_payload_stall_seconds
   wait_for_output '^0 of 2$' count_raised_gauges local_stall_seconds
   nft flush chain inet firewall forward
@@ -152,7 +152,7 @@ test_drain_refuses_a_route_through_a_drained_peer() {
 test_drain_refuses_a_sibling_that_hidden_peers_report_as_blocked() {
   nft 'add rule inet firewall forward ip saddr 10.1.0.11 ip daddr 10.2.0.0/24 meta l4proto tcp reject with tcp reset'
   start_job_with_failure_timeout 10m
-  nft 'add rule inet firewall forward ip saddr 10.2.0.0/24 ip daddr 10.1.0.2 meta length > 1300 drop'
+  nft 'add rule inet firewall forward ip saddr 10.2.0.0/24 ip daddr 10.1.0.2 meta length > 1000 drop'
   local peer
   for peer in atmosphere-1 atmosphere-2; do
     wait_for_output "from relay $peer to relay ocean-2, small" run_farlink ocean-compute1 status --site ocean
@@ -164,6 +164,7 @@ test_status_counts_no_stopped_relay_as_a_route_for_large_packets() {
   start_job_with_failure_timeout 10m
   stop_relay ocean-1 KILL
   wait_for_progress
-  add_input_rule ocean-gw2 'tcp dport 7400 meta length > 1400 drop'
-  wait_for_output '^STALLED: between this machine and relay ocean-2' run_farlink ocean-compute1 status --site ocean
+  add_input_rule ocean-gw2 'tcp dport 7400 meta length > 1000 drop'
+  wait_for_output 'no payload passes between any relay and ranks 0-1 ' run_farlink ocean-compute1 status --site ocean
+  expect_output '^STALLED'
 }

@@ -147,9 +147,9 @@ fn relay_that_has_lost_the_waiting_ranks_fires_no_start_alert() {
     assert_alerts(&relays, "FarlinkStartFailed", &[]);
 }
 
-/// Relay 1 has another secret, so it knows no run. The alert should fire with its metrics too.
+/// Relay 1 has another secret, so it knows no run.
 #[test]
-fn known_issue_relay_without_a_run_disables_the_alert_on_silent_ranks() {
+fn alert_on_silent_ranks_fires_beside_a_relay_without_a_run() {
     let deployment = Deployment::new([1, 1], [2, 1]);
     let [first, last] = [0, 2].map(|relay| deployment.start_relay_with(&deployment.job, relay, &METRICS_OPTIONS));
     let mut ranks = join_ranks(&deployment);
@@ -158,6 +158,26 @@ fn known_issue_relay_without_a_run_disables_the_alert_on_silent_ranks() {
     let relays = [first, last, deployment.start_relay_with(&job, 1, &METRICS_OPTIONS)];
     drop(ranks.pop());
     wait_until(|| relays[..2].iter().all(|relay| relay.fetch_metric("farlink_silent_ranks") > 0.0));
-    assert_alerts(&relays[..2], "FarlinkRanksSilent", &[json!("{alertname=\"FarlinkRanksSilent\"}")]);
-    assert_alerts(&relays, "FarlinkRanksSilent", &[]);
+    assert_alerts(&relays, "FarlinkRanksSilent", &[json!("{alertname=\"FarlinkRanksSilent\"}")]);
+}
+
+#[test]
+fn ranks_without_a_common_route_fire_a_critical_alert() {
+    let (_deployment, relays, _ranks) = crate::operator::start_job_without_common_route();
+    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_unrouted_ranks") == 2.0));
+    for name in ["FarlinkRanksUnrouted", "FarlinkPathFaulty"] {
+        assert_alerts(&relays, name, &[json!(format!("{{alertname=\"{name}\"}}"))]);
+    }
+}
+
+#[test]
+fn healthy_job_fires_no_alert_on_its_routes() {
+    let deployment = Deployment::new([2, 2], [2, 2]);
+    let relays = [0, 1, 2, 3].map(|relay| deployment.start_relay_with(&deployment.job, relay, &METRICS_OPTIONS));
+    let _ranks = join_ranks(&deployment);
+    deployment.wait_for_report("HEALTHY: running");
+    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_route_table_complete") == 1.0));
+    for name in ["FarlinkRanksUnrouted", "FarlinkPathFaulty", "FarlinkRanksSilent"] {
+        assert_alerts(&relays, name, &[]);
+    }
 }

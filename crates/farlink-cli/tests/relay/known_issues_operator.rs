@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use crate::fixture::{Deployment, wait_until};
+use crate::fixture::Deployment;
 use crate::site_process::{RANK_COMMAND, join_with_script};
 
 /// Longer than the silence after which `status` reports a rank.
@@ -18,17 +18,4 @@ fn known_issue_rank_killed_with_exec_is_only_silent() {
     drop(ocean);
     sleep(DETECTION_TIME);
     deployment.wait_for_report("STALLED: no relay hears rank 0 of site ocean");
-}
-
-/// `FarlinkRanksSilent` or `FarlinkLinkStalled` should fire, but each takes the minimum of these gauges over the relays.
-#[test]
-fn known_issue_gauges_of_critical_alerts_miss_ranks_without_a_common_route() {
-    let (deployment, relays, _ranks) = crate::operator::start_job_without_common_route();
-    deployment.wait_for_report("have no link to those of");
-    for (relay, labels) in
-        [(1, r#"{site="atmosphere",local_site="ocean"}"#), (2, r#"{site="ocean",local_site="atmosphere"}"#)]
-    {
-        let names = ["farlink_silent_ranks".to_owned(), format!("farlink_link_stall_seconds{labels}")];
-        wait_until(|| names.iter().all(|name| relays[relay].fetch_metric(name) < 1.0));
-    }
 }

@@ -156,7 +156,7 @@ fn slow_clients_neither_block_a_scrape_nor_accumulate() {
 
 #[test]
 fn check_reports_a_path_that_loses_large_packets() {
-    let link = LinkSettings { max_packet_size: Some(1500), ..LinkSettings::default() };
+    let link = LinkSettings { max_packet_size: Some(1000), ..LinkSettings::default() };
     let options =
         NetworkOptions { gateway_counts: vec![1, 1], mtu: 9000, link, force_proxy: true, ..Default::default() };
     let network = Network::start(&options).unwrap();
@@ -185,12 +185,12 @@ pub fn start_job_without_common_route() -> (Deployment, [RelayProcess; 4], Vec<R
         rank
     });
     ranks.iter().for_each(Rank::wait_for_join);
-    deployment.wait_for_report("HEALTHY: running, 4 of 4 ranks");
+    deployment.wait_for_report("is unreachable from rank 0 of site ocean");
     for (relay, peer) in [(0, 3), (3, 0)] {
         let mut job = job.clone();
         job.relays[peer].wan_address = closed_address.into();
         relays[relay].stop_with_signal(Signal::KILL);
-        relays[relay] = deployment.start_relay_with(&job, relay, &[]);
+        relays[relay] = deployment.start_relay_with(&job, relay, &["--metrics", "0"]);
     }
     (deployment, relays, ranks.into())
 }

@@ -23,7 +23,7 @@ fn status_at_a_third_site_reports_a_cut_between_the_other_two() {
     drop(atmosphere);
     atmosphere = deployment.start_relay_with(&cut_job, 1, &[]);
     for sites in ["atmosphere to ocean", "ocean to atmosphere"] {
-        deployment.wait_for_command_output(&arguments, &format!("the link from {sites} has made no progress for"));
+        deployment.wait_for_command_output(&arguments, &format!("the link from {sites} has made no progress"));
     }
     assert_contains(&deployment.run_command(&arguments, 1), "STALLED: the link from");
 

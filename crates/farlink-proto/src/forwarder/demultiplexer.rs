@@ -189,6 +189,7 @@ impl Demultiplexer {
             Some(Ok(ChannelMessage::Open(id))) if !channels.contains_key(&id) => {
                 let connection = self.engine.handle_accepted(now, Network::Lan, *segment_size);
                 channels.insert(id, connection);
+                self.engine.record_trunk(connection, trunk);
                 self.channels.insert(connection, Channel { trunk, id, is_ready: false });
                 self.mark_ready(connection);
             }

@@ -6,6 +6,7 @@ use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
 pub use super::link::{LinkReason, LinkState};
+pub use super::routes::row::{PathState, RouteReport, RouteRow};
 pub use super::site_end::SiteEnd;
 use crate::{CloseReason, Launch, Ledger, RankSet, RunTotals, Startup, WireError};
 
@@ -174,6 +175,14 @@ pub enum OperatorRequest {
         /// A description, such as `exit status 3`.
         status: String,
     },
+    /// Makes every relay test its routes, unless a request with this id has done so. Repeat it until the rows in
+    /// [`RelayStatus::routes`] have the id.
+    TestRoutes {
+        /// A random number.
+        test_id: u32,
+    },
+    /// See [`RelayEngine::monitor_routes`](crate::RelayEngine::monitor_routes).
+    MonitorRoutes,
     /// Returns this text as the only annotation. A long one tests full-size packets in both directions.
     Echo(String),
     /// Returns only this run, with [`RunStatus::rank_totals`].
@@ -264,7 +273,7 @@ pub struct PeerStatus {
     pub delivered_bytes: u64,
     /// Bulk bytes, padding included, that this relay has read from the peer.
     pub received_bytes: u64,
-    /// For how long no chunk has passed to the live peer, since streams stalled or broke on a fast link.
+    /// For how long the route tests have found the path to the live peer lost.
     pub blocked_duration: Option<Duration>,
     /// The last failure to dial it, unless a later attempt succeeded.
     pub error: Option<ConnectError>,
@@ -287,7 +296,7 @@ pub struct LinkStatus {
     pub backlog_bytes: u64,
     /// The time since the last two-way progress, if there was any.
     pub progress_age: Option<Duration>,
-    /// For how long a rank has waited for the receipt of payload, while none passed from any relay of its site.
+    /// For how long a rank has waited for the receipt of payload, while no rank of this relay got one.
     pub payload_wait: Option<Duration>,
 }
 
@@ -304,12 +313,8 @@ pub struct Stall {
 
 /// What a [`Stall`] is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "`relay` indexes `Job::relays`, `site` indexes `Job::sites`, and the others are ranks")]
+#[allow(missing_docs, reason = "the fields are world ranks")]
 pub enum StallSubject {
-    /// No relay of the observer's site gets an answer from `site`.
-    Link { site: usize },
-    /// The observer's chunks do not pass to `relay`, as in [`PeerStatus::blocked_duration`].
-    Path { relay: usize },
     /// Messages do not pass between `source`, which is attached to the observer, and `destination` at its site.
     Pair { source: u32, destination: u32 },
 }
@@ -365,8 +370,10 @@ pub struct RelayStatus {
     pub peers: Vec<PeerStatus>,
     /// The links to the other sites.
     pub links: Vec<LinkStatus>,
-    /// The longest stall of this relay's ranks, and the stalls that its peers report.
+    /// The longest stall of this relay's ranks.
     pub stalls: Vec<Stall>,
+    /// The routes that have carried payload.
+    pub routes: RouteReport,
     /// Counters and gauges.
     pub statistics: RelayStatistics,
     /// Sensor readings and similar lines, as set by the relay process.

@@ -8,6 +8,7 @@
 //! | `Prober` | The liveness probes, whose answers alone decide whether a link is up |
 //! | `Membership`, `Siblings` | The reports on ranks and runs, and their exchange within the site |
 //! | `Views` | The statuses that ranks get |
+//! | `RouteTable` | The tests of the paths for operators, and the results of all relays |
 //! | `Drain` | Leaving service |
 //!
 //! The parts share only a `Context`, and never call the engine.
@@ -27,10 +28,10 @@ mod membership;
 mod operator;
 mod prober;
 mod ranks;
+mod routes;
 mod runs;
 mod siblings;
 mod site_end;
-mod stalls;
 pub(crate) mod startup;
 #[cfg(test)]
 mod startup_tests;
@@ -52,12 +53,13 @@ use self::listener::{Listener, check_hello};
 use self::membership::{Membership, REPORT_INTERVAL};
 use self::prober::{Answer, Prober};
 use self::ranks::{Attachments, RankInput};
+use self::routes::RouteTable;
 use self::siblings::{SiblingInput, Siblings};
-use self::stalls::StallReports;
 use self::succession::RankRelease;
 use self::timers::Timer;
 use self::views::Views;
 use crate::wire::handshake::{Client, encode_answer};
+use crate::wire::hop::SiblingReport;
 use crate::wire::probe::ProbeMessage;
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Refusal, Time, WireError};
 
@@ -97,7 +99,7 @@ pub struct RelayEngine {
     views: Views,
     drain: Drain,
     release: RankRelease,
-    stalls: StallReports,
+    routes: RouteTable,
     annotations: Vec<String>,
 }
 
@@ -120,7 +122,7 @@ impl RelayEngine {
             views: Views::default(),
             drain: Drain::default(),
             release: RankRelease::default(),
-            stalls: StallReports::default(),
+            routes: RouteTable::default(),
             annotations: Vec::new(),
             context,
         }
@@ -190,6 +192,9 @@ impl RelayEngine {
     }
 
     fn handle_frame(&mut self, now: Time, id: ConnectionId, role: Role, frame: Frame) -> Result<(), WireError> {
+        if let Role::Rank { lane: Lane::Bulk, .. } = role {
+            self.routes.record_rank_frame(id, frame.get_payload_length());
+        }
         match role {
             Role::Accepted(network) => {
                 let client = check_hello(&self.context, &self.siblings, network, &frame)?;
@@ -213,7 +218,7 @@ impl RelayEngine {
             }
             Role::Sibling { relay } => {
                 if let Some(input) = self.siblings.handle_frame(now, &mut self.context, relay, id, &frame)? {
-                    self.handle_sibling_input(self.context.clock.get_time(), relay, input);
+                    self.handle_sibling_input(self.context.clock.get_time(), relay, input)?;
                 }
             }
             Role::Probe => self.handle_probe_frame(id, &frame)?,
@@ -257,7 +262,10 @@ impl RelayEngine {
                 self.views.send_status(now, &mut self.context, borrow_view_sources!(self), rank, true);
             }
             RankInput::Backlog => (0..self.links.len()).for_each(|index| self.issue_grants(now, index)),
-            RankInput::Stall { peer, duration } => self.record_rank_stall(now, rank, peer, duration)?,
+            RankInput::Stall { peer, duration } => {
+                self.routes.rank_reports.record_stall(now, &self.context, [rank, peer], duration)?
+            }
+            RankInput::Padding => {}
         }
         Ok(())
     }
@@ -269,16 +277,22 @@ impl RelayEngine {
                 self.membership.handle_reports(now, &mut self.context, relay, time, (contact, reports));
                 echo_time.into_iter().for_each(|time| self.record_echo(now, relay, time));
             }
-            LinkInput::Stalls(stalls) => self.record_peer_stalls(now, relay, stalls)?,
+            LinkInput::Routes(message) => self.handle_route_message(now, relay, message)?,
             LinkInput::Feedback => self.dispatch_frames(now, self.find_link_index(self.context.job.relays[relay].site)),
         }
         Ok(())
     }
 
-    fn handle_sibling_input(&mut self, now: Time, relay: usize, input: SiblingInput) {
-        let SiblingInput::Report { time, report } = input else {
-            return self.membership.request_report(&mut self.context);
-        };
+    fn handle_sibling_input(&mut self, now: Time, relay: usize, input: SiblingInput) -> Result<(), WireError> {
+        match input {
+            SiblingInput::Connected => self.membership.request_report(&mut self.context),
+            SiblingInput::Report { time, report } => self.handle_sibling_report(now, relay, time, report),
+            SiblingInput::Routes(message) => self.handle_route_message(now, relay, message)?,
+        }
+        Ok(())
+    }
+
+    fn handle_sibling_report(&mut self, now: Time, relay: usize, time: Option<Time>, report: SiblingReport) {
         if self.context.job.has_relay_subsets(self.context.site) {
             let is_missing = |peer: &usize| find_peer(&self.links, *peer).is_some_and(|peer| !peer.is_live());
             self.siblings.record_missing_peers(now, relay, report.live_peers.into_iter().filter(is_missing));
@@ -356,6 +370,7 @@ impl RelayEngine {
                 self.context.timers.schedule_timer(Timer::Pacer, now);
             }
             Timer::Siblings => self.siblings.run_timers(now, context),
+            Timer::Routes => self.run_route_timer(now),
             Timer::Refresh => self.refresh_membership(now),
             Timer::StatusPush => self.views.push_statuses(now, context, borrow_view_sources!(self)),
             Timer::Pacer => {
@@ -440,7 +455,6 @@ impl RelayEngine {
             let paths = (sites.as_slice(), live_peers.as_slice(), self.drain.is_requested());
             self.siblings.send_reports(now, &mut self.context, self.membership.get_reports(), paths, &answer_ages);
         }
-        self.share_stalls(now);
         if refresh.needs_status_push {
             self.membership.lan.record_push(now, |site| self.prober.get_answered_times(site)[0]);
         }
@@ -472,6 +486,7 @@ impl Engine for RelayEngine {
         self.context.table.record_segment_size(connection, segment_size);
         match self.get_role(connection) {
             Some(Role::Peer(role)) => {
+                self.routes.record_segment_size(Network::Wan, segment_size);
                 let round_trip_time = self.prober.get_base_round_trip_time(self.context.job.relays[role.relay].site);
                 let (link, context) = self.borrow_link(role.relay);
                 link.record_segment_size(segment_size);
@@ -492,6 +507,7 @@ impl Engine for RelayEngine {
         if network == Network::Wan {
             self.links.iter_mut().for_each(|link| link.assume_segment_size(segment_size));
         }
+        self.routes.record_segment_size(network, segment_size);
         let connection = self.listener.accept_connection(now, &mut self.context, network);
         self.context.table.record_segment_size(connection, segment_size);
         connection

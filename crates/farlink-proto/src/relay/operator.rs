@@ -10,7 +10,7 @@ use super::runs::RunState;
 use super::timers::Timer;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame, list_join_recipients};
-use crate::{Cause, Frame, Ledger, RankSet, Refusal, RunTotals, Startup, Time};
+use crate::{Cause, Frame, Lane, Ledger, RankSet, Refusal, RunTotals, Startup, Time};
 
 impl RelayEngine {
     /// Sets the lines, such as sensor readings, that [`get_status`](Self::get_status) passes on.
@@ -86,8 +86,9 @@ impl RelayEngine {
         runs.sort_by_key(|run| run.idle_time);
         let reachable = super::borrow_view_sources!(self).compute_routes(None).reachable;
         let (startup, last_wait) = (self.membership.describe_startup(now), self.membership.startup.get_last_wait(now));
-        let stalls = self.list_reported_stalls(now);
+        let stalls = Vec::from_iter(self.routes.rank_reports.find_local_stall(now, &self.context));
         let mut status = RelayStatus { reachable, startup, last_wait, runs, stalls, ..self.describe_relay(now) };
+        status.routes = self.describe_routes(now);
         for (view, peer) in status.peers.iter_mut().zip(self.links.iter().flat_map(SiteLink::get_peers)) {
             peer.get_session().iter_attachments().for_each(|(_, ranks)| view.attached.insert_all(ranks));
         }
@@ -98,12 +99,9 @@ impl RelayEngine {
     fn describe_relay(&self, now: Time) -> RelayStatus {
         let peers = self.links.iter().flat_map(|link| link.get_peers().iter().map(move |peer| (link, peer)));
         let describe_link = |link: &SiteLink| {
-            link.describe_link(
-                now,
-                self.attachments.grants.sum_backlogs(link.get_site()),
-                self.prober.find_stall_start(link.get_site()),
-                self.find_rank_payload_wait(now, link.get_site()),
-            )
+            let (site, rank_wait) = (link.get_site(), self.routes.rank_reports.find_payload_wait(now, link.get_site()));
+            let receipt_time = self.attachments.get_receipt_times(site)[Lane::Bulk as usize].unwrap_or_default();
+            link.describe_link(now, self.attachments.grants.sum_backlogs(site), rank_wait.min(Some(now - receipt_time)))
         };
         RelayStatus {
             relay: self.context.relay,
@@ -119,11 +117,19 @@ impl RelayEngine {
             site_end: None,
             peers: peers
                 .map(|(link, peer)| {
-                    link.describe_peer(now, &self.context, peer, self.listener.explain_peer_error(now, peer))
+                    let loss_duration =
+                        self.routes.measure_loss_duration(now, peer.get_relay()).filter(|_| peer.is_live());
+                    link.describe_peer(
+                        now,
+                        &self.context,
+                        peer,
+                        (self.listener.explain_peer_error(now, peer), loss_duration),
+                    )
                 })
                 .collect(),
             links: self.links.iter().map(describe_link).collect(),
             stalls: Vec::new(),
+            routes: Default::default(),
             statistics: self.get_statistics(),
             annotations: self.annotations.clone(),
         }
@@ -136,6 +142,8 @@ impl RelayEngine {
                 self.drain.set_operator_drain(is_requested);
                 self.update_drain(now);
             }
+            OperatorRequest::TestRoutes { test_id } => self.request_route_test(now, test_id),
+            OperatorRequest::MonitorRoutes => self.start_monitoring(now),
             OperatorRequest::SendPadding(duration) => {
                 for link in &mut self.links {
                     link.request_padding(now, duration);

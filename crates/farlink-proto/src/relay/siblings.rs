@@ -13,7 +13,7 @@ use super::timers::Timer;
 use crate::connection::{Dialer, Silence};
 use crate::time::PeerClock;
 use crate::wire::handshake::{Client, RelayIdentity, decode_answer};
-use crate::wire::hop::{RunReport, SiblingReport, encode_hop_message};
+use crate::wire::hop::{RouteMessage, RunReport, SiblingMessage, SiblingReport, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Network, Refusal, Time, WireError};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,7 +52,11 @@ pub(super) enum SiblingInput {
     /// The sibling needs a report: it has just connected.
     Connected,
     /// `time` is a lower bound of when it was sent. Without one, the sibling needs a report to date its next.
-    Report { time: Option<Time>, report: SiblingReport },
+    Report {
+        time: Option<Time>,
+        report: SiblingReport,
+    },
+    Routes(RouteMessage),
 }
 
 /// By index into `Job::relays`.
@@ -104,6 +108,17 @@ impl Siblings {
         senders.map(|(relay, sibling)| (*relay, sibling.live_peers.as_slice()))
     }
 
+    /// Iterates over the connected siblings.
+    pub fn iter_connections(&self) -> impl Iterator<Item = (usize, ConnectionId)> {
+        self.0.iter().filter_map(|(relay, sibling)| Some((*relay, sibling.connection?)))
+    }
+
+    pub fn send_route_message(&mut self, context: &mut Context, relay: usize, message: RouteMessage) {
+        if let Some(connection) = self.get_sibling(relay).connection {
+            context.table.try_send_frame(connection, encode_hop_message(&SiblingMessage::Routes(message)), QUEUE_LIMIT);
+        }
+    }
+
     fn get_sibling(&mut self, relay: usize) -> &mut Sibling {
         self.0.get_mut(&relay).expect("the relay is a sibling")
     }
@@ -141,9 +156,7 @@ impl Siblings {
     }
 
     pub fn close_all_connections(&mut self, now: Time, context: &mut Context) {
-        let connections: Vec<_> =
-            self.0.iter().filter_map(|(relay, sibling)| Some((*relay, sibling.connection?))).collect();
-        for (relay, id) in connections {
+        for (relay, id) in Vec::from_iter(self.iter_connections()) {
             self.close_connection(now, context, relay, id, ConnectError::Timeout);
         }
     }
@@ -187,7 +200,10 @@ impl Siblings {
             }
             return Ok(Some(SiblingInput::Connected));
         }
-        let report: SiblingReport = frame.decode_message()?;
+        let report = match frame.decode_message()? {
+            SiblingMessage::Report(report) => report,
+            SiblingMessage::Routes(message) => return Ok(Some(SiblingInput::Routes(message))),
+        };
         let now = context.clock.correct_time(report.timestamp.receiver_time);
         sibling.sites =
             report.sites.iter().map(|site| (*site, sibling.sites.get(site).copied().unwrap_or(now))).collect();
@@ -219,7 +235,7 @@ impl Siblings {
                 is_draining,
                 answer_ages: answer_ages.into(),
             };
-            context.table.try_send_frame(connection, encode_hop_message(&report), QUEUE_LIMIT);
+            context.table.try_send_frame(connection, encode_hop_message(&SiblingMessage::Report(report)), QUEUE_LIMIT);
         }
     }
 

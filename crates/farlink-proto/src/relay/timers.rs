@@ -21,10 +21,12 @@ pub(super) enum Timer {
     StatusPush,
     /// A pacer permits its next frame, or a batch of control frames is due.
     Pacer,
+    /// A route test begins, or checks its evidence.
+    Routes,
 }
 
 impl Timer {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Handshakes,
         Self::Grants,
         Self::Probes,
@@ -33,6 +35,7 @@ impl Timer {
         Self::Refresh,
         Self::StatusPush,
         Self::Pacer,
+        Self::Routes,
     ];
 }
 

@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use farlink_config::RunLabel;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rank_times::RankAges;
 use crate::time::Timestamp;
-use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::launch::{LaunchReport, StartFailure};
-use crate::{ConnectError, Frame, Lane, Ledger, RankSet, RunTotals, Stall, Time};
+use crate::wire::{INITIAL_BYTE_COUNT, MAX_PAYLOAD_LENGTH};
+use crate::{ConnectError, Frame, Lane, Ledger, RankSet, RouteRow, RunTotals, Time};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
 pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest padding of a route test, which fills the largest IP packet.
+pub(crate) const MAX_TEST_FRAME_LENGTH: u64 = 64 << 10;
+
+static PADDING: [u8; MAX_PAYLOAD_LENGTH] = [0; MAX_PAYLOAD_LENGTH];
 
 /// Timers are multiples of the delays that a hop reports, so these are capped far below an overflow.
 fn deserialize_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
@@ -21,6 +26,11 @@ fn deserialize_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Durat
 
 pub(crate) fn encode_hop_message(message: &impl Serialize) -> Frame {
     Frame::encode_message(false, message)
+}
+
+/// Returns `message` with a payload of `length` bytes.
+pub(crate) fn encode_padding(message: &impl Serialize, length: u64) -> Frame {
+    Frame { payload: Bytes::from_static(&PADDING[..length as usize]), ..encode_hop_message(message) }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +45,8 @@ pub(crate) enum RankMessage {
         totals: Box<RunTotals>,
         receipt_ages: Box<[ReceiptAge]>,
         subscription: Box<Subscription>,
+        /// The ranks that the local path reaches only with small segments. It only informs operators.
+        small_segment_peers: RankSet,
     },
     /// On the bulk connection, after the frames that used the finished grants.
     BulkReport {
@@ -47,6 +59,8 @@ pub(crate) enum RankMessage {
     },
     /// On the control connection, and repeated while messages to or from `peer` wait. It only informs operators.
     Stall { peer: u32, duration: Duration },
+    /// On the bulk connection. It answers [`RelayMessage::PaddingRequest`].
+    Padding,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +71,10 @@ pub(crate) enum RelayMessage {
     Grant(Grant),
     /// Follows a status whose `heard` would be long. The ages are relative to `time` in the relay's clock.
     HeardAges { time: Time, ages: RankAges },
+    /// On the bulk connection, for a route test. The rank confirms it like any payload.
+    Padding,
+    /// On the control connection. It asks for [`RankMessage::Padding`] with a payload of `length` bytes.
+    PaddingRequest { length: u64 },
 }
 
 /// The time since a frame to a rank of `site` got its receipt.
@@ -240,13 +258,33 @@ pub(crate) enum PeerMessage {
     },
     /// On a bulk stream. It tests the stream, and its payload measures the link.
     Padding,
-    /// On the control connections, and repeated while they last.
-    Stalls(Vec<Stall>),
+    /// On the control connections.
+    Routes(RouteMessage),
     /// On the control connections. It passes on an operator's request for padding.
     PaddingRequest(Duration),
 }
 
-/// The only message between two relays of one site.
+/// Between peers and between siblings. See `relay::routes`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RouteMessage {
+    Request { test_id: u32 },
+    Row { version: RowVersion, row: Box<RouteRow> },
+}
+
+/// Orders the rows of one relay, which may arrive on several paths.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RowVersion {
+    pub incarnation: u64,
+    pub test_count: u64,
+}
+
+/// Between two relays of one site.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum SiblingMessage {
+    Report(SiblingReport),
+    Routes(RouteMessage),
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct SiblingReport {
     pub timestamp: Timestamp,

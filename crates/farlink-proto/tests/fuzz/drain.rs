@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farlink_config::{Attachment, Job};
-use farlink_proto::{Action, Engine, Lane, Network, OperatorRequest, RelayEngine, encode_operator_request};
+use farlink_proto::{Action, Engine, Lane, Network, RelayEngine};
 
 use crate::cluster::{Cluster, FrameFilter};
 use crate::known_issues_verdicts::{
@@ -69,57 +69,6 @@ fn known_issue_traffic_keeps_leaving_a_drained_relay_for_a_sibling_that_loses_la
     let wan_count =
         count_deliveries(|source, destination, frame| source == 5 && destination > 5 && frame.get_length() > 1400);
     assert!([lan_count, wan_count].iter().all(|count| (1..50).contains(count)), "{lan_count}, {wan_count}");
-}
-
-/// `farlink drain` refuses a stop unless 10 kB reach a peer of each rank. Correct: the padding also reaches the drained peer.
-#[test]
-fn known_issue_route_test_sends_no_padding_to_the_only_peer_with_ranks() {
-    let mut cluster = create_cluster(2);
-    // The engine 7 is relay 3, which has lost its LAN.
-    cluster.is_dropped = |source, destination, _| matches!((source, destination), (2..4, 7) | (7, 2..4));
-    join_ranks(&mut cluster, 0..4);
-    for relay in [0, 2] {
-        cluster.relays[relay].set_drain_reasons(cluster.now, vec!["operator request".to_owned()]);
-    }
-    cluster.run_for(Duration::from_secs(10));
-    let (now, sibling) = (cluster.now, &mut cluster.relays[1]);
-    let first_peers = sibling.get_status(now).peers;
-    let request = encode_operator_request(&cluster.job, 1, OperatorRequest::SendPadding(Duration::from_secs(1)));
-    let connection = sibling.handle_accepted(now, Network::Lan, None);
-    sibling.handle_input(now, connection, request.get_length(), vec![request]);
-    cluster.run_for(Duration::from_secs(2));
-    let peers = cluster.relays[1].get_status(cluster.now).peers;
-    assert_eq!([0, 1].map(|index| peers[index].attached.count_ranks()), [2, 0]);
-    let byte_counts = [0, 1].map(|index| peers[index].delivered_bytes - first_peers[index].delivered_bytes);
-    assert!(byte_counts[0] < 10_000 && byte_counts[1] >= 10_000, "{byte_counts:?}");
-}
-
-/// Returns whether the paths of relay 1, the engine 5, pass the route test of `farlink drain` while they lose jumbo packets.
-fn passes_route_test_without_jumbo_packets(gateway_rate: Option<f64>) -> bool {
-    let mut cluster = Cluster::from_sites(Job::new("drain", "unused"), "50 Mbps", [(2, 2); 2]);
-    cluster.gateway_rate = gateway_rate;
-    cluster.run_for(Duration::from_secs(20));
-    join_ranks(&mut cluster, 0..4);
-    cluster.is_dropped =
-        |source, destination, frame| matches!((source, destination), (5, 6..) | (6.., 5)) && frame.get_length() > 8000;
-    let (now, sibling) = (cluster.now, &mut cluster.relays[1]);
-    let first_peers = sibling.get_status(now).peers;
-    let request = encode_operator_request(&cluster.job, 1, OperatorRequest::SendPadding(Duration::from_secs(2)));
-    let connection = sibling.handle_accepted(now, Network::Lan, None);
-    sibling.handle_input(now, connection, request.get_length(), vec![request]);
-    cluster.run_for(Duration::from_secs(3));
-    let peers = cluster.relays[1].get_status(cluster.now).peers;
-    peers.iter().zip(first_peers).any(|(peer, first)| {
-        peer.blocked_duration.is_none()
-            && peer.delivered_bytes >= first.delivered_bytes + 10_000
-            && peer.received_bytes >= first.received_bytes + 10_000
-    })
-}
-
-/// Correct: the path also fails the test at 800 kbps.
-#[test]
-fn known_issue_route_test_on_a_slow_link_passes_without_a_jumbo_packet() {
-    assert_eq!([None, Some(100e3)].map(passes_route_test_without_jumbo_packets), [false, true]);
 }
 
 /// Returns whether rank 0 closes its control connection, after the dials of its lanes have reached the `incarnations` of relay 0.

@@ -15,6 +15,7 @@ mod labels;
 mod max_rate;
 mod memory;
 mod overlaps;
+mod route_table;
 mod separate_relays;
 mod stall_reports;
 mod tasks;

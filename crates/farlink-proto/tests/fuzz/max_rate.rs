@@ -128,8 +128,8 @@ fn small_messages_and_fields_share_max_rate() {
 }
 
 /// Drains `drained_relays` of four a site, and requests padding from every relay, as `farlink check` does.
-/// Returns the rate at which each relay of the first site delivers bytes, as a share of `max_rate`, and that at which it receives them.
-fn measure_padding_shares(drained_relays: Range<usize>) -> [[f64; 4]; 2] {
+/// Returns the rate at which each relay of the first site delivers bytes, as a share of `max_rate`.
+fn measure_padding_shares(drained_relays: Range<usize>) -> [f64; 4] {
     const DURATION: Duration = Duration::from_secs(3);
     let max_rate = format!("{} Mbps", MAX_BITS_PER_SECOND / 1e6);
     let mut cluster = Cluster::from_sites(Job::new("rate", "unused"), &max_rate, [(2, 4); 2]);
@@ -137,7 +137,7 @@ fn measure_padding_shares(drained_relays: Range<usize>) -> [[f64; 4]; 2] {
     cluster.run_for(WARM_UP_DURATION);
     let count_bytes = |cluster: &Cluster, relay: usize| {
         let peers = cluster.relays[relay].get_status(cluster.now).peers;
-        peers.iter().fold([0; 2], |sums, peer| [sums[0] + peer.delivered_bytes, sums[1] + peer.received_bytes])
+        peers.iter().map(|peer| peer.delivered_bytes).sum::<u64>()
     };
     let first_counts = [0, 1, 2, 3].map(|relay| count_bytes(&cluster, relay));
     for (index, relay) in cluster.relays.iter_mut().enumerate() {
@@ -146,23 +146,13 @@ fn measure_padding_shares(drained_relays: Range<usize>) -> [[f64; 4]; 2] {
         relay.handle_input(cluster.now, connection, request.get_length(), vec![request]);
     }
     cluster.run_for(DURATION);
-    [0, 1].map(|direction| {
-        let byte_counts =
-            [0, 1, 2, 3].map(|relay| count_bytes(&cluster, relay)[direction] - first_counts[relay][direction]);
-        byte_counts.map(|count| 8.0 * count as f64 / DURATION.as_secs_f64() / MAX_BITS_PER_SECOND)
-    })
+    let byte_counts = [0, 1, 2, 3].map(|relay| count_bytes(&cluster, relay) - first_counts[relay]);
+    byte_counts.map(|count| 8.0 * count as f64 / DURATION.as_secs_f64() / MAX_BITS_PER_SECOND)
 }
 
 /// Correct: the padding stays within `max_rate`, whichever relays are drained.
 #[test]
 fn known_issue_padding_of_drained_relays_exceeds_max_rate() {
-    let shares = [0..0, 0..3].map(|relays| measure_padding_shares(relays)[0].iter().sum::<f64>());
+    let shares = [0..0, 0..3].map(|relays| measure_padding_shares(relays).iter().sum::<f64>());
     assert!(shares[0] < 1.1 && shares[1] > 1.2, "{shares:?}");
-}
-
-/// Correct: padding also reaches the drained relay 0, so that `farlink check` tests its inbound paths.
-#[test]
-fn known_issue_check_sends_no_padding_to_a_drained_relay() {
-    let shares = [0..0, 0..1].map(|relays| measure_padding_shares(relays)[1][0]);
-    assert!(shares[0] > 0.05 && shares[1] < 0.002, "{shares:?}");
 }

@@ -6,18 +6,17 @@ use farlink_config::Job;
 use farlink_proto::SendMode;
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{
-    STALL_DEADLINE, create_cluster, join_ranks, post_message, post_receive, take_receive_results,
-};
+use crate::known_issues_verdicts::{join_ranks, post_message, post_receive, take_receive_results};
+use crate::route_table::{PADDING_LENGTH, test_routes};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// The payload length of a full-size probe, if the segment size is unknown.
-const PROBE_LENGTH: usize = 9216;
+/// The payload length of a padded probe.
+const PROBE_LENGTH: usize = farlink_proto::SMALL_SEGMENT_SIZE as usize;
 /// The engines 4 and 5 are the relays of the first site.
 const EVERY_PATH: FrameFilter =
     |source, destination, frame| (4..6).contains(&source) && destination > 5 && frame.get_length() > 1400;
 
-/// Returns a running job in which no full-size probe is due.
+/// Returns a running job that no stall ends.
 fn start_cluster() -> Cluster {
     let mut job = Job::new("stalls", "unused");
     (job.failure_timeout, job.compression) = (36_000 * SECOND, false);
@@ -37,14 +36,9 @@ fn sample_payload_waits(cluster: &mut Cluster, count: usize) -> Vec<u64> {
     (0..count).map(take_sample).collect()
 }
 
-fn has_blocked_path(cluster: &Cluster) -> bool {
-    let mut peers = cluster.relays.iter().flat_map(|relay| relay.get_status(cluster.now).peers);
-    peers.any(|peer| peer.blocked_duration.is_some())
-}
-
-/// Checks that a stall of a message of `length` is reported until it ends. Returns whether a path was always blocked.
+/// Checks that a stall of a message of `length` is reported until it ends.
 #[track_caller]
-fn check_stall_report(length: usize, initial_filter: FrameFilter) -> bool {
+fn check_stall_report(length: usize, initial_filter: FrameFilter) {
     let mut cluster = start_cluster();
     cluster.is_dropped = initial_filter;
     post_receive(&mut cluster, 0, 2);
@@ -52,17 +46,14 @@ fn check_stall_report(length: usize, initial_filter: FrameFilter) -> bool {
     cluster.run_for(SECOND / 10);
     cluster.is_dropped = EVERY_PATH;
     cluster.run_for(4 * SECOND - SECOND / 10);
-    let mut was_always_blocked = true;
     for second in 5..=40 {
         let wait = sample_payload_waits(&mut cluster, 1)[0];
         assert!((second - 2..=second).contains(&wait), "{wait} s are reported after {second} s, for {length} bytes");
-        was_always_blocked &= has_blocked_path(&cluster);
     }
     cluster.is_dropped = |_, _, _| false;
     cluster.run_for(30 * SECOND);
     assert_eq!(take_receive_results(&mut cluster, 2..3), [Ok(())]);
     assert_eq!(sample_payload_waits(&mut cluster, 3), [0; 3]);
-    was_always_blocked
 }
 
 #[test]
@@ -72,12 +63,12 @@ fn stall_of_every_path_is_reported_without_interruption() {
     }
 }
 
-/// Only the last frame is lost. It and its resends are too short to mark a path as blocked.
+/// Only the last frame is lost, so the relays deliver most of the bytes.
 #[test]
-fn stall_is_reported_without_a_blocked_path() {
+fn stall_is_reported_although_a_part_of_the_message_has_passed() {
     let is_last_frame: FrameFilter =
         |source, destination, frame| EVERY_PATH(source, destination, frame) && frame.get_length() < 8000;
-    assert!(!check_stall_report(20_000, is_last_frame));
+    check_stall_report(20_000, is_last_frame);
 }
 
 /// The receiver's pause causes the resend, and its duration decides which relay carries that.
@@ -119,47 +110,41 @@ fn measure_progress_age(loss_duration: Duration, pause_duration: Duration) -> Du
     max_age
 }
 
-/// `status` says `STALLED` at a `progress_age` above 2 s. Correct: it does so only while large packets are lost.
+/// `status` says `STALLED` at a `progress_age` above 2 s.
 #[test]
-fn known_issue_slow_or_lost_retry_of_a_probe_counts_as_a_stall() {
-    let (single_loss, pause) = (SECOND / 10, SECOND * 7 / 10);
-    assert!(measure_progress_age(single_loss, Duration::ZERO) < 2 * SECOND);
-    assert!(measure_progress_age(Duration::ZERO, pause) < 2 * SECOND);
-    assert!(measure_progress_age(single_loss, pause) > 2 * SECOND);
-    assert!(measure_progress_age(SECOND * 18 / 10, Duration::ZERO) > 30 * SECOND);
+fn slow_or_lost_retry_of_a_probe_is_no_stall() {
+    let (single_loss, double_loss, pause) = (SECOND / 10, SECOND * 18 / 10, SECOND * 7 / 10);
+    for (loss_duration, pause_duration) in [(single_loss, pause), (double_loss, Duration::ZERO)] {
+        assert!(measure_progress_age(loss_duration, pause_duration) < 2 * SECOND, "{loss_duration:?}");
+    }
 }
 
-/// Relay 1 gets no full-size probe, while its streams work, as when QUIC adapts to a lower MTU.
-///
-/// `status` takes the site's least `progress_age`. Correct: a path is reported, so that `drain` refuses the stop of relay 0.
+/// `FarlinkLinkStalled` reads `payload_wait`.
 #[test]
-fn known_issue_sibling_hides_the_loss_of_the_full_size_probes_of_a_relay() {
-    let mut cluster = create_cluster(2);
-    cluster.is_dropped =
-        |source, destination, frame| source > 5 && destination == 5 && frame.payload.len() == PROBE_LENGTH;
-    join_ranks(&mut cluster, 0..4);
-    cluster.run_for(STALL_DEADLINE);
-    let [sibling_status, status] = [0, 1].map(|relay| cluster.relays[relay].get_status(cluster.now));
-    assert!(sibling_status.links[0].progress_age.unwrap() < 2 * SECOND, "{sibling_status:?}");
-    assert!(status.stalls.is_empty(), "{status:?}");
-    assert!(status.peers.iter().all(|peer| peer.is_live) && !has_blocked_path(&cluster), "{status:?}");
-    cluster.kill_engine(4);
-    cluster.run_for(STALL_DEADLINE);
-    let progress_age = cluster.relays[1].get_status(cluster.now).links[0].progress_age.unwrap();
-    assert!(progress_age > 2 * SECOND, "{progress_age:?}");
-}
-
-/// `FarlinkLinkStalled` reads `payload_wait`. Correct: it also rises if the sender's LAN loses the large frames.
-#[test]
-fn known_issue_payload_wait_misses_a_lan_that_loses_large_packets() {
+fn payload_wait_rises_if_either_lan_loses_large_packets() {
     let sender_lan: FrameFilter = |source, _, frame| source == 0 && frame.get_length() > 1400;
-    let has_waits = [EVERY_PATH, sender_lan].map(|is_dropped| {
+    let receiver_lan: FrameFilter = |_, destination, frame| destination == 2 && frame.get_length() > 1400;
+    for is_dropped in [sender_lan, receiver_lan] {
         let mut cluster = start_cluster();
         cluster.is_dropped = is_dropped;
         post_message(&mut cluster, 0, 2);
         let waits = sample_payload_waits(&mut cluster, 20);
         assert_eq!(take_receive_results(&mut cluster, 2..3), []);
-        waits.iter().any(|wait| *wait > 2)
-    });
-    assert_eq!(has_waits, [true, false]);
+        assert!(waits[19] >= 18, "{waits:?}");
+    }
+}
+
+#[test]
+fn short_frames_that_pass_do_not_end_the_report_of_a_payload_stall() {
+    let mut cluster = start_cluster();
+    cluster.is_dropped = EVERY_PATH;
+    post_message(&mut cluster, 0, 2);
+    cluster.run_for(5 * SECOND);
+    // One frame of padding passes, like a single TCP segment, and a relay of the receiving site stops.
+    cluster.is_dropped =
+        |source, destination, frame| EVERY_PATH(source, destination, frame) && frame.payload.len() != PADDING_LENGTH;
+    test_routes(&mut cluster, 0);
+    cluster.kill_engine(7);
+    let waits = sample_payload_waits(&mut cluster, 10);
+    assert!(waits.iter().zip(4..).all(|(wait, second)| *wait >= second), "{waits:?}");
 }

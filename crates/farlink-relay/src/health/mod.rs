@@ -1,40 +1,56 @@
 //! The health of a job, derived from the answers of whichever relays can be reached.
 
+mod drain;
 mod launches;
-mod paths;
 mod report;
+mod route_findings;
+#[cfg(test)]
+mod route_tests;
 mod routes;
-mod stalls;
 mod survey;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farlink_config::{BitRate, BulkTransport, Job, Site, format_duration};
 use farlink_proto::{
-    ConnectError, DrainState, Ledger, LinkStatus, Network, PeerStatus, RankSet, RelayStatus, RunStatus, Startup,
+    ConnectError, DrainState, LinkStatus, Network, PeerStatus, RankSet, RelayStatus, RunStatus, Startup,
     compute_stall_timeout,
 };
 
+pub use drain::find_dependent_ranks;
 pub use launches::RunIdentity;
 pub use report::{Condition, Finding, JobHealth, LinkHealth, RankHealth, RelayHealth, SiteTotals, Subject};
-pub use routes::find_dependent_ranks;
-use routes::{find_attached_ranks, find_unrouted_ranks};
+use route_findings::{PAYLOAD_LOSS, WAN_ADVICE};
+use routes::{RouteTable, find_attached_ranks};
 use survey::describe_dial_error;
 pub use survey::{Answer, RequestError, Surveyor};
 
 /// Relays probe an idle link four times a second, so this long without progress is an outage.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
+/// The frames and the heartbeats of a slow link can be as far apart as this many bytes take at its capacity.
+const SLOW_STALL_LENGTH: f64 = 32e3;
+/// The round trips that a new stream may need for its handshake and its first chunk.
+const STREAM_ROUND_TRIP_COUNT: u32 = 10;
 /// A rank that has joined can still be reported as waiting for this long, also after the end of a short run.
 const WAIT_REPORT_LAG: Duration = Duration::from_secs(1);
 
 impl JobHealth {
-    /// Evaluates the result of [`Surveyor::collect_answers`].
+    /// Evaluates the result of [`Surveyor::test_routes`].
     pub fn evaluate_answers(job: &Job, answers: &[Option<Answer>]) -> Self {
-        let statuses = answers.iter().flatten().flatten().collect();
-        let mut evaluator = Evaluator { job, answers, statuses, findings: Vec::new(), unobserved: RankSet::default() };
+        let statuses = Vec::from_iter(answers.iter().flatten().flatten());
+        let table = RouteTable::merge_statuses(job, &statuses);
+        let has_route_table = !statuses.is_empty() && table.missing_relays.is_empty();
+        let mut evaluator = Evaluator {
+            job,
+            answers,
+            statuses,
+            table,
+            stalled_links: Vec::new(),
+            findings: Vec::new(),
+            unobserved: RankSet::default(),
+        };
         if evaluator.statuses.is_empty() {
             let causes = answers.iter().flatten().filter_map(|answer| answer.as_ref().err());
             let is_refused = causes.into_iter().any(|error| error.is_misconfiguration);
@@ -46,9 +62,8 @@ impl JobHealth {
             site_pairs.filter_map(|(source, destination)| evaluator.evaluate_link(source, destination)).collect();
         let relays =
             answers.iter().enumerate().map(|(relay, answer)| evaluator.evaluate_relay(relay, answer)).collect();
-        evaluator.evaluate_paths();
-        let ranks = evaluator.evaluate_ranks();
-        evaluator.evaluate_stalls(&ranks);
+        let mut ranks = evaluator.evaluate_ranks();
+        ranks.unrouted = evaluator.evaluate_routes(&ranks);
         let sites = (0..job.sites.len()).filter(|_| !matches!(ranks.phase, "joining" | "not started"));
         let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
@@ -69,7 +84,7 @@ impl JobHealth {
                 )
             }
         };
-        Self { condition, summary, findings, runs, ranks, relays, links, totals }
+        Self { condition, summary, findings, has_route_table, runs, ranks, relays, links, totals }
     }
 
     /// Adds a finding that the relays' answers do not show.
@@ -110,7 +125,8 @@ fn describe_link_stall(job: &Job, source: usize, destination: usize) -> String {
 
 /// Heartbeats use TCP, so a peer that is heard and has no QUIC stream is unreachable by UDP.
 fn is_udp_blocked(job: &Job, peer: &PeerStatus) -> bool {
-    let has_failed_dials = !peer.has_udp_stream && peer.udp_dial_duration > Some(paths::compute_stream_timeout(peer));
+    let timeout = STALL_THRESHOLD + STREAM_ROUND_TRIP_COUNT * peer.round_trip_time.unwrap_or_default();
+    let has_failed_dials = !peer.has_udp_stream && peer.udp_dial_duration > Some(timeout);
     job.bulk_transport == BulkTransport::Udp && peer.is_live && (peer.stream_count == 0 || has_failed_dials)
 }
 
@@ -133,6 +149,9 @@ struct Evaluator<'a> {
     job: &'a Job,
     answers: &'a [Option<Answer>],
     statuses: Vec<&'a RelayStatus>,
+    table: RouteTable<'a>,
+    /// The source and the destination site of each link that has a finding of a stall.
+    stalled_links: Vec<(usize, usize)>,
     findings: Vec<Finding>,
     /// Ranks behind a stalled link, at a site none of whose relays answered.
     unobserved: RankSet,
@@ -148,14 +167,6 @@ impl<'a> Evaluator<'a> {
 
     fn list_site_statuses(&self, site: usize) -> Vec<&'a RelayStatus> {
         self.statuses.iter().copied().filter(|status| self.job.sites[site].relays.contains(&status.relay)).collect()
-    }
-
-    /// Returns the statuses of all running relays of `site`, or `None` if a relay without a status may be running.
-    fn list_complete_statuses(&self, site: usize) -> Option<Vec<&'a RelayStatus>> {
-        let mut answers = self.job.sites[site].relays.clone().map(|relay| &self.answers[relay]);
-        let is_complete =
-            answers.all(|answer| matches!(answer, Some(Ok(_) | Err(RequestError { is_lan_port_closed: true, .. }))));
-        is_complete.then(|| self.list_site_statuses(site))
     }
 
     fn has_attached_ranks(&self, site: usize) -> bool {
@@ -188,29 +199,6 @@ impl<'a> Evaluator<'a> {
         Some(SiteTotals { site: self.job.sites[site].name.clone(), run_id, totals })
     }
 
-    /// Returns the first rank of `source` that has no route to some connected ranks of `destination`, and those ranks.
-    fn find_separated_ranks(&self, source: usize, destination: usize) -> Option<[RankSet; 2]> {
-        let (statuses, destination) = (self.list_complete_statuses(source)?, &self.job.sites[destination]);
-        // Counts the peers of the relays of `rank`, or of all relays, and collects the ranks behind them.
-        let collect_routes = |rank: Option<u32>| {
-            let (mut peers, mut ranks) = (BTreeSet::new(), RankSet::default());
-            for status in statuses.iter().filter(|status| rank.is_none_or(|rank| status.reachable.contains(rank))) {
-                let has_path =
-                    |peer: &&PeerStatus| peer.is_live || peer.heartbeat_age.unwrap_or(status.uptime) <= STALL_THRESHOLD;
-                peers.extend(status.peers.iter().filter(has_path).map(|peer| peer.relay));
-                ranks.insert_all(&status.reachable);
-            }
-            (peers.range(destination.relays.clone()).count(), ranks.intersect_with(&destination.ranks.clone().into()))
-        };
-        let (site_peer_count, connected) = collect_routes(None);
-        self.job.sites[source].ranks.clone().find_map(|rank| {
-            let ((peer_count, routed), mut unrouted) = (collect_routes(Some(rank)), connected.clone());
-            unrouted.remove_all(&routed);
-            // Relays with the same peers differ only in the time of their answers.
-            ((1..site_peer_count).contains(&peer_count) && !unrouted.is_empty()).then(|| [rank.into(), unrouted])
-        })
-    }
-
     fn evaluate_link(&mut self, source: usize, destination: usize) -> Option<LinkHealth> {
         let (job, mut statuses) = (self.job, self.list_site_statuses(source));
         // The ranks gain nothing by the link of a relay that has lost its LAN.
@@ -225,12 +213,18 @@ impl<'a> Evaluator<'a> {
             || statuses.iter().flat_map(|status| &status.peers).filter(is_at_destination).filter(|peer| peer.is_live);
         // A relay without payload sees only the progress of short frames.
         let payload_wait = links.iter().filter_map(|link| link.payload_wait).max();
-        let progress_age = links.iter().filter_map(|link| link.progress_age).min().max(payload_wait);
+        let is_blocked = self.table.is_link_blocked(source, destination);
+        let blocked_duration = peers().filter_map(|peer| peer.blocked_duration).min().filter(|_| is_blocked);
+        let progress_age =
+            links.iter().filter_map(|link| link.progress_age).min().max(payload_wait).max(blocked_duration);
         let sites = [source, destination].map(|site| job.sites[site].name.clone());
         let max_rate = job.get_max_rate(source, destination).map_or(u64::MAX, BitRate::get_bits_per_second);
         let mut seconds_left = None;
-        let is_stalled = progress_age.is_none_or(|age| age > STALL_THRESHOLD);
+        let allowance = peers().next().map(|_| Duration::from_secs_f64(SLOW_STALL_LENGTH / capacity.max(1000) as f64));
+        let is_stalled =
+            is_blocked || progress_age.is_none_or(|age| age > STALL_THRESHOLD + allowance.unwrap_or_default());
         if is_stalled {
+            self.stalled_links.push((source, destination));
             let mut message = describe_link_stall(job, source, destination);
             if let Some(age) = progress_age {
                 message += &format!(" for {}", format_seconds(age.as_secs()));
@@ -243,11 +237,10 @@ impl<'a> Evaluator<'a> {
                 message.extend(seconds_left.map(|seconds| format!(", {} before {event}", format_seconds(seconds))));
             }
             let all_peers = statuses.iter().flat_map(|status| &status.peers).filter(is_at_destination);
-            if peers().any(|peer| !is_udp_blocked(job, peer)) {
-                message += "; small packets pass but large packets are lost (lower the MTU of both sites' gateways to \
-                            that of the path, or set net.ipv4.tcp_mtu_probing = 1 on them)";
-            } else if peers().next().is_some() {
+            if peers().map(|peer| is_udp_blocked(job, peer)).min() == Some(true) {
                 message += "; TCP passes but UDP does not";
+            } else if self.has_lost_path(source, destination) {
+                message += &format!("; {PAYLOAD_LOSS} ({WAN_ADVICE})");
             } else if let Some(cause) = all_peers.filter_map(|peer| describe_mismatch(job, peer)).next() {
                 message += &format!(": {cause}");
             }
@@ -255,17 +248,6 @@ impl<'a> Evaluator<'a> {
             if self.list_site_statuses(destination).is_empty() {
                 self.unobserved.insert_range(job.sites[destination].ranks.clone());
             }
-        } else if let Some(statuses) = self.list_complete_statuses(source)
-            && let ranks = find_unrouted_ranks(job, &statuses, destination)
-            && !ranks.is_empty()
-        {
-            let (site, ranks) = (&sites[1], ranks.describe_by_site(job));
-            let message = format!("some ranks reach only relays without a link to site {site}: {ranks}");
-            self.add_finding(Condition::Stalled, Subject::Link, message);
-        } else if let Some(pair) = self.find_separated_ranks(source, destination) {
-            let [rank, peers] = pair.map(|ranks| ranks.describe_by_site(job));
-            let message = format!("the relays of {rank} have no link to those of {peers}");
-            self.add_finding(Condition::Stalled, Subject::Link, message);
         }
         let has_only_tcp = peers().any(|peer| peer.stream_count > 0) && !peers().any(|peer| peer.has_udp_stream);
         if !is_stalled && has_only_tcp && peers().any(|peer| is_udp_blocked(job, peer)) {
@@ -348,7 +330,7 @@ impl<'a> Evaluator<'a> {
         RelayHealth { name: name.clone(), state, status }
     }
 
-    /// Reports a relay that refuses the ranks of its site, or that they do not reach.
+    /// Reports a relay that refuses the ranks of its site.
     fn evaluate_lan(&mut self, status: &RelayStatus) {
         let (job, relay) = (self.job, &self.job.relays[status.relay]);
         if !find_attached_ranks(job, status).is_empty() {
@@ -357,15 +339,6 @@ impl<'a> Evaluator<'a> {
         if let Some((description, age)) = &status.last_mismatch {
             let message = format!("{} ago, relay {} refused {description}", format_seconds(age.as_secs()), relay.name);
             self.add_finding(Condition::Degraded, Subject::Run, message);
-        }
-        // With subsets, a relay may have no rank by design.
-        let expects_ranks = !job.has_relay_subsets(relay.site)
-            && status.uptime > STALL_THRESHOLD
-            && self.find_run().is_some_and(|run| !run.heard.is_empty() && run.ledger == Ledger::default());
-        if expects_ranks && self.has_attached_ranks(relay.site) {
-            let message =
-                format!("no rank reaches relay {} at {}; check its gateway's LAN", relay.name, relay.lan_address);
-            self.add_finding(Condition::Degraded, Subject::Relay, message);
         }
     }
 

@@ -69,7 +69,7 @@ pub struct LinkHealth {
     pub backlog_bytes: u64,
     /// The time since the last two-way progress, if there was any.
     pub progress_age_seconds: Option<f64>,
-    /// Whether it has made no progress for 2 s.
+    /// Whether it has made no progress for 2 s, or for longer on a slow link, or has failed the route test.
     pub is_stalled: bool,
     /// The time until the run fails, while the link is stalled.
     pub seconds_left: Option<u64>,
@@ -94,6 +94,8 @@ pub struct RankHealth {
     pub idle_seconds: Option<u64>,
     /// Ranks that joined and have not finished, and that no relay hears.
     pub silent: RankSet,
+    /// Ranks whose payload has no route to some other rank.
+    pub unrouted: RankSet,
     /// Ranks that have called finalize.
     pub finalizing: RankSet,
 }
@@ -122,6 +124,8 @@ pub struct JobHealth {
     pub findings: Vec<Finding>,
     /// The submissions that have not joined, and then the recent runs, the latest first.
     pub runs: Vec<super::RunIdentity>,
+    /// Whether every relay that is heard has reported a test of its routes.
+    pub has_route_table: bool,
     /// The ranks.
     pub ranks: RankHealth,
     /// The relays, in job file order.

@@ -1,106 +1,112 @@
-//! Which ranks have a route through which relay.
+//! The table of the routes that have carried payload, from the rows that the answering relays have.
 
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use farlink_config::Job;
-use farlink_proto::{DrainState, PeerStatus, RankSet, RelayStatus, StallSubject};
+use farlink_proto::{RankSet, RelayStatus, RouteRow};
 
-use super::{Answer, STALL_THRESHOLD};
+/// Ranks of one site that reach the same relays, and the ranks of another site to which no route leads from there.
+pub(super) struct Separation {
+    pub sources: RankSet,
+    pub destinations: RankSet,
+    /// Whether payload passes from any of those relays to that site.
+    pub has_link: bool,
+}
 
-/// A rank whose relay has closed its connections looks up the host name and connects again within this time.
-const RECONNECTION_TIME: Duration = Duration::from_secs(5);
+/// A route is a rank's path to a relay, that relay's path to a peer, and the peer's path to a rank. What no row shows is
+/// no route.
+pub(super) struct RouteTable<'a> {
+    job: &'a Job,
+    rows: BTreeMap<usize, &'a RouteRow>,
+    /// The relays that are heard, and have no row.
+    pub missing_relays: BTreeSet<usize>,
+}
+
+impl<'a> RouteTable<'a> {
+    /// Takes the newest row of each relay that is still heard, directly or through other relays.
+    pub fn merge_statuses(job: &'a Job, statuses: &[&'a RelayStatus]) -> Self {
+        let mut table = Self { job, rows: BTreeMap::new(), missing_relays: BTreeSet::new() };
+        let mut heard_relays = Vec::from_iter(statuses.iter().flat_map(|status| iter_heard_relays(status)));
+        while let Some(relay) = heard_relays.pop() {
+            let rows = statuses.iter().flat_map(|status| &status.routes.rows).filter(|row| row.relay == relay);
+            match rows.min_by_key(|row| row.age) {
+                Some(row) if table.rows.insert(relay, row).is_none() => heard_relays.extend(&row.neighbors),
+                Some(_) => {}
+                None => _ = table.missing_relays.insert(relay),
+            }
+        }
+        table
+    }
+
+    pub fn get_row(&self, relay: usize) -> Option<&'a RouteRow> {
+        self.rows.get(&relay).copied()
+    }
+
+    pub fn iter_rows(&self) -> impl Iterator<Item = &'a RouteRow> + Clone {
+        self.rows.values().copied()
+    }
+
+    pub fn iter_site_rows(&self, site: usize) -> impl Iterator<Item = &'a RouteRow> + Clone {
+        self.rows.range(self.job.sites[site].relays.clone()).map(|(_, row)| *row)
+    }
+
+    /// Returns the ranks that were connected to any relay during its test.
+    pub fn collect_tested_ranks(&self) -> RankSet {
+        let mut ranks = RankSet::default();
+        self.iter_rows().flat_map(|row| [&row.passed_ranks, &row.lost_ranks]).for_each(|set| ranks.insert_all(set));
+        ranks
+    }
+
+    /// Returns whether the site `source` has rows, and none of them has a path to the site `destination`.
+    pub fn is_link_blocked(&self, source: usize, destination: usize) -> bool {
+        let has_path = |row: &RouteRow| self.job.sites[destination].relays.clone().any(|peer| row.has_path(peer));
+        self.iter_site_rows(source).map(has_path).max() == Some(false)
+    }
+
+    /// Returns the groups of `ranks` at the site `source` that lack a route to some of `ranks` at the site `destination`,
+    /// or any path to that site. Only the paths from a relay to a peer for which `is_usable` holds count.
+    pub fn find_separations(
+        &self,
+        ranks: &RankSet,
+        [source, destination]: [usize; 2],
+        is_usable: impl Fn(&RouteRow, usize) -> bool,
+    ) -> Vec<Separation> {
+        let [sources, destinations] =
+            [source, destination].map(|site| ranks.intersect_with(&self.job.sites[site].ranks.clone().into()));
+        // Each group has the peers of its relays. Relay subsets make a few dozen groups, however many ranks there are.
+        let mut groups = BTreeMap::from([(BTreeSet::new(), sources)]);
+        for row in self.iter_site_rows(source) {
+            let row_peers = self.job.sites[destination].relays.clone().filter(|peer| is_usable(row, *peer));
+            let row_peers = BTreeSet::from_iter(row_peers);
+            for (peers, mut others) in std::mem::take(&mut groups) {
+                let attached = others.intersect_with(&row.passed_ranks);
+                others.remove_all(&attached);
+                for (peers, members) in [(&peers | &row_peers, attached), (peers, others)] {
+                    if !members.is_empty() {
+                        groups.entry(peers).or_default().insert_all(&members);
+                    }
+                }
+            }
+        }
+        let find_separation = |(peers, sources): (BTreeSet<usize>, RankSet)| {
+            let (mut destinations, has_link) = (destinations.clone(), !peers.is_empty());
+            peers
+                .into_iter()
+                .filter_map(|peer| self.get_row(peer))
+                .for_each(|row| destinations.remove_all(&row.passed_ranks));
+            let is_separated = !sources.is_empty() && (!has_link || !destinations.is_empty());
+            is_separated.then_some(Separation { sources, destinations, has_link })
+        };
+        groups.into_iter().filter_map(find_separation).collect()
+    }
+}
+
+/// Iterates over the relay of `status` and those that it hears.
+pub(super) fn iter_heard_relays(status: &RelayStatus) -> impl Iterator<Item = usize> {
+    status.routes.neighbors.iter().copied().chain([status.relay])
+}
 
 /// Returns the ranks of its own site that the relay of `status` reaches.
 pub(super) fn find_attached_ranks(job: &Job, status: &RelayStatus) -> RankSet {
     status.reachable.intersect_with(&job.sites[job.relays[status.relay].site].ranks.clone().into())
-}
-
-/// Returns the ranks that are attached only to relays that have lost every relay of the site `destination`. `statuses`
-/// are those of all running relays of one site.
-pub(super) fn find_unrouted_ranks(job: &Job, statuses: &[&RelayStatus], destination: usize) -> RankSet {
-    let (mut unrouted, mut routed) = (RankSet::default(), RankSet::default());
-    for status in statuses {
-        let mut peers = status.peers.iter().filter(|peer| job.sites[destination].relays.contains(&peer.relay));
-        let has_link = peers.any(|peer| peer.is_live || peer.heartbeat_age.unwrap_or(status.uptime) <= STALL_THRESHOLD);
-        if has_link { &mut routed } else { &mut unrouted }.insert_all(&find_attached_ranks(job, status));
-    }
-    unrouted.remove_all(&routed);
-    unrouted
-}
-
-/// Returns whether `status` shows that payload reaches the peer `relay`.
-fn has_verified_path(status: &RelayStatus, relay: usize) -> bool {
-    let mut peers = status.peers.iter().filter(|peer| peer.relay == relay);
-    peers.any(|peer| peer.is_live && peer.stream_count > 0 && peer.blocked_duration.is_none())
-}
-
-/// Returns the ranks of its own site that have just waited to join or been in an unfinished run, according to `status`.
-fn find_recent_ranks(job: &Job, status: &RelayStatus) -> RankSet {
-    let site_ranks = RankSet::from(job.sites[job.relays[status.relay].site].ranks.clone());
-    let recent_wait = status.last_wait.as_ref().filter(|(_, age)| *age < RECONNECTION_TIME);
-    let mut ranks = recent_wait.map(|(ranks, _)| ranks.intersect_with(&site_ranks)).unwrap_or_default();
-    ranks.insert_all(&find_unfinished_ranks(job, status));
-    ranks
-}
-
-/// Returns the unfinished ranks of its own site in the runs that `status` has just heard of, and that have not failed.
-fn find_unfinished_ranks(job: &Job, status: &RelayStatus) -> RankSet {
-    let site_ranks = RankSet::from(job.sites[job.relays[status.relay].site].ranks.clone());
-    let mut ranks = RankSet::default();
-    for run in status.runs.iter().filter(|run| run.idle_time < RECONNECTION_TIME && run.ledger.verdicts.is_empty()) {
-        let mut unsettled = site_ranks.clone();
-        unsettled.remove_all(&run.ledger.settled);
-        ranks.insert_all(&unsettled);
-    }
-    ranks
-}
-
-/// Returns the ranks that use the relay of `status`, and for which `answers` show no other route to some other site.
-///
-/// A sibling without an answer is no route. Nor is one that drains, because its own stop may have been approved. For the
-/// same reason, a path to a peer that drains counts only if the sibling reaches every live peer of this relay.
-pub fn find_dependent_ranks(job: &Job, status: &RelayStatus, answers: &[Option<Answer>]) -> RankSet {
-    let own_site = job.relays[status.relay].site;
-    let get_status = |relay: usize| answers[relay].as_ref()?.as_ref().ok();
-    let siblings = job.sites[own_site].relays.clone().filter(|relay| *relay != status.relay).filter_map(get_status);
-    let siblings = siblings.filter(|sibling| sibling.drain_state == DrainState::Serving);
-    let mut connected = status.reachable.clone();
-    answers.iter().flatten().flatten().for_each(|other| connected.insert_all(&other.reachable));
-    // A rank that no relay reaches needs no route, unless others of its run go on. It may then be paused.
-    let mut dependent = if connected.is_empty() { RankSet::default() } else { find_unfinished_ranks(job, status) };
-    dependent.remove_all(&connected);
-    for (_, site) in job.sites.iter().enumerate().filter(|(index, _)| *index != own_site) {
-        let destinations = connected.intersect_with(&site.ranks.clone().into());
-        let (mut ranks, mut has_other_route) = (find_attached_ranks(job, status), false);
-        for sibling in siblings.clone().filter(|sibling| sibling.reachable.contains_all(&destinations)) {
-            // A firewall often hides the other site's relays, so the reverse direction is also read from their reports.
-            let carries_payload = |peer| {
-                let mut stalls = sibling.stalls.iter().filter(|stall| stall.observer == peer);
-                has_verified_path(sibling, peer)
-                    && !stalls.any(|stall| matches!(stall.subject, StallSubject::Path { .. }))
-                    && get_status(peer).is_none_or(|peer| has_verified_path(peer, sibling.relay))
-            };
-            // A peer without ranks has lost its LAN, unless its whole site has none.
-            let can_deliver = |peer: &&PeerStatus| {
-                site.relays.contains(&peer.relay) && (!peer.attached.is_empty() || destinations.is_empty())
-            };
-            let reaches_same_peers =
-                status.peers.iter().filter(can_deliver).all(|peer| !peer.is_live || carries_payload(peer.relay));
-            let is_usable =
-                |peer: &&PeerStatus| carries_payload(peer.relay) && (!peer.is_draining || reaches_same_peers);
-            let peers = Vec::from_iter(sibling.peers.iter().filter(can_deliver).filter(is_usable));
-            let mut unreachable = destinations.clone();
-            peers.iter().for_each(|peer| unreachable.remove_all(&peer.attached));
-            if !peers.is_empty() && unreachable.is_empty() {
-                ranks.remove_all(&sibling.reachable);
-                has_other_route = true;
-            }
-        }
-        // A drained relay without live peers repeatedly closes the connections of its ranks.
-        if !has_other_route {
-            ranks.insert_all(&find_recent_ranks(job, status));
-        }
-        dependent.insert_all(&ranks);
-    }
-    dependent
 }

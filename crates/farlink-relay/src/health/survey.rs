@@ -3,11 +3,20 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farlink_config::{Job, Relay, Secret};
 use farlink_net::OperatorClient;
-use farlink_proto::{CloseReason, ConnectError, Network, OperatorRequest, Refusal, RelayStatus, RunTotals};
+use farlink_proto::{CloseReason, ConnectError, Network, OperatorRequest, Refusal, RelayStatus, RouteRow, RunTotals};
+
+use super::routes::{RouteTable, iter_heard_relays};
+
+/// The relays end a test within this time, even on a slow link and behind an earlier test.
+const ROUTE_TEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// The longest further wait for a relay that only a row names, and that may have stopped since.
+const INDIRECT_ROW_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A relay's status, or a description of why neither of its addresses gave one.
 pub type Answer = Result<RelayStatus, RequestError>;
@@ -20,8 +29,6 @@ pub struct RequestError {
     pub description: String,
     /// Whether a process answered, but with another secret, job file or version.
     pub is_misconfiguration: bool,
-    /// Whether the connection to `lan_address` was refused, so that no relay serves ranks there.
-    pub is_lan_port_closed: bool,
 }
 
 /// Sends operator requests to the relays of a job.
@@ -40,8 +47,47 @@ pub struct Surveyor {
 impl Surveyor {
     /// Asks all relays at once. The result is indexed like `Job::relays`, with `None` for those outside `site`.
     pub fn collect_answers(&self) -> Vec<Option<Answer>> {
-        let is_selected = |relay: usize| self.site.is_none_or(|site| self.job.relays[relay].site == site);
-        self.ask_relays(&OperatorRequest::GetStatus, is_selected)
+        self.ask_selected_relays(&OperatorRequest::GetStatus)
+    }
+
+    fn ask_selected_relays(&self, request: &OperatorRequest) -> Vec<Option<Answer>> {
+        self.ask_relays(request, |relay| self.site.is_none_or(|site| self.job.relays[relay].site == site))
+    }
+
+    /// Like `collect_answers`, after a test of all routes. The answers have only rows whose test began after this call.
+    pub fn test_routes(&self) -> Vec<Option<Answer>> {
+        let test_id = rand::random();
+        self.wait_for_rows(&OperatorRequest::TestRoutes { test_id }, |row| row.test_ids.contains(&test_id))
+    }
+
+    /// Like `test_routes` for a command that repeats: the relays test at their own interval.
+    pub fn monitor_routes(&self) -> Vec<Option<Answer>> {
+        self.wait_for_rows(&OperatorRequest::MonitorRoutes, |_| true)
+    }
+
+    /// Repeats `request` until every relay that is heard has a row for which `is_current` holds. The others are removed.
+    fn wait_for_rows(&self, request: &OperatorRequest, is_current: impl Fn(&RouteRow) -> bool) -> Vec<Option<Answer>> {
+        let (start_time, mut answers) = (Instant::now(), self.ask_selected_relays(request));
+        let mut deadline = start_time + ROUTE_TEST_TIMEOUT;
+        loop {
+            answers.iter_mut().flatten().flatten().for_each(|status| status.routes.rows.retain(&is_current));
+            let statuses = Vec::from_iter(answers.iter().flatten().flatten());
+            let missing_relays = RouteTable::merge_statuses(&self.job, &statuses).missing_relays;
+            if !statuses
+                .iter()
+                .flat_map(|status| iter_heard_relays(status))
+                .any(|relay| missing_relays.contains(&relay))
+            {
+                deadline = deadline.min(Instant::now() + INDIRECT_ROW_TIMEOUT);
+            }
+            if missing_relays.is_empty() || Instant::now() >= deadline {
+                return answers;
+            }
+            std::thread::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+            // Relays that gave no status are left out, so that no round waits for a timeout.
+            let new_answers = self.ask_relays(request, |relay| matches!(answers[relay], Some(Ok(_))));
+            answers = new_answers.into_iter().zip(answers).map(|(new, old)| new.or(old)).collect();
+        }
     }
 
     /// Sends `request` to every address of the selected relays at once, so a relay may receive it twice.
@@ -100,23 +146,22 @@ impl Surveyor {
     }
 }
 
-pub(super) fn select_answer(
+fn select_answer(
     job: &Job,
     relay: usize,
     results: impl Iterator<Item = (Network, Result<RelayStatus, ConnectError>)>,
 ) -> Answer {
-    let (mut descriptions, mut is_misconfiguration, mut is_lan_port_closed) = (Vec::new(), false, false);
+    let (mut descriptions, mut is_misconfiguration) = (Vec::new(), false);
     for (network, result) in results {
         let error = match result {
             Ok(status) => return Ok(status),
             Err(error) => error,
         };
         is_misconfiguration |= error.is_misconfiguration();
-        is_lan_port_closed |= network == Network::Lan && is_connection_refused(&error);
         descriptions.push(describe_request_error(job, relay, network, &error));
     }
     descriptions.sort();
-    Err(RequestError { description: descriptions.join("; "), is_misconfiguration, is_lan_port_closed })
+    Err(RequestError { description: descriptions.join("; "), is_misconfiguration })
 }
 
 fn is_connection_refused(error: &ConnectError) -> bool {

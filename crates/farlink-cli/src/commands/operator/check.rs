@@ -6,17 +6,14 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use farlink_config::Job;
-use farlink_proto::{OperatorRequest, PeerStatus, RankSet, RelayStatus, StallSubject};
+use farlink_proto::{PeerStatus, RankSet, RelayStatus};
 use farlink_relay::health::{JobHealth, Subject, Surveyor};
 use serde::Serialize;
 
-use super::lan_packets::survey_health;
 use super::{ConnectionArguments, escape_controls, host, program, throughput};
 
 /// A relay that has just started needs this long to connect to its peers and to measure the link.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
-/// Under load, a relay needs this long to tell a blocked path from a stall of one stream.
-const PATH_TEST_DURATION: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 const EXAMPLES: &str = "\
@@ -115,8 +112,8 @@ fn check_deployment(surveyor: &Surveyor, arguments: &Arguments, report: &mut Rep
     }
     let health = survey_settled_relays(surveyor);
     check_network(job, &health, report);
+    host::check_lan(surveyor, &health, report);
     throughput::check_throughput(surveyor, &health, report);
-    check_loaded_paths(surveyor, &health, report);
     if let Some(relay) = relay {
         host::check_gateway(job, relay, &health, report);
         return Ok(());
@@ -165,7 +162,8 @@ fn find_started_ranks(status: &RelayStatus) -> RankSet {
 
 /// Asks again after `SETTLING_TIME` if a relay may have just started.
 fn survey_settled_relays(surveyor: &Surveyor) -> JobHealth {
-    let health = survey_health(surveyor);
+    let survey_health = || JobHealth::evaluate_answers(&surveyor.job, &surveyor.test_routes());
+    let health = survey_health();
     let has_just_started =
         health.relays.iter().flat_map(|relay| &relay.status).any(|status| status.uptime < SETTLING_TIME);
     if !has_just_started
@@ -177,30 +175,7 @@ fn survey_settled_relays(surveyor: &Surveyor) -> JobHealth {
         return health;
     }
     std::thread::sleep(SETTLING_TIME);
-    survey_health(surveyor)
-}
-
-/// Adds the faulty paths that `idle_health` lacks. Idle relays send each other only small packets, so the loss of large
-/// ones can first show in the measurement of the throughput.
-fn check_loaded_paths(surveyor: &Surveyor, idle_health: &JobHealth, report: &mut Report) {
-    let has_answered = |relay: usize| idle_health.relays[relay].status.is_some();
-    let ask_relays = || surveyor.ask_relays(&OperatorRequest::GetStatus, has_answered);
-    let is_blocked = |status: &RelayStatus| {
-        status.peers.iter().any(|peer| peer.blocked_duration.is_some())
-            || status.stalls.iter().any(|stall| matches!(stall.subject, StallSubject::Path { .. }))
-    };
-    if !ask_relays().iter().flatten().flatten().any(is_blocked) {
-        return;
-    }
-    if !matches!(idle_health.ranks.phase, "running" | "finalizing") {
-        surveyor.ask_relays(&OperatorRequest::SendPadding(PATH_TEST_DURATION), has_answered);
-    }
-    std::thread::sleep(PATH_TEST_DURATION);
-    for finding in JobHealth::evaluate_answers(&surveyor.job, &ask_relays()).findings {
-        if finding.subject == Subject::Path && !idle_health.findings.contains(&finding) {
-            report.add_check(Outcome::Failure, finding.message);
-        }
-    }
+    survey_health()
 }
 
 fn check_network(job: &Job, health: &JobHealth, report: &mut Report) {

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use farlink_proto::{DrainState, OperatorRequest};
+use farlink_relay::health::find_dependent_ranks;
 
-use super::route_test::verify_other_routes;
 use super::{ConnectionArguments, escape_controls, parse_interval};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The test that approves a stop begins at least this long after the request. A relay lists a silent rank for 2.5 s.
-const MIN_APPROVAL_DELAY: Duration = Duration::from_secs(3);
+/// The time between two tests of the routes.
+const RETEST_INTERVAL: Duration = Duration::from_secs(1);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -42,7 +42,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let relay = surveyor.job.require_relay(&name)?;
     let send_request =
         |request| surveyor.send_request(relay, &request).with_context(|| format!("cannot reach relay {name}"));
-    let (deadline, approval_time) = (Instant::now() + timeout, Instant::now() + MIN_APPROVAL_DELAY);
+    let deadline = Instant::now() + timeout;
     let mut status = send_request(OperatorRequest::SetDrain(!resume))?;
     if resume {
         let reasons = escape_controls(&status.drain_reasons.join(", "));
@@ -63,16 +63,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 return Ok(ExitCode::SUCCESS);
             }
             // Between two exchanges, even the only route holds nothing.
-            let is_early = Instant::now() < approval_time;
-            match verify_other_routes(&surveyor, &status, deadline) {
-                Ok(()) if is_early => {
-                    std::thread::sleep(approval_time.saturating_duration_since(Instant::now()));
-                    status = send_request(OperatorRequest::GetStatus)?;
-                    continue;
-                }
-                Ok(()) if send_request(OperatorRequest::GetStatus)?.drain_state == DrainState::Drained => break,
-                Ok(()) => "it was used or resumed during the test of the other routes".to_owned(),
-                Err(obstacle) => obstacle.to_string(),
+            let ranks = find_dependent_ranks(&surveyor.job, relay, &surveyor.test_routes());
+            if !ranks.is_empty() {
+                let ranks = ranks.describe_by_site(&surveyor.job);
+                std::thread::sleep(RETEST_INTERVAL.min(deadline.saturating_duration_since(Instant::now())));
+                format!(
+                    "it is the only known route for {ranks}, which its stop cuts off; `farlink status` names the faulty paths"
+                )
+            } else if send_request(OperatorRequest::GetStatus)?.drain_state == DrainState::Drained {
+                break;
+            } else {
+                "it was used or resumed during the test of the other routes".to_owned()
             }
         } else {
             format!("it still holds {} bytes, and may be the only route for some ranks", status.statistics.held_bytes)

@@ -1,7 +1,9 @@
 //! The checks of the machine on which `farlink check` runs.
 
 use farlink_config::{BitRate, Job};
-use farlink_relay::health::JobHealth;
+use farlink_net::OperatorClient;
+use farlink_proto::{Network, OperatorRequest};
+use farlink_relay::health::{JobHealth, Surveyor};
 use farlink_relay::{DescriptorLimit, count_required_descriptors, read_sensor_with_timeout};
 
 use super::check::{Outcome, Report};
@@ -10,6 +12,28 @@ use crate::commands::exec::library::{create_join_marker, extract_library};
 
 /// The most bulk streams between two relays.
 const MAX_STREAM_COUNT: f64 = 64.0;
+/// Longer than a jumbo packet.
+const ECHO_LENGTH: usize = 10_000;
+
+/// Tests full-size packets between this machine and the relays of `surveyor.site`. The route table has no path of a
+/// node without a rank.
+pub(super) fn check_lan(surveyor: &Surveyor, health: &JobHealth, report: &mut Report) {
+    let job = &surveyor.job;
+    let client = OperatorClient::new(job, &surveyor.secret, surveyor.timeout).with_full_size_segments();
+    let relays = surveyor.site.map_or(0..0, |site| job.sites[site].relays.clone());
+    for relay in relays.filter(|relay| health.relays[*relay].status.is_some()) {
+        let path =
+            format!("between this machine and relay {} at {}", job.relays[relay].name, job.relays[relay].lan_address);
+        match client.send_request(relay, Network::Lan, OperatorRequest::Echo(" ".repeat(ECHO_LENGTH))) {
+            Ok(_) => report.add_check(Outcome::Ok, format!("{path}, full-size packets pass")),
+            Err(error) => {
+                let advice = "give the site's nodes, switches and gateways one MTU";
+                let message = format!("{path}, small packets pass but large packets are lost: {error} ({advice})");
+                report.add_check(Outcome::Failure, message);
+            }
+        }
+    }
+}
 
 pub(super) fn check_gateway(job: &Job, relay: usize, health: &JobHealth, report: &mut Report) {
     match DescriptorLimit::raise_limit(job, relay) {

@@ -3,9 +3,7 @@
 pub mod check;
 pub mod drain;
 mod host;
-mod lan_packets;
 pub mod program;
-mod route_test;
 pub mod status;
 mod throughput;
 mod totals;

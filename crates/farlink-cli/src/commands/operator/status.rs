@@ -42,10 +42,8 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let surveyor = arguments.connection.create_surveyor()?;
     loop {
-        let mut health = match &arguments.label {
-            Some(label) => JobHealth::evaluate_label(&surveyor.job, surveyor.collect_answers(), Some(label)),
-            None => super::lan_packets::survey_health(&surveyor),
-        };
+        let answers = if arguments.watch { surveyor.monitor_routes() } else { surveyor.test_routes() };
+        let mut health = JobHealth::evaluate_label(&surveyor.job, answers, arguments.label.as_ref());
         super::totals::complete_totals(&surveyor, &mut health);
         let report =
             if arguments.json { serde_json::to_string(&health)? } else { format_report(&surveyor.job, &health) };

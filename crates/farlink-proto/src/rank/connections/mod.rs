@@ -28,7 +28,8 @@ use crate::run_clock::RunClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{
-    Grant, JoinReport, LinkReport, RankMessage, ReceiptAge, RelayMessage, Status, Subscription, encode_hop_message,
+    Grant, JoinReport, LinkReport, MAX_TEST_FRAME_LENGTH, RankMessage, ReceiptAge, RelayMessage, Status, Subscription,
+    encode_hop_message, encode_padding,
 };
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
 use crate::{
@@ -364,6 +365,16 @@ impl RelayConnections {
                     .and_then(|status| convert_time(status.timestamp))
                     .map(|time| Input::HeardAges(time, ages)));
             }
+            RelayMessage::Padding => {
+                session.grants.request_report();
+                self.table.wake_connection(connection);
+                return Ok(None);
+            }
+            RelayMessage::PaddingRequest { length } => {
+                let padding = encode_padding(&RankMessage::Padding, length.min(MAX_TEST_FRAME_LENGTH));
+                session.get_connection(Lane::Bulk).map(|bulk| self.table.send_frame(bulk, padding));
+                return Ok(None);
+            }
             RelayMessage::Grant(grant) => {
                 session.grants.add_grant(now, grant);
                 self.table.wake_connection(connection);
@@ -487,6 +498,7 @@ impl RelayConnections {
                 groups: subscription.groups.clone(),
                 ..*subscription
             }),
+            small_segment_peers: self.small_segment_peers.clone(),
         };
         self.table.send_frame(connection, encode_hop_message(&heartbeat));
     }

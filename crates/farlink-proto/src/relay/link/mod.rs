@@ -9,10 +9,10 @@ mod estimate;
 mod feedback;
 mod pacer;
 mod padding;
-mod payload_wait;
 mod peer;
 mod rate;
 mod reporting;
+mod route_test;
 mod sender;
 mod state;
 mod status;
@@ -30,7 +30,7 @@ use self::sender::BulkSender;
 pub use self::state::{LinkReason, LinkState};
 use self::state::{Observation, StateMachine};
 use self::stream_count::StreamCount;
-use super::api::{RelayEvent, Stall};
+use super::api::RelayEvent;
 use super::context::{Context, PeerRole};
 use super::prober::{ProbeResult, Prober};
 use super::ranks::GrantPlan;
@@ -38,7 +38,7 @@ use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
-use crate::wire::hop::{ContactAges, PeerHeartbeat, PeerMessage, RunReport};
+use crate::wire::hop::{ContactAges, PeerHeartbeat, PeerMessage, RouteMessage, RunReport};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, WireError};
 
@@ -65,7 +65,7 @@ pub(super) enum LinkInput {
     },
     /// More frames may leave now.
     Feedback,
-    Stalls(Vec<Stall>),
+    Routes(RouteMessage),
 }
 
 pub(super) struct SiteLink {
@@ -335,7 +335,7 @@ impl SiteLink {
                 Some(LinkInput::Reports { time, echo_time, contact, reports: runs })
             }
             PeerMessage::Padding => None,
-            PeerMessage::Stalls(stalls) => Some(LinkInput::Stalls(stalls)),
+            PeerMessage::Routes(message) => Some(LinkInput::Routes(message)),
             PeerMessage::PaddingRequest(duration) => {
                 self.request_padding(now, duration);
                 Some(LinkInput::Feedback)
@@ -354,10 +354,6 @@ impl SiteLink {
         self.echo_time = self.echo_time.max(heartbeat.echo_time.unwrap_or_default().min(now));
         self.peer_overflow_time = self.peer_overflow_time.max(heartbeat.is_overflowing.then_some(now));
         let peer = &mut self.peers[index];
-        if let Some((old, time)) = peer.get_session().get_heartbeat().zip(peer.get_session().get_heartbeat_time()) {
-            let counts = old.sources.iter().zip(&heartbeat.sources).map(|(old, new)| (old.read_bytes, new.read_bytes));
-            self.bulk.payload_wait.record_heartbeat(now - time, counts);
-        }
         let confirmation = peer.handle_heartbeat(now, context, &self.estimate, heartbeat)?;
         // A one-way time would rest on the peer's estimate of this clock, which a queue biases toward a faster link.
         if let Some((input_age, min_round_trip_time)) = input_age.zip(peer.get_session().get_min_round_trip_time()) {
@@ -503,7 +499,7 @@ impl SiteLink {
         for (index, peer) in self.peers.iter_mut().enumerate() {
             let is_silent = peer.check_silence(now, context, &self.estimate);
             if let (LinkState::Slow, [Some(heard_time), _]) = (state, prober.get_answered_times(self.site)) {
-                peer.replace_overtaken_connections(now, context, &self.estimate, heard_time);
+                peer.replace_overtaken_connections(now, context, heard_time);
             }
             if state == LinkState::Slow && peer.replace_stalled_streams(now, context, &self.estimate, now) {
                 self.estimate.handle_timeout();

@@ -3,17 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use super::pacer::Pacer;
 use super::padding::PaddingSchedule;
-use super::payload_wait::PayloadWait;
 use super::peer::{PathCost, Peer};
 use crate::relay::context::Context;
 use crate::relay::timers::Timer;
-use crate::wire::frame::MAX_PAYLOAD_LENGTH;
-use crate::wire::hop::{PeerMessage, encode_hop_message};
+use crate::wire::hop::{PeerMessage, encode_padding};
 use crate::wire::routed::{PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectionId, Frame, Time};
 
@@ -31,8 +27,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A short frame shares its write with later frames for the same peer, among this many at the front of the queue.
 const MAX_LOOKAHEAD_COUNT: usize = 128;
 
-static PADDING: [u8; MAX_PAYLOAD_LENGTH] = [0; MAX_PAYLOAD_LENGTH];
-
 /// The reason why a frame cannot leave now.
 enum Blockage {
     NoRoute,
@@ -49,7 +43,6 @@ pub(super) struct BulkSender {
     /// Counts the frames of both lanes against `max_rate`. Only bulk frames wait for it.
     cap_pacer: Pacer,
     pub padding: PaddingSchedule,
-    pub payload_wait: PayloadWait,
     keepalive_time: Time,
 }
 
@@ -129,7 +122,6 @@ impl BulkSender {
                 let length = frame.get_length() as u64;
                 write_length += length;
                 context.statistics.outbound_bytes += route.map_or(0, |_| length);
-                self.payload_wait.record_write(now, route.map_or(0, |_| length));
                 peers[index].get_streams_mut().send_frame(now, context, connection, frame, route);
                 next = self
                     .take_follower(estimate, &peers[index], write_length)
@@ -245,7 +237,7 @@ fn select_stream(
 }
 
 pub(super) fn create_padding(length: u64) -> Frame {
-    Frame { payload: Bytes::from_static(&PADDING[..length as usize]), ..encode_hop_message(&PeerMessage::Padding) }
+    encode_padding(&PeerMessage::Padding, length)
 }
 
 /// Returns the index of the peer for a resend. The sender takes the next of its `source_count` relays with each timeout,

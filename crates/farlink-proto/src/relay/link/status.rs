@@ -3,33 +3,12 @@
 use std::time::Duration;
 
 use super::{Peer, SiteLink};
-use crate::relay::api::{LinkStatus, PeerStatus, Stall, StallSubject};
+use crate::relay::api::{LinkStatus, PeerStatus};
 use crate::relay::context::Context;
 use crate::wire::hop::{PeerMessage, encode_hop_message};
 use crate::{ConnectError, RankSet, Time};
 
-/// A working path passes a chunk within this time: on a fast link, and on a slow one.
-const MIN_PATH_STALLS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
-
 impl SiteLink {
-    /// Sends each live peer the stall of the path to it, and those of `stalls` that it cannot see. A slow link has no room
-    /// for the latter.
-    pub(in crate::relay) fn send_stalls(&mut self, now: Time, context: &mut Context, stalls: &[Stall]) {
-        for peer in self.peers.iter().filter(|peer| peer.is_live()) {
-            let is_slow = self.estimate.is_slow() || peer.is_rate_low();
-            let (observer, subject) = (context.relay, StallSubject::Path { relay: peer.get_relay() });
-            let duration =
-                peer.measure_blocked_duration(now).filter(|time| *time > MIN_PATH_STALLS[usize::from(is_slow)]);
-            let others =
-                stalls.iter().filter(|stall| !is_slow && stall.subject != StallSubject::Link { site: self.site });
-            let stalls =
-                Vec::from_iter(others.copied().chain(duration.map(|duration| Stall { observer, subject, duration })));
-            if !stalls.is_empty() {
-                self.control.send_frame(context, peer, encode_hop_message(&PeerMessage::Stalls(stalls)), true);
-            }
-        }
-    }
-
     /// Asks the live peers to fill their direction of the link with padding for `duration`.
     pub(in crate::relay) fn request_reverse_padding(&mut self, context: &mut Context, duration: Duration) {
         for peer in self.peers.iter().filter(|peer| peer.is_live()) {
@@ -43,7 +22,7 @@ impl SiteLink {
         now: Time,
         context: &Context,
         peer: &Peer,
-        error: Option<ConnectError>,
+        (error, blocked_duration): (Option<ConnectError>, Option<Duration>),
     ) -> PeerStatus {
         let (session, [outbound_connections, inbound_connections]) =
             (peer.get_session(), peer.get_connections().count_connections());
@@ -63,23 +42,18 @@ impl SiteLink {
             udp_dial_duration: peer.get_connections().get_udp_dial_start().map(|time| now - time),
             delivered_bytes: own_report.map_or(0, |report| report.read_bytes),
             received_bytes: peer.describe_source(now, false).read_bytes,
-            blocked_duration: peer.measure_blocked_duration(now),
+            blocked_duration,
             error,
         }
     }
 
-    /// Short frames can pass a link whose full-size probes have failed since `stall_start`. That is no progress.
-    ///
-    /// `rank_wait` is the longest wait of a rank for a receipt. Without one, a lost frame was a needless resend.
     pub(in crate::relay) fn describe_link(
         &self,
         now: Time,
         backlog_bytes: u64,
-        stall_start: Option<Time>,
-        rank_wait: Option<Duration>,
+        payload_wait: Option<Duration>,
     ) -> LinkStatus {
         let measurement = self.estimate.get_measurement();
-        let heartbeat_times = self.peers.iter().map(|peer| peer.get_session().get_heartbeat_time());
         LinkStatus {
             site: self.site,
             pacing_rate: self.estimate.get_rate() as u64,
@@ -87,8 +61,8 @@ impl SiteLink {
             delivery_rate: if self.peers.iter().any(Peer::is_live) { measurement.delivery_rate as u64 } else { 0 },
             queue_delay: measurement.queue_delay,
             backlog_bytes,
-            progress_age: self.progress_time.map(|time| now - time.min(stall_start.unwrap_or(time))),
-            payload_wait: self.bulk.payload_wait.measure_duration(heartbeat_times).min(rank_wait),
+            progress_age: self.progress_time.map(|time| now - time),
+            payload_wait,
         }
     }
 }

@@ -25,7 +25,7 @@ use crate::wire::hop::{
     ByteCounts, MemberState, RANK_HEARTBEAT_INTERVAL, RankMessage, ReceiptAge, RunReport, Subscription,
 };
 use crate::wire::routed::Route;
-use crate::{ConnectionId, Frame, Lane, Ledger, RunTotals, Time, WireError};
+use crate::{ConnectionId, Frame, Lane, Ledger, RankSet, RunTotals, Time, WireError};
 
 /// A rank is reported as heard for this long after it sent a heartbeat.
 pub(super) const HEARD_DURATION: Duration = Duration::from_millis(750);
@@ -64,6 +64,8 @@ pub(super) struct Attachment {
     /// Whether its supervisor has reported its exit before this relay heard it in a run.
     pub has_unjoined_exit: bool,
     subscription: Subscription,
+    /// From its last heartbeat.
+    pub small_segment_peers: RankSet,
 }
 
 impl Attachment {
@@ -83,10 +85,20 @@ impl Attachment {
             was_heard_at_close: false,
             has_unjoined_exit: false,
             subscription: Subscription::default(),
+            small_segment_peers: RankSet::default(),
         }
     }
 
-    fn is_heard(&self, now: Time) -> bool {
+    /// Returns whether the process has joined a run, and has then become silent without closing its connections.
+    pub fn is_paused(&self) -> bool {
+        self.is_silent && self.run_id.is_some()
+    }
+
+    pub fn get_unconfirmed(&self) -> &Unconfirmed {
+        &self.unconfirmed
+    }
+
+    pub fn is_heard(&self, now: Time) -> bool {
         self.heartbeat_time.is_some_and(|time| now - time < HEARD_DURATION)
     }
 
@@ -129,6 +141,7 @@ pub(super) enum RankInput {
         peer: u32,
         duration: Duration,
     },
+    Padding,
 }
 
 pub(super) struct Attachments {
@@ -253,8 +266,17 @@ impl Attachments {
         let attachment = self.table.get_mut(&rank).expect("a rank's connection has an attachment");
         self.input_time = now;
         match frame.decode_message()? {
-            RankMessage::Heartbeat { timestamp, run_id, run_time, ledger, totals, receipt_ages, subscription } => {
-                attachment.subscription = *subscription;
+            RankMessage::Heartbeat {
+                timestamp,
+                run_id,
+                run_time,
+                ledger,
+                totals,
+                receipt_ages,
+                subscription,
+                small_segment_peers,
+            } => {
+                (attachment.subscription, attachment.small_segment_peers) = (*subscription, small_segment_peers);
                 attachment.subscription.ranks.insert(rank);
                 context.clock.correct_time(timestamp.receiver_time);
                 run_id.inspect(|run_id| runs.observe_run_time(context, *run_id, run_time, timestamp.receiver_time));
@@ -281,6 +303,7 @@ impl Attachments {
                 Ok(RankInput::Backlog)
             }
             RankMessage::Stall { peer, duration } => Ok(RankInput::Stall { peer, duration }),
+            RankMessage::Padding => Ok(RankInput::Padding),
         }
     }
 

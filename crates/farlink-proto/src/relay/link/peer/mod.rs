@@ -8,7 +8,6 @@ mod dialers;
 mod heartbeat;
 mod measure;
 mod session;
-mod stalls;
 mod streams;
 
 use std::time::Duration;
@@ -19,7 +18,6 @@ use self::connections::PeerConnections;
 use self::dialers::{DialPlan, RELAXED_INTERVAL};
 pub(super) use self::heartbeat::HeartbeatSchedule;
 pub(in crate::relay) use self::session::Session;
-use self::stalls::StallSeries;
 use self::streams::{Confirmation, Streams};
 use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use crate::connection::extend_quarantine;
@@ -68,10 +66,8 @@ pub(in crate::relay) struct Peer {
     live_since: Option<Time>,
     /// Present while traffic avoids the peer because it has forwarded a corrupt frame.
     quarantine_end: Option<Time>,
-    /// Present if no chunk is known to have reached the peer since its connections were lost or stalled. It is the time
-    /// since which the peer has also been live on a fast link.
-    unverified_time: Option<Time>,
-    stalls: StallSeries,
+    /// Whether no chunk is known to have reached the peer since its connections were lost or stalled.
+    is_unverified: bool,
     is_sole_dialer: bool,
     /// Whether the link had `MIN_FAST_PATH_CAPACITY` at the last heartbeat.
     has_fast_path: bool,
@@ -93,8 +89,7 @@ impl Peer {
             schedule: HeartbeatSchedule::default(),
             live_since: None,
             quarantine_end: None,
-            unverified_time: None,
-            stalls: StallSeries::default(),
+            is_unverified: false,
             is_sole_dialer: false,
             has_fast_path: false,
             round_trip_time: None,
@@ -141,12 +136,7 @@ impl Peer {
     }
 
     pub(super) fn is_unverified(&self) -> bool {
-        self.unverified_time.is_some()
-    }
-
-    /// Returns for how long the live peer has confirmed none of the chunks that were sent to it.
-    pub(super) fn measure_blocked_duration(&self, now: Time) -> Option<Duration> {
-        self.unverified_time.map(|time| now - time).max(self.stalls.measure_duration(now)).filter(|_| self.is_live())
+        self.is_unverified
     }
 
     pub fn is_draining(&self) -> bool {
@@ -338,11 +328,11 @@ impl Peer {
     /// Acts on the loss of the last stream or of the last control connection, if that has happened.
     fn handle_disconnection(&mut self, now: Time, context: &mut Context) {
         if self.connections.streams.is_empty() && self.connections.is_connected() && !self.is_unverified() {
-            self.unverified_time = Some(now);
+            self.is_unverified = true;
             context.invalidate_routes();
         }
         if self.connections.take_disconnection() {
-            self.unverified_time.get_or_insert(now);
+            self.is_unverified = true;
             self.suspect_peer(now, context);
             if self.may_have_lost_frames(now) {
                 context.record_disruption();
@@ -403,16 +393,6 @@ impl Peer {
             heartbeat.sources.get(context.get_own_index()).ok_or(WireError("a heartbeat lacks a source"))?;
         let site_count = heartbeat.sources.iter().fold(0u64, |sum, source| sum.wrapping_add(source.read_bytes));
         let (counts, old_cost) = ([own_source.read_bytes, site_count], self.compute_path_cost(estimate));
-        let (is_slow, chunk_length) =
-            (estimate.is_slow() || self.is_rate_low(), estimate.get_chunk_length().min(MIN_CHUNK_LENGTH));
-        if !self.is_live() || is_slow {
-            self.unverified_time = self.unverified_time.and(Some(now));
-        }
-        // On a slow link, each stall also replaces the control connection, so a silence does not explain it.
-        if !self.is_live() && !is_slow {
-            self.stalls = StallSeries::default();
-        }
-        self.stalls.record_read_bytes(own_source.read_bytes, chunk_length, is_slow);
         if !self.is_live() {
             self.live_since = Some(now);
             self.connections.streams.restart_timeouts(now);
@@ -429,7 +409,7 @@ impl Peer {
         }
         self.has_fast_path = estimate.estimate_capacity() > MIN_FAST_PATH_CAPACITY;
         let mut confirmation = self.connections.streams.confirm_bytes(now, &heartbeat);
-        self.unverified_time.take_if(|_| confirmation.stream_length >= chunk_length);
+        self.is_unverified &= confirmation.stream_length < estimate.get_chunk_length().min(MIN_CHUNK_LENGTH);
         self.session.observe_timestamp(&context.clock, &heartbeat.timestamp);
         if let Some(sample) = self.session.record_heartbeat(now, heartbeat, counts, estimate.get_measurement_window()) {
             let smooth = |old: Duration| (7 * old + sample.min(2 * old + SUSPICION_TIMEOUT / 10)) / 8;
@@ -443,13 +423,6 @@ impl Peer {
         Ok(confirmation)
     }
 
-    /// Counts a stall toward [`measure_blocked_duration`](Self::measure_blocked_duration), unless it holds only short frames.
-    fn record_stall(&mut self, now: Time, estimate: &LinkEstimate) {
-        if self.connections.streams.get_unconfirmed_bytes() >= estimate.get_chunk_length().min(MIN_CHUNK_LENGTH) {
-            self.stalls.record_stall(now);
-        }
-    }
-
     /// Replaces the streams that had stalled at `time`. Returns whether the whole path is blocked or overloaded.
     pub(super) fn replace_stalled_streams(
         &mut self,
@@ -460,9 +433,6 @@ impl Peer {
     ) -> bool {
         let timeout = self.compute_stall_timeout(estimate);
         let mut stalled = self.connections.streams.list_stalled_streams(time, timeout);
-        if !stalled.is_empty() {
-            self.record_stall(now, estimate);
-        }
         let streams = &mut self.connections.streams;
         let is_blocked = if estimate.is_slow() { !stalled.is_empty() } else { streams.check_backlog(time, timeout) };
         if is_blocked && estimate.is_slow() {
@@ -471,7 +441,7 @@ impl Peer {
         } else if is_blocked {
             // A firewall may have forgotten the idle streams too.
             stalled = streams.iter_streams().map(|(id, _)| id).collect();
-            self.unverified_time.get_or_insert(now);
+            self.is_unverified = true;
             context.invalidate_routes();
         }
         self.connections.replace_connections(now, context, stalled);
@@ -481,17 +451,10 @@ impl Peer {
 
     /// Replaces the connections of a slow link if a probe that was sent at `heard_time` has overtaken a frame. The link
     /// keeps the order of packets, so a firewall has forgotten them, and the rate is not the cause.
-    pub(super) fn replace_overtaken_connections(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        estimate: &LinkEstimate,
-        heard_time: Time,
-    ) {
+    pub(super) fn replace_overtaken_connections(&mut self, now: Time, context: &mut Context, heard_time: Time) {
         let timeout = STALL_TIMEOUT + 4 * self.get_round_trip_time();
         let mut ids = self.connections.streams.list_stalled_streams(heard_time, timeout);
         if !ids.is_empty() {
-            self.record_stall(now, estimate);
             ids.extend(self.connections.iter_control_ids());
             self.connections.replace_connections(now, context, ids);
             self.handle_disconnection(now, context);

@@ -34,6 +34,10 @@ impl Stream {
         self.unconfirmed.get_bytes()
     }
 
+    pub fn get_unconfirmed(&self) -> &Unconfirmed {
+        &self.unconfirmed
+    }
+
     pub fn get_write_time(&self) -> Time {
         self.last_write.0
     }
@@ -84,6 +88,11 @@ impl Streams {
 
     pub fn has_payload(&self) -> bool {
         self.streams.values().any(|stream| stream.unconfirmed.iter_routes().next().is_some())
+    }
+
+    /// Returns the stream and the end offset of an unconfirmed frame that is longer than `min_length`.
+    pub fn find_frame_end(&self, min_length: u64) -> Option<(ConnectionId, u64)> {
+        self.iter_streams().find_map(|(id, stream)| Some((id, stream.unconfirmed.find_frame_end(min_length)?)))
     }
 
     pub fn add_stream(&mut self, now: Time, connection: ConnectionId, id: u64, is_inbound: bool) {

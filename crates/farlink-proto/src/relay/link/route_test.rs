@@ -1,0 +1,71 @@
+//! What the route test needs of a link.
+
+use std::time::Duration;
+
+use super::state::LinkState;
+use super::{Peer, SiteLink};
+use crate::relay::context::Context;
+use crate::wire::hop::{PeerMessage, RouteMessage, encode_hop_message};
+use crate::{ConnectionId, Time};
+
+/// A shorter silence of a peer may be a lost packet or a busy gateway.
+const MAX_RECENT_SILENCE: Duration = Duration::from_secs(2);
+
+impl SiteLink {
+    fn get_peer(&self, relay: usize) -> &Peer {
+        &self.peers[self.find_peer_index(relay)]
+    }
+
+    /// Iterates over the relay indexes of the peers that are live, or whose silence is too short to be an outage.
+    pub(in crate::relay) fn iter_recent_peers(&self, now: Time) -> impl Iterator<Item = usize> {
+        let max_silence = MAX_RECENT_SILENCE + 2 * self.estimate.get_min_response_time();
+        let is_recent = move |peer: &&Peer| {
+            peer.is_live() || peer.get_session().get_heartbeat_time().is_some_and(|time| now - time <= max_silence)
+        };
+        self.peers.iter().filter(is_recent).map(Peer::get_relay)
+    }
+
+    pub(in crate::relay) fn has_slow_direction(&self) -> bool {
+        self.estimate.is_slow() || self.peers.iter().any(Peer::is_rate_low)
+    }
+
+    /// Returns whether any connection to the peer `relay` uses small segments.
+    pub(in crate::relay) fn has_small_segments(&self, context: &Context, relay: usize) -> bool {
+        let peer = self.get_peer(relay);
+        let mut ids =
+            peer.get_connections().iter_control_ids().chain(peer.get_streams().iter_streams().map(|(id, _)| id));
+        ids.any(|id| context.table.has_small_segments(id))
+    }
+
+    /// Returns the bytes that the peer `relay` has read from `stream`, unless that stream has been closed.
+    pub(in crate::relay) fn get_confirmed_offset(&self, relay: usize, stream: ConnectionId) -> Option<u64> {
+        let (_, stream) = self.get_peer(relay).get_streams().iter_streams().find(|(id, _)| *id == stream)?;
+        Some(stream.get_unconfirmed().get_confirmed_offset())
+    }
+
+    /// Returns the stream and the end offset of an unconfirmed frame of at least `length` to the peer `relay`. If the job
+    /// has no such frame in flight, this sends padding.
+    pub(in crate::relay) fn send_test_frame(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        relay: usize,
+        length: u64,
+    ) -> Option<(ConnectionId, u64)> {
+        let index = self.find_peer_index(relay);
+        let is_usable = self.peers[index].is_live() && self.state.get_state() != LinkState::Down;
+        let streams = self.peers[index].get_streams_mut();
+        if is_usable && streams.find_frame_end(length).is_none() {
+            let (id, _) = streams.iter_streams().min_by_key(|(_, stream)| stream.get_unconfirmed_bytes())?;
+            streams.send_frame(now, context, id, super::sender::create_padding(length), None);
+        }
+        streams.find_frame_end(length)
+    }
+
+    pub(in crate::relay) fn send_route_message(&mut self, context: &mut Context, relay: usize, message: RouteMessage) {
+        let peer = &self.peers[self.find_peer_index(relay)];
+        if self.state.get_state() != LinkState::Down {
+            self.control.send_frame(context, peer, encode_hop_message(&PeerMessage::Routes(message)), true);
+        }
+    }
+}
