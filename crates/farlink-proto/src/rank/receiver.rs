@@ -69,6 +69,8 @@ impl Receiver {
         }
         let ranges = locate_chunks(&transfer.segments, payload.len()).ok_or(WireError("a chunk is out of bounds"))?;
         pairs.open_pair(peer);
+        // The local path may have freed room, which this frame's payloads must not take before older ones.
+        pairs.request_deferred_messages();
         let mut envelopes = Vec::new();
         pairs.update_pair(peer, |pair, resources| {
             pair.handle_metadata(now, resources, peer, &transfer);

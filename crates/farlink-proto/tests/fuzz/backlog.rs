@@ -141,6 +141,22 @@ fn peer_that_filled_receive_buffer_first_shares_it_with_another() {
     assert_eq!(tags.find(|tag| receive_message(&mut cluster, 1, *tag)), None);
 }
 
+#[test]
+fn room_that_the_local_path_frees_goes_to_an_older_payload_before_an_arriving_one() {
+    let mut cluster = Cluster::join_with_budgets(BUDGET);
+    let budgets = cluster.ranks[RECEIVER].get_budgets();
+    assert!(budgets.receive_budget.try_add_payload(budgets.receive_budget.create_local_charge(BUDGET / 8 * 7, 0)));
+    // The cache holds no payload of this length.
+    let length = 70_000;
+    post_sends(&mut cluster, 0, 0..10, length);
+    for _ in 0..10 {
+        budgets.receive_budget.release_payload(length);
+        cluster.post_send((0, 10), SendMode::Standard, vec![0; length as usize]);
+        cluster.run_for(Duration::from_millis(50));
+    }
+    assert_eq!((0..10).find(|tag| receive_message(&mut cluster, 0, *tag)), None);
+}
+
 /// The program may be waiting for the site-local send, so the room for the other path must not stay reserved.
 #[test]
 fn local_payload_that_fits_is_stored_once_the_rank_stops_receiving() {
