@@ -15,6 +15,7 @@ mod libraries;
 mod load_hook;
 mod native_limits;
 mod native_resources;
+mod open_mpi_builds;
 mod outcome;
 mod oversubscription;
 mod preload;
