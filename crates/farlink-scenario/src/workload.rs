@@ -35,6 +35,9 @@ pub struct Workload {
     /// The bulk payload that each site sends to each other site in one exchange, rounded down to whole values.
     #[serde(serialize_with = "serialize_size")]
     pub bytes: ByteSize,
+    /// What a site sends instead of `bytes` to the sites that precede it. It is at most `bytes`.
+    #[serde(serialize_with = "serialize_optional_size")]
+    pub return_bytes: Option<ByteSize>,
     /// The number of rank pairs that carry `bytes` in each direction, or every pair if the sites have fewer.
     pub pairs: u32,
     /// The number of bulk messages of each pair. They have one tag and unequal sizes.
@@ -68,6 +71,7 @@ impl Default for Workload {
         Self {
             exchanges: 3,
             bytes: ByteSize::gb(3),
+            return_bytes: None,
             pairs: 400,
             messages_per_pair: 3,
             shape: Shape::default(),
@@ -80,6 +84,18 @@ impl Default for Workload {
             fields: Vec::new(),
         }
     }
+}
+
+impl Workload {
+    /// Returns the bulk payload that a site sends to each site that precedes it.
+    pub fn get_return_bytes(&self) -> u64 {
+        let divisor = if self.shape == Shape::Asymmetric { 10 } else { 1 };
+        self.return_bytes.map_or(self.bytes.as_u64() / divisor, |size| size.as_u64())
+    }
+}
+
+fn serialize_optional_size<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.as_u64()).serialize(serializer)
 }
 
 /// Writes the exact byte count. `ByteSize` itself rounds to one decimal place, which would change a saved scenario.
@@ -112,11 +128,13 @@ pub enum Shape {
     Compute,
     /// As `Uneven`, but the MPI program's bulk messages are derived datatypes: blocks of 8 values, with gaps as long.
     Strided,
+    /// As `Uneven`, but in messages of 4 KiB to 4 MiB on 23 tags. Most are short, and their mean is 173 KB.
+    SurfaceFields,
 }
 
 impl Shape {
     /// Every shape.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Uneven,
         Self::Equal,
         Self::Zipf,
@@ -127,6 +145,7 @@ impl Shape {
         Self::Asymmetric,
         Self::Compute,
         Self::Strided,
+        Self::SurfaceFields,
     ];
 
     /// Returns the name in scenario files and on the command line.
@@ -142,6 +161,7 @@ impl Shape {
             Self::Asymmetric => "asymmetric",
             Self::Compute => "compute",
             Self::Strided => "strided",
+            Self::SurfaceFields => "surface-fields",
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashSet;
@@ -16,6 +17,11 @@ pub(crate) const FIRST_BULK_TAG: u32 = 2;
 const SMALL_FIELD_TAG_COUNT: u32 = 16;
 const SMALL_FIELD_VALUES: Range<u64> = 128..1921;
 const SMALL_FIELD_MEAN_BYTES: u64 = 8192;
+const SURFACE_FIELD_TAG_COUNT: u32 = 23;
+const MIN_SURFACE_FIELD_VALUES: u64 = 512;
+/// The share of the messages in each octave of sizes, from the shortest. Each is 0.74 times the previous one.
+const SURFACE_FIELD_OCTAVE_WEIGHTS: [u32; 10] = [1000, 740, 548, 405, 300, 222, 164, 122, 90, 67];
+const SURFACE_FIELD_MEAN_BYTES: u64 = 173_000;
 
 /// The class of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -129,6 +135,7 @@ pub(crate) fn validate_workload(workload: &Workload, site_count: u64) -> Result<
         (workload.pairs > 0, "pairs", "at least 1"),
         (workload.messages_per_pair > 0, "messages_per_pair", "at least 1"),
         (workload.bytes.as_u64() <= 1 << 40, "bytes", "at most 1 TiB"),
+        (workload.get_return_bytes() <= workload.bytes.as_u64(), "return_bytes", "at most `bytes`"),
         (is_small_size(workload.control_bytes.as_u64()), "control_bytes", small_size),
         (is_small_size(workload.local_bytes.as_u64()), "local_bytes", small_size),
         (workload.delay <= one_day, "delay", "at most 24h"),
@@ -139,6 +146,7 @@ pub(crate) fn validate_workload(workload: &Workload, site_count: u64) -> Result<
     }
     let bulk_count = match workload.shape {
         Shape::SmallFields => workload.bytes.as_u64() / SMALL_FIELD_MEAN_BYTES + u64::from(workload.pairs),
+        Shape::SurfaceFields => workload.bytes.as_u64() / SURFACE_FIELD_MEAN_BYTES + u64::from(workload.pairs),
         Shape::OnePair => u64::from(workload.messages_per_pair),
         _ => u64::from(workload.pairs) * u64::from(workload.messages_per_pair),
     };
@@ -229,8 +237,19 @@ impl PlanBuilder<'_> {
         }
     }
 
+    /// Leaves no remainder of the pair's `remaining_count` values that is shorter than a field.
+    fn draw_surface_field_value_count(&mut self, remaining_count: u64) -> u64 {
+        let octaves = WeightedIndex::new(SURFACE_FIELD_OCTAVE_WEIGHTS).expect("the weights are positive");
+        let min_count = MIN_SURFACE_FIELD_VALUES << self.rng.sample(octaves);
+        let value_count = self.rng.random_range(min_count..2 * min_count);
+        match remaining_count.saturating_sub(MIN_SURFACE_FIELD_VALUES) {
+            max_count @ MIN_SURFACE_FIELD_VALUES.. if value_count < remaining_count => value_count.min(max_count),
+            _ => remaining_count,
+        }
+    }
+
     fn draw_message_value_counts(&mut self, pair_value_count: u64) -> Vec<u64> {
-        if self.workload.shape != Shape::SmallFields {
+        if !matches!(self.workload.shape, Shape::SmallFields | Shape::SurfaceFields) {
             let weights: Vec<u64> =
                 (0..self.workload.messages_per_pair).map(|_| self.rng.random_range(500..=1500)).collect();
             return divide_by_weights(pair_value_count, &weights);
@@ -238,7 +257,10 @@ impl PlanBuilder<'_> {
         let mut value_counts = Vec::new();
         let mut remaining_count = pair_value_count;
         while remaining_count > 0 {
-            let value_count = self.rng.random_range(SMALL_FIELD_VALUES).min(remaining_count);
+            let value_count = match self.workload.shape {
+                Shape::SurfaceFields => self.draw_surface_field_value_count(remaining_count),
+                _ => self.rng.random_range(SMALL_FIELD_VALUES).min(remaining_count),
+            };
             value_counts.push(value_count);
             remaining_count -= value_count;
         }
@@ -247,8 +269,9 @@ impl PlanBuilder<'_> {
 
     fn add_bulk_messages(&mut self, source_site: usize, destination_site: usize) {
         let Workload { shape, delay, .. } = *self.workload;
-        let divisor = if shape == Shape::Asymmetric && source_site > destination_site { 10 } else { 1 };
-        let value_count = self.workload.bytes.as_u64() / VALUE_BYTES / divisor;
+        let is_return = source_site > destination_site;
+        let value_count =
+            if is_return { self.workload.get_return_bytes() } else { self.workload.bytes.as_u64() } / VALUE_BYTES;
         let pairs = self.draw_pairs(source_site, destination_site);
         let weights: Vec<u64> = (0..pairs.len() as u64).map(|index| self.draw_pair_weight(index)).collect();
         let slow_receive_interval = (self.link_floor + delay) / pairs.len() as u32;
@@ -263,9 +286,11 @@ impl PlanBuilder<'_> {
             for (field_index, count) in value_counts.into_iter().filter(|&count| count > 0).enumerate() {
                 let message = self.add_message(MessageKind::Bulk, source_site, pair, count * VALUE_BYTES);
                 message.receive_offset = receive_offset;
-                if shape == Shape::SmallFields {
-                    message.tag += field_index as u32 % SMALL_FIELD_TAG_COUNT;
-                }
+                message.tag += match shape {
+                    Shape::SmallFields => field_index as u32 % SMALL_FIELD_TAG_COUNT,
+                    Shape::SurfaceFields => field_index as u32 % SURFACE_FIELD_TAG_COUNT,
+                    _ => 0,
+                };
             }
         }
     }

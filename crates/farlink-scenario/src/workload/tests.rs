@@ -113,6 +113,18 @@ fn shapes_delay_and_split_messages_as_documented() {
 }
 
 #[test]
+fn surface_fields_are_a_quarter_million_messages_of_4_kib_to_4_mib() {
+    let (bytes, return_bytes) = (ByteSize::gb(30), Some(ByteSize::gb(13)));
+    let workload = Workload { shape: Shape::SurfaceFields, bytes, return_bytes, ..Workload::default() };
+    let plan = create_plan(&workload, 1).unwrap();
+    let bulk: Vec<_> = plan.get_messages().iter().filter(|message| message.kind == MessageKind::Bulk).collect();
+    assert!((245_000..255_000).contains(&bulk.len()), "{} messages", bulk.len());
+    assert!(bulk.iter().all(|message| (4 << 10..=4 << 20).contains(&message.length)));
+    let sum_bytes = |site| bulk.iter().filter(|m| m.source_site == site).map(|message| message.length).sum::<u64>();
+    assert_eq!([0, 1].map(sum_bytes), [30_000_000_000, 13_000_000_000]);
+}
+
+#[test]
 fn about_half_of_the_control_messages_share_a_pair_with_bulk_data() {
     let plan = create_plan(&Workload::default(), 3).unwrap();
     let control: Vec<_> = plan.get_messages().iter().filter(|message| message.kind == MessageKind::Control).collect();
@@ -183,6 +195,7 @@ fn invalid_workloads_are_refused_with_the_cause() {
         (describe("2x0x5"), "positive dimensions"),
         (Workload { fields: vec![directory.path().display().to_string()], ..Workload::default() }, "neither"),
         (Workload { fields: vec!["absent.f64:1x1x1".into()], ..Workload::default() }, "cannot read field file"),
+        (Workload { return_bytes: Some(ByteSize::gb(4)), ..Workload::default() }, "`return_bytes` must be at most"),
         (Workload { pairs: 0, ..Workload::default() }, "`pairs` must be at least 1"),
         (Workload { control_bytes: ByteSize::b(7), ..Workload::default() }, "`control_bytes` must be"),
         (Workload { control_messages: u32::MAX, ..Workload::default() }, "the limit is 4000000"),
@@ -196,7 +209,8 @@ fn invalid_workloads_are_refused_with_the_cause() {
 #[test]
 fn settings_survive_serialization_exactly() {
     for shape in Shape::ALL {
-        let workload = Workload { shape, bytes: ByteSize::b(1_234_567_891), ..Workload::default() };
+        let (bytes, return_bytes) = (ByteSize::b(1_234_567_891), Some(ByteSize::b(123_456_789)));
+        let workload = Workload { shape, bytes, return_bytes, ..Workload::default() };
         let text = toml::to_string(&workload).unwrap();
         assert!(text.contains(&format!("shape = \"{}\"", shape.get_name())));
         assert_eq!(toml::from_str::<Workload>(&text).unwrap(), workload);
