@@ -36,6 +36,13 @@ contains
     end if
   end subroutine
 
+  subroutine send_blocking(buffer, count, datatype, peer, tag, communicator) bind(c)
+    integer(c_int), value :: count, datatype, peer, tag, communicator
+    real(c_double) :: buffer(*)
+    integer :: error
+    call MPI_Send(buffer, count, datatype, peer, tag, communicator, error)
+  end subroutine
+
   integer(c_int) function probe_message(is_blocking, tag, communicator, envelope) bind(c)
     integer(c_int), value :: is_blocking, tag, communicator
     type(envelope_type) :: envelope

@@ -14,6 +14,7 @@ int initialize_mpi(int thread_level);
 void finalize_mpi(void);
 void start_transfer(int is_send, void *buffer, int count, type_handle type, int peer, int tag,
                     communicator_handle communicator, request_handle *request);
+void send_blocking(void *buffer, int count, type_handle type, int peer, int tag, communicator_handle communicator);
 int probe_message(int is_blocking, int tag, communicator_handle communicator, struct envelope *envelope);
 int test_request(request_handle *request);
 int complete_all_requests(int is_blocking, int count, request_handle *requests, MPI_Status *statuses);
@@ -40,6 +41,10 @@ static void start_transfer(int is_send, void *buffer, int count, type_handle typ
         MPI_Isend(buffer, count, type, peer, tag, communicator, request);
     else
         MPI_Irecv(buffer, count, type, peer, tag, communicator, request);
+}
+
+static void send_blocking(void *buffer, int count, type_handle type, int peer, int tag, communicator_handle communicator) {
+    MPI_Send(buffer, count, type, peer, tag, communicator);
 }
 
 /* Returns whether any source has sent a message. */

@@ -40,8 +40,15 @@
 #define BARRIER_POLL_INTERVAL_NS 20000000
 #define LEAD_TIME_NS 200000000
 
-/* What is summed over the ranks for each exchange. */
-enum cost { MPI_CALL_CPU_NS, LIBRARY_THREAD_CPU_NS, SLEEP_CPU_NS, PAGE_FAULTS, COST_COUNT };
+/* What each rank measures in each exchange. */
+enum cost {
+    MPI_CALL_CPU_NS, LIBRARY_THREAD_CPU_NS, SLEEP_CPU_NS, PAGE_FAULTS,
+    COMPUTATION_CPU_NS, POSTING_NS, PREEMPTION_NS, WAITING_NS, COST_COUNT
+};
+static const char *const COST_NAMES[COST_COUNT] = {
+    "mpi_call_cpu_ns", "library_thread_cpu_ns", "sleep_cpu_ns", "page_faults",
+    "computation_cpu_ns", "posting_ns", "preemption_ns", "waiting_ns",
+};
 
 static MPI_Comm coordination; /* keeps the barrier's messages apart from the plan's */
 
@@ -85,12 +92,19 @@ static void add_process_costs(int64_t *costs, int sign) {
 /* Runs an exchange and the barrier after it. The library's threads count until all ranks have finished. */
 static int64_t measure_exchange(int64_t *costs) {
     current.thread_cpu_ns = current.sleep_cpu_ns = 0;
+    current.computation_end_ns = current.computation_cpu_ns = 0;
     add_process_costs(costs, -1);
     int64_t main_cpu_ns = -read_nanoseconds(CLOCK_THREAD_CPUTIME_ID), main_sleep_cpu_ns = -sleep_cpu_ns;
     int64_t duration_ns = run_exchange();
     main_cpu_ns += read_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
     costs[SLEEP_CPU_NS] = main_sleep_cpu_ns + sleep_cpu_ns + current.sleep_cpu_ns;
-    costs[MPI_CALL_CPU_NS] = main_cpu_ns + current.thread_cpu_ns - costs[SLEEP_CPU_NS];
+    costs[MPI_CALL_CPU_NS] = main_cpu_ns + current.thread_cpu_ns - costs[SLEEP_CPU_NS] - current.computation_cpu_ns;
+    if (current.computation_end_ns > 0) {
+        costs[COMPUTATION_CPU_NS] = current.computation_cpu_ns;
+        costs[POSTING_NS] = current.computation_start_ns - current.start_ns;
+        costs[PREEMPTION_NS] = current.computation_end_ns - current.computation_start_ns - current.computation_cpu_ns;
+        costs[WAITING_NS] = current.start_ns + duration_ns - current.computation_end_ns;
+    }
     costs[LIBRARY_THREAD_CPU_NS] -= current.thread_cpu_ns;
     wait_for_all_ranks(0);
     add_process_costs(costs, 1);
@@ -103,20 +117,33 @@ static void write_array(FILE *file, const char *name, const int64_t *values, siz
     fprintf(file, "], ");
 }
 
-static void write_exchange(FILE *file, int64_t duration_ns, const int64_t *costs, const int64_t *control_times_ns) {
+static void write_costs(FILE *file, const int64_t *costs) {
+    for (int cost = 0; cost < COST_COUNT; cost++) fprintf(file, "%s\"%s\": %" PRId64, cost ? ", " : "", COST_NAMES[cost], costs[cost]);
+}
+
+/* Writes the costs of each rank, and their sums. */
+static void write_exchange(FILE *file, int64_t duration_ns, const int64_t *rank_costs, const int64_t *control_times_ns) {
     fprintf(file, "{");
     write_array(file, "control_latency_ns", control_times_ns, plan.control_count);
     write_array(file, "control_send_delay_ns", control_times_ns + plan.control_count, plan.control_count);
-    const char *cost_names[COST_COUNT] = {"mpi_call_cpu_ns", "library_thread_cpu_ns", "sleep_cpu_ns", "page_faults"};
-    for (int cost = 0; cost < COST_COUNT; cost++) fprintf(file, "\"%s\": %" PRId64 ", ", cost_names[cost], costs[cost]);
+    int64_t sums[COST_COUNT] = {0};
+    fprintf(file, "\"ranks\": [");
+    for (const int64_t *costs = rank_costs; costs < rank_costs + rank_count * COST_COUNT; costs += COST_COUNT) {
+        for (int cost = 0; cost < COST_COUNT; cost++) sums[cost] += costs[cost];
+        fprintf(file, costs == rank_costs ? "{" : "}, {");
+        write_costs(file, costs);
+    }
+    fprintf(file, "}], ");
+    write_costs(file, sums);
     int64_t monotonic_start_ns = current.start_ns - read_clock() + read_nanoseconds(CLOCK_MONOTONIC);
-    fprintf(file, "\"monotonic_start_ns\": %" PRId64 ", \"duration_ns\": %" PRId64 "}", monotonic_start_ns, duration_ns);
+    fprintf(file, ", \"monotonic_start_ns\": %" PRId64 ", \"duration_ns\": %" PRId64 "}", monotonic_start_ns, duration_ns);
 }
 
 /* Runs all exchanges, and returns how many messages this rank verified. Rank 0 writes each exchange to `file`. */
 static int64_t run_exchanges(FILE *file) {
     int64_t *own_control_times_ns = allocate_array(2 * (size_t)plan.control_count, sizeof(int64_t));
     int64_t *control_times_ns = allocate_array(2 * (size_t)plan.control_count, sizeof(int64_t));
+    int64_t *rank_costs = allocate_array((size_t)rank_count * COST_COUNT, sizeof(int64_t));
     current.latencies_ns = own_control_times_ns;
     current.send_delays_ns = own_control_times_ns + plan.control_count;
     int64_t verified_count = 0, earliest_start_ns = 0;
@@ -124,15 +151,15 @@ static int64_t run_exchanges(FILE *file) {
         prepare_buffers(exchange);
         for (int index = 0; index < LIST_COUNT; index++) reset_list(&plan.lists[index]);
         current.start_ns = wait_for_all_ranks(earliest_start_ns);
-        int64_t own_costs[COST_COUNT] = {0}, costs[COST_COUNT], own_duration_ns = measure_exchange(own_costs), duration_ns;
+        int64_t own_costs[COST_COUNT] = {0}, own_duration_ns = measure_exchange(own_costs), duration_ns;
         earliest_start_ns = read_clock() + plan.idle_ns;
 
         MPI_Allreduce(&own_duration_ns, &duration_ns, 1, MPI_INT64_T, MPI_MAX, coordination);
-        MPI_Reduce(own_costs, costs, COST_COUNT, MPI_INT64_T, MPI_SUM, 0, coordination);
+        MPI_Gather(own_costs, COST_COUNT, MPI_INT64_T, rank_costs, COST_COUNT, MPI_INT64_T, 0, coordination);
         MPI_Reduce(own_control_times_ns, control_times_ns, 2 * plan.control_count, MPI_INT64_T, MPI_SUM, 0, coordination);
         if (rank == 0) fprintf(stderr, "Exchange %d of %d: %.3f s\n", exchange + 1, plan.exchange_count, duration_ns * 1e-9);
         if (file && exchange > 0) fprintf(file, ", ");
-        if (file) write_exchange(file, duration_ns, costs, control_times_ns);
+        if (file) write_exchange(file, duration_ns, rank_costs, control_times_ns);
         FOR_EACH_OPERATION(operation) verified_count += !operation->is_send && verify_payload(operation, exchange);
     }
     return verified_count;

@@ -27,6 +27,7 @@ struct operation {
 
 struct operation_list {
     int count, due_count, posted_count, complete_count, probed_count;
+    int sent_count;               /* blocking sends, which have no request, and which complete_some has not counted */
     struct operation *operations; /* in posting order */
     request_handle *requests;     /* of each operation */
     MPI_Status *statuses;

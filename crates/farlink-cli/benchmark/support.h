@@ -3,15 +3,16 @@
 #define LAUNCHER_POLL_INTERVAL_NS 50000000
 #define USAGE \
     "usage: exchange [--wait test|testall|testsome|waitall] [--poll-interval-ns N] [--threads] [--wildcards] " \
-    "[--derived-types] [--fresh-buffers] PLAN_FILE [RESULT_FILE]"
+    "[--derived-types] [--fresh-buffers] [--blocking-sends] [--computation-ns N] [--exchange-counter FILE] " \
+    "PLAN_FILE [RESULT_FILE]"
 
 enum wait_method { TEST, TESTALL, TESTSOME, WAITALL, WAIT_METHOD_COUNT };
 
 /* docs/benchmark.md describes each. */
 static struct {
-    int wait_method, has_threads, has_wildcards, has_derived_types, has_fresh_buffers;
-    int64_t poll_interval_ns;
-    const char *plan_path, *result_path;
+    int wait_method, has_threads, has_wildcards, has_derived_types, has_fresh_buffers, has_blocking_sends;
+    int64_t poll_interval_ns, computation_ns;
+    const char *plan_path, *result_path, *exchange_counter_path;
 } options = {.poll_interval_ns = 250000};
 
 static int rank, rank_count;
@@ -26,10 +27,15 @@ static int parse_options(int argument_count, char **arguments) {
         {"wildcards", no_argument, &options.has_wildcards, 1},
         {"derived-types", no_argument, &options.has_derived_types, 1},
         {"fresh-buffers", no_argument, &options.has_fresh_buffers, 1},
+        {"blocking-sends", no_argument, &options.has_blocking_sends, 1},
+        {"computation-ns", required_argument, NULL, 'c'},
+        {"exchange-counter", required_argument, NULL, 'e'},
         {0},
     };
     for (int option; (option = getopt_long(argument_count, arguments, "", long_options, NULL)) != -1;) {
         if (option == '?' || (option == 'p' && sscanf(optarg, "%" SCNd64, &options.poll_interval_ns) != 1)) return 0;
+        if (option == 'c' && sscanf(optarg, "%" SCNd64, &options.computation_ns) != 1) return 0;
+        if (option == 'e') options.exchange_counter_path = optarg;
         for (int method = 0; option == 'w'; method++) {
             if (method == WAIT_METHOD_COUNT) return 0;
             options.wait_method = method;

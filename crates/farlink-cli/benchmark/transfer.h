@@ -1,12 +1,14 @@
 /* One exchange, with each way of waiting. */
 
 #define CONTROL_TAG 0
+/* Between two readings of the clock: about 50 microseconds. */
+#define COMPUTATION_STEP_COUNT 10000
 
 static communicator_handle communicators[MATCHING_COUNT];
 
 /* The running exchange. The arrays have an element for each control message of the plan. */
 static struct {
-    int64_t start_ns, *latencies_ns, *send_delays_ns;
+    int64_t start_ns, computation_start_ns, computation_end_ns, computation_cpu_ns, *latencies_ns, *send_delays_ns;
     _Atomic int64_t thread_cpu_ns, sleep_cpu_ns; /* of the threads for small messages */
 } current;
 
@@ -25,7 +27,7 @@ static void create_communicators(void) {
 static int is_probed_receive(const struct operation *operation) { return operation->matching == PROBED && !operation->is_send; }
 
 static void reset_list(struct operation_list *list) {
-    list->due_count = list->posted_count = list->complete_count = list->probed_count = 0;
+    list->due_count = list->posted_count = list->complete_count = list->probed_count = list->sent_count = 0;
     for (int index = list->count - 1; index >= 0; index--) {
         struct operation *operation = &list->operations[index];
         list->requests[index] = CONVERT_HANDLE(Request, MPI_REQUEST_NULL);
@@ -45,10 +47,16 @@ static void post_operation(struct operation_list *list, struct operation *operat
     int tag = !operation->is_send && operation->matching == ANY_TAG ? MPI_ANY_TAG : operation->tag;
     if (operation->is_send && operation->kind == CONTROL)
         current.send_delays_ns[operation->control_index] = get_time_since_schedule(operation);
-    start_transfer(operation->is_send, operation->values, operation->is_strided ? 1 : operation->value_count,
-                   CONVERT_HANDLE(Type, operation->type), peer, tag,
-                   communicators[operation->kind == BULK ? operation->matching : EXACT],
-                   &list->requests[operation - list->operations]);
+    int count = operation->is_strided ? 1 : operation->value_count;
+    type_handle type = CONVERT_HANDLE(Type, operation->type);
+    communicator_handle communicator = communicators[operation->kind == BULK ? operation->matching : EXACT];
+    if (operation->is_send && operation->kind == BULK && options.has_blocking_sends) {
+        send_blocking(operation->values, count, type, peer, tag, communicator);
+        list->sent_count++;
+    } else {
+        start_transfer(operation->is_send, operation->values, count, type, peer, tag, communicator,
+                       &list->requests[operation - list->operations]);
+    }
     operation->is_posted = 1;
     list->posted_count++;
 }
@@ -87,6 +95,8 @@ static void poll_probes(struct operation_list *list) {
 
 /* Calls MPI_Testsome or MPI_Waitsome if a request is active. Control latencies count from the scheduled send time. */
 static void complete_some(struct operation_list *list, int is_blocking) {
+    list->complete_count += list->sent_count;
+    list->sent_count = 0;
     if (list->complete_count == list->posted_count) return;
     int count = complete_some_requests(is_blocking, list->count, list->requests, list->completed_indexes, list->statuses);
     list->complete_count += count;
@@ -113,6 +123,19 @@ static void poll_bulk_operations(struct operation_list *list) {
 
 static int is_list_complete(const struct operation_list *list) { return list->complete_count == list->count; }
 
+/* Stands in for a model's time step: once in an exchange, it uses `options.computation_ns` of processor time without an
+ * MPI call. */
+static void run_computation(void) {
+    if (options.computation_ns == 0 || current.computation_end_ns > 0) return;
+    current.computation_start_ns = read_clock();
+    int64_t start_cpu_ns = read_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
+    for (volatile uint64_t state = 1; current.computation_cpu_ns < options.computation_ns;) {
+        for (int index = 0; index < COMPUTATION_STEP_COUNT; index++) state = mix_bits(state);
+        current.computation_cpu_ns = read_nanoseconds(CLOCK_THREAD_CPUTIME_ID) - start_cpu_ns;
+    }
+    current.computation_end_ns = read_clock();
+}
+
 /* Returns the time of the last bulk completion. */
 static int64_t run_polling_exchange(void) {
     struct operation_list *bulk = &plan.lists[BULK_LIST];
@@ -124,6 +147,7 @@ static int64_t run_polling_exchange(void) {
             if (due_ns < next_due_ns) next_due_ns = due_ns;
         }
         sleep_until(current.start_ns + plan.compute_ns);
+        run_computation();
         if (!is_list_complete(bulk)) {
             poll_bulk_operations(bulk);
             end_ns = read_clock();
@@ -155,9 +179,16 @@ static int64_t run_blocking_exchange(void) {
     struct operation_list *bulk = &plan.lists[BULK_LIST];
     post_on_schedule(bulk);
     sleep_until(current.start_ns + plan.compute_ns);
+    run_computation();
     while (bulk->probed_count > 0) receive_probed_message(bulk, 1);
     complete_all_requests(1, bulk->count, bulk->requests, bulk->statuses);
     return bulk->count > 0 ? read_clock() : current.start_ns;
+}
+
+/* Appends a byte to a file, by whose length the testbed times its faults. */
+static void increment_exchange_counter(void) {
+    FILE *file = fopen(options.exchange_counter_path, "a");
+    require_condition(file && fputc('.', file) != EOF && fclose(file) == 0, "cannot append to the exchange counter");
 }
 
 /* Runs one exchange from `current.start_ns`, and returns the time until this rank's last bulk operation completed. */
@@ -171,7 +202,8 @@ static int64_t run_exchange(void) {
         require_condition(error == 0, "cannot start a thread");
     }
     sleep_until(current.start_ns);
+    if (rank == 0 && options.exchange_counter_path) increment_exchange_counter();
     int64_t end_ns = options.wait_method == WAITALL ? run_blocking_exchange() : run_polling_exchange();
     while (thread_count > 0) pthread_join(threads[--thread_count], NULL);
-    return end_ns - current.start_ns;
+    return (end_ns > current.computation_end_ns ? end_ns : current.computation_end_ns) - current.start_ns;
 }

@@ -126,6 +126,59 @@ fn the_c_program_runs_under_farlink_beside_bare_tcp() {
     assert!(get_cost("ranks") > get_cost("main_threads"), "{mpi}");
 }
 
+/// Overrides the size of a named case.
+const SMALL_CASE: &str = "--return-bytes 3MB --relays 2 --idle 0s";
+
+#[test]
+fn the_kilometer_case_runs_unprivileged_on_the_delay_line_beside_open_mpi_and_tcp() {
+    let options = format!("--case kilometer {SMALL_CASE} --rate 11Gbps --mode mpi,open-mpi,tcp --tcp-links 1");
+    let comparison = run_small_job(Path::new("."), &options);
+    let runs = comparison["runs"].as_array().unwrap();
+    assert!(runs.len() == 3 && runs.iter().all(|run| run["link_kind"] == "delay_line"), "{comparison}");
+    runs.iter().for_each(|run| assert_physical_times(&run["summary"]));
+    let scenario: Scenario = serde_json::from_value(comparison["scenario"].clone()).unwrap();
+    let message_count = 2 * scenario.create_plan().unwrap().get_messages().len();
+    assert!(runs[..2].iter().all(|run| run["summary"]["verified_message_count"] == message_count), "{comparison}");
+    for part in ["first", "later"] {
+        let costs = &runs[0]["summary"]["costs_by_exchange"][part];
+        let relay_costs = costs["relays"].as_object().unwrap();
+        assert!(costs["sender"].is_f64() && costs["receiver"].is_f64() && relay_costs.len() >= 2, "{costs}");
+        let measured_costs = [&costs["emulator"], &costs["site_ranks"][0], &costs["site_ranks"][1]];
+        assert!(relay_costs.values().chain(measured_costs).all(|cost| cost.as_f64() > Some(0.0)), "{costs}");
+    }
+}
+
+#[test]
+fn each_fault_begins_in_its_own_exchange_on_the_delay_line() {
+    let options =
+        "--emulator delay-line --unprivileged --without-bbr --exchanges 4 --faults kill,gateway-loss,drain,cut";
+    let report: Report = serde_json::from_value(run_small_job(Path::new("."), options)).unwrap();
+    let count_started = |time| report.measurements.exchanges.iter().filter(|exchange| exchange.start <= time).count();
+    assert_eq!(Vec::from_iter(report.faults.iter().map(|fault| count_started(fault.begin))), [1, 2, 3, 4]);
+    assert_eq!(report.check.verified_message_count, 2 * SMALL_JOB_MESSAGE_COUNT);
+}
+
+#[test]
+fn the_lagged_case_reports_the_time_taken_from_computing_ranks() {
+    let options = format!("--case kilometer-lagged {SMALL_CASE} --ranks 1 --control-messages 0 --compute 50ms");
+    let summary = &run_small_job(Path::new("."), &options)["summary"];
+    let computation = &summary["costs_by_exchange"]["later"]["computation"];
+    let get_figure = |name: &str| computation[name].as_f64().unwrap();
+    let step_seconds = summary["exchange_seconds"][1].as_f64().unwrap();
+    // The link needs 0.34 s, so the computation hides only a part of the exchange.
+    assert!(get_figure("lost_fraction") > 5.0 && get_figure("lost_fraction") <= step_seconds / 0.05 - 1.0, "{summary}");
+    let lost_seconds: f64 = ["posting_seconds", "preempted_seconds", "waiting_seconds"].map(get_figure).iter().sum();
+    assert!(lost_seconds > 0.1 && lost_seconds <= step_seconds - 0.05, "{summary}");
+}
+
+#[test]
+fn blocking_sends_verify_in_c_and_fortran() {
+    for options in ["--wait testsome", "--wait test --fortran"] {
+        let report = run_small_job(Path::new("."), &format!("--blocking-sends {options}"));
+        assert_eq!(report["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT, "{options}");
+    }
+}
+
 #[test]
 fn the_default_is_a_full_report_of_the_mpi_program() {
     let directory = tempfile::tempdir().unwrap();
@@ -289,6 +342,9 @@ fn bad_options_exit_2_and_name_the_cause() {
         ("--poll-interval 2s", "at most 1s"),
         ("--mpirun srun", "mpirun in its name"),
         ("--ranks 1 --bytes 1MB --mpirun mpirun.missing", "needs the command"),
+        ("--case mile", "kilometer"),
+        ("--bytes 1MB --return-bytes 2MB", "return_bytes"),
+        ("--bytes 1MB --emulator delay-line --loss 1%", "needs --emulator packet"),
         ("--shape round", "uneven"),
         ("--fields missing", "neither a directory"),
         ("--exchanges 2 --faults kill,kill,cut", "--exchanges is 2"),

@@ -25,8 +25,8 @@ pub use fault_entry::{Action, FaultEntry};
 pub use history::{Event, EventKind, FailureCause, FaultRecord, History, Operation, Outcome, ProcessMemory};
 pub use pair_link::{PairExchanges, PairLink};
 pub use report::{
-    CheckResult, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseVerdict, RelaySample,
-    RelayTimeline, Report, ResendSample, Violation,
+    CheckResult, ExchangeCost, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseVerdict,
+    RelaySample, RelayTimeline, Report, ResendSample, Violation,
 };
 pub use scenario::{
     Endianness, ExpectedOutcome, FORMAT_VERSION, Link, OperationMix, PACKET_OVERHEAD_BYTES, Scenario, Site,

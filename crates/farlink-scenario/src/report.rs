@@ -38,6 +38,8 @@ pub struct Report {
 pub enum LinkKind {
     /// The packet-level emulator.
     Emulator,
+    /// The delay line, which hides the cost and the loss of single packets.
+    DelayLine,
     /// The TCP proxy, which hides window limits, slow start and loss.
     Proxy,
     /// The simulator's model, in virtual time.
@@ -110,6 +112,9 @@ pub struct Violation {
 pub struct Measurements {
     /// The exchanges that started.
     pub exchanges: Vec<ExchangeRecord>,
+    /// What each exchange cost. Only the benchmark's MPI program measures it.
+    #[serde(default)]
+    pub exchange_costs: Vec<ExchangeCost>,
     /// One sample for each control message.
     pub control_latencies: Vec<LatencySample>,
     /// One timeline for each relay.
@@ -145,6 +150,32 @@ pub struct ExchangeRecord {
     pub floor: Duration,
 }
 
+impl ExchangeRecord {
+    /// Returns whether the exchange completed, and ran during a part of `interval`.
+    pub fn overlaps_interval(&self, interval: std::ops::Range<Duration>) -> bool {
+        self.duration.is_some_and(|duration| interval.start < self.start + duration && interval.end > self.start)
+    }
+}
+
+/// The time that one exchange took from processors and from ranks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExchangeCost {
+    /// The processor time of all ranks of each site, in MPI calls and in the library's threads.
+    pub site_rank_cpu: Vec<Duration>,
+    /// The processor time of the testbed's process.
+    pub emulator_cpu: Duration,
+    /// The processor time of the library's threads. This and the following fields are means over the ranks.
+    pub library_thread_cpu: Duration,
+    /// The processor time of the computation between posting and waiting. Without one, the remaining fields are zero too.
+    pub computation: Duration,
+    /// The time from the start of the exchange until the computation began.
+    pub posting: Duration,
+    /// The time during the computation in which the rank had no processor.
+    pub preemption: Duration,
+    /// The time from the end of the computation until the last bulk operation completed.
+    pub waiting: Duration,
+}
+
 /// The one-way latency of a control message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencySample {
@@ -166,7 +197,7 @@ pub struct RelayTimeline {
 }
 
 /// The state of a relay at one time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelaySample {
     /// The time of the sample.
     pub time: Duration,
@@ -177,6 +208,12 @@ pub struct RelaySample {
     /// Bytes sent with `splice`, in both directions, since the launch. The simulator has none.
     #[serde(default)]
     pub spliced_bytes: u64,
+    /// Bytes received from the wide area since the launch. The simulator does not sample them.
+    #[serde(default)]
+    pub inbound_bytes: u64,
+    /// The processor time since the launch. The simulator has none.
+    #[serde(default)]
+    pub cpu_nanoseconds: u64,
 }
 
 /// The resends of all ranks up to one time.

@@ -162,7 +162,7 @@ impl Recorder {
                 time,
                 forwarded_bytes: earlier_bytes + outbound_bytes,
                 memory_bytes: held_bytes,
-                spliced_bytes: 0,
+                ..RelaySample::default()
             });
         }
         // Frames that a rank discards must not keep a run alive for ever, so no more count than were sent.

@@ -9,12 +9,14 @@
 
 mod network;
 mod priority;
+mod privileges;
 mod runner;
 mod sandbox;
 mod striped_tcp;
 mod verification;
 
 pub use network::{Backend, Host, LinkSettings, LinkStatistics, Network, NetworkOptions, WAN_SUBNET};
+pub use privileges::Restrictions;
 pub use runner::{Program, Progress, RunOptions, create_network_options, run_scenario};
 pub use sandbox::{Sandbox, isolate_process};
 pub use striped_tcp::{CompetingTraffic, StripedTcpOptions, StripedTcpResult, run_striped_tcp};

@@ -1,21 +1,26 @@
 //! The emulated network: sites with a LAN each, joined pairwise by wide-area links.
 
+mod delay_line;
 mod emulator;
 mod forwarder;
 mod link;
+mod moderation;
 mod namespace;
+mod netfilter;
 mod netlink;
 mod packet;
 mod proxy;
 mod topology;
 
-use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+use std::{fs, io};
 
 use emulator::Emulator;
+use farlink_scenario::LinkKind;
 use link::Direction;
 pub use link::{LinkSettings, LinkStatistics};
 pub(crate) use namespace::run_on_thread;
@@ -24,6 +29,7 @@ use topology::Topology;
 pub use topology::WAN_SUBNET;
 
 use crate::priority::request_relay_priority;
+use crate::privileges::{HostUsers, Restrictions, forbid_congestion_control_changes};
 
 /// Each pair of sites costs up to 16 threads.
 const MAX_SITE_COUNT: usize = 16;
@@ -46,11 +52,24 @@ pub enum Host {
 pub enum Backend {
     /// The packet-level emulator, between network namespaces.
     Emulator,
+    /// The delay line, which is far cheaper than the emulator, but handles up to 512 KiB of packets as one.
+    DelayLine,
     /// TCP proxies, which hide congestion control and packet loss.
     Proxy {
         /// Why the emulator is not in use.
         reason: String,
     },
+}
+
+impl Backend {
+    /// Returns the backend's label in a report.
+    pub fn get_link_kind(&self) -> LinkKind {
+        match self {
+            Self::Emulator => LinkKind::Emulator,
+            Self::DelayLine => LinkKind::DelayLine,
+            Self::Proxy { .. } => LinkKind::Proxy,
+        }
+    }
 }
 
 /// The topology of a [`Network`].
@@ -70,6 +89,10 @@ pub struct NetworkOptions {
     pub seed: u64,
     /// Uses the proxy even where the emulator is permitted.
     pub force_proxy: bool,
+    /// Uses the delay line, or fails. It has no access links and no firewalls, and a loss takes a whole offloaded packet.
+    pub uses_delay_line: bool,
+    /// Applies to the processes that [`Network::spawn_process`] starts. The proxy supports none.
+    pub restrictions: Restrictions,
 }
 
 impl Default for NetworkOptions {
@@ -83,6 +106,8 @@ impl Default for NetworkOptions {
             congestion_control: None,
             seed: 0,
             force_proxy: false,
+            uses_delay_line: false,
+            restrictions: Restrictions::default(),
         }
     }
 }
@@ -96,6 +121,9 @@ enum Transport {
 pub struct Network {
     topology: Arc<Topology>,
     transport: Transport,
+    restrictions: Restrictions,
+    /// Present if root runs unprivileged processes.
+    users: Option<HostUsers>,
 }
 
 impl Network {
@@ -110,21 +138,29 @@ impl Network {
             )));
         }
         let topology = Arc::new(Topology::new(options));
-        let permission = if options.force_proxy {
-            Err("the proxy was requested".to_owned())
-        } else {
-            Emulator::check_permissions().map_err(|error| error.to_string())
+        let permission = match options {
+            NetworkOptions { force_proxy: true, .. } => Err("the proxy was requested".to_owned()),
+            NetworkOptions { uses_delay_line: true, .. } => Ok(()),
+            _ => Emulator::check_permissions().map_err(|error| error.to_string()),
         };
+        let restrictions = options.restrictions;
         let transport = match permission {
-            Ok(()) => Transport::Emulator(Emulator::start(topology.clone(), options.congestion_control.clone())?),
+            Ok(()) => Transport::Emulator(Emulator::start(topology.clone(), options)?),
+            Err(reason) if restrictions != Restrictions::default() => {
+                return Err(io::Error::other(format!("restricting relays and ranks needs an emulator, but {reason}")));
+            }
             Err(reason) => Transport::Proxy { proxy: Proxy::new(topology.clone()), reason },
         };
-        Ok(Self { topology, transport })
+        let needs_users = restrictions.is_unprivileged && nix::unistd::geteuid().is_root();
+        let users = needs_users.then(|| HostUsers::create_users(host_count)).transpose();
+        let users = users.map_err(|error| emulator::add_context("switching to an unprivileged user", &error))?;
+        Ok(Self { topology, transport, restrictions, users })
     }
 
     /// Returns what carries the traffic. Every result should name it.
     pub fn get_backend(&self) -> Backend {
         match &self.transport {
+            Transport::Emulator(emulator) if emulator.has_delay_line() => Backend::DelayLine,
             Transport::Emulator(_) => Backend::Emulator,
             Transport::Proxy { reason, .. } => Backend::Proxy { reason: reason.clone() },
         }
@@ -170,12 +206,18 @@ impl Network {
 
     /// Starts `command` on `host`. On a gateway it gets a raised scheduling priority, where that is permitted.
     pub fn spawn_process(&self, host: Host, command: &mut Command) -> io::Result<Child> {
-        self.run_on_host(host, || {
-            if matches!(host, Host::Gateway(_)) {
-                request_relay_priority();
-            }
-            command.spawn()
-        })
+        self.run_on_host(host, || self.restrict_thread(host).and_then(|()| command.spawn()))
+    }
+
+    /// Gives a thread of [`Self::run_on_host`] the priority and the restrictions of the processes of `host`.
+    pub fn restrict_thread(&self, host: Host) -> io::Result<()> {
+        if matches!(host, Host::Gateway(_)) && !self.restrictions.is_unprivileged {
+            request_relay_priority();
+        }
+        if self.restrictions.forbids_bbr {
+            forbid_congestion_control_changes()?;
+        }
+        self.users.iter().try_for_each(|users| users.switch_user(self.topology.get_host_index(host)))
     }
 
     /// Opens `count` TCP connections through the link, and returns the client's and the server's end of each.
@@ -201,6 +243,7 @@ impl Network {
     pub fn set_access_link(&self, host: Host, settings: Option<&LinkSettings>) {
         let host_index = self.topology.get_host_index(host);
         if let Some(settings) = settings {
+            assert_ne!(self.get_backend(), Backend::DelayLine, "the delay line has no access links");
             for direction in self.topology.get_access_directions(host_index) {
                 direction.bottleneck.lock().settings = settings.clone();
             }
@@ -211,14 +254,19 @@ impl Network {
     /// Silently drops all later packets of the existing TCP connections in one link direction, as a restarted firewall
     /// does. New connections work.
     pub fn forget_connections(&self, source_site: usize, destination_site: usize) {
-        self.topology.get_site_direction(source_site, destination_site).firewall_epoch.fetch_add(1, Ordering::Relaxed);
+        self.restart_firewall(self.topology.get_site_direction(source_site, destination_site));
     }
 
     /// Like [`Self::forget_connections`], for both directions of the wide-area connections of `host`.
     pub fn forget_host_connections(&self, host: Host) {
         for direction in self.topology.get_access_directions(self.topology.get_host_index(host)) {
-            direction.firewall_epoch.fetch_add(1, Ordering::Relaxed);
+            self.restart_firewall(direction);
         }
+    }
+
+    fn restart_firewall(&self, direction: &Direction) {
+        assert_ne!(self.get_backend(), Backend::DelayLine, "the delay line has no firewalls");
+        direction.firewall_epoch.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Drops all packets to and from a gateway or node while it is paused. Its connections stay open.
@@ -271,6 +319,19 @@ impl Network {
     /// Returns the bytes that the wide area has delivered to `host`.
     pub fn get_received_bytes(&self, host: Host) -> u64 {
         self.topology.hosts[self.topology.get_host_index(host)].received_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the processor time of this process's running emulator threads, in steps of a clock tick.
+    pub fn read_cpu_time() -> io::Result<Duration> {
+        let mut tick_count = 0;
+        for status in
+            fs::read_dir("/proc/self/task")?.flatten().flat_map(|task| fs::read_to_string(task.path().join("stat")))
+        {
+            // The fields from index 13 are the user and the system time.
+            let times = status.split(' ').skip(13).take(2).flat_map(str::parse::<u32>);
+            tick_count += if status.contains(" (link-") { times.sum() } else { 0 };
+        }
+        Ok(Duration::from_secs(tick_count.into()) / rustix::param::clock_ticks_per_second() as u32)
     }
 
     /// Returns the counters of all links between sites together.

@@ -22,7 +22,7 @@ use farlink_workload::WorkloadEvent;
 use self::deployment::Deployment;
 pub use self::links::create_network_options;
 use crate::network::run_on_thread;
-use crate::{Backend, Sandbox};
+use crate::{Backend, NetworkOptions, Restrictions, Sandbox};
 
 /// How [`run_scenario`] runs a scenario.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +33,11 @@ pub struct RunOptions {
     pub executable: Option<PathBuf>,
     /// Uses the proxy even where the emulator is permitted.
     pub force_proxy: bool,
+    /// Uses the delay line instead of the packet emulator. Link faults must then target sites, not gateways, and must
+    /// not be `forget_connections`.
+    pub uses_delay_line: bool,
+    /// What the relays and ranks may not do.
+    pub restrictions: Restrictions,
     /// The hosts' default TCP congestion control, if not this machine's.
     pub congestion_control: Option<String>,
     /// The command that runs a big-endian `farlink`, for the scenario's big-endian ranks and relays.
@@ -41,6 +46,19 @@ pub struct RunOptions {
     pub log_directory: Option<PathBuf>,
     /// Ends the run as a hang after this time. The built-in workload has a limit of its own as well.
     pub timeout: Option<Duration>,
+}
+
+impl RunOptions {
+    /// Returns the network of `scenario`, with the backend and the hosts' settings of these options.
+    pub fn create_network_options(&self, scenario: &Scenario) -> NetworkOptions {
+        NetworkOptions {
+            congestion_control: self.congestion_control.clone(),
+            force_proxy: self.force_proxy,
+            uses_delay_line: self.uses_delay_line,
+            restrictions: self.restrictions,
+            ..create_network_options(scenario)
+        }
+    }
 }
 
 /// A user's program. In every field, `{site}` stands for the site's name and `{ranks}` for its rank count.
@@ -55,6 +73,9 @@ pub struct Program {
     pub working_directory: Option<String>,
     /// Sends the program's standard output to standard error, which leaves standard output to a JSON report.
     pub redirects_output: bool,
+    /// A file to which the program appends one byte as each exchange starts. Without it, each exchange's worth of bytes
+    /// on the link counts as one exchange, although the relays' own traffic adds to them.
+    pub exchange_counter: Option<PathBuf>,
 }
 
 /// A report from a running scenario.

@@ -13,6 +13,8 @@ use crate::{Host, Network};
 
 const BLOCK_SIZE: usize = 128 * 1024;
 static BLOCK: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+/// An exchange starts once its threads exist.
+const START_TIME_PER_STREAM: Duration = Duration::from_micros(500);
 const CONTROL_INTERVAL: Duration = Duration::from_millis(1);
 /// Well below what one stream carries at 45 ms with the default limit on send buffers.
 const COMPETING_FLOW_RATE: u64 = 250_000_000;
@@ -22,8 +24,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The workload of [`run_striped_tcp`].
 #[derive(Clone, Debug)]
 pub struct StripedTcpOptions {
-    /// Bytes sent each way in one exchange.
+    /// Bytes that site 0 sends in one exchange.
     pub bytes: u64,
+    /// Bytes that site 1 sends in one exchange, if not `bytes`.
+    pub return_bytes: Option<u64>,
     /// The number of bulk connections, each of which carries both directions.
     pub stream_count: usize,
     /// The number of exchanges.
@@ -36,7 +40,14 @@ pub struct StripedTcpOptions {
 
 impl Default for StripedTcpOptions {
     fn default() -> Self {
-        Self { bytes: 3_000_000_000, stream_count: 32, exchange_count: 3, idle_time: Duration::ZERO, pacing_rate: None }
+        Self {
+            bytes: 3_000_000_000,
+            return_bytes: None,
+            stream_count: 32,
+            exchange_count: 3,
+            idle_time: Duration::ZERO,
+            pacing_rate: None,
+        }
     }
 }
 
@@ -70,10 +81,11 @@ pub fn run_striped_tcp(network: &Network, options: &StripedTcpOptions) -> io::Re
             thread::sleep(options.idle_time);
         }
         let is_finished = AtomicBool::new(false);
-        let start = Instant::now();
+        let start = Instant::now() + START_TIME_PER_STREAM * options.stream_count as u32;
         thread::scope(|scope| {
             let probes = [0, 1].map(|side| start_probe(scope, &control[side], &control[1 - side], start, &is_finished));
-            let outcome = exchange_bytes(&connections, options.bytes);
+            let outcome =
+                exchange_bytes(&connections, [options.bytes, options.return_bytes.unwrap_or(options.bytes)], start);
             result.exchange_times.push(start.elapsed());
             is_finished.store(true, Ordering::Relaxed);
             for probe in probes {
@@ -90,9 +102,9 @@ fn join_thread<T>(thread: ScopedJoinHandle<'_, T>) -> T {
     thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
 }
 
-/// Sends `bytes` each way. Each block goes to whichever stream can take it, after a 4-byte length; 0 ends a stream.
-fn exchange_bytes(connections: &[[TcpStream; 2]], bytes: u64) -> io::Result<()> {
-    let send_blocks = |mut stream: &TcpStream, claimed_bytes: &AtomicU64| loop {
+/// Sends each site's `byte_counts` from `start` on. Each block goes to whichever stream can take it, after a 4-byte length; 0 ends a stream.
+fn exchange_bytes(connections: &[[TcpStream; 2]], byte_counts: [u64; 2], start: Instant) -> io::Result<()> {
+    let send_blocks = |mut stream: &TcpStream, bytes: u64, claimed_bytes: &AtomicU64| loop {
         let offset = claimed_bytes.fetch_add(BLOCK_SIZE as u64, Ordering::Relaxed);
         let length = bytes.saturating_sub(offset).min(BLOCK_SIZE as u64) as usize;
         SockRef::from(stream)
@@ -115,14 +127,19 @@ fn exchange_bytes(connections: &[[TcpStream; 2]], bytes: u64) -> io::Result<()> 
     let claimed_bytes = [AtomicU64::new(0), AtomicU64::new(0)];
     let received_bytes = thread::scope(|scope| {
         let mut threads = Vec::new();
-        for (stream, claimed_bytes) in connections.iter().flat_map(|ends| ends.iter().zip(&claimed_bytes)) {
-            threads.push(scope.spawn(move || send_blocks(stream, claimed_bytes)));
+        for (site, stream) in connections.iter().flat_map(|ends| ends.iter().enumerate()) {
+            let claimed_bytes = &claimed_bytes[site];
+            threads.push(scope.spawn(move || {
+                thread::sleep(start.saturating_duration_since(Instant::now()));
+                send_blocks(stream, byte_counts[site], claimed_bytes)
+            }));
             threads.push(scope.spawn(move || receive_blocks(stream)));
         }
         threads.into_iter().map(join_thread).sum::<io::Result<u64>>()
     })?;
-    if received_bytes != 2 * bytes {
-        return Err(io::Error::other(format!("received {received_bytes} bytes, expected {}", 2 * bytes)));
+    let expected_bytes = byte_counts[0] + byte_counts[1];
+    if received_bytes != expected_bytes {
+        return Err(io::Error::other(format!("received {received_bytes} bytes, expected {expected_bytes}")));
     }
     Ok(())
 }

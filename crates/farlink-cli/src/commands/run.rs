@@ -69,15 +69,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         launcher: arguments.launcher.unwrap_or_default(),
         working_directory: arguments.directory,
         redirects_output: arguments.output.json,
+        exchange_counter: None,
     };
     let options = RunOptions {
         program: Some(program).filter(|program| !program.arguments.is_empty()),
-        executable: None,
         force_proxy: arguments.proxy,
         congestion_control: arguments.congestion_control,
         big_endian_command: arguments.big_endian_command.unwrap_or_default(),
         log_directory: arguments.log_directory,
         timeout: arguments.timeout,
+        ..RunOptions::default()
     };
     let sandbox = isolate_process()?;
     let report = run_with_progress(&sandbox, &scenario, &options)?;

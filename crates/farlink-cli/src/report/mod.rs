@@ -4,6 +4,7 @@ mod chart;
 mod cpu_cost;
 mod html;
 mod progress;
+mod stage_costs;
 mod summary;
 mod terminal;
 #[cfg(test)]
@@ -22,7 +23,7 @@ pub use cpu_cost::{CpuCost, counters};
 pub use progress::run_with_progress;
 pub use summary::{LATE_FRACTION_LIMIT, Latencies, Summary, compute_mean};
 pub use terminal::list_faults;
-pub use text::describe_setup;
+pub use text::{Figure, describe_setup, list_stage_figures};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Report")]

@@ -6,6 +6,7 @@ use farlink_scenario::{ExchangeRecord, Fault, FaultRecord, LinkEffect, LinkScope
 use serde::Serialize;
 
 use super::cpu_cost::{CpuCost, PageFaults};
+use super::stage_costs::CostsByExchange;
 
 /// Above this fraction of late packets, the emulator rather than the link limited the run.
 pub const LATE_FRACTION_LIMIT: f64 = 0.01;
@@ -24,6 +25,8 @@ pub struct Summary {
     pub mean_floor_ratio: Option<f64>,
     /// The same without the time during which a link was cut; `null` if no cut overlapped a completed exchange.
     pub mean_floor_ratio_without_cuts: Option<f64>,
+    /// The first exchange divided by the link floor.
+    pub first_floor_ratio: Option<f64>,
     /// The mean without the first exchange, divided by the link floor.
     pub later_floor_ratio: Option<f64>,
     pub control: Option<Latencies>,
@@ -37,6 +40,7 @@ pub struct Summary {
     pub emulator_late_fraction: Option<f64>,
     pub send_lateness_p99_milliseconds: Option<f64>,
     pub cpu_seconds_per_gigabyte: Option<CpuCost>,
+    pub costs_by_exchange: Option<CostsByExchange>,
     pub page_faults: Option<PageFaults>,
 }
 
@@ -100,6 +104,9 @@ impl Summary {
         let mean_exchange_seconds = compute_mean(exchange_seconds.iter().flatten().copied());
         Self {
             link_floor_seconds: (!exchange_seconds.is_empty()).then_some(link_floor.as_secs_f64()),
+            first_floor_ratio: exchange_seconds
+                .first()
+                .and_then(|seconds| Some((*seconds)? / link_floor.as_secs_f64())),
             later_floor_ratio: compute_mean(exchange_seconds.iter().skip(1).flatten().copied())
                 .map(|mean| mean / link_floor.as_secs_f64()),
             exchange_seconds,
@@ -149,6 +156,7 @@ impl Summary {
             verified_message_count: Some(report.check.verified_message_count),
             emulator_late_fraction: measurements.emulator_late_fraction,
             cpu_seconds_per_gigabyte: CpuCost::from_report(report),
+            costs_by_exchange: CostsByExchange::from_report(report),
             page_faults: PageFaults::from_report(report),
             ..times
         }

@@ -26,7 +26,7 @@ fn create_report(exchange_count: u32) -> Report {
         time,
         forwarded_bytes: index * index,
         memory_bytes: index,
-        spliced_bytes: 0,
+        ..RelaySample::default()
     });
     let measurements = Measurements {
         exchanges: (0..exchange_count)

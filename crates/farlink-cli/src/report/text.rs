@@ -42,13 +42,19 @@ pub fn describe_setup(scenario: &Scenario, link_kind: LinkKind, has_exchanges: b
         None if !has_exchanges => String::new(),
         None => {
             let payload = if workload.fields.is_empty() { "incompressible data" } else { "model fields" };
-            format!(", {} each way ({}, {payload})", format_bytes(workload.bytes.as_u64()), workload.shape.get_name())
+            let [bytes, return_bytes] = [workload.bytes.as_u64(), workload.get_return_bytes()];
+            let directions = match bytes == return_bytes {
+                true => "each way".to_owned(),
+                false => format!("out and {} back", format_bytes(return_bytes)),
+            };
+            format!(", {} {directions} ({}, {payload})", format_bytes(bytes), workload.shape.get_name())
         }
     };
     let loss = if link.loss > 0.0 { format!(", {}% loss", (link.loss * 1e8).round() / 1e6) } else { String::new() };
     let round_trip = link.round_trip.as_micros() as f64 / 1e3;
     let carrier = match link_kind {
         LinkKind::Emulator => "packet emulator",
+        LinkKind::DelayLine => "delay line, which hides the cost and the loss of single packets",
         LinkKind::Proxy => "TCP PROXY, which hides congestion control and loss",
         LinkKind::Real => "separate machines",
         LinkKind::Simulated => "SIMULATED in virtual time",
@@ -101,6 +107,28 @@ pub struct Figure {
     pub label: &'static str,
     pub value: String,
     pub detail: String,
+}
+
+/// Lists the costs of the first exchange and of the later ones.
+pub fn list_stage_figures(summary: &Summary) -> Vec<Figure> {
+    let Some(costs) = &summary.costs_by_exchange else { return Vec::new() };
+    let mut figures = Vec::new();
+    for (label, part) in
+        ["First exchange", "Later exchanges"].into_iter().zip([&costs.first].into_iter().chain(&costs.later))
+    {
+        let mut add_figure = |label, value, detail| figures.push(Figure { label, value, detail });
+        let detail = format!("out; {:.0} messages/s in all", part.messages_per_second);
+        add_figure(label, format!("{:.2} Gbps", part.gigabits_per_second), detail);
+        add_figure("… CPU of all stages", format!("{:.2} s/GB", part.compute_total()), part.describe_stages());
+        if let Some(computation) = part.computation {
+            add_figure(
+                "… computation lost",
+                format!("{:.1}%", 100.0 * computation.lost_fraction),
+                computation.describe_parts(),
+            );
+        }
+    }
+    figures
 }
 
 /// Lists the figures that the run measured.
@@ -172,6 +200,7 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
         let detail = "p99 of control sends: a sign of ranks short of CPU".into();
         add_figure("Rank lateness", format!("{lateness:.1} ms"), detail);
     }
+    figures.extend(list_stage_figures(summary));
     figures
 }
 

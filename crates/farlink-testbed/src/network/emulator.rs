@@ -1,6 +1,6 @@
-//! The packet-level backend: one network namespace for each host.
+//! The backends with real packets: one network namespace for each host.
 //!
-//! Every host has a TUN device `wan` and an interface `lan`. In a site's own namespace `lan` is a bridge, and the
+//! Every host has the interfaces `wan` and `lan`. In a site's own namespace `lan` is a bridge, and the
 //! site's gateways and nodes are attached to it by veth pairs.
 
 use std::sync::Arc;
@@ -9,22 +9,32 @@ use std::{fs, io};
 
 use parking_lot::RwLock;
 
+use super::delay_line::DelayLine;
 use super::forwarder::Forwarder;
 use super::namespace::Namespace;
-use super::netlink;
 use super::topology::Topology;
+use super::{NetworkOptions, netlink};
+use crate::privileges::{Restrictions, set_default_tcp_buffers};
 
 const LAN_INTERFACE: &str = "lan";
 const WAN_INTERFACE: &str = "wan";
+const DELAY_LINE_START: &str = "starting the delay line, which needs root, nftables and the NFQUEUE target,";
 /// The kernel's maximum, so that only the emulated queue drops packets.
 const TUN_QUEUE_LENGTH: u32 = 32_767;
 
+/// What connects the hosts' `wan` interfaces.
+enum WideArea {
+    Forwarder(Arc<Forwarder>),
+    DelayLine(DelayLine),
+}
+
 pub struct Emulator {
     topology: Arc<Topology>,
-    forwarder: Arc<Forwarder>,
+    wide_area: WideArea,
     /// `None` while the host is powered off.
     namespaces: Vec<RwLock<Option<Namespace>>>,
     congestion_control: Option<String>,
+    restrictions: Restrictions,
 }
 
 impl Emulator {
@@ -37,11 +47,22 @@ impl Emulator {
             .map_err(|error| add_context("opening /dev/net/tun", &error))
     }
 
-    pub fn start(topology: Arc<Topology>, congestion_control: Option<String>) -> io::Result<Self> {
+    pub fn start(topology: Arc<Topology>, options: &NetworkOptions) -> io::Result<Self> {
         let namespaces = topology.hosts.iter().map(|_| RwLock::new(None)).collect();
-        let emulator = Self { forwarder: Forwarder::new(topology.clone()), topology, namespaces, congestion_control };
+        let wide_area = if options.uses_delay_line {
+            let delay_line = DelayLine::start(topology.clone());
+            WideArea::DelayLine(delay_line.map_err(|error| add_context(DELAY_LINE_START, &error))?)
+        } else {
+            WideArea::Forwarder(Forwarder::new(topology.clone()))
+        };
+        let (congestion_control, restrictions) = (options.congestion_control.clone(), options.restrictions);
+        let emulator = Self { topology, wide_area, namespaces, congestion_control, restrictions };
         (0..emulator.namespaces.len()).try_for_each(|host_index| emulator.power_on(host_index))?;
         Ok(emulator)
+    }
+
+    pub fn has_delay_line(&self) -> bool {
+        matches!(self.wide_area, WideArea::DelayLine(_))
     }
 
     pub fn run_on_host<T: Send>(
@@ -67,7 +88,16 @@ impl Emulator {
             self.run_on_host(site, || netlink::create_bridge_port(LAN_INTERFACE, &port_name, descriptor, lan_address))?;
             self.update_lan_port(host_index)?;
         }
-        let device = namespace.run_action(|| {
+        match &self.wide_area {
+            WideArea::Forwarder(forwarder) => {
+                forwarder.attach_device(host_index, namespace.run_action(|| create_tun_device(self.topology.mtu))?)?;
+            }
+            WideArea::DelayLine(delay_line) => delay_line.attach_host(host_index, &namespace, WAN_INTERFACE)?,
+        }
+        namespace.run_action(|| {
+            if self.restrictions.is_unprivileged {
+                set_default_tcp_buffers()?;
+            }
             if let Some(name) = &self.congestion_control {
                 fs::write("/proc/sys/net/ipv4/tcp_congestion_control", name)
                     .map_err(|error| add_context(&format!("selecting the congestion control {name:?}"), &error))?;
@@ -75,13 +105,18 @@ impl Emulator {
             // Announces the host to peers whose ARP entries failed during its absence.
             fs::write(format!("/proc/sys/net/ipv4/conf/{LAN_INTERFACE}/arp_notify"), "1")?;
             netlink::set_link_up("lo", true)?;
-            netlink::enable_interface(LAN_INTERFACE, lan_address)?;
-            let device = create_tun_device(self.topology.mtu)?;
-            netlink::enable_interface(WAN_INTERFACE, self.topology.get_wan_address(host_index))?;
-            Ok(device)
+            let wan_address = self.topology.get_wan_address(host_index);
+            for (name, address) in [(LAN_INTERFACE, lan_address), (WAN_INTERFACE, wan_address)] {
+                netlink::enable_interface(name, address)?;
+                if self.restrictions.forbids_bbr {
+                    netlink::set_route_congestion_control(name, address, "cubic")
+                        .map_err(|error| add_context("selecting CUBIC", &error))?;
+                }
+            }
+            Ok(())
         })?;
         *self.namespaces[host_index].write() = Some(namespace);
-        self.forwarder.attach_device(host_index, device)
+        Ok(())
     }
 
     /// Deletes the host's interfaces, so that it sends nothing more: no FIN and no reset.
@@ -123,6 +158,6 @@ fn create_tun_device(mtu: usize) -> io::Result<tun_rs::SyncDevice> {
     Ok(device)
 }
 
-fn add_context(action: &str, error: &io::Error) -> io::Error {
+pub fn add_context(action: &str, error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{action} failed: {error}"))
 }

@@ -13,9 +13,9 @@ use std::{io, mem, thread};
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::SyncDevice;
 
+use super::moderation::ReadModeration;
 use super::packet::{MAX_FRAME_SIZE, Packet};
 use super::topology::Topology;
 use crate::priority::request_link_priority;
@@ -23,10 +23,8 @@ use crate::priority::request_link_priority;
 const MAX_WRITER_COUNT: usize = 8;
 /// A direction has one writer for each multiple of this rate, in bits per second. Each more costs its own wake-ups.
 const RATE_PER_WRITER: u64 = 2_500_000_000;
-/// The interval at which a busy device is read. A wake-up for each frame costs more than forwarding the frame.
+/// The interval at which a busy device is read.
 const READ_INTERVAL: Duration = Duration::from_micros(200);
-/// A device is busy while its batches of frames are closer together than this.
-const BUSY_GAP: Duration = READ_INTERVAL.saturating_mul(4);
 /// Smaller frames are copied to an allocation of their size. Larger ones keep the buffer that they were read into.
 const COPY_THRESHOLD: usize = 16 * 1024;
 
@@ -81,17 +79,17 @@ impl Forwarder {
         let mut buffer = vec![0; MAX_FRAME_SIZE];
         // The firewall epoch in which each flow started, for flows that started after the first epoch.
         let mut flow_epochs = FxHashMap::default();
-        let mut moderation = ReadModeration::default();
+        let mut moderation = ReadModeration::new(READ_INTERVAL);
         loop {
             let length = match device.recv(&mut buffer) {
                 Ok(length) => length,
                 Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {
-                    moderation.wait_for_frames(device);
+                    moderation.wait_for_packets(device, None);
                     continue;
                 }
                 Err(_) => return,
             };
-            moderation.has_read_frame = true;
+            moderation.has_read_packet = true;
             let Some(packet) = Packet::parse(&buffer[..length]) else { continue };
             let Some(destination) = self.topology.find_host_index(packet.get_destination()) else { continue };
             let epoch = self.topology.get_firewall_epoch(source, destination);
@@ -174,28 +172,6 @@ impl Forwarder {
         let deliver = move || deliver_frames(&forwarder, direction_index, receiver);
         thread::Builder::new().name("link-writer".into()).spawn(deliver).expect("failed to start a link writer thread");
         sender
-    }
-}
-
-/// Decides how a reader waits, like the interrupt moderation of a network adapter: a frame on a quiet device is read at
-/// once, and those on a busy one every [`READ_INTERVAL`].
-#[derive(Default)]
-struct ReadModeration {
-    has_read_frame: bool,
-    /// The end of the latest batch of frames.
-    last_batch: Option<Instant>,
-}
-
-impl ReadModeration {
-    fn wait_for_frames(&mut self, device: &SyncDevice) {
-        let is_busy = mem::take(&mut self.has_read_frame)
-            && self.last_batch.replace(Instant::now()).is_some_and(|previous| previous.elapsed() < BUSY_GAP);
-        if is_busy {
-            thread::sleep(READ_INTERVAL);
-        } else {
-            // The next read reports an error of the device.
-            let _ = poll(&mut [PollFd::new(device, PollFlags::IN)], None);
-        }
     }
 }
 

@@ -89,6 +89,23 @@ impl LinkStatistics {
     }
 }
 
+/// Consecutive IP packets of one flow, which the kernel holds as one offloaded packet.
+#[derive(Clone, Copy)]
+pub(super) struct PacketTrain {
+    pub packet_count: usize,
+    /// The payloads, and the headers once.
+    pub offloaded_size: usize,
+    /// The IP and transport headers, which every packet repeats.
+    pub header_size: usize,
+    pub max_packet_size: usize,
+}
+
+impl PacketTrain {
+    fn from_packet(size: usize) -> Self {
+        Self { packet_count: 1, offloaded_size: size, header_size: 0, max_packet_size: size }
+    }
+}
+
 /// The queue and serializer. It reads no clock.
 pub(super) struct Bottleneck {
     pub settings: LinkSettings,
@@ -116,14 +133,21 @@ impl Bottleneck {
 
     /// Offers an IP packet of `size` bytes, and returns its delivery time unless it is dropped.
     pub fn offer_packet(&mut self, now: Instant, size: usize) -> Option<Instant> {
-        if self.is_blocked(size) || (self.settings.loss > 0.0 && self.random.random::<f64>() < self.settings.loss) {
-            self.statistics.lost_packets += 1;
+        self.offer_train(now, PacketTrain::from_packet(size))
+    }
+
+    /// Returns the delivery time of the last packet of `train`, unless all of its packets are dropped.
+    pub fn offer_train(&mut self, now: Instant, train: PacketTrain) -> Option<Instant> {
+        let loss = self.settings.loss;
+        if self.is_blocked(train.max_packet_size) || (loss > 0.0 && self.random.random::<f64>() < loss) {
+            self.statistics.lost_packets += train.packet_count as u64;
             None
         } else if self.get_backlog(now) > self.settings.queue {
-            self.statistics.overflow_packets += 1;
+            self.statistics.overflow_packets += train.packet_count as u64;
             None
         } else {
-            Some(self.transmit_packet(now, size))
+            let repeated_size = (train.packet_count - 1) * (train.header_size + ETHERNET_OVERHEAD);
+            Some(self.transmit_packet(now, train.offloaded_size + repeated_size))
         }
     }
 
@@ -166,7 +190,11 @@ impl Direction {
         if let Some(remaining) = delivery.checked_duration_since(Instant::now()) {
             std::thread::sleep(remaining.max(MINIMUM_SLEEP));
         }
-        let lateness = delivery.elapsed();
+        self.record_lateness(delivery.elapsed(), packet_count);
+    }
+
+    /// Counts `packet_count` packets as delivered `lateness` after their scheduled time.
+    pub fn record_lateness(&self, lateness: Duration, packet_count: usize) {
         let bucket = (lateness.div_duration_f64(BUCKET_WIDTH) as usize).min(BUCKET_COUNT - 1);
         self.lateness_histogram[bucket].fetch_add(packet_count as u64, Ordering::Relaxed);
         self.max_lateness_ns.fetch_max(lateness.as_nanos() as u64, Ordering::Relaxed);
@@ -222,6 +250,16 @@ mod tests {
         assert_eq!(bottleneck.offer_packet(now, PACKET_SIZE), Some(now + Duration::from_micros(24_500)));
         let later = now + Duration::from_secs(1);
         assert_eq!(bottleneck.offer_packet(later, PACKET_SIZE), Some(later + Duration::from_micros(23_500)));
+    }
+
+    #[test]
+    fn train_occupies_the_link_as_long_as_its_packets() {
+        let (mut bottleneck, now) = create_bottleneck(LinkSettings::default());
+        let offloaded_size = 50 * (PACKET_SIZE - 52) + 52;
+        let train = PacketTrain { packet_count: 50, offloaded_size, header_size: 52, max_packet_size: PACKET_SIZE };
+        assert_eq!(bottleneck.offer_train(now, train), Some(now + Duration::from_micros(72_500)));
+        assert_eq!(bottleneck.offer_train(now, train), None);
+        assert_eq!((bottleneck.statistics.wire_bytes, bottleneck.statistics.overflow_packets), (50_000, 50));
     }
 
     #[test]

@@ -4,15 +4,22 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
-use netlink_packet_core::{Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_core::{
+    Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload,
+};
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 use netlink_packet_route::link::{InfoData, InfoKind, InfoVeth, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+use netlink_packet_route::route::{
+    RouteAttribute, RouteHeader, RouteMessage, RouteMetric, RouteProtocol, RouteScope, RouteType,
+};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use nix::net::if_::if_nametoindex;
 
 use super::topology::PREFIX_LENGTH;
 
 const LAN_MTU: u32 = 9000;
+/// The largest offloaded packet of BIG TCP.
+const MAX_OFFLOADED_SIZE: u32 = 8 * 65_535;
 
 fn send_request(request: RouteNetlinkMessage, flags: u16) -> io::Result<()> {
     let mut message = NetlinkMessage::from(request);
@@ -64,13 +71,39 @@ pub fn create_bridge_port(
 }
 
 fn create_veth_port(lan_name: &str, port_name: &str, peer: LinkMessage) -> io::Result<()> {
-    let kind = vec![LinkInfo::Kind(InfoKind::Veth), LinkInfo::Data(InfoData::Veth(vec![InfoVeth::Peer(peer)]))];
-    let attributes = [
-        LinkAttribute::Mtu(LAN_MTU),
-        LinkAttribute::Controller(if_nametoindex(lan_name)?),
-        LinkAttribute::LinkInfo(kind),
-    ];
+    let attributes =
+        [LinkAttribute::Mtu(LAN_MTU), LinkAttribute::Controller(if_nametoindex(lan_name)?), describe_veth_peer(peer)];
     send_request(RouteNetlinkMessage::NewLink(describe_link(port_name, attributes)), NLM_F_CREATE)
+}
+
+fn describe_veth_peer(peer: LinkMessage) -> LinkAttribute {
+    LinkAttribute::LinkInfo(vec![
+        LinkInfo::Kind(InfoKind::Veth),
+        LinkInfo::Data(InfoData::Veth(vec![InfoVeth::Peer(peer)])),
+    ])
+}
+
+/// Creates the port `port_name` in the interface group `group`, whose other end is `peer_name` in `peer_namespace`.
+/// Without ARP an interface sends to its own MAC address, so both ends have the same.
+pub fn create_router_port(
+    port_name: &str,
+    group: u32,
+    mtu: u32,
+    peer_name: &str,
+    peer_namespace: BorrowedFd<'_>,
+) -> io::Result<()> {
+    let describe_end = |name, extra| {
+        let offload =
+            [LinkAttribute::GsoMaxSize, LinkAttribute::GsoIpv4MaxSize].map(|create| create(MAX_OFFLOADED_SIZE));
+        let mut link = describe_link(name, offload);
+        link.attributes.extend([LinkAttribute::Address(vec![2, 0, 0, 0, 0, 1]), LinkAttribute::Mtu(mtu)]);
+        link.attributes.extend([LinkAttribute::Group(group), extra]);
+        (link.header.flags, link.header.change_mask) = (LinkFlags::NoArp, LinkFlags::NoArp);
+        link
+    };
+    let peer = describe_end(peer_name, LinkAttribute::NetNsFd(peer_namespace.as_raw_fd()));
+    send_request(RouteNetlinkMessage::NewLink(describe_end(port_name, describe_veth_peer(peer))), NLM_F_CREATE)?;
+    set_link_up(port_name, true)
 }
 
 pub fn set_link_up(name: &str, is_up: bool) -> io::Result<()> {
@@ -104,4 +137,38 @@ pub fn enable_interface(name: &str, address: Ipv4Addr) -> io::Result<()> {
     message.attributes = vec![AddressAttribute::Local(address.into()), AddressAttribute::Address(address.into())];
     send_request(RouteNetlinkMessage::NewAddress(message), NLM_F_CREATE)?;
     set_link_up(name, true)
+}
+
+fn replace_route(kind: RouteType, prefix_length: u8, attributes: Vec<RouteAttribute>) -> io::Result<()> {
+    let mut route = RouteMessage::default();
+    route.header.address_family = AddressFamily::Inet;
+    route.header.destination_prefix_length = prefix_length;
+    route.header.table = RouteHeader::RT_TABLE_MAIN;
+    route.header.protocol = RouteProtocol::Static;
+    route.header.scope = RouteScope::Link;
+    route.header.kind = kind;
+    route.attributes = attributes;
+    send_request(RouteNetlinkMessage::NewRoute(route), NLM_F_CREATE | NLM_F_REPLACE)
+}
+
+/// Silently drops the packets that no other route takes.
+pub fn add_black_hole_route() -> io::Result<()> {
+    replace_route(RouteType::BlackHole, 0, Vec::new())
+}
+
+pub fn add_host_route(name: &str, address: Ipv4Addr) -> io::Result<()> {
+    let attributes = vec![RouteAttribute::Destination(address.into()), RouteAttribute::Oif(if_nametoindex(name)?)];
+    replace_route(RouteType::Unicast, 32, attributes)
+}
+
+/// Makes the connections through the interface `name`, which has `address`, start with `algorithm`. A namespace's default
+/// can only be an algorithm that the machine allows to ordinary users.
+pub fn set_route_congestion_control(name: &str, address: Ipv4Addr, algorithm: &str) -> io::Result<()> {
+    let subnet = Ipv4Addr::from_bits(address.to_bits() & u32::MAX << (32 - PREFIX_LENGTH));
+    let attributes = vec![
+        RouteAttribute::Destination(subnet.into()),
+        RouteAttribute::Oif(if_nametoindex(name)?),
+        RouteAttribute::Metrics(vec![RouteMetric::CcAlgo(algorithm.to_owned())]),
+    ];
+    replace_route(RouteType::Unicast, PREFIX_LENGTH, attributes)
 }

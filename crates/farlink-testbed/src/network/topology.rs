@@ -1,4 +1,4 @@
-//! The hosts and links that both backends share.
+//! The hosts and links that all backends share.
 
 use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -30,7 +30,7 @@ pub struct Topology {
     pub hosts: Vec<HostState>,
     pub directions: Vec<Direction>,
     pub mtu: usize,
-    site_count: usize,
+    pub site_count: usize,
     gateway_count: usize,
 }
 

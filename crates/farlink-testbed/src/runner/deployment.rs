@@ -15,7 +15,7 @@ use farlink_proto::{Network as RelaySide, OperatorRequest, RelayStatus};
 use farlink_scenario::{Endianness, Scenario};
 use tempfile::TempDir;
 
-use super::{RunOptions, create_network_options, sensors};
+use super::{RunOptions, sensors};
 use crate::{Backend, Host, Network, NetworkOptions, Sandbox};
 
 /// Every gateway has an address of its own, under both backends, so the ports can be fixed.
@@ -44,12 +44,11 @@ impl<'a> Deployment<'a> {
         let (node_ranks, rank_sites) = (scenario.list_node_ranks(), scenario.list_rank_sites());
         let network = Network::start(&NetworkOptions {
             node_sites: nodes.iter().map(|&node| rank_sites[node_ranks[node].start as usize]).collect(),
-            congestion_control: options.congestion_control.clone(),
-            force_proxy: options.force_proxy,
-            ..create_network_options(scenario)
+            ..options.create_network_options(scenario)
         })
         .context("cannot start the emulated network")?;
-        let is_supported = scenario.bulk_transport == BulkTransport::Tcp || network.get_backend() == Backend::Emulator;
+        let is_supported =
+            scenario.bulk_transport == BulkTransport::Tcp || !matches!(network.get_backend(), Backend::Proxy { .. });
         anyhow::ensure!(is_supported, "the proxy forwards only TCP, so bulk_transport = \"udp\" needs the emulator");
 
         if let Some(path) = &options.log_directory {

@@ -145,6 +145,7 @@ impl EventLoop<'_, '_> {
             if let Ok(event) = events.recv_timeout(TICK) {
                 self.handle_event(event);
             }
+            self.poll_exchange_counter()?;
             let competing_bytes = self.links.take_competing_bytes();
             if let Some((index, fraction)) = self.get_exchange_progress().filter(|(_, fraction)| *fraction > 0.0) {
                 if let Some(bytes) = competing_bytes.filter(|_| (0.01..1.0).contains(&fraction)) {
@@ -152,7 +153,7 @@ impl EventLoop<'_, '_> {
                     self.competing_traffic.1 += self.launch.elapsed() - now;
                 }
                 self.schedule.handle_exchange_progress(index, fraction, self.launch.elapsed());
-                if fraction == 1.0 && self.deployment.options.program.is_some() {
+                if fraction == 1.0 && self.infers_exchanges() {
                     self.start_exchange(index + 1, self.launch.elapsed());
                 }
             }
@@ -195,7 +196,9 @@ impl EventLoop<'_, '_> {
             let status = relay.and_then(|relay| deployment.send_operator_request(relay, OperatorRequest::GetStatus));
             if status.is_some_and(|status| !status.runs.is_empty()) {
                 self.handle_event(WorkloadEvent::Joined { time: self.launch.elapsed() });
-                self.start_exchange(0, self.launch.elapsed());
+                if self.infers_exchanges() {
+                    self.start_exchange(0, self.launch.elapsed());
+                }
             }
         }
         Ok(())
@@ -222,7 +225,25 @@ impl EventLoop<'_, '_> {
         (self.report_progress)(Progress::Workload(event));
     }
 
-    /// With a program, each `exchange_bytes` that the link carries count as one exchange.
+    /// Returns whether each `exchange_bytes` that the link carries count as one exchange.
+    fn infers_exchanges(&self) -> bool {
+        self.deployment.options.program.as_ref().is_some_and(|program| program.exchange_counter.is_none())
+    }
+
+    fn poll_exchange_counter(&mut self) -> std::io::Result<()> {
+        let program = self.deployment.options.program.as_ref();
+        let Some(path) = program.and_then(|program| program.exchange_counter.as_ref()) else { return Ok(()) };
+        let next_index = self.exchange.map_or(0, |(index, _)| index + 1);
+        if path.metadata()?.len() > next_index.into() {
+            let now = self.launch.elapsed();
+            if let Some((index, _)) = self.exchange {
+                self.schedule.handle_exchange_progress(index, 1.0, now);
+            }
+            self.start_exchange(next_index, now);
+        }
+        Ok(())
+    }
+
     fn start_exchange(&mut self, index: u32, start: Duration) {
         self.exchange = Some((index, self.get_received_bytes()));
         self.schedule.handle_exchange_start(index, start);

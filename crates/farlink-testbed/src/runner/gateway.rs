@@ -148,7 +148,8 @@ impl<'a> Gateway<'a> {
         let exit_status = relay.process.poll_exit()?;
         while relay.samples.read_line(&mut relay.partial_line)? > 0 && relay.partial_line.ends_with('\n') {
             samples.push(serde_json::from_str(&std::mem::take(&mut relay.partial_line))?);
-            if !std::mem::replace(&mut relay.is_ready, true) && exit_status.is_none() {
+            let is_privileged = !self.deployment.options.restrictions.is_unprivileged;
+            if !std::mem::replace(&mut relay.is_ready, true) && exit_status.is_none() && is_privileged {
                 request_control_priority(relay.process.get_id());
             }
         }

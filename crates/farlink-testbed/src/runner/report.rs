@@ -7,14 +7,12 @@ use std::time::Duration;
 
 use farlink_relay::Sample;
 use farlink_scenario::{
-    ExpectedOutcome, History, LinkKind, Measurements, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report,
-    Violation,
+    ExpectedOutcome, History, Measurements, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report, Violation,
 };
 
 use super::deployment::Deployment;
 use super::event_loop::Observations;
 use super::ranks::RankFailure;
-use crate::Backend;
 
 /// How late a rank may record an operation's result, when hundreds of ranks share the cores.
 pub const TIME_TOLERANCE: Duration = Duration::from_millis(250);
@@ -63,9 +61,7 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
         serde_json::to_writer(BufWriter::new(File::create(directory.join("history.json"))?), &history)?;
     }
 
-    let link_kind =
-        if deployment.network.get_backend() == Backend::Emulator { LinkKind::Emulator } else { LinkKind::Proxy };
-    let mut report = Report::new(scenario, link_kind, &history, measurements);
+    let mut report = Report::new(scenario, deployment.network.get_backend().get_link_kind(), &history, measurements);
     if is_program {
         // A program records no history, so only the relays' memory and its exit statuses can be judged.
         for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise != Promise::BoundedMemory) {
@@ -179,13 +175,14 @@ fn compute_cpu_cost(relay_samples: &[Vec<Vec<Sample>>]) -> Option<f64> {
 fn merge_incarnations(incarnations: &[Vec<Sample>], monotonic_launch: Duration) -> Vec<RelaySample> {
     let mut timeline: Vec<RelaySample> = Vec::new();
     for samples in incarnations {
-        let earlier_bytes = timeline.last().map_or(0, |sample| sample.forwarded_bytes);
-        let earlier_spliced_bytes = timeline.last().map_or(0, |sample| sample.spliced_bytes);
+        let earlier = timeline.last().copied().unwrap_or_default();
         timeline.extend(samples.iter().map(|sample| RelaySample {
             time: Duration::from_nanos(sample.monotonic_nanoseconds).saturating_sub(monotonic_launch),
-            forwarded_bytes: earlier_bytes + sample.statistics.outbound_bytes,
+            forwarded_bytes: earlier.forwarded_bytes + sample.statistics.outbound_bytes,
             memory_bytes: sample.resident_bytes + sample.socket_bytes,
-            spliced_bytes: earlier_spliced_bytes + sample.spliced_bytes,
+            spliced_bytes: earlier.spliced_bytes + sample.spliced_bytes,
+            inbound_bytes: earlier.inbound_bytes + sample.statistics.inbound_bytes,
+            cpu_nanoseconds: earlier.cpu_nanoseconds + sample.cpu_nanoseconds,
         }));
     }
     timeline

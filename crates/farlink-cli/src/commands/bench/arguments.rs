@@ -6,11 +6,15 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use farlink_config::{BitRate, ConfigError, parse_duration, parse_size};
+use farlink_config::{Attachment, BitRate, ConfigError, parse_duration, parse_size};
 use farlink_scenario::workload::{Shape, Workload};
 use farlink_scenario::{Action, FaultEntry, Link, Scenario};
 use farlink_testbed::RunOptions;
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
 
+use super::cases::create_case_parser;
+use super::environment::EnvironmentArguments;
 use super::faults::{FaultKind, schedule_faults};
 use super::program::ProgramArguments;
 use super::{MAIN_JOB_RANK_COUNT, create_main_job};
@@ -19,6 +23,7 @@ use crate::report::OutputArguments;
 const EXAMPLES: &str = "\
 Examples:
   farlink bench                                   An MPI program: 48 + 48 ranks, 3 GB each way, 10 Gbps, 45 ms round trip
+  farlink bench --case kilometer --mode mpi,tcp   30 GB out and 13 GB back at 100 Gbps
   farlink bench --ranks 480 --wait waitall
   farlink bench --shape small-fields --derived-types --wildcards --mpirun mpirun.mpich
   farlink bench --mode rust                       The Rust API, with 480 + 480 ranks
@@ -30,11 +35,18 @@ Examples:
 
 /// Native MPIs poll, so they get fewer ranks.
 const MPI_RANK_COUNT: u32 = 48;
+/// What one stream carries at 45 ms with the default limits on buffers, in bits per second, with some reserve.
+const TCP_STREAM_RATE: u64 = 400_000_000;
+const MIN_TCP_STREAM_COUNT: u16 = 32;
+const MAX_TCP_STREAM_COUNT: u16 = 1024;
 
 /// Measure the coupled exchange with real processes on an emulated link, and verify every byte
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, args_override_self = true)]
 pub struct Arguments {
+    /// A named set of options, with --unprivileged and --exchanges 4; other options override them
+    #[arg(long, value_name = "NAME", value_parser = create_case_parser())]
+    pub case: Option<String>,
     /// What runs the exchange; several modes run alternately [default: mpi, or rust if no MPI is installed]
     #[arg(long = "mode", value_name = "MODE", value_delimiter = ',')]
     modes: Vec<Mode>,
@@ -45,9 +57,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N", value_delimiter = ',', default_value = "1,4")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub tcp_links: Vec<u32>,
-    /// The number of connections of the tcp mode
-    #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=1024))]
-    pub tcp_streams: u16,
+    /// The number of connections of the tcp mode [default: one for each 400 Mbps, and at least 32]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_TCP_STREAM_COUNT)))]
+    tcp_streams: Option<u16>,
     /// Run the relays and ranks with this farlink executable, to compare versions on the same emulator and program
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
@@ -57,6 +69,9 @@ pub struct Arguments {
     /// Relays at each site
     #[arg(long, value_name = "N", default_value_t = 2)]
     relays: usize,
+    /// Set attachment in the job: direct, shared or subset
+    #[arg(long, value_name = "KIND", value_parser = parse_attachment)]
+    attachment: Option<Attachment>,
     /// Set compression = false in the job
     #[arg(long)]
     no_compression: bool,
@@ -75,6 +90,8 @@ pub struct Arguments {
     pub program: ProgramArguments,
     #[command(flatten)]
     link: LinkArguments,
+    #[command(flatten)]
+    environment: EnvironmentArguments,
     #[command(flatten)]
     faults: FaultArguments,
     #[command(flatten)]
@@ -102,6 +119,9 @@ struct WorkloadArguments {
     /// The bulk data that each site sends in one exchange
     #[arg(long, value_name = "SIZE", default_value = "3GB", value_parser = parse_size)]
     bytes: u64,
+    /// What the second site sends instead of --bytes; at most as much
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    return_bytes: Option<u64>,
     /// How the bytes are distributed over rank pairs and time
     #[arg(long, default_value = Shape::default().get_name(), value_parser = create_shape_parser())]
     shape: Shape,
@@ -156,12 +176,6 @@ struct LinkArguments {
     /// Set bulk_transport = "udp" in the job file
     #[arg(long)]
     udp: bool,
-    /// The TCP congestion control of the emulated hosts and the relays, such as reno
-    #[arg(long, value_name = "NAME", conflicts_with = "proxy")]
-    congestion_control: Option<String>,
-    /// Use the TCP proxy even where the packet-level emulator is permitted
-    #[arg(long)]
-    proxy: bool,
 }
 
 #[derive(clap::Args)]
@@ -185,6 +199,10 @@ fn create_shape_parser() -> impl TypedValueParser<Value = Shape> {
     let find_shape =
         |name: String| Shape::ALL.into_iter().find(|shape| shape.get_name() == name).ok_or("unknown shape");
     PossibleValuesParser::new(Shape::ALL.map(Shape::get_name)).try_map(find_shape)
+}
+
+fn parse_attachment(text: &str) -> Result<Attachment, serde::de::value::Error> {
+    Attachment::deserialize(text.into_deserializer())
 }
 
 fn parse_probability(text: &str) -> Result<f64, std::num::ParseFloatError> {
@@ -222,18 +240,23 @@ impl Arguments {
         self.get_modes().iter().any(|mode| matches!(mode, Mode::Mpi | Mode::OpenMpi))
     }
 
-    pub fn create_run_options(&self) -> RunOptions {
-        RunOptions {
+    pub fn get_tcp_stream_count(&self) -> u16 {
+        let count = self.link.rate.get_bits_per_second() / TCP_STREAM_RATE;
+        self.tcp_streams.unwrap_or(count.clamp(MIN_TCP_STREAM_COUNT.into(), MAX_TCP_STREAM_COUNT.into()) as u16)
+    }
+
+    pub fn create_run_options(&self, scenario: &Scenario) -> Result<RunOptions, ConfigError> {
+        Ok(RunOptions {
             executable: self.executable.clone(),
-            force_proxy: self.link.proxy,
-            congestion_control: self.link.congestion_control.clone(),
             log_directory: self.log_directory.clone(),
-            ..RunOptions::default()
-        }
+            ..self.environment.create_run_options(&scenario.link)?
+        })
     }
 
     pub fn create_scenario(&self) -> Result<Scenario, ConfigError> {
-        let mut scenario = Scenario { seed: self.seed, compression: !self.no_compression, ..create_main_job("bench") };
+        let name = self.case.as_deref().unwrap_or("bench");
+        let (seed, compression, attachment) = (self.seed, !self.no_compression, self.attachment);
+        let mut scenario = Scenario { seed, compression, attachment, ..create_main_job(name) };
         for site in &mut scenario.sites {
             site.ranks = self.ranks.unwrap_or(if self.has_mpi_mode() { MPI_RANK_COUNT } else { MAIN_JOB_RANK_COUNT });
             site.relays = self.relays;
@@ -247,6 +270,7 @@ impl Arguments {
         scenario.workload = Workload {
             exchanges: workload.exchanges,
             bytes: ByteSize::b(workload.bytes),
+            return_bytes: workload.return_bytes.map(ByteSize::b),
             pairs: workload.pairs,
             messages_per_pair: workload.messages_per_pair,
             shape: workload.shape,

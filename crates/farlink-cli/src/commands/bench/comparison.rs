@@ -5,20 +5,15 @@ use std::process::ExitCode;
 use anyhow::Context;
 use farlink_scenario::workload::Plan;
 use farlink_scenario::{LinkKind, Promise, Report, Scenario, Violation};
-use farlink_testbed::{
-    Backend, Network, NetworkOptions, RunOptions, Sandbox, StripedTcpOptions, create_network_options, run_striped_tcp,
-};
+use farlink_testbed::{Network, NetworkOptions, RunOptions, Sandbox, StripedTcpOptions, run_striped_tcp};
 use serde::Serialize;
 
 use super::arguments::{Arguments, Mode};
 use super::mpi::MpiProgram;
 use crate::report::{
-    CpuCost, LATE_FRACTION_LIMIT, Latencies, Summary, compute_mean, describe_setup, list_faults, print_text,
-    run_with_progress,
+    CpuCost, Figure, LATE_FRACTION_LIMIT, Latencies, Summary, compute_mean, describe_setup, list_faults,
+    list_stage_figures, print_text, run_with_progress,
 };
-
-/// Bare TCP is paced just below the link rate, which keeps the bottleneck queue empty.
-const TCP_PACING_PERCENT: u64 = 98;
 
 fn format_cpu_cost(cost: &CpuCost) -> String {
     let CpuCost { ranks, main_threads, program_sleeps, relays, emulator } = cost;
@@ -36,6 +31,8 @@ pub struct Measurement {
     pub summary: Summary,
     /// Only the mode `mpi` measures it.
     pub cpu_seconds_per_gigabyte: Option<CpuCost>,
+    /// Of the whole run, for the modes without relays.
+    pub emulator_cpu_seconds_per_gigabyte: Option<f64>,
     /// Each fault that began, and whether it hit traffic.
     pub faults: Vec<String>,
     /// Why the run failed.
@@ -64,6 +61,7 @@ impl Measurement {
         Self {
             link_kind: report.link_kind,
             cpu_seconds_per_gigabyte: summary.cpu_seconds_per_gigabyte,
+            emulator_cpu_seconds_per_gigabyte: None,
             summary,
             faults: list_faults(report),
             error: report.check.find_first_violation().map(describe_violation),
@@ -71,22 +69,30 @@ impl Measurement {
     }
 
     /// Creates the result of a run without relays that completed on `network`.
-    pub fn from_network(network: &Network, summary: Summary) -> Self {
-        let link_kind = if network.get_backend() == Backend::Emulator { LinkKind::Emulator } else { LinkKind::Proxy };
-        let emulator_late_fraction = Some(network.get_statistics().get_late_fraction());
-        let summary = Summary { has_passed: true, emulator_late_fraction, ..summary };
-        Self { link_kind, summary, cpu_seconds_per_gigabyte: None, faults: Vec::new(), error: None }
+    pub fn from_network(network: &Network, scenario: &Scenario, summary: Summary) -> std::io::Result<Self> {
+        let (workload, statistics) = (&scenario.workload, network.get_statistics());
+        let bytes = (workload.bytes.as_u64() + workload.get_return_bytes()) as f64 * f64::from(workload.exchanges);
+        let emulator_cpu = Network::read_cpu_time()?;
+        Ok(Self {
+            link_kind: network.get_backend().get_link_kind(),
+            summary: Summary {
+                has_passed: true,
+                emulator_late_fraction: Some(statistics.get_late_fraction()),
+                ..summary
+            },
+            cpu_seconds_per_gigabyte: None,
+            emulator_cpu_seconds_per_gigabyte: (!emulator_cpu.is_zero())
+                .then(|| emulator_cpu.as_nanos() as f64 / bytes),
+            faults: Vec::new(),
+            error: None,
+        })
     }
 }
 
 /// Starts the scenario's link without gateways.
 pub fn start_direct_network(scenario: &Scenario, options: &RunOptions) -> std::io::Result<Network> {
-    Network::start(&NetworkOptions {
-        gateway_counts: vec![0; scenario.sites.len()],
-        congestion_control: options.congestion_control.clone(),
-        force_proxy: options.force_proxy,
-        ..create_network_options(scenario)
-    })
+    let gateway_counts = vec![0; scenario.sites.len()];
+    Network::start(&NetworkOptions { gateway_counts, ..options.create_network_options(scenario) })
 }
 
 fn measure_tcp(scenario: &Scenario, options: &RunOptions, stream_count: u16) -> anyhow::Result<Measurement> {
@@ -95,17 +101,17 @@ fn measure_tcp(scenario: &Scenario, options: &RunOptions, stream_count: u16) -> 
     let payload_rate = 8.0 * scenario.workload.bytes.as_u64() as f64 / transfer_time.as_secs_f64();
     let tcp_options = StripedTcpOptions {
         bytes: scenario.workload.bytes.as_u64(),
+        return_bytes: Some(scenario.workload.get_return_bytes()),
         stream_count: stream_count.into(),
         exchange_count: scenario.workload.exchanges as usize,
         idle_time: scenario.workload.idle,
-        pacing_rate: Some(payload_rate as u64 / 100 * TCP_PACING_PERCENT).filter(|&rate| rate > 0),
+        // Pacing at the link's rate keeps the bottleneck queue nearly empty.
+        pacing_rate: Some(payload_rate as u64).filter(|&rate| rate > 0),
     };
     let result = run_striped_tcp(&network, &tcp_options)?;
     let times = Summary::from_exchanges(scenario.get_link_floor(), result.exchange_times.into_iter().map(Some));
-    Ok(Measurement::from_network(
-        &network,
-        Summary { control: Latencies::from_samples(result.control_latencies), ..times },
-    ))
+    let summary = Summary { control: Latencies::from_samples(result.control_latencies), ..times };
+    Ok(Measurement::from_network(&network, scenario, summary)?)
 }
 
 pub fn compare_modes(
@@ -113,11 +119,11 @@ pub fn compare_modes(
     arguments: &Arguments,
     scenario: &Scenario,
     plan: &Plan,
+    options: &RunOptions,
 ) -> anyhow::Result<ExitCode> {
-    let options = arguments.create_run_options();
     let program = arguments
         .has_mpi_mode()
-        .then(|| MpiProgram::compile_program(sandbox, scenario, plan, &options, &arguments.program))
+        .then(|| MpiProgram::compile_program(sandbox, scenario, plan, options, &arguments.program))
         .transpose()?;
     let get_program = || program.as_ref().expect("a mode uses MPI");
     let mut runs = Vec::new();
@@ -131,7 +137,7 @@ pub fn compare_modes(
         for mode in arguments.get_modes() {
             match mode {
                 Mode::Rust => add_run("Farlink, Rust API".into(), &|| {
-                    Ok(Measurement::from_report(&run_with_progress(sandbox, scenario, &options)?))
+                    Ok(Measurement::from_report(&run_with_progress(sandbox, scenario, options)?))
                 })?,
                 Mode::Mpi => add_run("Farlink, MPI".into(), &|| {
                     Ok(Measurement::from_report(&get_program().run_under_farlink()?))
@@ -143,8 +149,10 @@ pub fn compare_modes(
                     }
                 }
                 Mode::Tcp => {
-                    let name = format!("Bare TCP, {} streams", arguments.tcp_streams);
-                    add_run(name, &|| measure_tcp(scenario, &options, arguments.tcp_streams))?;
+                    let stream_count = arguments.get_tcp_stream_count();
+                    add_run(format!("Bare TCP, {stream_count} streams"), &|| {
+                        measure_tcp(scenario, options, stream_count)
+                    })?;
                 }
             }
         }
@@ -166,7 +174,7 @@ impl Comparison<'_> {
     }
 
     fn render_table(&self) -> String {
-        let format_row = |name: &str, cells: [String; 7], exchanges: &str| {
+        let format_row = |name: &str, cells: [String; 9], exchanges: &str| {
             format!("  {name:<27}{}  {exchanges}", cells.map(|cell| format!("{cell:>10}")).concat())
         };
         let first_run = &self.runs[0];
@@ -175,14 +183,16 @@ impl Comparison<'_> {
             describe_setup(self.scenario, first_run.measurement.link_kind, true).map(|line| format!("  {line}")),
         );
         lines.push(format!("  Link floor {:.3} s\n", self.scenario.get_link_floor().as_secs_f64()));
-        let titles = ["Mean (s)", "× floor", "p50 (ms)", "p99 (ms)", "Relay MiB", "Verified", "Late (%)"];
+        let titles =
+            ["Mean (s)", "× floor", "First", "Later", "p50 (ms)", "p99 (ms)", "Relay MiB", "Verified", "Late (%)"];
         lines.push(format_row("", titles.map(String::from), "Exchanges (s)"));
-        for Run { name, measurement: Measurement { summary, cpu_seconds_per_gigabyte, faults, error, .. }, .. } in
-            &self.runs
-        {
+        for Run { name, measurement, .. } in &self.runs {
+            let Measurement { summary, cpu_seconds_per_gigabyte, faults, error, .. } = measurement;
             let cells = [
                 format_figure(summary.mean_exchange_seconds, 3),
                 format_figure(summary.mean_floor_ratio, 3),
+                format_figure(summary.first_floor_ratio, 3),
+                format_figure(summary.later_floor_ratio, 3),
                 format_figure(summary.control.map(|control| control.p50_milliseconds), 1),
                 format_figure(summary.control.map(|control| control.p99_milliseconds), 1),
                 format_figure(summary.peak_relay_memory_bytes.map(|bytes| bytes as f64 / 1_048_576.0), 0),
@@ -192,6 +202,10 @@ impl Comparison<'_> {
             let exchanges: Vec<_> = summary.exchange_seconds.iter().map(|&seconds| format_figure(seconds, 3)).collect();
             lines.push(format_row(name, cells, &exchanges.join(" ")));
             lines.extend(cpu_seconds_per_gigabyte.iter().map(format_cpu_cost));
+            let emulator_cost = measurement.emulator_cpu_seconds_per_gigabyte;
+            lines.extend(emulator_cost.map(|cost| format!("    CPU s/GB: emulator {cost:.2}")));
+            let format_line = |Figure { label, value, detail }| format!("    {label}: {value} ({detail})");
+            lines.extend(list_stage_figures(summary).into_iter().map(format_line));
             lines.extend(faults.iter().map(|fault| format!("    Fault: {fault}")));
             lines.extend(error.iter().map(|error| format!("    FAILED: {error}")));
         }

@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use farlink_scenario::Report;
+use farlink_scenario::{Measurements, Report};
 use nix::time::ClockId;
 
 use crate::report::counters;
@@ -26,12 +26,13 @@ pub fn measure_emulator_cost(run: impl FnOnce() -> anyhow::Result<Report>) -> an
     drop(stop_sender);
     let samples = sampler.join().expect("the sampler does not panic")?;
     let launch = report.measurements.monotonic_launch.unwrap_or_default();
-    let mut cpu_time = Duration::ZERO;
-    for exchange in &report.measurements.exchanges {
-        let interval = launch + exchange.start..launch + exchange.start + exchange.duration.unwrap_or_default();
-        let overlapping = samples.windows(2).filter(|pair| pair[0].0 < interval.end && pair[1].0 > interval.start);
-        cpu_time += overlapping.map(|pair| pair[1].1 - pair[0].1).sum::<Duration>();
+    let Measurements { exchanges, exchange_costs, .. } = &mut report.measurements;
+    for (exchange, cost) in exchanges.iter().zip(&mut *exchange_costs) {
+        let get_interval = |pair: &[(Duration, _)]| pair[0].0.saturating_sub(launch)..pair[1].0.saturating_sub(launch);
+        let overlapping = samples.windows(2).filter(|pair| exchange.overlaps_interval(get_interval(pair)));
+        cost.emulator_cpu = overlapping.map(|pair| pair[1].1 - pair[0].1).sum();
     }
+    let cpu_time: Duration = exchange_costs.iter().map(|cost| cost.emulator_cpu).sum();
     report.measurements.counters.insert(counters::EMULATOR_CPU.into(), cpu_time.as_nanos() as u64);
     Ok(report)
 }

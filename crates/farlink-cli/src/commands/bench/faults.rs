@@ -68,17 +68,6 @@ pub fn schedule_faults(
     (0..).zip(faults).map(create_entry).collect()
 }
 
-/// Adapts the faults to a program, for which the testbed counts each uncompressed exchange's worth of link bytes as one
-/// exchange. With compressed fields that count falls behind, so faults move earlier in order to occur at all.
-pub fn adapt_faults_to_program(scenario: &mut Scenario) {
-    for entry in scenario.faults.iter_mut().filter(|_| !scenario.workload.fields.is_empty()) {
-        if let (Some(exchange), Some(progress)) = (&mut entry.exchange, &mut entry.progress) {
-            let position = f64::from(*exchange - 1) * COMPRESSED_PROGRESS_SCALE + *progress;
-            (*exchange, *progress) = (position as u32 + 1, position.fract());
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,8 +1,10 @@
 //! `farlink bench`.
 
 mod arguments;
+mod cases;
 mod comparison;
 mod emulator_cost;
+mod environment;
 pub(super) mod faults;
 mod mpi;
 mod program;
@@ -84,6 +86,10 @@ fn save_plan(plan: &Plan, scenario: &Scenario, path: &Path) -> anyhow::Result<()
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let arguments = match &arguments.case {
+        Some(name) => cases::expand_case(name, std::env::args_os()),
+        None => arguments,
+    };
     let scenario = arguments.create_scenario()?;
     if let Some(path) = &arguments.save_plan {
         save_plan(&scenario.create_plan().map_err(ConfigError::new)?, &scenario, path)?;
@@ -94,10 +100,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.lacks_mpi() {
         eprintln!("mpicc or mpirun is not on PATH, so the exchange runs on the Rust API");
     }
+    let options = arguments.create_run_options(&scenario)?;
     if !arguments.has_full_report() {
-        return comparison::compare_modes(&sandbox, &arguments, &scenario, &plan);
+        return comparison::compare_modes(&sandbox, &arguments, &scenario, &plan, &options);
     }
-    let options = arguments.create_run_options();
     let report = if arguments.has_mpi_mode() {
         MpiProgram::compile_program(&sandbox, &scenario, &plan, &options, &arguments.program)?.run_under_farlink()?
     } else {

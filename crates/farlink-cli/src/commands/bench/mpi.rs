@@ -17,7 +17,6 @@ use nix::unistd::{mkfifo, sethostname};
 
 use super::comparison::{Measurement, start_direct_network};
 use super::emulator_cost::measure_emulator_cost;
-use super::faults::adapt_faults_to_program;
 use super::program::ProgramArguments;
 use super::program_result::ProgramResult;
 use super::save_plan;
@@ -86,7 +85,9 @@ impl<'a> MpiProgram<'a> {
     fn compute_timeout(&self) -> Duration {
         let workload = &self.scenario.workload;
         let exchange_timeout = self.scenario.get_link_floor() * TIMEOUT_FLOOR_MULTIPLE + workload.idle + workload.delay;
-        (exchange_timeout + self.scenario.failure_timeout)
+        // At worst all ranks compute on one core.
+        let computation_time = self.arguments.compute.unwrap_or_default() * self.scenario.get_world_size();
+        (exchange_timeout + computation_time + self.scenario.failure_timeout)
             .saturating_mul(workload.exchanges)
             .saturating_add(TIMEOUT_MARGIN)
     }
@@ -102,14 +103,16 @@ impl<'a> MpiProgram<'a> {
     /// Runs `mpirun -np N farlink exec ... -- exchange` at each site.
     pub fn run_under_farlink(&self) -> anyhow::Result<Report> {
         let launcher = [self.list_launcher_words(), vec!["-np".into(), "{ranks}".into()]].concat();
-        let program =
-            Program { arguments: self.list_arguments(), launcher, redirects_output: true, ..Program::default() };
+        let counter_path = self.get_path("exchange-counter");
+        fs::write(&counter_path, "")?;
+        let mut arguments = self.list_arguments();
+        arguments.insert(1, format!("--exchange-counter={}", counter_path.display()));
+        let exchange_counter = Some(counter_path);
+        let program = Program { arguments, launcher, redirects_output: true, exchange_counter, ..Program::default() };
         let options =
             RunOptions { program: Some(program), timeout: Some(self.compute_timeout()), ..self.options.clone() };
-        let mut scenario = self.scenario.clone();
-        adapt_faults_to_program(&mut scenario);
         measure_emulator_cost(|| {
-            let mut report = run_with_progress(self.sandbox, &scenario, &options)?;
+            let mut report = run_with_progress(self.sandbox, self.scenario, &options)?;
             match self.take_result() {
                 Ok(result) => result.complete_report(&mut report, self.plan),
                 Err(error) if report.check.has_passed() => return Err(error),
@@ -162,7 +165,7 @@ impl<'a> MpiProgram<'a> {
         result.add_measurements(&mut measurements, self.plan, floor);
         let verified_message_count = Some(result.verified_message_count);
         let summary = Summary { verified_message_count, ..Summary::from_measurements(floor, &measurements) };
-        Ok(Measurement::from_network(&network, summary))
+        Ok(Measurement::from_network(&network, self.scenario, summary)?)
     }
 
     /// Starts `command` under the site's name as host name, from which Open MPI derives its shared-memory file names.
@@ -171,6 +174,7 @@ impl<'a> MpiProgram<'a> {
         network.run_on_host(Host::Site(site), || {
             unshare(CloneFlags::CLONE_NEWUTS)?;
             sethostname(&self.scenario.sites[site].name)?;
+            network.restrict_thread(Host::Site(site))?;
             command.spawn()
         })
     }

@@ -21,6 +21,7 @@ const SOURCES: [(&str, &str); 7] = [
 ];
 const DEFAULT_LAUNCHER: &str = "mpirun";
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_COMPUTATION_TIME: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "MPI program (modes mpi and open-mpi)")]
@@ -29,7 +30,7 @@ pub struct ProgramArguments {
     #[arg(long, value_name = "METHOD")]
     wait: Option<WaitMethod>,
     /// How long a polling rank sleeps between its calls
-    #[arg(long, value_name = "DURATION", default_value = "250us", value_parser = parse_poll_interval)]
+    #[arg(long, value_name = "DURATION", default_value = "250us", value_parser = |text: &str| parse_bounded_duration(text, MAX_POLL_INTERVAL))]
     poll_interval: Duration,
     /// Receive a quarter of the bulk messages each with MPI_ANY_TAG, with MPI_ANY_SOURCE, and after a wildcard probe
     #[arg(long)]
@@ -40,6 +41,12 @@ pub struct ProgramArguments {
     /// Allocate new buffers for every exchange, and leave the receive buffers untouched
     #[arg(long)]
     fresh_buffers: bool,
+    /// Send the bulk messages with MPI_Send, one after the other
+    #[arg(long, conflicts_with = "wildcards")]
+    blocking_sends: bool,
+    /// Compute for this much processor time between posting and waiting, and report the time taken from the ranks
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| parse_bounded_duration(text, MAX_COMPUTATION_TIME))]
+    pub compute: Option<Duration>,
     /// Make the MPI calls of the exchange from Fortran
     #[arg(long)]
     fortran: bool,
@@ -60,9 +67,9 @@ enum WaitMethod {
     Waitall,
 }
 
-fn parse_poll_interval(text: &str) -> Result<Duration, String> {
-    let interval = parse_duration(text).map_err(|error| error.to_string())?;
-    (interval <= MAX_POLL_INTERVAL).then_some(interval).ok_or(format!("expected at most {MAX_POLL_INTERVAL:?}"))
+fn parse_bounded_duration(text: &str, max: Duration) -> Result<Duration, String> {
+    let duration = parse_duration(text).map_err(|error| error.to_string())?;
+    (duration <= max).then_some(duration).ok_or(format!("expected at most {max:?}"))
 }
 
 fn parse_launcher(text: &str) -> Result<PathBuf, &'static str> {
@@ -93,6 +100,7 @@ impl ProgramArguments {
     pub fn is_available_or_configured(&self) -> bool {
         self.wait.is_some()
             || self.fortran
+            || self.compute.is_some()
             || self.mpirun.is_some()
             || self.list_flags().next().is_some()
             || self.has_tools()
@@ -108,6 +116,7 @@ impl ProgramArguments {
             ("--wildcards", self.wildcards),
             ("--derived-types", self.derived_types),
             ("--fresh-buffers", self.fresh_buffers),
+            ("--blocking-sends", self.blocking_sends),
         ];
         flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag))
     }
@@ -122,6 +131,7 @@ impl ProgramArguments {
         } else if plan.get_messages().iter().any(|message| message.kind != MessageKind::Bulk) {
             options.push("--threads".into());
         }
+        options.extend(self.compute.map(|time| format!("--computation-ns={}", time.as_nanos())));
         options.extend(self.list_flags().map(String::from));
         options
     }

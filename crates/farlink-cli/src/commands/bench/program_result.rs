@@ -1,9 +1,10 @@
 //! The result file of the benchmark's MPI program.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use farlink_scenario::workload::{MessageKind, Plan};
-use farlink_scenario::{ExchangeRecord, LatencySample, Measurements, Promise, Report};
+use farlink_scenario::{ExchangeCost, ExchangeRecord, LatencySample, Measurements, Promise, Report, Scenario};
 use serde::Deserialize;
 
 use crate::report::{Latencies, counters};
@@ -25,6 +26,41 @@ struct Exchange {
     library_thread_cpu_ns: i64,
     sleep_cpu_ns: i64,
     page_faults: i64,
+    ranks: Vec<RankCost>,
+}
+
+/// `benchmark/exchange.c` writes an object with more fields for each rank.
+#[derive(Deserialize)]
+struct RankCost {
+    mpi_call_cpu_ns: i64,
+    library_thread_cpu_ns: i64,
+    computation_cpu_ns: i64,
+    posting_ns: i64,
+    preemption_ns: i64,
+    waiting_ns: i64,
+}
+
+impl Exchange {
+    /// Leaves the emulator's time at zero.
+    fn create_cost(&self, scenario: &Scenario) -> ExchangeCost {
+        let sum_times = |ranks: &[RankCost], get_time: fn(&RankCost) -> i64| {
+            Duration::from_nanos(ranks.iter().map(get_time).sum::<i64>().max(0) as u64)
+        };
+        let sum_site_cpu = |ranks: Range<u32>| {
+            let ranks = &self.ranks[ranks.start as usize..ranks.end as usize];
+            sum_times(ranks, |rank| rank.mpi_call_cpu_ns + rank.library_thread_cpu_ns)
+        };
+        let compute_mean = |get_time| sum_times(&self.ranks, get_time) / self.ranks.len() as u32;
+        ExchangeCost {
+            site_rank_cpu: scenario.list_site_ranks().into_iter().map(sum_site_cpu).collect(),
+            emulator_cpu: Duration::ZERO,
+            library_thread_cpu: compute_mean(|rank| rank.library_thread_cpu_ns),
+            computation: compute_mean(|rank| rank.computation_cpu_ns),
+            posting: compute_mean(|rank| rank.posting_ns),
+            preemption: compute_mean(|rank| rank.preemption_ns),
+            waiting: compute_mean(|rank| rank.waiting_ns),
+        }
+    }
 }
 
 impl ProgramResult {
@@ -62,6 +98,8 @@ impl ProgramResult {
     /// Completes the report of the testbed, which has seen only the program's exit status.
     pub fn complete_report(&self, report: &mut Report, plan: &Plan) {
         self.add_measurements(&mut report.measurements, plan, report.scenario.get_link_floor());
+        report.measurements.exchange_costs =
+            self.exchanges.iter().map(|exchange| exchange.create_cost(&report.scenario)).collect();
         let exchange_count = self.exchanges.len() as u64;
         let message_count = plan.get_messages().len() as u64 * exchange_count;
         report.check.verified_message_count = self.verified_message_count;
