@@ -35,7 +35,7 @@ const CASES: [(&str, &[&str]); 20] = [
     ("halo", &[SHORT_MESSAGES, "--ranks 12 --pairs 36 --bytes 144KiB --exchanges 20"]),
     ("all-pairs", &[SHORT_MESSAGES, "--ranks 480 --pairs 230400 --bytes 14400KiB"]),
     ("loss", &[LOSSY, "--loss 0.1%"]),
-    ("high-loss", &[LOSSY, "--loss 1% --bytes 600MB"]),
+    ("high-loss", &[LOSSY, "--loss 1%"]),
     ("long-loss", &[LOSSY, "--loss 0.1% --round-trip 150ms"]),
     ("idle", &[LOSSY, "--idle 17s"]),
     ("shared-link", &[LOSSY, "--competing-traffic 2.5Gbps"]),
