@@ -1,5 +1,7 @@
 # A paused site's finalize succeeded before it could know the verdict
 
+[A further step of finalize](finalize-preparation.md) has replaced the fix below.
+
 **Found by** an independent, model-run test of [an earlier fix](bug-paused-rank-finalizes-alone.md).
 
 **Symptom.** A site's ranks were paused in finalize for longer than `failure_timeout`. They got `Ok`, and the other site an error, if their relays had restarted (9 of 9 runs),

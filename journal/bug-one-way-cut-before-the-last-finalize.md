@@ -1,6 +1,6 @@
 # A one-way cut just before the last call of finalize splits the outcome
 
-**Open.** No fix has been tried.
+**Fixed** by [a further step of finalize](finalize-preparation.md).
 
 **Found by** an independent, model-run test of the fixes to finalize, on real processes.
 
@@ -14,4 +14,4 @@ The first site learns both, settles and confirms. Its own settlement never reach
 **It can be fixed,** unlike the split by [a later fault](bug-finalize-at-one-site.md). A rank would settle only once every site has acknowledged that the job is closed, which takes a message in each direction
 after the last call. That needs another set in the ledger, so a new protocol version, and one more crossing of the link in each finalize. It was found too late to test such a change.
 
-**Test.** `known_issue_one_way_cut_just_before_the_last_finalize_splits_the_outcome`, in virtual time.
+**Test.** `cut_of_any_direction_just_before_the_last_finalize_fails_both_sites`, in virtual time.

@@ -1,6 +1,6 @@
 # A paused, settled rank lets its site finalize alone
 
-**Open.** No fix has been tried.
+**Fixed** by [a further step of finalize](finalize-preparation.md).
 
 **Found by** a model-run reading of [the fix for one paused rank](bug-finalize-before-a-missing-verdict.md), and reproduced with the engines in virtual time. An independent, model-run test on real processes then saw it in 2 of 13 runs.
 
@@ -12,4 +12,4 @@ With `T` = 8 s and 0.2 s until the other site hears of the return, pauses of 10.
 **Cause.** By reading: rank 0 sees no status that shows rank 1 as both long silent and unsettled, so it confirms at once. Rank 1 then relies on that confirmation.
 To count a silence at the present time instead could give a false verdict on ranks that have succeeded and exited.
 
-**Test.** `known_issue_paused_settled_rank_lets_its_site_succeed_before_the_verdict_arrives`.
+**Test.** `site_with_two_paused_ranks_has_the_outcome_of_the_other_site`.

@@ -144,7 +144,10 @@ pub struct Ledger {
     pub verdicts: Vec<Verdict>,
     /// Ranks that are finalizing, and whose envelopes are all acknowledged: no new message will come from them.
     pub closed: RankSet,
-    /// Closed ranks whose messages are all acknowledged or rejected.
+    /// Ranks that know that every rank is closed, whose messages are all acknowledged or rejected, and whose local path
+    /// has succeeded.
+    pub prepared: RankSet,
+    /// Closed ranks whose messages are all acknowledged or rejected, and that know a verdict or that every rank is prepared.
     pub settled: RankSet,
     /// Settled ranks that know that every rank that they can reach is settled. They may exit at any time.
     /// A settled rank that has died is entered by another rank of its site.
@@ -157,12 +160,12 @@ impl Ledger {
     }
 
     /// Returns the sets of the progress of finalization.
-    pub(crate) fn list_sets(&self) -> [&RankSet; 3] {
-        [&self.closed, &self.settled, &self.confirmed]
+    pub(crate) fn list_sets(&self) -> [&RankSet; 4] {
+        [&self.closed, &self.prepared, &self.settled, &self.confirmed]
     }
 
-    pub(crate) fn list_sets_mut(&mut self) -> [&mut RankSet; 3] {
-        [&mut self.closed, &mut self.settled, &mut self.confirmed]
+    pub(crate) fn list_sets_mut(&mut self) -> [&mut RankSet; 4] {
+        [&mut self.closed, &mut self.prepared, &mut self.settled, &mut self.confirmed]
     }
 
     pub(crate) fn includes_sets(&self, other: &Ledger) -> bool {
@@ -182,9 +185,7 @@ impl Ledger {
     pub(crate) fn merge_sets(&mut self, other: &Ledger) -> bool {
         let has_changed = !self.includes_sets(other);
         if has_changed {
-            self.closed.insert_all(&other.closed);
-            self.settled.insert_all(&other.settled);
-            self.confirmed.insert_all(&other.confirmed);
+            self.list_sets_mut().into_iter().zip(other.list_sets()).for_each(|(own, other)| own.insert_all(other));
         }
         has_changed
     }

@@ -80,7 +80,7 @@ pub(crate) struct Summarizer<'a> {
 
 impl Summarizer<'_> {
     /// Returns whether the subscription may change a summary of these sets.
-    pub fn needs_correction(&self, (supersets, subsets): ([&RankSet; 2], [&RankSet; 3])) -> bool {
+    pub fn needs_correction(&self, (supersets, subsets): ([&RankSet; 2], [&RankSet; 4])) -> bool {
         let Subscription { ranks, groups, .. } = self.subscription;
         let is_summarized = |set: &&RankSet| set.iter_ranges().len() > self.job.max_status_range_count;
         let has_member = |set: &RankSet| set.overlaps(ranks) || groups.iter().any(|group| set.contains_all(group));

@@ -16,8 +16,6 @@ const LINGER_SLACK: Duration = Duration::from_millis(1500);
 const FAILED_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time in which the observer of a site-local failure, or `farlink exec` with an exit status, publishes its verdict.
 const SITE_VERDICT_DELAY: Duration = Duration::from_millis(1500);
-/// Any verdict on a silence is made within this time after that has lasted for `failure_timeout`.
-const MAX_VERDICT_DELAY: Duration = Duration::from_secs(3);
 
 /// The outcome of finalize on the local path. A rank settles only after a success or a verdict, so that no site's finalize
 /// succeeds while that of another can still fail.
@@ -54,36 +52,11 @@ pub(super) struct Finalizer {
     identity: Identity,
     stage: Stage,
     site_outcome: SiteOutcome,
-    /// Until this time, another rank may make a verdict on a silence that preceded the settlement of this rank or the silent one.
-    verdict_deadline: Option<Time>,
 }
 
 impl Finalizer {
     pub fn new(identity: Identity, site_outcome: SiteOutcome) -> Self {
-        Self { identity, stage: Stage::Settling, site_outcome, verdict_deadline: None }
-    }
-
-    /// Returns whether a monitored rank may have made a verdict that this rank's relays lack, because they have restarted
-    /// or it is still crossing the link. The wait ends: that rank is either heard with its verdicts, or becomes silent.
-    pub fn poll_missing_verdict(&mut self, now: Time, run_state: &RunState, liveness: &Liveness) -> bool {
-        let ledger = run_state.get_ledger();
-        // A rank that has confirmed without a verdict has succeeded, and this one must then do so too.
-        if !ledger.verdicts.is_empty() || !ledger.confirmed.is_empty() {
-            return false;
-        }
-        let (silent, deadline) = if ledger.settled.contains(self.identity.rank) {
-            // The others may have succeeded and exited during a silence, unless a status shows the silent rank as unsettled.
-            let status_time = liveness.get_status_time();
-            let mut silent = liveness.find_long_silent_ranks(status_time);
-            silent.remove_all(&ledger.settled);
-            (silent, status_time + RANK_SLACK)
-        } else {
-            (liveness.find_long_silent_ranks(now), now + MAX_VERDICT_DELAY)
-        };
-        if !silent.is_empty() {
-            self.verdict_deadline = self.verdict_deadline.max(Some(deadline));
-        }
-        self.verdict_deadline.is_some_and(|time| !liveness.are_heard_after(&run_state.list_monitored_ranks(), time))
+        Self { identity, stage: Stage::Settling, site_outcome }
     }
 
     pub fn record_site_outcome(&mut self, now: Time, verdict: Option<Verdict>) {
@@ -104,8 +77,7 @@ impl Finalizer {
         !matches!(self.stage, Stage::Settling)
     }
 
-    /// Returns whether the ledger has changed. `is_echoed` says whether a relay's status shows this rank as settled, and
-    /// can lack no verdict.
+    /// Returns whether the ledger has changed. `is_echoed` says whether a relay's status shows this rank as settled.
     pub fn record_progress(
         &mut self,
         now: Time,
@@ -116,10 +88,18 @@ impl Finalizer {
         assert!(!self.has_outcome(), "the outcome of finalize is permanent");
         let rank = self.identity.rank;
         let create_set = |is_member: bool| if is_member { rank.into() } else { RankSet::default() };
+        let closed = create_set(progress.are_envelopes_acknowledged);
+        let mut has_changed = run_state.merge_ledger(&Ledger { closed, ..Ledger::default() });
+        let is_prepared = progress.are_messages_acknowledged
+            && matches!(self.site_outcome, SiteOutcome::Success)
+            && run_state.get_ledger().closed.contains_all(run_state.get_peers());
+        has_changed |= run_state.merge_ledger(&Ledger { prepared: create_set(is_prepared), ..Ledger::default() });
+        // Each rank's preparation follows the job's last call of finalize. So no rank settles, and none succeeds, across a
+        // cut in either direction or a pause that began before that call.
+        let ledger = run_state.get_ledger();
         let is_settled = progress.are_messages_acknowledged
-            && (matches!(self.site_outcome, SiteOutcome::Success) || !run_state.get_ledger().verdicts.is_empty());
-        let [closed, settled] = [progress.are_envelopes_acknowledged, is_settled].map(create_set);
-        let has_changed = run_state.merge_ledger(&Ledger { closed, settled, ..Ledger::default() });
+            && (ledger.prepared.contains_all(run_state.get_peers()) || !ledger.verdicts.is_empty());
+        has_changed |= run_state.merge_ledger(&Ledger { settled: create_set(is_settled), ..Ledger::default() });
         // Statuses that waited during a pause of this rank lack the verdict on it. An echo is newer than the pause. Without
         // one, the silence of the monitored ranks gives a verdict.
         let is_ledger_current =
@@ -180,7 +160,8 @@ mod tests {
             are_messages_acknowledged,
             late_error: late_error.clone(),
         };
-        state.merge_ledger(&Ledger { settled: (1..4).into(), ..Ledger::default() });
+        let [closed, prepared, settled] = [(); 3].map(|()| (1..4).into());
+        state.merge_ledger(&Ledger { closed, prepared, settled, ..Ledger::default() });
         assert!(finalizer.record_progress(now, &mut state, create_progress(false), false));
         assert!(!finalizer.record_progress(now, &mut state, create_progress(false), false));
         assert!(finalizer.record_progress(now, &mut state, create_progress(true), false));

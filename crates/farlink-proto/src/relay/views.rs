@@ -44,9 +44,9 @@ impl View {
     fn summarize_view(&self, summarizer: &mut Summarizer, first_verdict_index: usize) -> Self {
         let [reachable, preferred] =
             [&self.routes.reachable, &self.routes.preferred].map(|set| summarizer.compute_superset(set));
-        let [closed, settled, confirmed] = self.ledger.list_sets().map(|set| summarizer.compute_subset(set));
+        let [closed, prepared, settled, confirmed] = self.ledger.list_sets().map(|set| summarizer.compute_subset(set));
         let verdicts = self.ledger.verdicts[first_verdict_index..].to_vec();
-        let ledger = Ledger { verdicts, closed, settled, confirmed };
+        let ledger = Ledger { verdicts, closed, prepared, settled, confirmed };
         Self { routes: Routes { reachable, preferred }, ledger, join_report: self.join_report.clone(), ..*self }
     }
 }

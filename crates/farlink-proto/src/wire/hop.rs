@@ -41,7 +41,7 @@ pub(crate) enum RankMessage {
         run_id: Option<u64>,
         /// See `crate::run_clock`. It is zero without `run_id`.
         run_time: Duration,
-        ledger: Ledger,
+        ledger: Box<Ledger>,
         totals: Box<RunTotals>,
         receipt_ages: Box<[ReceiptAge]>,
         subscription: Box<Subscription>,

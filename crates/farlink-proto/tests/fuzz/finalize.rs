@@ -155,7 +155,7 @@ fn rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_lin
     }
 }
 
-/// Rank 0 settles early in the pause of rank 1, whose return takes 0.2 s to reach the other site. Returns which ranks fail.
+/// Rank 0 is prepared early in the pause of rank 1, whose return takes 0.2 s to reach the other site. Returns which ranks fail.
 fn finalize_with_one_paused_rank(pause_duration: Duration) -> Vec<Option<bool>> {
     let mut cluster = begin_finalize_beside_a_paused_rank();
     cluster.run_for(pause_duration - Duration::from_secs(1));
@@ -190,10 +190,10 @@ fn site_with_one_paused_rank_has_the_outcome_of_the_other_site() {
     assert_eq!(outcomes, [[Some(false); 4], [Some(true); 4]]);
 }
 
-/// Rank 0 is paused too once it has settled, and resumes 50 ms after rank 1. All ranks should have the same outcome.
+/// Rank 0 is paused too after the last call, and resumes 50 ms after rank 1.
 #[test]
-fn known_issue_paused_settled_rank_lets_its_site_succeed_before_the_verdict_arrives() {
-    let has_split_outcome = |pause_duration| {
+fn site_with_two_paused_ranks_has_the_outcome_of_the_other_site() {
+    let list_failures = |pause_duration| {
         let mut cluster = begin_finalize_beside_a_paused_rank();
         cluster.run_for(Duration::from_secs(1));
         cluster.paused.insert(0);
@@ -205,9 +205,12 @@ fn known_issue_paused_settled_rank_lets_its_site_succeed_before_the_verdict_arri
         cluster.run_for(Duration::from_millis(150));
         cluster.paused.clear();
         cluster.run_for(ERROR_DEADLINE);
-        cluster.ranks.iter_mut().map(poll_finalize_failure).eq([false, false, true, true].map(Some))
+        Vec::from_iter(cluster.ranks.iter_mut().map(poll_finalize_failure))
     };
-    assert!((30..60).map(|index| TIMEOUT + index * Duration::from_millis(50)).any(has_split_outcome));
+    let mut outcomes =
+        Vec::from_iter((30..60).map(|index| TIMEOUT + index * Duration::from_millis(50)).map(list_failures));
+    outcomes.dedup();
+    assert_eq!(outcomes, [[Some(false); 4], [Some(true); 4]]);
 }
 
 /// Rank 0 waits in finalize, and `is_dropped` applies from 0.1 s before rank 1 calls it. Returns which ranks fail.
@@ -230,13 +233,13 @@ fn finalize_after_cut(is_dropped: FrameFilter) -> [Option<bool>; 2] {
     [0, 1].map(|rank| poll_finalize_failure(&mut cluster.ranks[rank]))
 }
 
-/// The engines 2 and 3 are the relays of rank 0. Both ranks should fail, as they do after a cut of both directions.
+/// The engines 2 and 3 are the relays of rank 0.
 #[test]
-fn known_issue_one_way_cut_just_before_the_last_finalize_splits_the_outcome() {
+fn cut_of_any_direction_just_before_the_last_finalize_fails_both_sites() {
     let is_wide_area: FrameFilter = |source, destination, _| matches!((source, destination), (2..4, 4..) | (4.., 2..4));
     let is_outbound: FrameFilter = |source, destination, _| matches!((source, destination), (2..4, 4..));
-    assert_eq!(finalize_after_cut(is_wide_area), [Some(true); 2]);
-    assert_eq!(finalize_after_cut(is_outbound), [Some(false), Some(true)]);
+    let is_inbound: FrameFilter = |source, destination, _| matches!((source, destination), (4.., 2..4));
+    assert_eq!([is_wide_area, is_outbound, is_inbound].map(finalize_after_cut), [[Some(true); 2]; 3]);
 }
 
 /// Every rank has seen a long silence, so none can rely on the confirmation of another. A second outage follows.

@@ -489,7 +489,7 @@ impl RelayConnections {
             timestamp: session.record_heartbeat(now, self.process.incarnation),
             run_id: self.run_id,
             run_time: self.run_clock.map_or(Duration::ZERO, |clock| clock.get_run_time(now)),
-            ledger,
+            ledger: Box::new(ledger),
             totals: Box::new(RunTotals::clone(totals)),
             receipt_ages: receipt_ages.into(),
             subscription: Box::new(Subscription {

@@ -255,9 +255,15 @@ impl RelaySession {
     /// Returns at least the facts of `ledger` that the relay may lack.
     pub fn select_unknown_facts(&self, ledger: &Ledger) -> Ledger {
         let are_sets_known = self.status.as_ref().is_some_and(|status| status.ledger.includes_sets(ledger));
-        let [closed, settled, confirmed] =
+        let [closed, prepared, settled, confirmed] =
             ledger.list_sets().map(|set| if are_sets_known { Default::default() } else { set.clone() });
-        Ledger { verdicts: ledger.verdicts[self.published_verdict_count..].to_vec(), closed, settled, confirmed }
+        Ledger {
+            verdicts: ledger.verdicts[self.published_verdict_count..].to_vec(),
+            closed,
+            prepared,
+            settled,
+            confirmed,
+        }
     }
 
     pub fn compute_path_cost(&self, now: Time, run_id: Option<u64>, lane: Lane, destination: u32) -> Option<PathCost> {

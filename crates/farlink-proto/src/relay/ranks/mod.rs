@@ -134,7 +134,7 @@ impl Attachment {
 /// What a message from a rank means for the other parts of the relay.
 pub(super) enum RankInput {
     /// It awaits a status. A rank that has joined sends its run's id, its facts and its totals.
-    Heartbeat(Option<(u64, Ledger, RunTotals)>),
+    Heartbeat(Option<(u64, Box<Ledger>, RunTotals)>),
     /// More grants may be due.
     Backlog,
     Stall {
