@@ -43,7 +43,9 @@ fn crash_behind_a_script_fails_both_launches() {
 
 test_libraries!(later_nonzero_status_of_a_program_is_that_of_its_launch, [open_mpi, mpich], |mpi| {
     let outcome = expect_failure_after_checkpoints(&create_fixture([mpi; 2], "unfinalized.c"), "own-status");
-    assert_eq!(get_exit_statuses(&outcome), [6, 6], "{}", outcome.output);
+    // After an exit without finalize, Hydra kills every other process, and may report that signal, as it does natively.
+    let is_expected = |statuses| statuses == [6, 6] || (mpi == Mpi::Mpich && statuses == [9, 6]);
+    assert!(is_expected(get_exit_statuses(&outcome)), "{}", outcome.output);
 });
 
 /// Open MPI's launcher ends the other ranks at a nonzero exit, also after their finalize.
