@@ -12,7 +12,8 @@ use farlink_runtime::{Endpoint, JoinOptions};
 use parking_lot::Mutex;
 
 use crate::abi::{
-    Address, Comm, ErrorClass, GroupHandle, Slot, compute_library_checksum, get_abi, redirect_native_symbols,
+    Address, Comm, ErrorClass, GroupHandle, Slot, check_fortran_library, compute_library_checksum, get_abi,
+    redirect_native_symbols,
 };
 use crate::background_finalize::finalize_in_background;
 use crate::call::Call;
@@ -242,7 +243,9 @@ extern "C-unwind" fn leave_job() -> i32 {
 pub fn initialize_session(call: &Call) -> Result<()> {
     native::remove_initialization_guard();
     farlink_config::preload::mark_initialization();
-    let redirection = redirect_native_symbols().map_err(|cause| Error::new(ErrorClass::Other, cause));
+    let redirection = redirect_native_symbols()
+        .and_then(|()| check_fortran_library())
+        .map_err(|cause| Error::new(ErrorClass::Other, cause));
     thread_activity::record_native_threads(|| call.forward_natively())?;
     // A spawned process may inherit the environment, but is not a rank of the job.
     if is_launched() && native::get_parent()? == get_abi().comm_null {
@@ -260,6 +263,12 @@ pub fn forward_without_guard(call: &Call) -> Result<()> {
 /// MPICH's finalize returns early after the error of a delete callback, and does nothing while an MPI session is open. So
 /// it may not have called `leave_job`.
 pub fn finalize_session(call: &Call) -> Result<()> {
+    if find_session().is_some()
+        && get_abi().is_open_mpi
+        && let Err(cause) = check_fortran_library()
+    {
+        abort::abort_with_error(call.name, &Error::new(ErrorClass::Other, cause));
+    }
     if find_session().is_some() && get_abi().is_open_mpi {
         leave_job();
     }

@@ -92,16 +92,22 @@ test_libraries!(linked_program_runs_although_no_write_is_allowed, [open_mpi, mpi
 
 const HOOK_SYMBOLS: [&str; 2] = ["__gmon_start__", "_ITM_deregisterTMCloneTable"];
 
-/// Adds a copy of MPICH that does not reference `symbols`, and `dependencies.so`, which links what MPICH links.
-fn add_library_without_symbols(fixture: &mut Fixture, symbols: &[&str]) {
-    let original = run_tool(Command::new("gcc").arg("-print-file-name=libmpich.so.12"));
+/// Adds a copy of the system's library `file_name` that does not reference `symbols`. Returns the original's path.
+fn copy_library_without_symbols(fixture: &Fixture, file_name: &str, symbols: &[&str]) -> String {
+    let original = run_tool(Command::new("gcc").arg(format!("-print-file-name={file_name}")));
     let mut contents = std::fs::read(original.trim()).unwrap();
     for symbol in symbols {
         let name_offset = memchr::memmem::find(&contents, symbol.as_bytes()).unwrap();
         contents[name_offset] = b'x';
     }
-    std::fs::write(fixture.directory.path().join("libmpich.so.12"), contents).unwrap();
-    let needed_names = run_tool(Command::new("patchelf").args(["--print-needed", original.trim()]));
+    std::fs::write(fixture.directory.path().join(file_name), contents).unwrap();
+    original.trim().into()
+}
+
+/// Adds a copy of MPICH that does not reference `symbols`, and `dependencies.so`, which links what MPICH links.
+fn add_library_without_symbols(fixture: &mut Fixture, symbols: &[&str]) {
+    let original = copy_library_without_symbols(fixture, "libmpich.so.12", symbols);
+    let needed_names = run_tool(Command::new("patchelf").args(["--print-needed", &original]));
     let mut command = Command::new("gcc");
     command.current_dir(&fixture.directory).args(["-shared", "-Wl,--no-as-needed", "-odependencies.so"]);
     run_tool(command.args(needed_names.lines().map(|name| format!("-l:{name}"))));
@@ -157,6 +163,19 @@ fn library_without_the_hook_spans_sites_if_it_is_linked_or_preloaded() {
     expect_whole_job(&fixture.expect_success("", &[]));
 }
 
+#[test]
+fn fortran_library_without_the_hook_is_refused_unless_it_is_preloaded() {
+    const CAUSE: &str = "libmpi_mpifh that was linked with -nostartfiles";
+    const LOAD: &str = "local:./libmpi_mpifh.so.40";
+    let mut fixture = create_load_order_fixture(Mpi::OpenMpi);
+    copy_library_without_symbols(&fixture, "libmpi_mpifh.so.40", &HOOK_SYMBOLS);
+    expect_refusal(&fixture, &["local:./model.so", LOAD, "start_model", "finish_model"], CAUSE);
+    let steps = ["local:./model.so", "start_model", LOAD, "local:./stubs.so", "finish_model"];
+    expect_failure(&fixture, &steps, &["MPI_Finalize failed", CAUSE]);
+    fixture.prologue = "export LD_PRELOAD=$LD_PRELOAD:$PWD/libmpi_mpifh.so.40";
+    fixture.expect_success("", &steps);
+}
+
 /// `stubs.so` loads while the `dlopen` of the MPI library has not returned.
 #[test]
 fn nested_load_from_a_constructor_without_the_hook_is_no_late_redirection() {
@@ -205,6 +224,7 @@ fn library_without_an_init_function_keeps_its_stubs() {
         "lazy:./solver.so expect_stub local:./later.so expect_stub",
         "lazy:./solver.so query_rank expect_stub unload",
         "local:./solver.so expect_stub global:./model.so expect_stub unload unload",
+        "local:./solver.so global:./model.so local:./later.so expect_stub",
     ] {
         expect_steps(&fixture, &format!("{START_STEPS} {steps} finish_model"));
     }
@@ -272,6 +292,9 @@ fn library_that_loads_after_mpi_became_global_calls_the_real_function() {
 fn library_without_an_init_function_copies_the_address_of_its_stub() {
     let fixture = create_load_order_fixture(Mpi::Mpich);
     compile_solver(&fixture, &["-nostartfiles", "-DCOPIED_ADDRESS"]);
+    for loads in ["local:./solver.so local:./model.so", "local:./model.so local:./solver.so"] {
+        expect_steps(&fixture, &format!("local:./stubs.so {loads} start_model expect_stub finish_model"));
+    }
     let load = "local:./solver.so expect_stub save_function unload";
     for steps in [
         format!("local:./model.so start_model {load}"),
@@ -356,9 +379,12 @@ fn run_after_finalize(steps: &str) -> Outcome {
 
 #[test]
 fn library_without_an_init_function_keeps_its_stubs_after_finalize() {
-    for steps in
-        ["local:./solver.so print_initialization exit_without_handlers", "lazy:./solver.so print_initialization"]
-    {
+    for steps in [
+        "local:./solver.so print_initialization",
+        "local:./solver.so print_initialization exit_without_handlers",
+        "lazy:./solver.so print_initialization unload",
+        "lazy:./solver.so print_initialization local:./later.so",
+    ] {
         let outcome = run_after_finalize(steps);
         let result_count = outcome.output.matches("the solver's flag is 0").count();
         assert!(outcome.exit_code == Some(0) && result_count == 4, "{}", outcome.output);

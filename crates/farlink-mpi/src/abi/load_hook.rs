@@ -6,6 +6,7 @@
 //! indirect in the file, because the linked libraries are relocated before this one.
 //!
 //! A library that has neither reference keeps its symbols. Its native `MPI_Init` then fails at the guard variables.
+//! Open MPI's Fortran library has no such guard, so `check_fortran_library` refuses it.
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, CString, c_char, c_int, c_ulong, c_void};
@@ -17,12 +18,12 @@ use object::elf::{STB_GLOBAL, STT_GNU_IFUNC};
 
 use super::hidden_exports::hide_exports;
 use super::identity::VERSION_FUNCTION;
-use super::image::{Image, ImageList, count_loads};
+use super::image::{Image, ImageList, Reference, count_loads, visit_images};
 use super::library::is_library_identified;
 use super::loader::{find_next_global_symbol, list_caller_paths};
 use super::redirection::{is_mpi_name, redirect_symbols, write_words};
 use super::redirection_check::{describe_write_error, record_late_start, record_write_error};
-use super::scopes::record_startup_list;
+use super::scopes::{get_startup_list, record_startup_list};
 
 /// Identifies the library of Open MPI's Fortran bindings, some of which Farlink replaces.
 const FORTRAN_FUNCTION: &CStr = c"ompi_alltoallw_f";
@@ -133,8 +134,31 @@ fn handle_load() {
 
 /// Returns whether `library` has a reference to a hook symbol that is still null, which proves that it has not been used.
 fn awaits_relocation(library: Image) -> bool {
-    let is_hook_symbol = |name| HOOK_SYMBOLS.iter().any(|(hook_name, _)| *hook_name == name);
-    library.iter_references().any(|reference| is_hook_symbol(reference.name) && reference.read_target() == 0)
+    library.iter_references().any(|reference| is_hook_reference(&reference) && reference.read_target() == 0)
+}
+
+fn is_hook_reference(reference: &Reference) -> bool {
+    HOOK_SYMBOLS.iter().any(|(name, _)| *name == reference.name)
+}
+
+/// Returns the reason for a refusal if `dlopen` has loaded a Fortran library of Open MPI that has no reference to a hook
+/// symbol. Its native bindings convert array arguments for only this site's ranks.
+pub fn check_fortran_library() -> Result<(), String> {
+    let Some(startup_list) = get_startup_list() else { return Ok(()) };
+    let mut lacks_hook = false;
+    // No thread can unload an image during its visit.
+    visit_images(&mut |image, _| {
+        lacks_hook |= !startup_list.images.contains(&image)
+            && image.find_definition(FORTRAN_FUNCTION).is_some()
+            && !image.iter_references().any(|reference| is_hook_reference(&reference));
+    });
+    if lacks_hook {
+        return Err("a Fortran collective with array arguments would see only this site, because dlopen has loaded a \
+                    libmpi_mpifh that was linked with -nostartfiles; link the executable with that library, or append it \
+                    to LD_PRELOAD in a script that `farlink exec` starts"
+            .into());
+    }
+    Ok(())
 }
 
 /// Redirects Open MPI's Fortran bindings, and the first MPI library that satisfies `is_new`. Any further new one is a

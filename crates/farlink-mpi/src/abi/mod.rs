@@ -23,6 +23,7 @@ pub use library::{
     Symbol, call_address, compute_library_checksum, find_next_function, find_object, find_symbol, get_abi,
     get_unweighted_address, redirect_native_symbols,
 };
+pub use load_hook::check_fortran_library;
 pub use loader::{find_next_definition, list_definitions};
 pub use predefined::{NAMED_TYPES, Predefined, Primitive};
 pub use profiling::ToolHook;
