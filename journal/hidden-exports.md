@@ -63,6 +63,7 @@ MPI addresses Farlink's, under glibc 2.17, 2.28 and 2.36, Valgrind and gdb on x8
 
 ## Limits
 
-- Open MPI's Fortran library is redirected by any `dlopen` that has an object with start files. If it is itself linked with `-nostartfiles`, and so is each object that loads with it, it
-  stays native until the next such `dlopen`. All tested MPI libraries have both references.
+- Open MPI's Fortran library stays native if neither it nor any object of its `dlopen` has a hook reference, and no guard variable stops it. With such a copy, `MPI_ALLTOALLW` converted
+  two datatypes for four ranks, and Farlink read beyond them: that run failed with `MPI_ERR_TYPE`, but only the heap's contents decided that. `MPI_Init` and `MPI_Finalize` now refuse
+  that library, also if a later `dlopen` has redirected it. They miss one that is unloaded before. All tested MPI libraries have both references.
 - The first call of a Fortran collective with array arguments still uses `dlsym`, and so waits for another thread's constructor.
