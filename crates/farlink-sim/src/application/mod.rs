@@ -121,7 +121,8 @@ impl Application {
                 supervisor,
                 byte_order,
                 contact: rank.to_le_bytes().into(),
-                launch: Default::default(),
+                // Without a label, the restart of a rank during the join would fail the other sites.
+                launch: farlink_proto::RankLaunch { label: "1".parse().ok(), start_time: None },
             };
             RankEngine::new(now, job.clone(), options)
         };
@@ -205,9 +206,7 @@ impl Application {
                 self.stage = Stage::Exited;
                 let cause = match error {
                     JoinError::Timeout { .. } => FailureCause::JoinTimeout,
-                    JoinError::LeaderUnreachable { leader: rank, .. } | JoinError::FailedStart { rank, .. } => {
-                        FailureCause::Rank(rank)
-                    }
+                    JoinError::LeaderUnreachable { leader, .. } => FailureCause::Rank(leader),
                     _ => FailureCause::Other,
                 };
                 (operation, Outcome::Failed { cause, message: error.to_string() })
