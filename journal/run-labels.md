@@ -38,9 +38,13 @@ A failed start has a *cutoff* time, and fails the submissions of other sites tha
 No process can tell the resubmission of segment 1 from segment 2 if the other site is launched after the failure. That, concurrent submissions as
 in a job array, and a restart of every relay that knows the failure, need labels.
 
+The cutoff is as exact as the relays' knowledge. A test that killed a waiting submission and launched the other site in the same instant lost that race once, and now has labels.
+The simulator's ranks have one too: its generated scenarios restart a rank during the join, and expect the other sites to outlive that.
+
 ## `status`
 
-- The stale success after a failed start was the relay's report cache, which was up to 200 ms old. A status request now refreshes it after any launch or exit.
+- The stale success after a failed start was the relay's report cache, which was up to 200 ms old. A status request now refreshes it after any launch or exit:
+  on loopback, the first `status` said `HEALTHY: finished` in 6 of 6 tries before, and in none of 6 after.
   The first test of unequal labels then showed `HEALTHY: joining`: a waiting rank counted as heard for 750 ms after its reported exit.
 - Each relay withheld exits beside a silent run by its own knowledge, which a restart or a cut removed, and which hid a real failure after a power loss. Now relays always
   pass exits on, with the idle time of a run that may be alive. `status` says `STALLED`, and names the failed start beside it.

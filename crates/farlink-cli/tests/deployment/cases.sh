@@ -502,7 +502,22 @@ test_rank_missing_from_native_initialization() {
   expect_output '^HEALTHY: finished'
 }
 
+test_mpi_sites_with_unequal_labels_fail() {
+  create_ipv4_job
+  start_relays
+  FARLINK_LABEL=step-20 start_site ocean
+  FARLINK_LABEL=step-40 start_site atmosphere
+  local site
+  for site in ocean atmosphere; do
+    wait_for_output 'MPI_Init failed: the labels differ: .* "step-20", .* "step-40"' cat $site.log
+    wait "${site_pids[$site]}" && report_mismatch "a failure of site $site"
+  done
+  start_job
+  finish_job
+}
+
 test_exit_before_initialization() {
+  export FARLINK_LABEL=step-1
   block_dialing atmosphere
   create_ipv4_job
   start_relays

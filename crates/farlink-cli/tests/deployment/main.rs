@@ -97,6 +97,7 @@ test_cases!(
     status_without_site_shows_a_gateway_without_lan,
     dead_relay_and_missing_ranks,
     exit_before_initialization,
+    mpi_sites_with_unequal_labels_fail,
     rank_missing_from_native_initialization
 );
 

@@ -103,7 +103,8 @@ impl Launches {
     /// Returns whether `launch` is a new submission that began after every launch whose end is known.
     pub fn is_resubmission(&self, launch: &LaunchRecord) -> bool {
         let mut ended = self.records.iter().filter(|record| record.has_ended).peekable();
-        ended.peek().is_some()
+        self.find_record(launch.id).is_none()
+            && ended.peek().is_some()
             && ended.all(|record| record.alive_time < launch.start_time && record.is_other_submission(launch))
     }
 
