@@ -123,6 +123,7 @@ impl<E: Engine> State<E> {
                 self.assignment.assign_worker(connection, Network::Lan, None);
                 self.send_command(connection, Command::ConnectForwarder(connection, job.relays[relay].site, lane));
             }
+            Action::SuspectPath { .. } => {}
             Action::Classify { connection, lane } => self.send_command(connection, Command::Classify(connection, lane)),
             Action::Wake(connection) => {
                 let slot = self.assignment.get_slot(connection);

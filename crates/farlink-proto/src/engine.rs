@@ -81,6 +81,12 @@ pub enum Action {
         /// As for `Connect`.
         has_small_segments: bool,
     },
+    /// Traffic through a connection to the LAN address of `relay` may have stalled. A
+    /// [`SegmentLimiter`](crate::SegmentLimiter) tests the path, and a driver ignores this.
+    SuspectPath {
+        /// Index into `Job::relays`.
+        relay: usize,
+    },
     /// The lane of an accepted connection is now known.
     Classify {
         /// The accepted connection.

@@ -276,7 +276,7 @@ impl<E: Engine> Process<E> {
                     self.write_frames(environment, id);
                 }
                 Action::Close(id) => self.close_connection(environment, id),
-                Action::Classify { .. } => {}
+                Action::Classify { .. } | Action::SuspectPath { .. } => {}
             }
         }
         let Some(timeout) = self.engine.poll_timeout() else { return };

@@ -85,3 +85,20 @@ fn other_faults_give_no_connection_small_segments() {
         });
     }
 }
+
+/// Without the fallback, the ranks would keep returning to the sibling, whose heartbeats pass.
+#[test]
+fn sibling_behind_a_black_hole_carries_the_traffic_of_a_drained_relay() {
+    for action in ["drop_large_packets", "lan_mtu"] {
+        let faults = format!(
+            r#"{{ action = "drain", relay = "ocean-1", at = "1s" }},
+            {{ action = "{action}", gateway = "ocean-2", max_packet_size = 1500, at = "1s" }}"#
+        );
+        let text = create_scenario("", &faults);
+        run_seeds(4, |seed| {
+            let report = simulate_text(seed, &text);
+            assert!(report.duration < Duration::from_secs(32), "{:?}: seed {seed} of {text}", report.duration);
+            assert!(report.measurements.counters["network.small_segment_connections"] > 0, "seed {seed} of {text}");
+        });
+    }
+}

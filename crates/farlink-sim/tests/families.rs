@@ -31,6 +31,11 @@ fn three_outages_do_not_add_up() {
 }
 
 #[test]
+fn two_stalls_of_almost_twice_the_timeout_only_delay() {
+    assert_no_errors("stall-twice", 56);
+}
+
+#[test]
 fn firewall_that_keeps_forgetting_connections_only_delays() {
     assert_no_errors("repeated-forgetting", 100);
 }

@@ -58,6 +58,8 @@ struct Trunk {
     /// Receipts before this time join the batch.
     next_receipt_time: Time,
     shared_frame: Option<Frame>,
+    /// Whether a rank has closed its channel since the last hello.
+    has_lost_channel: bool,
 }
 
 /// The engine of a node's forwarder. It accepts the connections of ranks, and dials the relays that they name.
@@ -88,6 +90,7 @@ impl ForwarderEngine {
                 flush_time,
                 next_receipt_time,
                 shared_frame,
+                has_lost_channel: false,
             }
         };
         let trunks = job.sites[site]
@@ -138,6 +141,10 @@ impl ForwarderEngine {
         let Some(index) = self.trunks.iter().position(|trunk| (trunk.relay, trunk.lane) == (relay, lane)) else {
             return self.table.close_connection(connection);
         };
+        // A rank replaces a stalled channel long before this forwarder replaces the trunk.
+        if std::mem::take(&mut self.trunks[index].has_lost_channel) && self.trunks[index].dialer.established.is_some() {
+            self.table.push_action(Action::SuspectPath { relay });
+        }
         self.set_role(connection, Role::Channel(index));
         self.table.push_action(Action::Classify { connection, lane });
         self.trunks[index].channels.insert(connection, Channel { hello: Some(frame), held_heartbeat: None });
@@ -245,6 +252,7 @@ impl ForwarderEngine {
         self.flush_batch(now, index);
         let trunk = &mut self.trunks[index];
         trunk.channels.remove(&channel);
+        trunk.has_lost_channel = true;
         trunk.waiting_channels.remove(&channel);
         match trunk.dialer.established {
             Some(_) if trunk.dialer.silence.has_lasted(now, self.silence_timeout) => self.reset_trunk(now, index),

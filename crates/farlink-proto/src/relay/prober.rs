@@ -50,7 +50,7 @@ struct Probe {
     send_time: Option<Time>,
     /// Until this time, the exchange takes the place of a new one with the same peer.
     exclusion_end: Time,
-    /// When an accepted request was sent, in its sender's clock.
+    /// When an accepted request was sent, in its sender's clock, or when an echo was returned.
     request_time: Option<Time>,
     full_size: Option<Direction>,
 }
@@ -410,7 +410,9 @@ impl Prober {
                 context.table.close_connection(id);
                 (echo_time, identity, report)
             }
-            ProbeMessage::Echo if probe.relay.is_none() => {
+            // One answer for each connection bounds what replayed messages can queue.
+            ProbeMessage::Echo if probe.relay.is_none() && probe.request_time.is_none() => {
+                probe.request_time = Some(now);
                 context.table.send_frame(id, encode_padded_message(&message, padding_length));
                 return None;
             }

@@ -222,6 +222,10 @@ impl<E: Engine> Engine for SegmentLimiter<E> {
                 self.dials.insert(*connection, Dial { destination, suspicion_time: None });
             }
             Action::Close(connection) => self.record_closed_dial(*connection),
+            Action::SuspectPath { relay } => {
+                let now = self.last_time;
+                self.update_path((*relay, Network::Lan), |path| path.record_loss(now, false));
+            }
             _ => {}
         }
         Some(action)

@@ -19,6 +19,11 @@ fn simulate_seed(seed: u64, text: &str) -> Report {
 /// seed may violate another promise.
 #[track_caller]
 fn expect_violation(text: &str, promise: Promise, symptoms: &[&str]) {
+    expect_violation_within(SEED_COUNT, text, promise, symptoms);
+}
+
+#[track_caller]
+fn expect_violation_within(seed_count: u64, text: &str, promise: Promise, symptoms: &[&str]) {
     let has_symptoms = |seed| {
         let report = simulate_seed(seed, text);
         let mut violated = report.check.verdicts.iter().filter(|verdict| verdict.violation_count > 0);
@@ -26,7 +31,7 @@ fn expect_violation(text: &str, promise: Promise, symptoms: &[&str]) {
         let is_expected = |message: &str| symptoms.iter().all(|symptom| message.contains(symptom));
         violated.any(|verdict| verdict.violations.iter().any(|violation| is_expected(&violation.message)))
     };
-    assert!((0..SEED_COUNT).any(has_symptoms), "no seed violates {promise:?} with {symptoms:?}");
+    assert!((0..seed_count).any(has_symptoms), "no seed violates {promise:?} with {symptoms:?}");
 }
 
 /// Correct: a cut shorter than `failure_timeout` only delays. One seed in three has the error.
@@ -44,8 +49,8 @@ fn known_issue_cut_of_almost_the_timeout_ends_a_job_at_64_kbps() {
     expect_violation(text, Promise::NoSpuriousErrors, &["the link between", "made no progress"]);
 }
 
-/// Correct: stalls shorter than `failure_timeout` only delay, given 0.5 s and six round trips between them. One seed
-/// in four has the error.
+/// Correct: stalls shorter than `failure_timeout` only delay, given 0.5 s and six round trips between them. Most
+/// seeds have the error.
 #[test]
 fn known_issue_separate_stalls_add_up_at_64_kbps() {
     let text = r#"failure_timeout = "60s"
@@ -65,7 +70,7 @@ fn known_issue_separate_stalls_add_up_at_64_kbps() {
         duration = "59s 990ms"
         repeat = 4
         period = "60s 570ms""#;
-    expect_violation(text, Promise::NoSpuriousErrors, &["no full-size packet"]);
+    expect_violation(text, Promise::NoSpuriousErrors, &["was unreachable from"]);
 }
 
 /// 100 senders take turns, and the outages can take five frames of one of them in a row.
@@ -82,18 +87,21 @@ fn known_issue_repeated_outages_end_a_pair_that_waits_in_turn_for_a_slow_link() 
     expect_violation(text, Promise::NoSpuriousErrors, &["was unreachable from"]);
 }
 
-/// The simulator reports a hang once no new byte was sent and no operation has ended for 2 `failure_timeout` + 20 s.
-///
-/// Correct: the messages keep arriving, or fail by the deadline of a stall. One seed in ten has neither.
+/// Correct: finalize ends within `failure_timeout` + 3 s of the last other operation. One seed in 200 has it later.
 #[test]
-fn known_issue_drop_to_64_kbps_gives_neither_progress_nor_an_error() {
+fn known_issue_drop_to_64_kbps_delays_finalize() {
     let text = r#"failure_timeout = "2500ms"
         expect = "either"
         site = [{ name = "ocean", ranks = 1, relays = 3 }, { name = "atmosphere", ranks = 5, relays = 1 }]
         link = { rate = "10 Mbps" }
         operations = { messages = 300, duration = "150ms", max_length = "1 KiB", pairs = 2, burst = 0.9 }
         fault = [{ action = "slow", rate = "64 kbps", at = "120ms" }]"#;
-    expect_violation(text, Promise::ErrorsNeverHangs, &["never completed"]);
+    expect_violation_within(
+        8 * SEED_COUNT,
+        text,
+        Promise::ErrorsNeverHangs,
+        &["finalize", "expected it to complete by"],
+    );
 }
 
 /// The link passes packets for 0.2 s between its cuts, while one site's gateway is off its LAN.

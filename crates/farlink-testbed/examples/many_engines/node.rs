@@ -110,7 +110,11 @@ impl Node {
         | Action::Classify { connection, .. }
         | Action::Wake(connection)
         | Action::RestartCongestionControl(connection)
-        | Action::Close(connection)) = &mut action;
+        | Action::Close(connection)) = &mut action
+        else {
+            self.actions.push_back(action);
+            return None;
+        };
         let own = (member, *connection);
         let Some(&peer) = self.peers.get(&own) else {
             *connection = self.encode_id(own);

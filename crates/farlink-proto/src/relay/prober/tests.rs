@@ -7,7 +7,7 @@ use crate::liveness::Direction;
 use crate::relay::context::Context;
 use crate::wire::handshake::PROTOCOL_VERSION;
 use crate::wire::hop::encode_hop_message;
-use crate::wire::probe::{ProbeMessage, ProbeReport};
+use crate::wire::probe::{ProbeMessage, ProbeReport, encode_padded_message};
 use crate::{Action, ConnectionId, Engine, Frame, Ledger, RelayEngine, Time};
 
 const RUN_ID: u64 = 7;
@@ -85,6 +85,16 @@ fn create_request(header: (u32, u64, usize, usize), time: Time, full_size: Optio
         receiver_time,
         full_size,
     })
+}
+
+#[test]
+fn echo_is_returned_once_with_its_padding_and_renews_nothing() {
+    let ([mut engine, _], now) = (create_engines(), create_time(10));
+    let request = encode_padded_message(&ProbeMessage::Echo, 8948);
+    let (connection, answer) = accept_frame(&mut engine, now, &request);
+    assert_eq!(answer.unwrap().get_length(), request.get_length());
+    assert!(deliver_frame(&mut engine, now, connection, &request).is_none());
+    assert_eq!(get_heard_time(&engine), None);
 }
 
 #[test]
