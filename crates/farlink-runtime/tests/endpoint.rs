@@ -669,6 +669,7 @@ fn every_connection_survives_a_black_hole_in_either_direction() {
             (Attachment::Shared, BulkTransport::Udp, "sport"),
             (Attachment::Shared, BulkTransport::Tcp, "dport"),
         ] {
+            println!("{attachment:?}, {bulk_transport:?}, {direction}");
             set_input_rule("");
             let deployment = Deployment::start_with_relay_count(&[3, 1], 2, |job| {
                 (job.attachment, job.bulk_transport) = (Some(attachment), bulk_transport);

@@ -2,6 +2,9 @@
 
 mod seeds;
 
+use farlink_scenario::Scenario;
+use farlink_sim::{Serialization, run_campaign};
+
 use self::seeds::{run_seeds, simulate_text};
 
 /// The messages are short, so only the full-size probes can show a gap.
@@ -79,4 +82,21 @@ fn stall_of_almost_twice_the_timeout_only_delays_after_a_cut() {
     let cut = r#"{ action = "cut", at = "5s", duration = "2s" }"#;
     let text = create_stall_scenario("survives", "64 KiB", r#"duration = "119s 990ms""#, cut);
     run_seeds(48, |seed| _ = simulate_text(seed, &text));
+}
+
+/// The gap of 1 s is too short for a turn of each of the 30 pairs. In one seed of 60, no pair has one.
+#[test]
+fn gap_after_a_stall_of_the_link_counts_for_the_pairs_that_get_no_turn_in_it() {
+    let text = r#"failure_timeout = "10s"
+        expect = "survives"
+        site = [{ name = "ocean", ranks = 8, relays = 4 }, { name = "atmosphere", ranks = 8, relays = 3 }]
+        link = { rate = "10 Mbps", round_trip = "45ms" }
+        operations = { messages = 60, duration = "2s", max_length = "2 MB", pairs = 30 }
+        fault = [
+            { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms" },
+            { action = "corrupt", relay = "ocean", probability = 1.0, at = "22s", duration = "19s 990ms" },
+        ]"#;
+    let create_scenario = |seed| Scenario { seed, ..Scenario::parse(text).unwrap() };
+    let campaign = run_campaign(0..24, Serialization::CorruptedFrames, create_scenario, |_| {}).unwrap();
+    assert!(campaign.failures.len() <= 3, "{:?}", campaign.failures);
 }

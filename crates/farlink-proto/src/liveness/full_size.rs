@@ -19,8 +19,8 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// The others wait longer by one to two times this, in which they learn of its answer.
 const STAGGER: Duration = Duration::from_millis(800);
 /// The least time between the probes of the two directions. An unanswered one is repeated after twice this, so that no
-/// gap between two stalls is missed.
-const SPACING: Duration = Duration::from_millis(250);
+/// gap between two stalls is missed. The heard time advances in steps of about 200 ms.
+const SPACING: Duration = Duration::from_millis(180);
 
 /// The direction of a full-size packet, as one relay sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

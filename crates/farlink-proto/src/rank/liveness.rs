@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::attribution::Attribution;
 use super::failure_detector::{FailureDetector, MAX_HEALTHY_AGE, RANK_SLACK};
 use super::identity::Identity;
-use super::stall_watchdog::{StallWatchdog, compute_link_stall_timeout};
+use super::stall_watchdog::{STALL_MARGIN, StallWatchdog, compute_link_stall_timeout};
 use crate::rank_times::RankAges;
 use crate::wire::hop::Status;
 use crate::{Cause, RankSet, Time, Verdict};
@@ -18,7 +18,9 @@ pub(super) struct Liveness {
     attribution: Attribution,
     /// For each site, the time without a full-size packet.
     link_watchdogs: Vec<StallWatchdog>,
-    /// The sites for which that time was too long while a probe was overdue. Relays that keep restarting send none.
+    /// For each site, when a full-size packet last ended a stall of at least `STALL_MARGIN`.
+    stall_end_times: Vec<Option<Time>>,
+    /// The sites for which the time without one was too long while a probe was overdue. Relays that keep restarting send none.
     stalled_sites: BTreeSet<usize>,
 }
 
@@ -28,6 +30,7 @@ impl Liveness {
             detector: identity.create_detector(now),
             attribution: Attribution::new(now, identity.job.sites.len()),
             link_watchdogs: vec![StallWatchdog::new(now); identity.job.sites.len()],
+            stall_end_times: vec![None; identity.job.sites.len()],
             stalled_sites: BTreeSet::new(),
             identity,
         }
@@ -53,7 +56,13 @@ impl Liveness {
             link.own_heard_age.into_iter().for_each(|age| self.attribution.record_route_time(site, send_time - age));
             self.detector.record_contact(site, link.contact.convert_to_times(send_time));
             watchdog.record_heard_time(self.detector.get_link_time(site));
-            link.full_size_age.into_iter().for_each(|age| watchdog.record_progress(send_time - age));
+            if let Some(progress_time) = link.full_size_age.map(|age| send_time - age) {
+                let stall_duration = watchdog.get_stall_duration();
+                watchdog.record_progress(progress_time);
+                if stall_duration - watchdog.get_stall_duration() >= STALL_MARGIN {
+                    self.stall_end_times[site] = Some(progress_time);
+                }
+            }
             let timeout = compute_link_stall_timeout(self.identity.job.failure_timeout);
             if link.is_probe_overdue && watchdog.get_stall_duration() >= timeout && site != self.identity.site {
                 self.stalled_sites.insert(site);
@@ -84,6 +93,10 @@ impl Liveness {
     pub fn find_path_heard_time(&self, peer: u32) -> Time {
         let link_time = self.detector.get_link_time(self.identity.job.find_site_of_rank(peer));
         self.detector.find_last_heard_time(&peer.into()).map_or(link_time, |time| time.min(link_time))
+    }
+
+    pub fn get_stall_end_time(&self, site: usize) -> Option<Time> {
+        self.stall_end_times[site]
     }
 
     /// Returns the ranks that were in an outage at the last status.

@@ -181,6 +181,11 @@ impl Pair {
         )
     }
 
+    /// See [`LaneWatchdog::record_link_stall_end`].
+    pub fn record_link_stall_end(&mut self, end_time: Time, progress: &SiteProgress) {
+        self.watchdogs.iter_mut().flatten().for_each(|watchdog| watchdog.record_link_stall_end(end_time, progress));
+    }
+
     /// See [`LaneWatchdog::poll_relay_request`]. It takes a timeout of payload.
     pub fn poll_relay_request(&mut self, stall_timeout: Duration) -> Option<u32> {
         let has_timed_out = self.in_flight.get_failure_count(Lane::Bulk) > 0;

@@ -9,7 +9,7 @@ use crate::wire::hop::RANK_HEARTBEAT_INTERVAL;
 use crate::{Lane, Time};
 
 /// Added to twice `failure_timeout`. It covers every recovery of the data plane, so a stall needs no exceptions.
-const STALL_MARGIN: Duration = Duration::from_secs(6);
+pub(super) const STALL_MARGIN: Duration = Duration::from_secs(6);
 /// However much a relay underestimates the link, a frame gets about this many attempts before its pair is stalled.
 const MIN_ATTEMPT_COUNT: u32 = 8;
 /// While other pairs get receipts, a pair is stalled only after this many timeouts that neither an overflow of a relay
@@ -108,6 +108,14 @@ impl LaneWatchdog {
         let interval = (stall_timeout / RELAY_REQUEST_COUNT).min(MAX_RELAY_REQUEST_INTERVAL);
         let relay_count = self.watchdog.get_stall_duration().div_duration_f64(interval) as u32;
         (relay_count > std::mem::replace(&mut self.requested_relay_count, relay_count)).then_some(relay_count)
+    }
+
+    /// Forgets the time before `end_time`, at which a stall of the whole link has ended, once any pair has had a receipt
+    /// since. The gap before the next stall may be too short for a turn of each pair.
+    pub fn record_link_stall_end(&mut self, end_time: Time, progress: &SiteProgress) {
+        if progress.get_receipt_time(self.lane) >= Some(end_time) {
+            self.watchdog.record_progress(end_time);
+        }
     }
 
     /// Counts up to `heard_time`, and returns whether the pair has been stalled for `stall_timeout`. It has had

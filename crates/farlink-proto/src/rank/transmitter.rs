@@ -313,6 +313,7 @@ impl Transmitter {
             }
             timers.schedule_timer(Timer::Resend, pair.expire_transmissions(now, resources));
             let (times, progress) = ((now, liveness.find_path_heard_time(peer)), &resources.site_progress[pair.site]);
+            liveness.get_stall_end_time(pair.site).inspect(|time| pair.record_link_stall_end(*time, progress));
             let are_stalled = [Lane::Control, Lane::Bulk].map(|lane| {
                 let has_path =
                     || !(lane == Lane::Bulk && is_bulk_blocked) && count_paths(now, connections, lane, peer) > 0;

@@ -38,8 +38,10 @@ impl Deployment {
         let (job, secret) = (Arc::new(job), Secret::generate());
         let start_relay = |(index, listeners): (usize, [Listener; 2])| {
             let engine = Demultiplexer::new(RelayEngine::new(read_clock(), job.clone(), index, rand::random()));
+            let bind_udp = || Listener::bind_udp_address(listeners[1].get_address().unwrap(), Network::Wan).unwrap();
+            let udp_listener = (job.bulk_transport == farlink_config::BulkTransport::Udp).then(bind_udp);
             let options = DriverOptions {
-                listeners: listeners.into(),
+                listeners: listeners.into_iter().chain(udp_listener).collect(),
                 bulk_worker_count: 2,
                 bulk_start_rate: 0,
                 ..DriverOptions::new(job.clone(), &secret)

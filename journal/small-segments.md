@@ -1,0 +1,75 @@
+# Small segments on a path that drops large packets
+
+**Problem.** A path with a wrong MTU and no ICMP passes handshakes and heartbeats, and no payload. The engines replaced each stalled
+connection with one that stalled too, and the job ended after 2 `T` + 6 s: 20 minutes by default. Among 960 nodes, one wrong MTU is likely.
+No socket set `TCP_MAXSEG`, although the dialer's SYN alone limits both directions.
+
+**Decision.** `SegmentLimiter` wraps an engine, in the driver and in the simulator, so ranks, forwarders, peers and siblings share one rule.
+
+1. The end of a dialed connection starts a series of tests of its path, at most once a second.
+2. A test is a probe connection, without TLS, that carries one full segment each way. Small and full-size tests alternate.
+3. Two full-size tests that connect and get no echo, each between two small ones that pass, limit the path to 1,200 bytes.
+   The limiter closes the path's connections, and the engine dials them again. A QUIC stream becomes TCP.
+4. A limited path repeats the series after 1, 2, 4 and then every 8 s. Any full-size echo restores it.
+
+A cut fails the small test, and congestion lengthens it, which lengthens the timeout of the full-size one. Probes and operator requests always have small
+segments, so they need no fallback. The local path has no engine, but already times stalls and can change sockets at any time: it dials with small
+segments after a stall, and a handshake with padding is both its test and its next socket.
+
+## Options
+
+Only the last row was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| `Dialer` alternates sizes after each timeout | Every second cut would leave a healthy path with small segments, and need a second reconnection. Its four owners close connections in different ways |
+| Pad each hello | A jumbo packet takes over a second at 64 kbps, in each reconnection. A path that drops even small segments would have no connection, and fail as an outage, after `T` |
+| `tcp_mtu_probing` | A `sysctl` that needs root |
+| A flag in the hello, for `status` | Unnecessary: both ends read the segment size from the socket |
+| 536 bytes instead of 1,200 | Twice the packets, for paths below IPv6's least MTU |
+| A controlled test beside the traffic | Chosen |
+
+## Measurements
+
+All are simulated. An exchange of 100 MB at 10 Gbps and 45 ms takes 1.35 s without a fault. The fault begins within it, with `T` = 10 min. Three seeds each:
+
+| Fault | Direct ranks | Behind a forwarder |
+| --- | --- | --- |
+| The link, in one or both directions | 3.8 to 3.9 s | 3.8 to 8.3 s |
+| One node's LAN | 4.0 to 4.8 s | 6.4 to 7.4 s |
+| The LAN of both gateways of a site | 4.1 to 4.8 s | 6.3 to 7.1 s |
+
+A node that first uses such a path in a later exchange is delayed then, by about 3 s. Most of each delay is the existing timeout of the stalled connection.
+Behind a forwarder the LAN rows were first 7.5 to 11.5 s: the trunk was replaced only after the rank's second timeout. The forwarder now requests a
+test when a rank reopens its channel. The throughput of small segments on real hardware was not measured.
+
+The families `black-hole`, `black-hole-repeated` and `black-hole-impaired` had no error in 200 seeds each, with `T` from 1 s.
+
+**Wrong guesses.** The tests were expected to displace the probes of slow links, and to need pacing. They did not: in an outage a test ends at its SYN.
+`two-outages-200kbps` at `T` = 20 s had an early error in 1 of 500 seeds, before and after. And a TLS handshake was expected to need the fallback, but
+its flights are shorter than a small segment. A stalled handshake starts a series anyway.
+
+## Stalls are timed from the last probe
+
+A full-size probe had to fill a jumbo packet, so it was rare, and a relay needed other evidence to date a stall. A restart or an unrelated timeout
+falsified that: at `T` = 60 s, a stall of almost 2 `T` with a restart ended [27 of 48 jobs](bug-stall-timed-from-the-last-probe.md). So the checker permitted an error after `T`.
+
+A probe now fills 1,200 bytes, and one relay sends it every 2 s at any `T`. That is within the rank's margin of 6 s, so `stall_evidence.rs` is deleted, and the checker
+permits the error only after 2 `T`. Siblings' reports reset the schedule, or every relay would probe at that rate.
+
+The smaller probes also help the slowest links. `slowdown-64kbps` had 4 hangs and 5 late completions in 100 seeds, and with small probes alone 0 and 3.
+
+The stricter checker found no violation in 3,000 generated seeds at `T` = 8 s. The new family `stall-twice`, two stalls of 2 `T` − 10 ms with the shortest gap, found two causes
+in 4 of 600 seeds at `T` = 10 s:
+
+- **The probes missed the gap.** Their retry after 0.5 s of heard time took 0.6 s, because that time advances in steps of 0.2 s. It is now 0.36 s.
+- **A pair got no turn in the gap**, so its watchdog added both stalls: 7 of 12 seeds with 30 pairs at 10 Mbps. A pair now forgets the time before the end of a stall of the
+  whole link, once any pair of its site has had a receipt since. Without that condition, a corruption that outlasts the link's stall would be reported late.
+
+RESULT
+
+## Open
+
+- Separate stalls still add up if their gap carries no payload of any pair, as at 64 kbps.
+- A black hole is found only when traffic stalls in it. An idle path keeps its segment size.
+- Traffic still returns from a drained relay to a sibling that drops even small segments.
