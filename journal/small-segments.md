@@ -66,7 +66,7 @@ in 4 of 600 seeds at `T` = 10 s:
 - **A pair got no turn in the gap**, so its watchdog added both stalls: 7 of 12 seeds with 30 pairs at 10 Mbps. A pair now forgets the time before the end of a stall of the
   whole link, once any pair of its site has had a receipt since. Without that condition, a corruption that outlasts the link's stall would be reported late.
 
-RESULT
+The same 600 seeds then had no violation. With a gap of 1 s, the 30 pairs went from 7 early errors in 12 seeds to 1 in 60; with 0.78 s, 2 in 24 remain.
 
 ## Open
 
