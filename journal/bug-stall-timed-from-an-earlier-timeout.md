@@ -12,3 +12,5 @@ One seed also fails with a stall of 117 s.
 **Not built.** A probe after each timeout would tell the two apart, but [jumbo probes cause early errors](liveness-probes.md#one-full-size-probe-for-both-sites) at 64 kbps.
 
 **Test.** `known_issue_stall_is_timed_from_an_earlier_timeout_of_a_connection`.
+
+**Fixed** since: a stall is [timed from frequent small probes](small-segments.md#stalls-are-timed-from-the-last-probe), and the tests named here have become those of `stall_gaps.rs`.

@@ -53,3 +53,5 @@ In an independent, model-run test on real processes, the job survived a stall of
 So the checker still permits an error after a stall longer than `T`.
 
 Also found here, with and without this fix, and not traced: in 1 of 12 seeds of `stall-corruption` at `T` = 10 min (seed 8), [a pair's error is 10 s late](bug-late-error-of-lasting-corruption.md).
+
+**Fixed** since: a stall is [timed from frequent small probes](small-segments.md#stalls-are-timed-from-the-last-probe), and the tests named here have become those of `stall_gaps.rs`.
