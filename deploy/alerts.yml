@@ -39,7 +39,12 @@ groups:
         annotations:
           summary: Ranks ended before they joined. `farlink status` names them.
       - alert: FarlinkRanksSilent
-        expr: min(farlink_silent_ranks and on (instance) farlink_run_known == 1) > 0
+        # A relay that hears no peer may know only an earlier run.
+        expr: >
+          (
+            min(farlink_silent_ranks and on (instance) (farlink_run_known == 1) and on (instance) (farlink_peer_up == 1))
+            or min(farlink_silent_ranks and on (instance) (farlink_run_known == 1))
+          ) > 0
         for: 30s
         labels: { severity: critical }
         annotations:

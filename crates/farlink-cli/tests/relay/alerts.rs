@@ -158,7 +158,14 @@ fn alert_on_silent_ranks_fires_beside_a_relay_without_a_run() {
     let relays = [first, last, deployment.start_relay_with(&job, 1, &METRICS_OPTIONS)];
     drop(ranks.pop());
     wait_until(|| relays[..2].iter().all(|relay| relay.fetch_metric("farlink_silent_ranks") > 0.0));
-    assert_alerts(&relays, "FarlinkRanksSilent", &[json!("{alertname=\"FarlinkRanksSilent\"}")]);
+    let expected = [json!("{alertname=\"FarlinkRanksSilent\"}")];
+    assert_alerts(&relays, "FarlinkRanksSilent", &expected);
+
+    // The same if that relay has been cut off since an earlier run.
+    let mut scrapes = relays.each_ref().map(RelayProcess::fetch_metrics);
+    assert_contains(&scrapes[2], "farlink_run_known 0");
+    scrapes[2] = scrapes[2].replace("farlink_run_known 0", "farlink_run_known 1");
+    assert_alerts_of_scrapes(scrapes, "FarlinkRanksSilent", &expected);
 }
 
 #[test]

@@ -1,16 +1,19 @@
-//! Which frames wait for a batch, at both ends of a trunk.
+//! Which frames wait for a batch, at both ends of a trunk, and how a route test uses a trunk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use farlink_codec::ByteOrder;
 use farlink_config::Job;
 
-use super::{Demultiplexer, ForwarderEngine};
+use super::{ChannelMessage, Demultiplexer, ForwarderEngine, encode_channel_message};
 use crate::load::compute_batch_delay;
 use crate::wire::handshake::{Client, RankIdentity, encode_hello};
 use crate::wire::routed::{Body, Route, Transfer, encode_routed_frame};
-use crate::{Action, ConnectionId, Engine, Frame, Lane, Network, RelayEngine, Time};
+use crate::{
+    Action, ConnectionId, Engine, Frame, Lane, Network, OperatorRequest, RelayEngine, Time, encode_operator_request,
+};
 
 const START_TIME: Time = Time(1_000_000_000);
 
@@ -49,6 +52,18 @@ fn create_frame(transmission: Option<u64>) -> Frame {
     encode_routed_frame(route, &Body::Transfer(Transfer::default()), Bytes::new())
 }
 
+fn create_hello(job: &Job, rank: u32, lane: Lane) -> Frame {
+    let identity = RankIdentity {
+        rank,
+        incarnation: 1,
+        submission: 0,
+        run_id: None,
+        supervisor: None,
+        byte_order: ByteOrder::Little,
+    };
+    encode_hello(job.compute_digest(), 0, Client::Rank { identity, launch: Default::default(), lane })
+}
+
 impl Fixture {
     fn new(rank_count: u32) -> Self {
         let mut job = Job::new("test", "unused");
@@ -60,20 +75,7 @@ impl Fixture {
         let mut forwarder = ForwarderEngine::new(&job, 0);
         let mut relay = Demultiplexer::new(RelayEngine::new(START_TIME, job.clone(), 0, 1));
         let channel = forwarder.handle_accepted(START_TIME, Network::Lan, None);
-        let identity = RankIdentity {
-            rank: 1,
-            incarnation: 1,
-            submission: 0,
-            run_id: None,
-            supervisor: None,
-            byte_order: ByteOrder::Little,
-        };
-        let hello = encode_hello(
-            job.compute_digest(),
-            0,
-            Client::Rank { identity, launch: Default::default(), lane: Lane::Control },
-        );
-        forwarder.handle_input(START_TIME, channel, 0, vec![hello]);
+        forwarder.handle_input(START_TIME, channel, 0, vec![create_hello(&job, 1, Lane::Control)]);
         let dialed = std::iter::from_fn(|| forwarder.poll_action()).find_map(|action| match action {
             Action::Connect { connection, .. } => Some(connection),
             _ => None,
@@ -123,4 +125,32 @@ fn relay_of_a_large_site_holds_receipts_beyond_a_burst_until_a_message_or_the_ba
 fn no_frame_of_a_small_site_waits() {
     let mut fixture = Fixture::new(480);
     assert!((0..100).all(|_| [fixture.pass_forwarder(None), fixture.pass_relay(None)] == [1, 1]));
+}
+
+#[test]
+fn route_test_pads_one_channel_of_a_trunk_and_the_next_after_a_second() {
+    let Fixture { job, mut relay, .. } = Fixture::new(32);
+    let [_, bulk_trunk] = [Lane::Control, Lane::Bulk].map(|lane| {
+        let trunk = relay.handle_accepted(START_TIME, Network::Lan, None);
+        for rank in 2..32 {
+            let hello = Frame { hop_sequence: rank.into(), ..create_hello(&job, rank, lane) };
+            relay.handle_input(
+                START_TIME,
+                trunk,
+                0,
+                vec![encode_channel_message(&ChannelMessage::Open(rank.into())), hello],
+            );
+        }
+        trunk
+    });
+    let operator = relay.handle_accepted(START_TIME, Network::Lan, None);
+    let request = encode_operator_request(&job, 0, OperatorRequest::TestRoutes { test_id: 1 });
+    relay.handle_input(START_TIME, operator, 0, vec![request]);
+    let padded_channels = [0, 900, 1100].map(|milliseconds| {
+        let now = START_TIME + Duration::from_millis(milliseconds);
+        relay.handle_timeout(now);
+        let frames = std::iter::from_fn(|| relay.poll_frame(now, bulk_trunk));
+        Vec::from_iter(frames.filter(|frame| !frame.payload.is_empty()).map(|frame| frame.hop_sequence))
+    });
+    assert_eq!(padded_channels, [vec![2], vec![], vec![3]]);
 }

@@ -1,6 +1,6 @@
 //! The findings that follow from the route table.
 
-use farlink_proto::{Ledger, PathState, RankSet, RouteRow, RunStatus, Stall, StallSubject};
+use farlink_proto::{Ledger, PathState, PeerStatus, RankSet, RouteRow, RunStatus, Stall, StallSubject};
 
 use super::routes::Separation;
 use super::{
@@ -101,15 +101,18 @@ impl Evaluator<'_> {
         unrouted_ranks
     }
 
+    /// Returns what the statuses of the two `relays` say about each other.
+    fn list_views(&self, relays: [usize; 2]) -> Vec<&PeerStatus> {
+        let statuses = self.statuses.iter().filter(|status| relays.contains(&status.relay));
+        statuses.flat_map(|status| &status.peers).filter(|view| relays.contains(&view.relay)).collect()
+    }
+
     fn evaluate_wan_paths(&mut self, row: &RouteRow) {
         let job = self.job;
         for &(peer, state) in &row.peers {
-            let views = self.statuses.iter().flat_map(|status| status.peers.iter().map(|view| (status.relay, view)));
-            let mut views =
-                views.filter(|(relay, view)| [(row.relay, peer), (peer, row.relay)].contains(&(*relay, view.relay)));
             match state {
                 // Blocked UDP has its own finding.
-                PathState::Lost if !views.any(|(_, view)| is_udp_blocked(job, view)) => {
+                PathState::Lost if !self.list_views([row.relay, peer]).iter().any(|view| is_udp_blocked(job, view)) => {
                     let [source, destination] = [row.relay, peer].map(|relay| &job.relays[relay].name);
                     let message = format!("from relay {source} to relay {destination}, {PAYLOAD_LOSS} ({WAN_ADVICE})");
                     self.add_finding(Condition::Degraded, Subject::Path, message);
@@ -118,17 +121,17 @@ impl Evaluator<'_> {
                 PathState::Lost | PathState::Passed => {}
             }
         }
-        // The statuses of the answering relays describe their own silent peers, with the cause.
-        let has_status = |relay: usize| matches!(self.answers[relay], Some(Ok(_)));
-        let is_silent = |peer: &usize| {
+        // The status of either relay describes a silent peer better, with the cause.
+        let has_silent_view = |peer| self.list_views([row.relay, peer]).iter().any(|view| !view.is_live);
+        let is_untested = |peer: &usize| {
             job.relays[*peer].site != job.relays[row.relay].site
-                && !has_status(row.relay)
-                && !has_status(*peer)
                 && row.get_path_state(*peer).is_none()
+                && !has_silent_view(*peer)
         };
-        for peer in Vec::from_iter((0..job.relays.len()).filter(is_silent)) {
+        for peer in Vec::from_iter((0..job.relays.len()).filter(is_untested)) {
             let [source, destination] = [row.relay, peer].map(|relay| &job.relays[relay].name);
-            let message = format!("relay {source} cannot reach relay {destination}");
+            let message =
+                format!("relay {source} had no connection to relay {destination} during the test of its routes");
             self.add_finding(Condition::Degraded, Subject::Relay, message);
         }
     }

@@ -118,7 +118,8 @@ fn complete_table_is_healthy_and_permits_a_drain_without_answers_of_the_other_si
 
 #[test]
 fn path_that_is_lost_missing_or_limited_is_degraded_and_named() {
-    let faults: [(&str, Fault); 8] = [
+    let faults: [(&str, Fault); 9] = [
+        ("relay ocean-1 had no connection to relay atmosphere-2", |job| job.rows[0].peers.truncate(1)),
         ("from relay atmosphere-1 to relay ocean-2, small packets pass", |job| job.set_path(2, 1, PathState::Lost)),
         ("between relay ocean-2 and relay atmosphere-1, large", |job| job.set_path(2, 1, PathState::SmallSegments)),
         ("between relay atmosphere-1 and relay atmosphere-2, large", |job| {

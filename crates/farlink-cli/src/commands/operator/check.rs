@@ -167,10 +167,7 @@ fn survey_settled_relays(surveyor: &Surveyor) -> JobHealth {
     let has_just_started =
         health.relays.iter().flat_map(|relay| &relay.status).any(|status| status.uptime < SETTLING_TIME);
     if !has_just_started
-        && health
-            .findings
-            .iter()
-            .all(|finding| !matches!(finding.subject, Subject::Link | Subject::Relay | Subject::Path))
+        && health.findings.iter().all(|finding| !matches!(finding.subject, Subject::Link | Subject::Relay))
     {
         return health;
     }

@@ -37,10 +37,11 @@ impl SiteLink {
         ids.any(|id| context.table.has_small_segments(id))
     }
 
-    /// Returns the bytes that the peer `relay` has read from `stream`, unless that stream has been closed.
-    pub(in crate::relay) fn get_confirmed_offset(&self, relay: usize, stream: ConnectionId) -> Option<u64> {
+    /// Returns the bytes that the peer `relay` has read from `stream`, and when that count last rose. It returns `None` if
+    /// the stream has been closed.
+    pub(in crate::relay) fn get_stream_progress(&self, relay: usize, stream: ConnectionId) -> Option<(u64, Time)> {
         let (_, stream) = self.get_peer(relay).get_streams().iter_streams().find(|(id, _)| *id == stream)?;
-        Some(stream.get_unconfirmed().get_confirmed_offset())
+        Some((stream.get_unconfirmed().get_confirmed_offset(), stream.get_progress_time()))
     }
 
     /// Returns the stream and the end offset of an unconfirmed frame of at least `length` to the peer `relay`. If the job

@@ -82,14 +82,15 @@ impl WanTest {
         let Self { frame_length, spacing, timeout, .. } = *self;
         self.pending_peers.retain_mut(|PendingPeer { relay, start_time, attempt }| {
             let find_progress = |attempt: &Attempt| {
-                Some((link.get_confirmed_offset(*relay, attempt.stream)? >= attempt.end_offset, now - attempt.time))
+                let (confirmed_offset, progress_time) = link.get_stream_progress(*relay, attempt.stream)?;
+                let is_progressing = progress_time > attempt.time && now - progress_time < timeout / 2;
+                Some((confirmed_offset >= attempt.end_offset, is_progressing))
             };
             let state = match attempt.as_ref().and_then(find_progress) {
                 Some((true, _)) if link.has_small_segments(context, *relay) => PathState::SmallSegments,
                 Some((true, _)) => PathState::Passed,
                 _ if !link.iter_recent_peers(now).any(|peer| peer == *relay) => return false,
-                // A stream that stalls is replaced. So one that has outlived its attempt is only slow.
-                Some((false, age)) if age > timeout / 2 && now - *start_time < MAX_TEST_DURATION => return true,
+                Some((false, true)) if now - *start_time < MAX_TEST_DURATION => return true,
                 _ if now - *start_time > timeout => PathState::Lost,
                 Some((false, _)) => return true,
                 None => {
