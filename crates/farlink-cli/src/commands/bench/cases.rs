@@ -29,7 +29,7 @@ const CASES: [(&str, &[&str]); 20] = [
     ("one-pair", &[ONE_PAIR, "--relays 4 --bytes 8GB --messages-per-pair 128"]),
     ("one-pair-blocking", &[ONE_PAIR, "--relays 4 --bytes 4GB --messages-per-pair 4000 --blocking-sends"]),
     ("message-rate", &[ONE_PAIR, "--rate 10Gbps --bytes 32MB --messages-per-pair 500000"]),
-    ("coupled", &[]),
+    ("coupled", &["--rate 10Gbps --bytes 3GB --ranks 48"]),
     ("480-ranks", &["--ranks 480 --poll-interval 5ms"]),
     ("small-fields", &["--shape small-fields"]),
     ("halo", &[SHORT_MESSAGES, "--ranks 12 --pairs 36 --bytes 144KiB --exchanges 20"]),
