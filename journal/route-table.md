@@ -53,5 +53,11 @@ hello of the bulk connection, and the rank then ignores it. A path that had just
 segment ended it, and a LAN fault never started it. It is now the rank's wait, limited by the time since any rank of the relay got a
 receipt, which only delivered payload causes.
 
+**False alarms.** On real processes and a loaded machine, 169 consecutive calls of `status` during six runs, with their joins and ends, all said
+`HEALTHY`. The median call took 159 ms, and the longest 2.1 s.
+
+A job behind a rule that drops packets above 1,400 bytes looked almost stalled while `status` said `DEGRADED`: 8 MB in 23 s. Virtual interfaces pass
+several small segments as one packet, which the rule dropped. With `gso_max_segs 1` the same job sent 134 MB in 8 s.
+
 **What remains outside the table.** `check --site` still sends a long echo, because it runs on a node that has no rank yet. Only the
 ranks can test their local path, so the rows carry their reports.

@@ -137,7 +137,16 @@ test_routes_of_forwarders_and_relay_subsets_are_tested() {
   finish_job
 }
 
+# A virtual interface passes several segments as one packet, which a rule on the packet length would drop.
+disable_segmentation_offload() {
+  local host
+  for host in {ocean,atmosphere}-{gw,compute}{1,2}; do
+    ip -netns "$host" link set eth0 gso_max_segs 1
+  done
+}
+
 test_tools_report_small_segments_of_a_node() {
+  disable_segmentation_offload
   start_job_with_failure_timeout 10m
   add_input_rule ocean-compute2 'meta length > 1400 drop'
   local subject fault='large packets are lost, so the connections use small segments'
@@ -158,6 +167,7 @@ test_tools_report_small_segments_of_a_node() {
 
 # Only the test's own padding can show the fault, and the first command must wait for the small segments.
 test_tools_report_small_segments_of_an_idle_gateway() {
+  disable_segmentation_offload
   create_job 10.1.0.1 10.2.0.1
   start_relay ocean-1
   start_relay atmosphere-1
@@ -172,6 +182,7 @@ test_tools_report_small_segments_of_an_idle_gateway() {
 
 # QUIC adapts its packets to the path, so only the liveness probes of ocean-2 could fail after the stop.
 test_job_survives_an_approved_stop_beside_a_udp_sibling_that_loses_large_packets() {
+  disable_segmentation_offload
   create_ipv4_job
   set_failure_timeout 3s
   sed -i 's/^bulk_transport = .*/bulk_transport = "udp"/' ./*/job.toml
