@@ -52,9 +52,16 @@ the wide area holds 16% of the budget, all of it in the reserve. Without P, a se
 - **S lapsed after two runs of the connection timer**, which was assumed to run every 500 ms. It runs whenever any connection needs it, so the site-local backlog could take the
   room that had accumulated for a long payload. The period is now measured.
 - **A newly arriving payload took freed room before the older deferred ones**, although it is needed last. Each arrival now serves the deferred ones first.
+- **Read-ahead took the room of short site-local payloads.** This was known, and was assumed to be rare. An independent, model-run test met it at once: beside a partly
+  received backlog, 1,000 head-to-head `MPI_Send` calls took 3.1 s instead of 0.01 s. The site-local limits now do not count read-ahead.
+- **S exempted site-local payloads below 4 KiB.** The same test had the same delay at 4,000 bytes, beside a site-local backlog of 20 kB messages. A payload is now exempt
+  if it is shorter than every deferred one of its path, which needs no size limit.
+
+That test ran 28 configurations with up to 24 ranks. Six that had collapsed ran 10 to 80 times faster, and none had wrong data or a hang.
 
 ## Cost and limits
 
-- While a backlog is read ahead beside a full budget, the cache has half of its size, and only site-local payloads below 256 bytes find room.
+- While a backlog is read ahead beside a full budget, the cache has half of its size.
+- Resident memory exceeds the stored bytes, as it did before. At 128 MiB it had grown by 167, 181 and 199 MiB after 0.4, 2.1 and 5.6 GB; the cause was not traced.
 - A payload above a sixteenth of `receive_buffer` is not read ahead. Beside a budget that is full of unreceived messages, each still costs a round trip.
 - A site-local payload that waits for room costs two more atomic additions. Not timed.

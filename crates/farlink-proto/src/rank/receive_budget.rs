@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use super::deferred_cache::DeferredCache;
 use super::resources::RESERVE_DIVISOR;
 
-/// A site-local payload with a charge of up to this many bytes leaves no room for the wide area. It is usually a control
-/// message, whose send should not wait for its receive.
-const MAX_EXEMPT_CHARGE: u64 = 4 << 10;
+/// A payload with a charge of up to this many bytes is usually a control message. A program may keep receiving those
+/// while it waits for a send that needs the other path's room, so their releases do not count.
+const MAX_CONTROL_CHARGE: u64 = 4 << 10;
 
 /// The path on which a payload arrives.
 #[derive(Clone, Copy)]
@@ -35,9 +35,11 @@ pub struct ReceiveBudget {
     is_recall_requested: AtomicBool,
     /// The part of `used_bytes` that is stored payload of the wide area.
     wide_area_bytes: AtomicU64,
+    /// The part of `wide_area_bytes` that was read ahead, and may lie in the reserve.
+    read_ahead_bytes: AtomicU64,
     /// By path, the length of the payloads that wait for room.
     deferred_bytes: [AtomicU64; 2],
-    /// Whether a payload above `MAX_EXEMPT_CHARGE` has been released in the current period, and in the previous one.
+    /// Whether a payload above `MAX_CONTROL_CHARGE` has been released in the current period, and in the previous one.
     has_release: [AtomicBool; 2],
 }
 
@@ -65,6 +67,7 @@ impl ReceiveBudget {
             cached_bytes: 0.into(),
             is_recall_requested: false.into(),
             wide_area_bytes: 0.into(),
+            read_ahead_bytes: 0.into(),
             deferred_bytes: Default::default(),
             has_release: Default::default(),
         }
@@ -83,11 +86,13 @@ impl ReceiveBudget {
         PayloadCharge { byte_count, max_used_bytes: if byte_count <= limit { limit } else { self.capacity } }
     }
 
-    /// Like [`create_charge`](Self::create_charge) for a site-local payload, which also leaves room for the wide area.
+    /// Like [`create_charge`](Self::create_charge) for a site-local payload. If `is_backlog`, it also leaves room for the
+    /// wide area.
     #[inline]
-    pub fn create_local_charge(&self, byte_count: u64, reserved_bytes: u64) -> PayloadCharge {
-        let charge = self.create_charge(byte_count, reserved_bytes);
-        if byte_count <= MAX_EXEMPT_CHARGE { charge } else { self.leave_room(charge, Path::WideArea) }
+    pub fn create_local_charge(&self, byte_count: u64, reserved_bytes: u64, is_backlog: bool) -> PayloadCharge {
+        // Read-ahead takes its room from the free part of the reserve, not from the part that short payloads may fill.
+        let charge = self.create_charge(byte_count, reserved_bytes.saturating_sub(self.get_read_ahead_bytes()));
+        if is_backlog { self.leave_room(charge, Path::WideArea) } else { charge }
     }
 
     /// Returns the charge of a payload from another site. Only one that could otherwise never fit displaces the cache.
@@ -120,6 +125,15 @@ impl ReceiveBudget {
 
     pub(super) fn set_wide_area_bytes(&self, byte_count: u64) {
         self.wide_area_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub(super) fn get_read_ahead_bytes(&self) -> u64 {
+        self.read_ahead_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_read_ahead_bytes(&self, byte_count: u64) {
+        self.read_ahead_bytes.store(byte_count, Ordering::Relaxed);
     }
 
     pub(super) fn add_deferred_bytes(&self, path: Path, byte_count: u64) {
@@ -212,7 +226,7 @@ impl ReceiveBudget {
     /// Returns the `byte_count` bytes that a stored payload was charged.
     #[inline]
     pub fn release_payload(&self, byte_count: u64) {
-        if byte_count > MAX_EXEMPT_CHARGE {
+        if byte_count > MAX_CONTROL_CHARGE {
             self.has_release[0].store(true, Ordering::Relaxed);
         }
         self.release_bytes(byte_count);

@@ -25,8 +25,6 @@ pub(super) struct PairResources {
     pub byte_order: ByteOrder,
     pub budgets: Arc<MessageBudgets>,
     pub receive_budget: u64,
-    /// The payload of all peers in [`Area::ReadAhead`](super::storage::Area::ReadAhead).
-    pub read_ahead_bytes: u64,
     pub outstanding_send_count: usize,
     /// The destination and the sequence number of each blocking send whose copy has not fitted `send_buffer`.
     pub uncopied_sends: BTreeSet<(u32, u64)>,
@@ -57,7 +55,6 @@ impl PairResources {
             byte_order,
             budgets: MessageBudgets::new(job),
             receive_budget: job.receive_buffer,
-            read_ahead_bytes: 0,
             outstanding_send_count: 0,
             uncopied_sends: BTreeSet::new(),
             is_finalizing: false,

@@ -38,7 +38,7 @@ impl Storage {
             return true;
         }
         let budget = &resources.budgets.receive_budget;
-        let free_bytes = resources.receive_budget / READ_AHEAD_DIVISOR - resources.read_ahead_bytes;
+        let free_bytes = resources.receive_budget / READ_AHEAD_DIVISOR - budget.get_read_ahead_bytes();
         let charge = match area {
             Area::Common => budget.create_wide_area_charge(length),
             Area::ReadAhead if length <= free_bytes && self.read_ahead_bytes < READ_AHEAD_FREE_FACTOR * free_bytes => {
@@ -63,10 +63,11 @@ impl Storage {
     fn update_counts(&mut self, resources: &mut PairResources, area: Area, update: impl Fn(u64) -> u64) {
         self.stored_bytes = update(self.stored_bytes);
         resources.statistics.buffered_receive_bytes = update(resources.statistics.buffered_receive_bytes);
-        resources.budgets.receive_budget.set_wide_area_bytes(resources.statistics.buffered_receive_bytes);
+        let budget = &resources.budgets.receive_budget;
+        budget.set_wide_area_bytes(resources.statistics.buffered_receive_bytes);
         if area == Area::ReadAhead {
             self.read_ahead_bytes = update(self.read_ahead_bytes);
-            resources.read_ahead_bytes = update(resources.read_ahead_bytes);
+            budget.set_read_ahead_bytes(update(budget.get_read_ahead_bytes()));
         }
     }
 

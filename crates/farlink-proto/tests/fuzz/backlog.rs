@@ -37,7 +37,7 @@ impl LocalBacklog {
     /// As in the local path, a message of this length may use a part of the last eighth.
     fn store_messages(&mut self) {
         let budget = &self.budgets.receive_budget;
-        while budget.try_add_payload(budget.create_local_charge(LENGTH, BUDGET / 8 * 15 / 17)) {
+        while budget.try_add_payload(budget.create_local_charge(LENGTH, BUDGET / 8 * 15 / 17, true)) {
             self.stored_count += 1;
         }
     }
@@ -145,7 +145,11 @@ fn peer_that_filled_receive_buffer_first_shares_it_with_another() {
 fn room_that_the_local_path_frees_goes_to_an_older_payload_before_an_arriving_one() {
     let mut cluster = Cluster::join_with_budgets(BUDGET);
     let budgets = cluster.ranks[RECEIVER].get_budgets();
-    assert!(budgets.receive_budget.try_add_payload(budgets.receive_budget.create_local_charge(BUDGET / 8 * 7, 0)));
+    assert!(budgets.receive_budget.try_add_payload(budgets.receive_budget.create_local_charge(
+        BUDGET / 8 * 7,
+        0,
+        true
+    )));
     // The cache holds no payload of this length.
     let length = 70_000;
     post_sends(&mut cluster, 0, 0..10, length);
@@ -157,13 +161,22 @@ fn room_that_the_local_path_frees_goes_to_an_older_payload_before_an_arriving_on
     assert_eq!((0..10).find(|tag| receive_message(&mut cluster, 0, *tag)), None);
 }
 
+#[test]
+fn read_ahead_leaves_room_for_short_local_payloads() {
+    let mut cluster = Cluster::join_with_budgets(BUDGET);
+    post_sends(&mut cluster, 0, STEP_COUNT..2 * STEP_COUNT, LENGTH);
+    post_sends(&mut cluster, 0, 0..STEP_COUNT, LENGTH);
+    (0..200).for_each(|tag| _ = receive_message(&mut cluster, 0, tag));
+    assert!(LocalBacklog::start(&cluster).stored_count >= 10);
+}
+
 /// The program may be waiting for the site-local send, so the room for the other path must not stay reserved.
 #[test]
 fn local_payload_that_fits_is_stored_once_the_rank_stops_receiving() {
     let mut cluster = Cluster::join_with_budgets(BUDGET);
     let budgets = cluster.ranks[RECEIVER].get_budgets();
     let budget = &budgets.receive_budget;
-    let try_store = |length| budget.try_add_payload(budget.create_local_charge(length, BUDGET / 8));
+    let try_store = |length| budget.try_add_payload(budget.create_local_charge(length, BUDGET / 8, true));
     assert!(try_store(BUDGET / 2) && try_store(BUDGET / 4));
     post_sends(&mut cluster, 0, 0..1, BUDGET / 2);
     budget.release_payload(BUDGET / 4);

@@ -445,7 +445,13 @@ impl Inbox {
     fn create_charge(&self, length: u64) -> PayloadCharge {
         let bit_count = (u64::BITS - length.leading_zeros()).min(MAX_LENGTH_BIT_COUNT);
         let byte_count = compute_stored_bytes(&self.budgets, length);
-        self.budgets.receive_budget.create_local_charge(byte_count, self.reserve_step * u64::from(bit_count))
+        // A message that is shorter than every deferred one is not what keeps the wide area's payloads waiting.
+        let is_backlog = self.deferred.first().is_some_and(|(shortest_length, _)| length >= *shortest_length);
+        self.budgets.receive_budget.create_local_charge(
+            byte_count,
+            self.reserve_step * u64::from(bit_count),
+            is_backlog,
+        )
     }
 
     #[inline]
