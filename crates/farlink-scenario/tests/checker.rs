@@ -282,6 +282,22 @@ fn join_may_be_refused_only_after_the_death_of_that_rank_or_its_first_rank() {
 }
 
 #[test]
+fn join_may_fail_for_a_rank_of_another_site_only_after_its_kill_or_failed_join() {
+    let fail_after_kill = |named_rank, killed_rank, kill_time| {
+        let recording = Recording::create_failed_join(5, FailureCause::Rank(named_rank), 2.0);
+        recording.add_fault(Fault::Kill(Target::Rank(killed_rank)), kill_time, None)
+    };
+    fail_after_kill(1, 1, 1.0).assert_violations(&[]);
+    fail_after_kill(1, 1, 3.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_after_kill(1, 2, 1.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    fail_after_kill(6, 6, 1.0).assert_violations(&[Promise::NoSpuriousErrors]);
+    // The join of rank 1 times out at 121 s.
+    let fail_during_cut = |end| Recording::create_failed_join(5, FailureCause::Rank(1), end).add_fault(CUT, 0.0, None);
+    fail_during_cut(121.1).assert_violations(&[]);
+    fail_during_cut(120.9).assert_violations(&[Promise::NoSpuriousErrors]);
+}
+
+#[test]
 fn only_the_loss_of_every_gateway_is_a_cut() {
     let kill_one = || Recording::new().add_fault(Fault::Kill(Target::Gateway(0)), 1.0, None).add_failure(0, LINK, 13.0);
     kill_one().assert_violations(&[Promise::NoSpuriousErrors]);

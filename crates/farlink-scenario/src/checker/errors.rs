@@ -98,6 +98,11 @@ impl Checker<'_> {
             FailureCause::JoinTimeout => {
                 time >= record.begin + self.scenario.join_timeout && self.was_join_blocked(time)
             }
+            // Without a label, a failed start also fails the other sites. The failed join of `peer` is checked too.
+            FailureCause::Rank(peer) if outages.get_site(peer) != outages.get_site(record.rank) => {
+                let has_failed = |join: &Record| join.get_cause().is_some() && join.get_end() < time;
+                was_killed(peer) || self.joins[peer as usize].is_some_and(has_failed)
+            }
             FailureCause::Rank(peer) => {
                 peer == first_rank && outages.get_pair(record.rank, peer).first_justified_error < time
             }
