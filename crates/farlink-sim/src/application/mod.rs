@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use farlink_codec::ByteOrder;
 use farlink_collective::StepId;
-use farlink_config::Job;
+use farlink_config::{Job, RunLabel};
 use farlink_proto::{
-    Claim, Envelope, Error, JoinError, MatchGate, OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet,
-    ReceiveRequest, SendMode, SendRequest, Time,
+    Claim, Envelope, Error, JoinError, MatchGate, OperationId, Pattern, RankEngine, RankEvent, RankLaunch, RankOptions,
+    RankSet, ReceiveRequest, SendMode, SendRequest, Time,
 };
 use farlink_scenario::{Endianness, FailureCause, Operation, Outcome};
 use rand::Rng;
@@ -72,6 +72,7 @@ pub struct Application {
     /// The id with which `farlink exec` reports this process's exit, if the rank runs under it.
     pub supervisor: Option<u64>,
     rank: u32,
+    has_label: bool,
     byte_order: Endianness,
     job: Arc<Job>,
     program: Arc<Program>,
@@ -110,8 +111,10 @@ impl Application {
         program: &Arc<Program>,
         rank: u32,
         byte_order: Endianness,
+        label: Option<RunLabel>,
     ) -> Self {
         let supervisor = environment.random.random::<bool>().then(|| environment.random.random());
+        let has_label = label.is_some();
         let create_engine = |now, incarnation| {
             let byte_order = convert_byte_order(byte_order);
             let options = RankOptions {
@@ -121,8 +124,7 @@ impl Application {
                 supervisor,
                 byte_order,
                 contact: rank.to_le_bytes().into(),
-                // Without a label, the restart of a rank during the join would fail the other sites.
-                launch: farlink_proto::RankLaunch { label: "1".parse().ok(), start_time: None },
+                launch: RankLaunch { label, start_time: None },
             };
             RankEngine::new(now, job.clone(), options)
         };
@@ -131,6 +133,7 @@ impl Application {
             stage: Stage::Joining { operation: recorder.record_post(environment.now, rank, Operation::Join) },
             supervisor,
             rank,
+            has_label,
             byte_order,
             job: job.clone(),
             program: program.clone(),
@@ -207,6 +210,7 @@ impl Application {
                 let cause = match error {
                     JoinError::Timeout { .. } => FailureCause::JoinTimeout,
                     JoinError::LeaderUnreachable { leader, .. } => FailureCause::Rank(leader),
+                    JoinError::FailedStart { rank, .. } if !self.has_label => FailureCause::Rank(rank),
                     _ => FailureCause::Other,
                 };
                 (operation, Outcome::Failed { cause, message: error.to_string() })

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use farlink_config::RunLabel;
 use farlink_proto::{Demultiplexer, DrainState, RelayEngine};
-use farlink_scenario::{Fault, FaultRecord, FaultStep, LanEffect, LinkEffect, Phase, Target};
+use farlink_scenario::{
+    Action, Fault, FaultEntry, FaultRecord, FaultStep, LanEffect, LinkEffect, Phase, Scenario, Target,
+};
 
 use super::Simulation;
 use crate::application::Application;
@@ -97,6 +100,7 @@ impl Simulation<'_> {
                 &self.program,
                 rank,
                 site.byte_order,
+                choose_label(self.scenario),
             );
             (self.ranks[rank as usize].process, self.ranks[rank as usize].needs_start) = (Some(application), false);
         }
@@ -179,6 +183,18 @@ impl Simulation<'_> {
             self.run_host(host, Trigger::Poll);
         }
     }
+}
+
+/// Returns a label only if `scenario` may restart a rank during the join, because the other sites outlive that failed
+/// start only with a label. All other scenarios join without one, which is the default.
+fn choose_label(scenario: &Scenario) -> Option<RunLabel> {
+    let is_restart_during_join = |entry: &FaultEntry| {
+        let has_end = entry.duration.is_some() || entry.until_exchange.is_some();
+        (entry.action == Action::Restart || (entry.action == Action::Kill && has_end))
+            && entry.from_launch == Some(true)
+            && (entry.rank.is_some() || entry.node.is_some())
+    };
+    scenario.faults.iter().any(is_restart_during_join).then(|| "1".parse().expect("the label is valid"))
 }
 
 /// Returns whether `faults` kill, and whether they pause, a target that `is_process` accepts.
