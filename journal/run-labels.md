@@ -39,7 +39,8 @@ No process can tell the resubmission of segment 1 from segment 2 if the other si
 in a job array, and a restart of every relay that knows the failure, need labels.
 
 The cutoff is as exact as the relays' knowledge. A test that killed a waiting submission and launched the other site in the same instant lost that race once, and now has labels.
-The simulator's ranks have one too: its generated scenarios restart a rank during the join, and expect the other sites to outlive that.
+The simulator's ranks have one only in a scenario that restarts a rank during the join, and so expects the other sites to outlive that. At first all had one,
+which left the default untested, and hid that the checker called the new failure spurious: in 8 of 4,000 seeds, after a kill or an expired `join_timeout` at another site.
 
 ## `status`
 
@@ -48,6 +49,7 @@ The simulator's ranks have one too: its generated scenarios restart a rank durin
   The first test of unequal labels then showed `HEALTHY: joining`: a waiting rank counted as heard for 750 ms after its reported exit.
 - Each relay withheld exits beside a silent run by its own knowledge, which a restart or a cut removed, and which hid a real failure after a power loss. Now relays always
   pass exits on, with the idle time of a run that may be alive. `status` says `STALLED`, and names the failed start beside it.
+- `--label` at first kept every site's failed start. After unequal labels, a corrected submission was then `FAILED` until the other site started. It now omits a site whose latest launch has another label.
 - An `exec` with another secret cannot report. Counting every failed authentication would turn a `status` with a wrong secret file into a failed start, and rustls's unbuffered
   server does not expose a server name to mark launches with. So `exec` sends a fixed plaintext notice. Anyone on the LAN can, so it changes only reports, and not beside a run.
 

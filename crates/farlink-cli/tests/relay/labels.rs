@@ -204,6 +204,23 @@ fn status_lists_each_run_and_answers_only_for_the_given_label() {
 }
 
 #[test]
+fn status_with_a_label_ignores_the_failed_start_of_another_label() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let submissions =
+        [(0, "1"), (1, "2")].map(|(site, label)| Submission::start(&deployment, site, Some(label), SHORT_RUN));
+    submissions.into_iter().for_each(|submission| _ = submission.wait_for_exit(false));
+    let script = format!("until [ -e go ]; do sleep 0.05; done; {SHORT_RUN}");
+    let _atmosphere = Submission::start(&deployment, 1, Some("3"), &script);
+    let arguments = ["status", "--label", "3"];
+    deployment.wait_for_command_output(&arguments, "HEALTHY: joining");
+    fs::write(deployment.directory.path().join("go"), "").unwrap();
+    deployment.wait_for_command_output(&arguments, "1 of 2 connected");
+    assert_contains(&deployment.run_command(&arguments, 0), "HEALTHY: joining");
+    assert_contains(&deployment.run_command(&["status", "--label", "1"], 1), "FAILED: rank 0 of site ocean ended");
+}
+
+#[test]
 fn first_status_after_a_failed_start_reports_it() {
     let deployment = Deployment::new([1, 1], [1, 1]);
     let _relays = deployment.start_relays();

@@ -26,7 +26,7 @@ pub struct RunIdentity {
 impl JobHealth {
     /// Like [`evaluate_answers`](Self::evaluate_answers). With a `label`, it ignores the other runs and submissions.
     pub fn evaluate_label(job: &Job, mut answers: Vec<Option<Answer>>, label: Option<&RunLabel>) -> Self {
-        let finding = label.and_then(|label| select_label(&mut answers, label));
+        let finding = label.and_then(|label| select_label(job, &mut answers, label));
         let mut health = Self::evaluate_answers(job, &answers);
         finding.into_iter().for_each(|finding| health.add_finding(finding));
         health
@@ -34,11 +34,15 @@ impl JobHealth {
 }
 
 /// Removes the runs and submissions without `label` from `answers`. Returns a finding if relays answer, and none remains.
-fn select_label(answers: &mut [Option<Answer>], label: &RunLabel) -> Option<Finding> {
+fn select_label(job: &Job, answers: &mut [Option<Answer>], label: &RunLabel) -> Option<Finding> {
     let statuses = || answers.iter().flatten().flatten();
     let runs = statuses().flat_map(|status| &status.runs);
     let run_ids = Vec::from_iter(runs.filter(|run| run.label.as_ref() == Some(label)).map(|run| run.run_id));
-    let has_launch = list_pending_launches(statuses()).iter().any(|launch| launch.label.as_ref() == Some(label));
+    let launches = list_pending_launches(statuses());
+    let has_launch = launches.iter().any(|launch| launch.label.as_ref() == Some(label));
+    // A launch without a label is kept, because the relays cannot know the label of one with another secret.
+    let other_launches = launches.iter().filter(|launch| launch.label.as_ref().is_some_and(|other| other != label));
+    let other_sites = Vec::from_iter(other_launches.map(|launch| launch.site));
     let is_unknown = statuses().next().is_some() && run_ids.is_empty() && !has_launch;
     for status in answers.iter_mut().flatten().flatten() {
         status.runs.retain(|run| run_ids.contains(&run.run_id));
@@ -46,12 +50,21 @@ fn select_label(answers: &mut [Option<Answer>], label: &RunLabel) -> Option<Find
         if has_launch {
             // Another run neither hides the failure of this submission, nor explains it.
             status.startup.early_exits.append(&mut status.startup.exits_beside_run);
+            other_sites.iter().for_each(|site| remove_launch(job, status, *site));
         } else {
             (status.startup, status.last_wait) = (Startup::default(), None);
         }
     }
     let message = format!("the relays know no run and no submission with label {label}");
     is_unknown.then_some(Finding { condition: Condition::Unknown, subject: Subject::Run, message })
+}
+
+/// Removes the launch of the site with `site_index` from `status`, with the exits and the last wait of its ranks.
+fn remove_launch(job: &Job, status: &mut RelayStatus, site_index: usize) {
+    let Some(site) = job.sites.get(site_index) else { return };
+    status.startup.launches.retain(|launch| launch.site != site_index);
+    status.startup.early_exits.retain(|rank, _| !site.ranks.contains(rank));
+    status.last_wait.iter_mut().for_each(|(ranks, _)| ranks.remove_all(&site.ranks.clone().into()));
 }
 
 /// Returns the latest launch of each site, if it began after the latest run.
