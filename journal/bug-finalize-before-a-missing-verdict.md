@@ -1,6 +1,6 @@
 # A paused site's finalize succeeded before it could know the verdict
 
-[A further step of finalize](finalize-preparation.md) has replaced the fix below.
+The fix below now applies only to a rank that is [prepared](finalize-preparation.md).
 
 **Found by** an independent, model-run test of [an earlier fix](bug-paused-rank-finalizes-alone.md).
 

@@ -10,10 +10,15 @@ A success thus proves that each rank has heard of every other after the last cal
 | --- | --- |
 | Sites settle in the order of the job file, with no new set | Rejected by reading: if the first site makes the last call, a cut toward it still splits the outcome |
 | The new set beside the [wait after a long silence](bug-finalize-before-a-missing-verdict.md) | Built first. Both sites then saw the silence before they settled, and finalize took over 3 s after a pause of `failure_timeout`, which a test forbids |
-| **The new set instead of that wait** | Every test of the wait passes, and so do the two that had shown a split |
+| The new set instead of that wait | Built second. Every test of the wait passed, and so did the two that had shown a split. But it added the split below |
+| **The new set, and that wait only for a silence that a prepared rank sees** | All those tests pass, and that split is gone |
 
-**Cost.** One more crossing of the link in each finalize; not timed on real processes. The deleted wait also covered a pause that begins after a rank is prepared and before it settles. That is a fault after the last call, which may split the outcome in any design.
+**Cost.** One more crossing of the link in each finalize; not timed on real processes.
+
+**What failed.** Without the wait, a site that was paused after it had prepared could resume, settle and succeed before the other site's verdict reached it. We had accepted that as a fault after the last call.
+But a site stays prepared for the whole of the other's native finalize, where it used to be settled. An independent, model-run test on real processes paused a site there and restarted its relays:
+one site exited 0 and the other 1 in 3 of 3 runs. Before the new set, both exited 0 in 3 of 3.
 
 The simulator's ranks used to settle at once. They now prepare too, so it runs the same protocol as real ranks.
 
-**Tests.** `cut_of_any_direction_just_before_the_last_finalize_fails_both_sites` and `site_with_two_paused_ranks_has_the_outcome_of_the_other_site`, in virtual time.
+**Tests.** `cut_of_any_direction_just_before_the_last_finalize_fails_both_sites`, `site_with_two_paused_ranks_has_the_outcome_of_the_other_site` and `paused_prepared_rank_fails_by_a_verdict_that_still_crosses_the_link`, in virtual time.

@@ -332,7 +332,11 @@ impl RankEngine {
                     && are_rejections_acknowledged,
                 late_error: self.pairs.resources.late_error.clone(),
             };
-            let is_echoed = self.connections.is_settlement_echoed();
+            let may_lack_verdict = self
+                .liveness
+                .as_ref()
+                .is_some_and(|liveness| finalizer.poll_missing_verdict(now, &self.run_state, liveness));
+            let is_echoed = !may_lack_verdict && self.connections.is_settlement_echoed();
             if finalizer.record_progress(now, &mut self.run_state, progress, is_echoed) {
                 self.publish_run_state(now);
             }

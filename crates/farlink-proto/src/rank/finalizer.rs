@@ -16,6 +16,8 @@ const LINGER_SLACK: Duration = Duration::from_millis(1500);
 const FAILED_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time in which the observer of a site-local failure, or `farlink exec` with an exit status, publishes its verdict.
 const SITE_VERDICT_DELAY: Duration = Duration::from_millis(1500);
+/// Any verdict on a silence is made within this time after that has lasted for `failure_timeout`.
+const MAX_VERDICT_DELAY: Duration = Duration::from_secs(3);
 
 /// The outcome of finalize on the local path. A rank settles only after a success or a verdict, so that no site's finalize
 /// succeeds while that of another can still fail.
@@ -52,11 +54,40 @@ pub(super) struct Finalizer {
     identity: Identity,
     stage: Stage,
     site_outcome: SiteOutcome,
+    /// Until this time, another rank may make a verdict on a silence that preceded the settlement of this rank or the silent one.
+    verdict_deadline: Option<Time>,
 }
 
 impl Finalizer {
     pub fn new(identity: Identity, site_outcome: SiteOutcome) -> Self {
-        Self { identity, stage: Stage::Settling, site_outcome }
+        Self { identity, stage: Stage::Settling, site_outcome, verdict_deadline: None }
+    }
+
+    /// Returns whether a monitored rank may have made a verdict that this rank's relays lack, because they have restarted
+    /// or it is still crossing the link. The wait ends: that rank is either heard with its verdicts, or becomes silent.
+    pub fn poll_missing_verdict(&mut self, now: Time, run_state: &RunState, liveness: &Liveness) -> bool {
+        let ledger = run_state.get_ledger();
+        // A rank that has confirmed without a verdict has succeeded, and this one must then do so too.
+        if !ledger.verdicts.is_empty() || !ledger.confirmed.is_empty() {
+            return false;
+        }
+        // No rank settles without a verdict before this one is prepared, so an earlier silence cannot split the outcome.
+        if !ledger.prepared.contains(self.identity.rank) {
+            return false;
+        }
+        let (silent, deadline) = if ledger.settled.contains(self.identity.rank) {
+            // The others may have succeeded and exited during a silence, unless a status shows the silent rank as unsettled.
+            let status_time = liveness.get_status_time();
+            let mut silent = liveness.find_long_silent_ranks(status_time);
+            silent.remove_all(&ledger.settled);
+            (silent, status_time + RANK_SLACK)
+        } else {
+            (liveness.find_long_silent_ranks(now), now + MAX_VERDICT_DELAY)
+        };
+        if !silent.is_empty() {
+            self.verdict_deadline = self.verdict_deadline.max(Some(deadline));
+        }
+        self.verdict_deadline.is_some_and(|time| !liveness.are_heard_after(&run_state.list_monitored_ranks(), time))
     }
 
     pub fn record_site_outcome(&mut self, now: Time, verdict: Option<Verdict>) {
@@ -77,7 +108,8 @@ impl Finalizer {
         !matches!(self.stage, Stage::Settling)
     }
 
-    /// Returns whether the ledger has changed. `is_echoed` says whether a relay's status shows this rank as settled.
+    /// Returns whether the ledger has changed. `is_echoed` says whether a relay's status shows this rank as settled, and
+    /// can lack no verdict.
     pub fn record_progress(
         &mut self,
         now: Time,

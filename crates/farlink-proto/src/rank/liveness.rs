@@ -104,6 +104,20 @@ impl Liveness {
         self.detector.find_unheard_ranks(self.attribution.get_status_time() - MAX_HEALTHY_AGE)
     }
 
+    /// Returns whether each of `ranks` has been heard after `time`.
+    pub fn are_heard_after(&self, ranks: &RankSet, time: Time) -> bool {
+        !self.detector.find_unheard_ranks(time).overlaps(ranks)
+    }
+
+    pub fn get_status_time(&self) -> Time {
+        self.attribution.get_status_time()
+    }
+
+    /// Returns the ranks, this one included, that have been silent for `failure_timeout` at `time`.
+    pub fn find_long_silent_ranks(&self, time: Time) -> RankSet {
+        self.detector.find_unheard_ranks(time - self.identity.job.failure_timeout.max(MAX_HEALTHY_AGE))
+    }
+
     /// Returns the ranks of this site that have been silent for the length of a verdict while this rank heard its relays.
     pub fn find_silent_neighbors(&self, now: Time) -> RankSet {
         if !self.attribution.has_stable_contact(now) {

@@ -138,14 +138,46 @@ fn rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_lin
         cluster.ranks[0].begin_finalize_with_site(cluster.now, false);
         cluster.run_for(Duration::from_secs(2));
         cluster.paused.insert(0);
-        let deadline = cluster.now + ERROR_DEADLINE;
         cluster.run_for(Duration::from_secs(1));
         cluster.ranks[1].begin_finalize(cluster.now);
-        while !from_fn(|| cluster.ranks[1].poll_event()).any(|event| matches!(event, RankEvent::Verdict(_))) {
-            assert!(cluster.now < deadline, "rank 1 has made no verdict");
-            cluster.run_step(|_| {});
-        }
+        run_until_verdict(&mut cluster);
         cluster.ranks[0].record_site_outcome(cluster.now, None);
+        cluster.paused = (4..6).collect();
+        cluster.run_for(link_delay);
+        cluster.paused.clear();
+        cluster.run_for(Duration::from_secs(3));
+        let outcomes = [0, 1].map(|rank| poll_finalize_failure(&mut cluster.ranks[rank]));
+        assert_eq!(outcomes, [Some(true); 2], "link_delay is {link_delay:?}");
+    }
+}
+
+/// Pauses rank 0 once it is prepared, during the native finalize of rank 1. Returns 1 s into the pause.
+fn pause_prepared_rank() -> Cluster {
+    let mut cluster = create_cluster(1);
+    join_ranks(&mut cluster, 0..2);
+    cluster.ranks[0].begin_finalize(cluster.now);
+    cluster.ranks[1].begin_finalize_with_site(cluster.now, false);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.paused.insert(0);
+    cluster.ranks[1].record_site_outcome(cluster.now, None);
+    cluster.run_for(Duration::from_secs(1));
+    cluster
+}
+
+/// Runs `cluster` until rank 1 makes a verdict on a pause that began 1 s ago.
+fn run_until_verdict(cluster: &mut Cluster) {
+    let deadline = cluster.now + ERROR_DEADLINE - Duration::from_secs(1);
+    while !from_fn(|| cluster.ranks[1].poll_event()).any(|event| matches!(event, RankEvent::Verdict(_))) {
+        assert!(cluster.now < deadline, "rank 1 has made no verdict");
+        cluster.run_step(|_| {});
+    }
+}
+
+#[test]
+fn paused_prepared_rank_fails_by_a_verdict_that_still_crosses_the_link() {
+    for link_delay in [20, 300, 1000].map(Duration::from_millis) {
+        let mut cluster = pause_prepared_rank();
+        run_until_verdict(&mut cluster);
         cluster.paused = (4..6).collect();
         cluster.run_for(link_delay);
         cluster.paused.clear();
