@@ -31,7 +31,7 @@ The wait ends after `failure_timeout`, the grace period and 3 s, by when an MPI 
 ## What failed
 
 - The first version always ended its wait with 1. With one rank at 0 and a later one at 6, MPICH's `mpiexec` then exited 7: Hydra combines statuses by a bitwise or. The request now carries the status, and waiting supervisors adopt it.
-  If the rank with 6 has not finalized, Hydra kills the waiting supervisor, and sometimes reports 9, as it does for any process that still runs.
+  If the rank with 6 has not finalized, Hydra kills the waiting supervisor, and sometimes reports 9, as it did in 2 of 60 native runs.
 - Several tests imitated a rank by removing its join marker. To treat a rank without a record as successful would have kept them unchanged, but would also pass a script that cleans `$TMPDIR` after a program that never joined.
 
 ## The code of an abort

@@ -297,8 +297,11 @@ fn cut_ends_both_sites_with_one_line_each() {
 
 #[test]
 fn errors_return_lets_each_model_write_a_checkpoint() {
-    let fixture = create_fixture();
+    let mut fixture = create_fixture();
+    // An abort also gives a launch the status 1, so the script prints the status of each program.
+    fixture.prologue = r#""$0" "$@"; echo "program status: $?"; exit"#;
     let outcome = fixture.run_program(CUT, &["survive"]);
+    assert_eq!(outcome.count_lines("program status: 0"), 4, "{}", outcome.output);
     assert_eq!(count_checkpoints(&fixture), 4, "{}", outcome.output);
     assert!(SITES.iter().all(|site| outcome.get_exit_status(site) == 1), "{}", outcome.output);
 }
@@ -333,6 +336,7 @@ fn expect_lost_site(fixture: &Fixture, scenario_head: &str, arguments: [&str; 2]
     // With recovery, the launcher's status does not reflect its ranks'.
     let expected_status = i32::from(fixture.launcher_options != "--enable-recovery");
     assert_eq!(outcome.get_exit_status("atmosphere"), expected_status, "{}", outcome.output);
+    assert_ne!(outcome.count_lines("of site atmosphere ended with status 0"), 0, "{}", outcome.output);
     for name in ["checkpoint-2", "checkpoint-3"] {
         assert!(fixture.directory.path().join(name).exists(), "{name} is missing: {}", outcome.output);
     }

@@ -81,12 +81,20 @@ fn complete_run_passes_and_a_truncated_history_fails() {
 fn errors_pass_only_with_the_fault_that_caused_them() {
     let deployment = create_deployment("fails", 30);
     let _relays = deployment.start_relays();
-    let ranks = start_ranks(&deployment);
+    let get_log_path = |rank| deployment.directory.path().join(format!("rank-{rank}.log"));
+    let start_rank = |rank| {
+        create_rank_command(&deployment, rank).stderr(fs::File::create(get_log_path(rank)).unwrap()).spawn().unwrap()
+    };
+    let ranks = Vec::from_iter((0..4).map(start_rank));
     let path = deployment.directory.path().join("run/rank-3.history");
     wait_until(|| fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 1000));
     let kill_time = UNIX_EPOCH.elapsed().unwrap().as_millis();
     kill_process(Pid::from_child(&ranks[3]), Signal::TERM).unwrap();
     assert_eq!(list_exit_codes(ranks), [Some(1); 4]);
+    // The surviving programs exit with 0. The supervisor of each site's first rank prints that status.
+    for rank in [0, 2] {
+        assert_contains(&fs::read_to_string(get_log_path(rank)).unwrap(), "ended with status 0");
+    }
 
     assert_contains(&verify_run(&deployment, "", 1), "no fault justifies this error");
     let describe_kill = |time| format!("fault = [{{ action = 'kill', rank = 3, at = '{time}ms' }}]");
