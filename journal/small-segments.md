@@ -49,6 +49,10 @@ The families `black-hole`, `black-hole-repeated` and `black-hole-impaired` had n
 `two-outages-200kbps` at `T` = 20 s had an early error in 1 of 500 seeds, before and after. And a TLS handshake was expected to need the fallback, but
 its flights are shorter than a small segment. A stalled handshake starts a series anyway.
 
+**A saturated LAN.** Most site-local streams then stall at times, and the tests of hundreds of pairs add to the load. The test of such an exchange failed once on a busy machine.
+So while a rank sees congestion, it starts no test, and uses small segments only after a stall of 8 s. With twelve copies of that test on three cores, which overloads them, 7 of 48
+failed before this change and 4 of 48 after it. That does not establish the cause, and the rate without any fallback was not measured.
+
 ## Stalls are timed from the last probe
 
 A full-size probe had to fill a jumbo packet, so it was rare, and a relay needed other evidence to date a stall. A restart or an unrelated timeout

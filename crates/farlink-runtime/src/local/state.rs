@@ -221,12 +221,19 @@ impl State {
 
     /// Returns how to dial `peer`, after sockets that have connected but not delivered, or have had small segments.
     pub(super) fn select_dial_options(&mut self, peer: u32) -> DialOptions {
+        // On a saturated network most streams stall at times, and their size tests would add to the load.
+        let min_duration = if self.is_congested(Instant::now()) { CONGESTION_SLACK } else { MIN_STALL_DURATION };
         let Some(connection) = self.routes.get(&peer).map(|key| &mut self.connections[*key]) else {
             return DialOptions::default();
         };
-        let follows_stall = connection.get_stall_duration([Duration::ZERO; 2]) >= MIN_STALL_DURATION;
-        let has_small_segments = follows_stall || connection.get_segment_limit().is_some_and(|limit| limit.is_active());
-        DialOptions { follows_stall, has_small_segments }
+        let stall_duration = connection.get_stall_duration([Duration::ZERO; 2]);
+        let has_small_segments =
+            stall_duration >= min_duration || connection.get_segment_limit().is_some_and(|limit| limit.is_active());
+        DialOptions { follows_stall: stall_duration >= MIN_STALL_DURATION, has_small_segments }
+    }
+
+    fn is_congested(&self, now: Instant) -> bool {
+        self.congestion_times.iter().flatten().any(|time| now < *time + CONGESTION_SLACK)
     }
 
     /// Reports each TCP connection's last input and its stall to the protocol, if the failure detector is about to run.
@@ -243,6 +250,7 @@ impl State {
         let postponements = self.congestion_times.map(|time| MAX_POSTPONEMENT * u32::from(is_congested(time)));
         let mut longest_stall = self.protocol.find_longest_silence(now);
         let (mut tested_peers, mut small_segment_peers) = (Vec::new(), RankSet::default());
+        let may_test = !self.is_congested(now);
         for (_, connection) in self.connections.iter_mut().filter(|entry| entry.1.is_tcp() && entry.1.has_socket()) {
             let peer = connection.peer;
             connection.check_tcp_sockets(|status| {
@@ -253,7 +261,7 @@ impl State {
             if !self.protocol.get_membership().has_failed(peer) {
                 longest_stall = longest_stall.max(Some((connection.get_stall_duration(Default::default()), peer)));
                 let limit = connection.get_segment_limit().expect("the connection uses TCP");
-                tested_peers.extend(limit.poll_size_test(now).then_some(peer));
+                tested_peers.extend((may_test && limit.poll_size_test(now)).then_some(peer));
                 if limit.is_confirmed() {
                     small_segment_peers.insert_all(&peer.into());
                 }
