@@ -63,3 +63,15 @@ test_known_issue_relay_behind_nat_has_only_an_ipv6_listener_with_one_port_number
   wait_for_output 'fd01::1\]:7401' run_on ocean-gw1 ss --tcp --listening --numeric
   reject_output '0.0.0.0:7401'
 }
+
+# Ranks 0 and 3 each reach one relay, and only those two relays do not reach each other. The error should name the
+# missing route, as `status` does, because a relay hears each rank.
+test_known_issue_error_calls_a_rank_without_a_common_route_unheard() {
+  start_job_with_failure_timeout 20s
+  add_input_rule ocean-compute1 'ip saddr 10.1.0.2 drop'
+  add_input_rule atmosphere-compute2 'ip saddr 10.2.0.1 drop'
+  cut_wide_area 10.1.0.1 10.2.0.2
+  wait_for_output 'have no link to those of' run_farlink ocean-spare status --site ocean
+  reject_output 'no relay hears'
+  wait_for_output 'no relay heard rank [03] ' cat ocean.log
+}

@@ -114,8 +114,11 @@ fn measure_progress_age(loss_duration: Duration, pause_duration: Duration) -> Du
 #[test]
 fn slow_or_lost_retry_of_a_probe_is_no_stall() {
     let (single_loss, double_loss, pause) = (SECOND / 10, SECOND * 18 / 10, SECOND * 7 / 10);
-    for (loss_duration, pause_duration) in [(single_loss, pause), (double_loss, Duration::ZERO)] {
-        assert!(measure_progress_age(loss_duration, pause_duration) < 2 * SECOND, "{loss_duration:?}");
+    let faults =
+        [(single_loss, Duration::ZERO), (Duration::ZERO, pause), (single_loss, pause), (double_loss, Duration::ZERO)];
+    for (loss_duration, pause_duration) in faults {
+        let progress_age = measure_progress_age(loss_duration, pause_duration);
+        assert!(progress_age < 2 * SECOND, "{progress_age:?} after {loss_duration:?} and {pause_duration:?}");
     }
 }
 

@@ -222,6 +222,10 @@ fn drain_needs_a_serving_sibling_that_exchanges_payload_with_every_rank() {
     for (name, fault) in faults {
         assert_eq!(create_example(fault).find_dependents(), (0..4).into(), "{name}");
     }
+    // The cut also hides the rows of the other site, so the routes of its ranks are unknown.
+    let cut_link =
+        |job: &mut Example| (0..2).for_each(|relay| (2..4).for_each(|peer| job.disconnect_relays(relay, peer)));
+    assert_eq!(create_example(cut_link).find_dependents(), (0..8).into());
     assert!(create_example(|job| job.set_path(1, 2, PathState::Lost)).find_dependents().is_empty());
     let limit_paths = |job: &mut Example| (2..4).for_each(|peer| job.set_path(1, peer, PathState::SmallSegments));
     assert!(create_example(limit_paths).find_dependents().is_empty());
