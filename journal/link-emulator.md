@@ -70,6 +70,7 @@ receiving gateway's TCP input, which a real gateway also pays. Data frames alrea
 
 Packets could stay in the kernel with `netem`, or with `fq` and departure times, or with a netfilter queue. This kernel has neither
 queueing discipline, and no queue expression for nftables. An ordinary user cannot count on such modules, so none of these was built.
+For faster links, and with root, the [delay line](delay-line.md) now uses a netfilter queue.
 
 ## Silent death
 
