@@ -74,6 +74,9 @@ round trip, a stream pauses for 200 ms to measure it again, and streams that con
 | Idle for 3 s, which covers the tenth second | 1.11, 1.02, 1.03, 1.03 | |
 | Not idle, CUBIC | 1.11, 1.02, 1.02, 1.02, 1.02, 1.02 | |
 
+The first row is the best of three runs. In the other two, the host withheld the processors for longer, 1.5% and 2.4% of the packets were late, and the exchanges
+beside the first and the third took 1.03 to 1.08, and once 1.14.
+
 The streams' states were not traced; the timing and CUBIC are the evidence. A relay's streams also connect together, so a target of 1.10 has to allow for this
 pause or avoid it. CUBIC has its own cost: after each idle period of 1.55 s it took 1.09.
 
