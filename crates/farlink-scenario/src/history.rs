@@ -27,6 +27,9 @@ pub struct History {
     /// Whether `Complete` events are in the order in which the library completed the operations. It is false if the
     /// application only learns of completions in the order in which it polls.
     pub has_exact_completion_order: bool,
+    /// Whether the ranks joined with a label, so that a site outlives another's failed start.
+    #[serde(default)]
+    pub has_label: bool,
     /// How much later than its completion an operation may be recorded. It is zero in virtual time.
     pub time_tolerance: Duration,
 }

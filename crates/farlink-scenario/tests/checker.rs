@@ -297,6 +297,57 @@ fn join_may_fail_for_a_rank_of_another_site_only_after_its_kill_or_failed_join()
     fail_during_cut(120.9).assert_violations(&[Promise::NoSpuriousErrors]);
 }
 
+fn create_failed_start(kill_time: f64) -> Recording {
+    Recording::create_failed_join(5, FailureCause::Rank(1), 50.0).add_fault(
+        Fault::Kill(Target::Rank(1)),
+        kill_time,
+        None,
+    )
+}
+
+#[track_caller]
+fn assert_spurious_join_error(recording: Recording, is_expected: bool) {
+    let result = check_history(&Scenario { expect: ExpectedOutcome::Either, ..Scenario::default() }, &recording.0);
+    let verdict = result.verdicts.iter().find(|verdict| verdict.promise == Promise::NoSpuriousErrors).unwrap();
+    let text = format!("{verdict:?}");
+    assert_eq!(text.contains("rank 5"), is_expected, "{text}");
+}
+
+impl Recording {
+    fn replace_join(mut self, rank: usize, begin: f64, completion: Option<(f64, Outcome)>) -> Self {
+        self.0.ranks[rank].clear();
+        self.add_operation(rank, Operation::Join, begin, completion)
+    }
+
+    /// Leaves the join of every rank except rank 5 pending.
+    fn clear_other_outcomes(self) -> Self {
+        (0..8).filter(|rank| *rank != 5).fold(self, |recording, rank| recording.replace_join(rank, 0.0, None))
+    }
+}
+
+#[test]
+fn failed_start_justifies_no_join_error_with_a_label() {
+    let mut recording = create_failed_start(1.0).clear_other_outcomes();
+    recording.0.has_label = true;
+    assert_spurious_join_error(recording, true);
+    assert_spurious_join_error(create_failed_start(1.0).clear_other_outcomes(), false);
+}
+
+#[test]
+fn failed_start_justifies_no_join_error_after_a_commit_of_either_site() {
+    for joined_rank in [0, 1, 4] {
+        let recording = create_failed_start(1.0).clear_other_outcomes();
+        assert_spurious_join_error(recording.replace_join(joined_rank, 0.0, Some((0.5, Outcome::Done))), true);
+    }
+}
+
+#[test]
+fn failed_start_justifies_no_join_error_of_a_later_launch() {
+    let launch_at = |begin| create_failed_start(20.0).clear_other_outcomes().replace_join(4, begin, None);
+    assert_spurious_join_error(launch_at(19.0), false);
+    assert_spurious_join_error(launch_at(30.0), true);
+}
+
 #[test]
 fn only_the_loss_of_every_gateway_is_a_cut() {
     let kill_one = || Recording::new().add_fault(Fault::Kill(Target::Gateway(0)), 1.0, None).add_failure(0, LINK, 13.0);

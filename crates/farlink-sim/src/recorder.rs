@@ -40,7 +40,7 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(scenario: &Scenario, bulk_bytes: u64) -> Self {
+    pub fn new(scenario: &Scenario, bulk_bytes: u64, has_label: bool) -> Self {
         let (rank_count, relay_names) = (scenario.get_world_size() as usize, scenario.list_relay_names());
         Self {
             history: History {
@@ -48,6 +48,7 @@ impl Recorder {
                 relay_memory: vec![0; relay_names.len()],
                 rank_memory: vec![ProcessMemory::default(); rank_count],
                 has_exact_completion_order: true,
+                has_label,
                 ..History::default()
             },
             earlier_forwarded_bytes: vec![0; relay_names.len()],

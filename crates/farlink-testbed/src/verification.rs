@@ -69,6 +69,7 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
         rank_memory: recording.rank_memory,
         end,
         has_exact_completion_order: false,
+        has_label: false,
         time_tolerance: TIME_TOLERANCE,
     };
     let mut report = Report::new(&scenario, LinkKind::Real, &history, measurements);

@@ -9,12 +9,13 @@ use super::delivery::Deliveries;
 use super::intervals::{Intervals, NEVER};
 use super::operations::{Record, Records};
 use super::outages::{ERROR_SLACK, Outages};
-use crate::history::{FailureCause, Operation};
+use crate::history::{FailureCause, History, Operation};
 use crate::report::Promise;
 use crate::scenario::Scenario;
 
 pub fn check_errors(
     scenario: &Scenario,
+    history: &History,
     records: &Records,
     outages: &Outages,
     deliveries: &Deliveries,
@@ -23,6 +24,7 @@ pub fn check_errors(
     let revokes = records.iter_all().filter(|record| *record.operation == Operation::Revoke);
     let mut checker = Checker {
         scenario,
+        has_label: history.has_label,
         outages,
         deliveries,
         joins: records.list_last(&Operation::Join),
@@ -43,6 +45,7 @@ pub fn check_errors(
 
 struct Checker<'a> {
     scenario: &'a Scenario,
+    has_label: bool,
     outages: &'a Outages,
     deliveries: &'a Deliveries<'a>,
     joins: Vec<Option<&'a Record<'a>>>,
@@ -98,10 +101,8 @@ impl Checker<'_> {
             FailureCause::JoinTimeout => {
                 time >= record.begin + self.scenario.join_timeout && self.was_join_blocked(time)
             }
-            // Without a label, a failed start also fails the other sites. The failed join of `peer` is checked too.
             FailureCause::Rank(peer) if outages.get_site(peer) != outages.get_site(record.rank) => {
-                let has_failed = |join: &Record| join.get_cause().is_some() && join.get_end() < time;
-                was_killed(peer) || self.joins[peer as usize].is_some_and(has_failed)
+                !self.has_label && self.has_awaited_failed_start(record, peer)
             }
             FailureCause::Rank(peer) => {
                 peer == first_rank && outages.get_pair(record.rank, peer).first_justified_error < time
@@ -109,6 +110,21 @@ impl Checker<'_> {
             // A run excludes the second process of a rank. Without its first rank, a site cannot admit the others.
             _ => was_killed(record.rank) || was_killed(first_rank),
         }
+    }
+
+    /// Returns whether `peer` was killed or failed its join while the site of `record` waited, and neither site has
+    /// committed. The failed join of `peer` is checked too.
+    fn has_awaited_failed_start(&self, record: &Record, peer: u32) -> bool {
+        let (time, site_ranks) = (record.get_end(), self.scenario.list_site_ranks());
+        let [own_ranks, peer_ranks] = [record.rank, peer].map(|rank| site_ranks[self.outages.get_site(rank)].clone());
+        let first_join = self.joins[own_ranks.start as usize];
+        let mut joins = own_ranks.chain(peer_ranks).filter_map(|rank| self.joins[rank as usize]);
+        let has_committed = joins.any(|join| join.has_succeeded() && join.get_end() <= time);
+        let kill_time = self.outages.get_rank_faults(peer).first_kill.filter(|kill_time| *kill_time <= time);
+        let failed_join = self.joins[peer as usize].filter(|join| join.get_cause().is_some() && join.get_end() < time);
+        // The relays date a failure by its report, and a launch precedes its join. `ERROR_SLACK` covers both delays.
+        let is_awaited = |failure_time| first_join.is_none_or(|join| join.begin <= failure_time + ERROR_SLACK);
+        !has_committed && kill_time.into_iter().chain(failed_join.map(Record::get_end)).any(is_awaited)
     }
 
     /// Returns whether, until `time`, faults left no time in which all ranks could join, or broke the run that some had

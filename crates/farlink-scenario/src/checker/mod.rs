@@ -39,7 +39,7 @@ pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
     let records = Records::collect_records(scenario, history, &mut findings);
     let outages = Outages::new(scenario, history, &records);
     let deliveries = delivery::check_deliveries(scenario, history, &records, &outages, &mut findings);
-    errors::check_errors(scenario, &records, &outages, &deliveries, &mut findings);
+    errors::check_errors(scenario, history, &records, &outages, &deliveries, &mut findings);
     let stalls = stalls::find_stalled_pairs(scenario, &records, &outages, &deliveries);
     deadlines::check_deadlines(scenario, history, &records, &outages, &stalls, &mut findings);
     check_memory(scenario, history, &mut findings);

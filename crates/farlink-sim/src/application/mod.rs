@@ -72,7 +72,6 @@ pub struct Application {
     /// The id with which `farlink exec` reports this process's exit, if the rank runs under it.
     pub supervisor: Option<u64>,
     rank: u32,
-    has_label: bool,
     byte_order: Endianness,
     job: Arc<Job>,
     program: Arc<Program>,
@@ -114,7 +113,6 @@ impl Application {
         label: Option<RunLabel>,
     ) -> Self {
         let supervisor = environment.random.random::<bool>().then(|| environment.random.random());
-        let has_label = label.is_some();
         let create_engine = |now, incarnation| {
             let byte_order = convert_byte_order(byte_order);
             let options = RankOptions {
@@ -133,7 +131,6 @@ impl Application {
             stage: Stage::Joining { operation: recorder.record_post(environment.now, rank, Operation::Join) },
             supervisor,
             rank,
-            has_label,
             byte_order,
             job: job.clone(),
             program: program.clone(),
@@ -210,7 +207,7 @@ impl Application {
                 let cause = match error {
                     JoinError::Timeout { .. } => FailureCause::JoinTimeout,
                     JoinError::LeaderUnreachable { leader, .. } => FailureCause::Rank(leader),
-                    JoinError::FailedStart { rank, .. } if !self.has_label => FailureCause::Rank(rank),
+                    JoinError::FailedStart { rank, .. } => FailureCause::Rank(rank),
                     _ => FailureCause::Other,
                 };
                 (operation, Outcome::Failed { cause, message: error.to_string() })

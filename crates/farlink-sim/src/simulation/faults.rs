@@ -187,7 +187,7 @@ impl Simulation<'_> {
 
 /// Returns a label only if `scenario` may restart a rank during the join, because the other sites outlive that failed
 /// start only with a label. All other scenarios join without one, which is the default.
-fn choose_label(scenario: &Scenario) -> Option<RunLabel> {
+pub(super) fn choose_label(scenario: &Scenario) -> Option<RunLabel> {
     let is_restart_during_join = |entry: &FaultEntry| {
         let has_end = entry.duration.is_some() || entry.until_exchange.is_some();
         (entry.action == Action::Restart || (entry.action == Action::Kill && has_end))

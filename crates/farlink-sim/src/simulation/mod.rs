@@ -97,7 +97,7 @@ impl<'a> Simulation<'a> {
         Ok(Self {
             scenario,
             environment: Environment::new(scenario, serialization),
-            recorder: Recorder::new(scenario, program.bulk_bytes),
+            recorder: Recorder::new(scenario, program.bulk_bytes, faults::choose_label(scenario).is_some()),
             schedule: FaultSchedule::new(scenario),
             ranks: create_slots(job.get_world_size() as usize),
             relays: create_slots(job.relays.len()),

@@ -52,6 +52,7 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
         rank_memory: recording.rank_memory,
         end,
         has_exact_completion_order: false,
+        has_label: false,
         time_tolerance: TIME_TOLERANCE,
     };
     // Ranks that were still running went on while their history was collected.
