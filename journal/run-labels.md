@@ -21,6 +21,21 @@ A leader withdraws only after it has checked that no relay knows a run that it h
 
 An empty label is refused: `--label "$STEP"` with an unset variable would otherwise remove the protection at both sites at once.
 
+### A third site that connects late
+
+With three sites started together, one missed the rejection in 3 of 10 tries: the other two had withdrawn before its first proposal. It then waited for `join_timeout`.
+
+| Option | Result |
+| --- | --- |
+| Withdraw for longer | Not built. A program may read input for minutes before `MPI_Init`, and both sites would hold their nodes |
+| A withdrawing leader reports the rejection with a cutoff | Not built. Leaders detect it at different times, so a late detection would fail a corrected submission |
+| Relays derive it from the launches that they already exchange | Chosen. Nothing is stored, so a new submission of either site ends the rejection |
+
+A relay tells its leader when the latest launches of two other sites have unequal labels, and have ended or been silent for 8 s. The cutoff is the earlier of their ends.
+That alone would fail a corrected submission that starts while those two still exit, so the cutoff is also no later than the admission or the end of the site's first launch that overlapped both.
+An unlabelled site then still printed only the first exit in 1 of 5 tries, so a site that a failed start fails anyway names the labels before the second has ended.
+A leader does not pass this rejection on to other leaders, which may be corrected ones. A site launched after either end waits, as after any failed start.
+
 ## Without labels
 
 A failed start has a *cutoff* time, and fails the submissions of other sites that were launched before it.
@@ -41,6 +56,7 @@ in a job array, and a restart of every relay that knows the failure, need labels
 The cutoff is as exact as the relays' knowledge. A test that killed a waiting submission and launched the other site in the same instant lost that race once, and now has labels.
 The simulator's ranks have one only in a scenario that restarts a rank during the join, and so expects the other sites to outlive that. At first all had one,
 which left the default untested, and hid that the checker called the new failure spurious: in 8 of 4,000 seeds, after a kill or an expired `join_timeout` at another site.
+The checker's first rule for that accepted any earlier kill. It now also requires no label, no commit at either site, and a join that began no more than 3 s after the failure.
 
 ## `status`
 
@@ -52,6 +68,9 @@ which left the default untested, and hid that the checker called the new failure
 - `--label` at first kept every site's failed start. After unequal labels, a corrected submission was then `FAILED` until the other site started. It now omits a site whose latest launch has another label.
 - An `exec` with another secret cannot report. Counting every failed authentication would turn a `status` with a wrong secret file into a failed start, and rustls's unbuffered
   server does not expose a server name to mark launches with. So `exec` sends a fixed plaintext notice. Anyone on the LAN can, so it changes only reports, and not beside a run.
+- `--label` gave an earlier run for a reused label, because the relays keep only each site's latest launch, and discard it at the next run. A later launch now marks the ended runs of its label as *superseded*.
+  The mark travels in the run's report and lives as long as the run, so it needs no history of launches with its own bound. `--label` then says `UNKNOWN`.
+  The notice of another secret has no label, so it marks every ended run. A label in that notice would cross the LAN in plaintext.
 
 ## Ids of launches
 

@@ -107,6 +107,25 @@ fn third_site_with_another_label_fails_all_three() {
 }
 
 #[test]
+fn third_site_that_connects_after_the_others_have_ended_prints_their_labels() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    deployment.add_site("ice");
+    let _relays = deployment.start_relays();
+    let add_site = r#"-e s/10000/1/ -e 's/}]/}, { name = "ice", ranks = 1, relays = 1 }]/'"#;
+    let script = SHORT_RUN.replace("s/10000/1/", add_site);
+    let ice = Submission::start(&deployment, 2, Some("1"), &format!("until [ -e go ]; do sleep 0.05; done; {script}"));
+    wait_until(|| !deployment.get_status(0).startup.launches.is_empty());
+    let expected = r#"rank 0 of site "ocean" has label "1", and rank 1 of site "atmosphere" has label "2""#;
+    let submissions =
+        [(0, "1"), (1, "2")].map(|(site, label)| Submission::start(&deployment, site, Some(label), &script));
+    submissions.into_iter().for_each(|submission| assert_contains(&submission.wait_for_exit(false), expected));
+    fs::write(deployment.directory.path().join("go"), "").unwrap();
+    assert_contains(&ice.wait_for_exit(false), expected);
+    let submissions = [2, 0, 1].map(|site| Submission::start(&deployment, site, Some("1"), &script));
+    submissions.into_iter().for_each(|submission| _ = submission.wait_for_exit(true));
+}
+
+#[test]
 fn site_with_a_label_outlives_a_failed_start() {
     let deployment = Deployment::new([1, 1], [1, 1]);
     let _relays = deployment.start_relays();
@@ -296,4 +315,39 @@ fn start_with_another_secret_replaces_the_previous_run() {
     // Anyone can send that notice, so it fails no submission.
     Submission::start(&deployment, 0, None, SHORT_RUN).wait_for_exit(true);
     atmosphere.wait_for_exit(true);
+}
+
+const SUPERSEDED_RUN: &str = r#"UNKNOWN: the last run with label "1" was followed by a submission"#;
+
+#[test]
+fn status_of_a_reused_label_omits_the_run_before_a_start_with_another_secret() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    complete_run(&deployment, Some("1"));
+    let job = Job { secret_file: deployment.directory.path().join("other.secret"), ..deployment.job.clone() };
+    Secret::generate().save(&job.secret_file).unwrap();
+    let command = create_exec_command(&deployment, &job, 0, &["--label", "1", "sh", "-c", SHORT_RUN]);
+    assert_contains(&Submission::spawn(&deployment, command).wait_for_exit(false), "authentication failed");
+    assert_contains(&deployment.run_command(&["status", "--label", "1", "--site", "ocean"], 1), SUPERSEDED_RUN);
+    deployment.wait_for_command_output(&["status", "--label", "1", "--site", "atmosphere"], SUPERSEDED_RUN);
+    complete_run(&deployment, Some("2"));
+    assert_contains(&deployment.run_command(&["status", "--label", "1"], 1), SUPERSEDED_RUN);
+    assert_contains(&deployment.run_command(&["status", "--label", "2"], 0), "HEALTHY: finished");
+}
+
+#[test]
+fn status_of_a_reused_label_omits_the_run_before_its_failed_start_after_another_run() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    complete_run(&deployment, Some("1"));
+    Submission::start(&deployment, 0, Some("2"), "exit 3").wait_for_exit(false);
+    assert_contains(&deployment.run_command(&["status", "--label", "1"], 0), "HEALTHY: finished");
+    Submission::start(&deployment, 0, Some("1"), "exit 3").wait_for_exit(false);
+    assert_contains(&deployment.run_command(&["status", "--label", "1"], 1), "FAILED: rank 0 of site ocean ended");
+    complete_run(&deployment, Some("2"));
+    for site in ["ocean", "atmosphere"] {
+        assert_contains(&deployment.run_command(&["status", "--label", "1", "--site", site], 1), SUPERSEDED_RUN);
+    }
+    complete_run(&deployment, Some("1"));
+    assert_contains(&deployment.run_command(&["status", "--label", "1"], 0), "HEALTHY: finished");
 }

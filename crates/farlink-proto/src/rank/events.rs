@@ -91,7 +91,7 @@ impl RankEngine {
         let has_new_facts = is_current && self.run_state.merge_ledger(&status.ledger);
         let send_time = status.timestamp.get_send_time(now);
         if let Some(report) = &status.join_report {
-            self.joiner.record_start_failures(send_time.unwrap_or(now), &report.start_failures);
+            self.joiner.record_start_failures(send_time.unwrap_or(now), report);
         }
         if let Some((liveness, send_time)) = liveness.zip(send_time) {
             let may_be_due = liveness.record_status(send_time, &status, self.connections.get_new_relay_time());

@@ -326,6 +326,8 @@ pub struct RunStatus {
     pub run_id: u64,
     /// The label of its ranks. A relay that has heard none of them may not know it.
     pub label: Option<RunLabel>,
+    /// Whether a submission that may have the same label was launched after the run, which had ended.
+    pub is_superseded: bool,
     /// A lower bound of the time since the run began.
     pub age: Duration,
     /// The time since the relay last heard of the run.

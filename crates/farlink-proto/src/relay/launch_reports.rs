@@ -2,6 +2,7 @@
 
 use super::RelayEngine;
 use super::launches::LaunchRecord;
+use super::runs::RunState;
 use crate::Time;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::launch::{Launch, StartFailure};
@@ -11,12 +12,29 @@ impl RelayEngine {
         self.context.job.sites[self.context.site].ranks.start
     }
 
+    /// Marks the ended runs that have the label of `launch`, and began before it. Without a `launch`, whose label is
+    /// then unknown, it marks every ended run that has a label.
+    fn supersede_runs(&mut self, now: Time, launch: Option<&LaunchRecord>) {
+        let (context, runs) = (&self.context, &self.membership.runs);
+        let is_superseded = |(run_id, run): &(u64, &RunState)| {
+            let is_later_launch = |launch: &LaunchRecord| {
+                let run_age = runs.find_run_time(context, Some(*run_id), now).unwrap_or(now - run.active_time);
+                launch.label == run.label && now - launch.start_time < run_age
+            };
+            run.label.is_some() && run.has_ended(now, &context.job) && launch.is_none_or(is_later_launch)
+        };
+        for run_id in Vec::from_iter(runs.iter_runs().filter(is_superseded).map(|(run_id, _)| run_id)) {
+            self.membership.runs.mark_superseded(run_id);
+        }
+    }
+
     pub(super) fn report_launch(&mut self, now: Time, launch: Launch) {
         let launch = LaunchRecord::new(now, launch);
         if self.membership.launches.is_resubmission(&launch) {
             self.membership.startup.discard_early_exit();
         }
-        self.membership.launches.record_presence(now, &launch);
+        let launch = self.membership.launches.record_presence(now, &launch).clone();
+        self.supersede_runs(now, Some(&launch));
     }
 
     /// Records the `launch` of the process `identity`, which has just been attached.
@@ -24,6 +42,7 @@ impl RelayEngine {
         let launch = LaunchRecord::new(now, launch);
         if identity.run_id.is_none() && identity.rank == self.get_first_rank() {
             self.membership.launches.record_admission(now, identity.rank, &launch);
+            self.supersede_runs(now, Some(&launch));
         }
         self.attachments.set_launch(identity.rank, launch);
     }
@@ -33,6 +52,7 @@ impl RelayEngine {
         let (cause, is_duplicate) =
             (StartFailure { rank, status: status.clone() }, self.attachments.has_complete_submission());
         self.membership.launches.record_exit(now, launch, cause, is_duplicate);
+        self.supersede_runs(now, Some(launch));
         self.membership.startup.report_early_exit(now, rank, status);
         self.context.invalidate_routes();
     }
@@ -64,6 +84,7 @@ impl RelayEngine {
         let name = &self.context.job.relays[self.context.relay].name;
         let status = format!("relay {name} refused a launch from {address}, which has another secret");
         self.membership.startup.report_early_exit(now, self.get_first_rank(), status);
+        self.supersede_runs(now, None);
         self.membership.launches.mark_change();
         self.context.invalidate_routes();
     }

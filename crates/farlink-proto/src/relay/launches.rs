@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use farlink_config::RunLabel;
+use farlink_config::{Job, RunLabel};
 
 use super::context::Context;
 use super::membership::MAX_REPORT_AGE;
 use super::ranks::HEARD_DURATION;
 use super::runs::Runs;
 use crate::Time;
-use crate::wire::launch::{Launch, LaunchReport, LaunchStatus, StartFailure};
+use crate::wire::launch::{LabelMismatch, Launch, LaunchReport, LaunchStatus, StartFailure};
 
 /// The interval of [`OperatorRequest::ReportLaunch`](crate::OperatorRequest).
 pub const LAUNCH_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,14 +28,16 @@ pub(super) struct LaunchRecord {
     id: u64,
     submission: Option<u64>,
     pub label: Option<RunLabel>,
-    start_time: Time,
+    pub start_time: Time,
     alive_time: Time,
+    /// When a first rank of the launch was first admitted.
+    admission_time: Option<Time>,
     has_ended: bool,
 }
 
 impl LaunchRecord {
     pub fn new(now: Time, Launch { id, submission, label, age }: Launch) -> Self {
-        Self { id, submission, label, start_time: now - age, alive_time: now, has_ended: false }
+        Self { id, submission, label, start_time: now - age, alive_time: now, admission_time: None, has_ended: false }
     }
 
     /// Returns whether both records name their submissions, and those differ.
@@ -114,6 +116,7 @@ impl Launches {
         let record = self.record_presence(now, launch);
         // A script may repeat its program after a failure.
         record.has_ended = false;
+        record.admission_time.get_or_insert(now);
         let start_time = record.start_time;
         let is_replaced = |record: &&LaunchRecord| !record.has_ended && record.start_time < start_time;
         for replaced in Vec::from_iter(self.records.iter().filter(is_replaced).cloned()) {
@@ -215,6 +218,26 @@ impl Launches {
         failures.sort_by_key(|(age, cause)| (cause.rank, *age));
         failures.dedup_by_key(|(_, cause)| cause.rank);
         failures
+    }
+
+    /// Returns two other sites whose latest launches have unequal labels, preferably two that have ended. A launch of
+    /// this site before the cutoff has overlapped both. The cutoff precedes the end of this site's first such launch, so
+    /// it precedes every corrected submission.
+    pub fn find_label_mismatch(&self, now: Time, job: &Job) -> Option<LabelMismatch> {
+        let mut launches = Vec::from_iter(self.list_reports(now).into_iter().filter_map(|report| report.latest));
+        launches.sort_by_key(|launch| (launch.site, launch.idle_time));
+        launches.dedup_by_key(|launch| launch.site);
+        launches.retain(|launch| launch.site != self.site && launch.site < job.sites.len());
+        let is_alive = |launch: &LaunchStatus| !launch.has_ended && launch.idle_time <= LAUNCH_LIFETIME;
+        launches.sort_by_key(|launch| (is_alive(launch), launch.idle_time));
+        let first = launches.first()?;
+        let second = launches.iter().find(|launch| launch.label != first.label)?;
+        let overlap_start_time = now - first.age.min(second.age);
+        let own_launches = self.records.iter().filter(|record| record.alive_time > overlap_start_time);
+        let own_ages = own_launches.map(|record| now - record.admission_time.unwrap_or(record.alive_time));
+        let labels = [first, second].map(|launch| (job.sites[launch.site].ranks.start, launch.label.clone()));
+        let cutoff_age = own_ages.fold(first.idle_time.max(second.idle_time), Duration::max);
+        Some(LabelMismatch { labels, cutoff_age, has_ended: !is_alive(second) })
     }
 
     /// Returns the recent reports of all relays, this one included, with ages relative to `now`.

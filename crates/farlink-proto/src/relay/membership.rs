@@ -136,6 +136,9 @@ impl Membership {
             self.runs.record_heard_ranks(context, run_id, &report.heard, time);
             self.runs.record_member_state(now, context, relay, report);
             self.runs.record_label(run_id, report.label.as_ref());
+            if report.is_superseded {
+                self.runs.mark_superseded(run_id);
+            }
             if !self.heard.contains_all(&report.heard) {
                 context.invalidate_routes();
             }
@@ -236,6 +239,7 @@ impl Membership {
         self.launches.apply_runs(now, context, &self.runs, self.startup.get_unclosed_run_time(), run_idle_time);
         let create_report = |(run_id, run): (u64, &RunState)| RunReport {
             label: run.label.clone(),
+            is_superseded: run.is_superseded,
             run_id: Some(run_id),
             ledger: select_reported_facts(now, run),
             ..RunReport::default()

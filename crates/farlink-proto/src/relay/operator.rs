@@ -69,6 +69,7 @@ impl RelayEngine {
             RunStatus {
                 run_id,
                 label: run.label.clone(),
+                is_superseded: run.is_superseded,
                 rank_totals: Vec::new(),
                 age: self
                     .membership

@@ -24,6 +24,8 @@ const MAX_SEPARATE_VERDICT_COUNT: usize = 64;
 pub(super) struct RunState {
     pub ledger: Ledger,
     pub label: Option<RunLabel>,
+    /// See [`RunStatus::is_superseded`](crate::RunStatus::is_superseded).
+    pub is_superseded: bool,
     /// Verdicts that `ledger` is known to imply. Each report repeats them, and a comparison with all would be quadratic.
     implied_verdicts: HashSet<Verdict>,
     /// Failed ranks that wait for a common verdict, and the cause for the first.
@@ -46,6 +48,14 @@ impl RunState {
     fn implies_verdict(&mut self, verdict: &Verdict) -> bool {
         self.implied_verdicts.contains(verdict)
             || (self.ledger.implies_verdict(verdict) && self.implied_verdicts.insert(verdict.clone()))
+    }
+
+    /// Returns whether the run can neither be in progress nor resume at `now`.
+    pub fn has_ended(&self, now: Time, job: &Job) -> bool {
+        self.ledger.closed.contains_all(&(0..job.get_world_size()).into())
+            || !self.ledger.verdicts.is_empty()
+            || self.has_ended_site(job)
+            || now - self.active_time > job.failure_timeout
     }
 
     /// Returns whether the processes of some site have ended, according to every relay that has reported on them.
@@ -156,6 +166,10 @@ impl Runs {
         if let Some(run) = self.runs.get_mut(&run_id).filter(|run| run.label.is_none()) {
             run.label = label.cloned();
         }
+    }
+
+    pub fn mark_superseded(&mut self, run_id: u64) {
+        self.runs.entry(run_id).and_modify(|run| run.is_superseded = true);
     }
 
     pub fn record_totals(&mut self, run_id: u64, rank: u32, totals: RunTotals) {

@@ -253,6 +253,7 @@ impl Views {
                 true => JoinReport {
                     startup: sources.membership.describe_startup(now),
                     start_failures: sources.membership.launches.list_failures(now),
+                    label_mismatch: sources.membership.launches.find_label_mismatch(now, &context.job),
                     ..report
                 },
                 false => report,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rank_times::RankAges;
 use crate::time::Timestamp;
-use crate::wire::launch::{LaunchReport, StartFailure};
+use crate::wire::launch::{LabelMismatch, LaunchReport, StartFailure};
 use crate::wire::{INITIAL_BYTE_COUNT, MAX_PAYLOAD_LENGTH};
 use crate::{ConnectError, Frame, Lane, Ledger, RankSet, RouteRow, RunTotals, Time};
 
@@ -240,6 +240,8 @@ pub(crate) struct JoinReport {
     pub startup: crate::Startup,
     /// Also only for that rank: each [`LaunchReport::failure`] that the relay knows.
     pub start_failures: Vec<(Duration, StartFailure)>,
+    /// Also only for that rank.
+    pub label_mismatch: Option<LabelMismatch>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -375,6 +377,8 @@ pub(crate) struct RunReport {
     pub member_state: Option<MemberState>,
     /// With `run_id`, for a relay that has missed the run. Other sites get it only once the run has no heard rank.
     pub label: Option<RunLabel>,
+    /// See [`RunStatus::is_superseded`](crate::RunStatus::is_superseded).
+    pub is_superseded: bool,
     /// Without `run_id`. A probe omits it.
     pub launches: Option<Box<LaunchReport>>,
 }

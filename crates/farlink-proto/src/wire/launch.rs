@@ -51,6 +51,17 @@ pub(crate) struct LaunchReport {
     pub run_idle_time: Option<Duration>,
 }
 
+/// The launches of two other sites that have unequal labels.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LabelMismatch {
+    /// The first ranks of both sites, each with its label.
+    pub labels: [(u32, Option<RunLabel>); 2],
+    /// The mismatch concerns only a launch that is older than this duration.
+    pub cutoff_age: Duration,
+    /// Whether both launches have ended, so that neither can send a rejection.
+    pub has_ended: bool,
+}
+
 /// Why a waiting submission must end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Rejection {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
-use farlink_config::Job;
+use farlink_config::{Job, Link};
 use farlink_proto::{
     Engine, JoinError, Launch, Network, OperatorRequest, RankEngine, RankEvent, RankLaunch, RankOptions, Time,
     encode_operator_request,
@@ -34,7 +34,22 @@ struct Deployment {
 
 impl Deployment {
     fn new() -> Self {
-        let mut cluster = Cluster::from_sites(Job::new("labels", "unused"), "50 Mbps", [(2, 2); 2]);
+        Self::from_job(Job::new("labels", "unused"))
+    }
+
+    /// Creates the sites `ice`, `ocean` and `atmosphere`, in that order.
+    fn create_three_sites() -> Self {
+        let mut job = Job::new("labels", "unused");
+        job.add_site("ice", 2);
+        let [lan_address, wan_address] = ["192.0.2.1:1", "192.0.2.1:2"].map(|text| text.parse().unwrap());
+        job.add_relay("ice-0".to_owned(), lan_address, wan_address);
+        job.links.extend([[0, 2], [1, 2]].map(|sites| Link { sites, max_rate: "50 Mbps".parse().ok() }));
+        Self::from_job(job)
+    }
+
+    /// Appends two sites to `job`.
+    fn from_job(job: Job) -> Self {
+        let mut cluster = Cluster::from_sites(job, "50 Mbps", [(2, 2); 2]);
         let options = create_options(0, 0, RankLaunch::default());
         let create_engine = |_| RankEngine::new(cluster.now, cluster.job.clone(), options.clone());
         cluster.ranks = (0..FIRST_RELAY).map(create_engine).collect();
@@ -317,4 +332,79 @@ fn failed_duplicate_of_a_live_submission_fails_no_site() {
         deployment.connect_ranks(&atmosphere);
         deployment.assert_run([&ocean, &atmosphere]);
     }
+}
+
+const THREE_SITE_MISMATCH: &str =
+    r#"rank 2 of site "ocean" has label "1", and rank 4 of site "atmosphere" has label "2""#;
+
+#[test]
+fn site_that_connects_after_two_others_have_failed_for_their_labels_fails_too() {
+    for (label, delay) in [(Some("1"), 0), (Some("2"), 60), (None, 0)] {
+        let mut deployment = Deployment::create_three_sites();
+        let ice = deployment.launch_site(0, label);
+        for submission in [deployment.start_site(1, Some("1")), deployment.start_site(2, Some("2"))] {
+            deployment.assert_failure(&submission, THREE_SITE_MISMATCH);
+            deployment.end_ranks(&submission);
+        }
+        deployment.cluster.run_for(Duration::from_secs(delay));
+        deployment.connect_ranks(&ice);
+        deployment.assert_failure(&ice, THREE_SITE_MISMATCH);
+        deployment.end_ranks(&ice);
+        let ice = deployment.start_site(0, Some("1"));
+        assert_eq!(deployment.collect_results(&ice), []);
+        let [ocean, atmosphere] = [1, 2].map(|site| deployment.start_site(site, Some("1")));
+        deployment.assert_run([&ocean, &atmosphere]);
+        assert_eq!(deployment.collect_results(&ice), [Ok(()), Ok(())]);
+    }
+}
+
+/// The corrected submission of site 0 is launched before the processes of the other two sites have ended.
+#[test]
+fn corrected_submission_outlives_the_unequal_labels_of_two_other_sites() {
+    let mut deployment = Deployment::create_three_sites();
+    let submissions = [(0, "1"), (1, "1"), (2, "2")].map(|(site, label)| deployment.start_site(site, Some(label)));
+    submissions.iter().for_each(|submission| deployment.assert_failure(submission, "the labels differ"));
+    deployment.end_ranks(&submissions[0]);
+    let ice = deployment.launch_site(0, Some("2"));
+    for submission in &submissions[1..] {
+        let launch = submission.describe_launch(deployment.cluster.now, 0);
+        deployment.send_report(submission.site, OperatorRequest::ReportLaunch(launch));
+        deployment.end_ranks(submission);
+    }
+    deployment.connect_ranks(&ice);
+    deployment.cluster.run_for(Duration::from_secs(20));
+    assert_eq!(deployment.collect_results(&ice), []);
+    let [ocean, atmosphere] = [1, 2].map(|site| deployment.start_site(site, Some("2")));
+    deployment.assert_run([&ocean, &atmosphere]);
+}
+
+#[test]
+fn site_outlives_unequal_labels_that_have_ended_before_its_launch_or_been_corrected() {
+    for is_launched_first in [false, true] {
+        let mut deployment = Deployment::create_three_sites();
+        let ice = is_launched_first.then(|| deployment.launch_site(0, Some("1")));
+        deployment.fail_start(1, Some("1"));
+        deployment.fail_start(2, Some("2"));
+        let ice = ice.unwrap_or_else(|| deployment.launch_site(0, Some("1")));
+        let atmosphere = is_launched_first.then(|| deployment.start_site(2, Some("1")));
+        deployment.cluster.run_for(DECISION_TIME);
+        deployment.connect_ranks(&ice);
+        assert_eq!(deployment.collect_results(&ice), []);
+        let atmosphere = atmosphere.unwrap_or_else(|| deployment.start_site(2, Some("1")));
+        deployment.start_site(1, Some("1"));
+        deployment.assert_run([&ice, &atmosphere]);
+    }
+}
+
+/// Site 1 has ended, which is a failed start, while the supervisors of site 2 have yet to report an exit.
+#[test]
+fn site_without_a_label_prints_the_unequal_labels_that_have_caused_a_failed_start() {
+    let mut deployment = Deployment::create_three_sites();
+    let ice = deployment.launch_site(0, None);
+    let submissions = [deployment.start_site(1, Some("1")), deployment.start_site(2, Some("2"))];
+    submissions.iter().for_each(|submission| deployment.assert_failure(submission, THREE_SITE_MISMATCH));
+    deployment.end_ranks(&submissions[0]);
+    deployment.cluster.run_for(Duration::from_millis(500));
+    deployment.connect_ranks(&ice);
+    deployment.assert_failure(&ice, THREE_SITE_MISMATCH);
 }

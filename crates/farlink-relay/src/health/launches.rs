@@ -37,12 +37,19 @@ impl JobHealth {
 fn select_label(job: &Job, answers: &mut [Option<Answer>], label: &RunLabel) -> Option<Finding> {
     let statuses = || answers.iter().flatten().flatten();
     let runs = statuses().flat_map(|status| &status.runs);
-    let run_ids = Vec::from_iter(runs.filter(|run| run.label.as_ref() == Some(label)).map(|run| run.run_id));
+    let mut run_ids =
+        Vec::from_iter(runs.clone().filter(|run| run.label.as_ref() == Some(label)).map(|run| run.run_id));
+    let views = runs.filter(|run| run_ids.contains(&run.run_id));
+    let is_superseded = find_latest_run(views.clone())
+        .is_some_and(|latest| views.clone().any(|view| view.run_id == latest.run_id && view.is_superseded));
     let launches = list_pending_launches(statuses());
     let has_launch = launches.iter().any(|launch| launch.label.as_ref() == Some(label));
     // A launch without a label is kept, because the relays cannot know the label of one with another secret.
     let other_launches = launches.iter().filter(|launch| launch.label.as_ref().is_some_and(|other| other != label));
     let other_sites = Vec::from_iter(other_launches.map(|launch| launch.site));
+    if is_superseded && !has_launch {
+        run_ids.clear();
+    }
     let is_unknown = statuses().next().is_some() && run_ids.is_empty() && !has_launch;
     for status in answers.iter_mut().flatten().flatten() {
         status.runs.retain(|run| run_ids.contains(&run.run_id));
@@ -55,7 +62,12 @@ fn select_label(job: &Job, answers: &mut [Option<Answer>], label: &RunLabel) -> 
             (status.startup, status.last_wait) = (Startup::default(), None);
         }
     }
-    let message = format!("the relays know no run and no submission with label {label}");
+    let message = match is_superseded {
+        true => format!(
+            "the last run with label {label} was followed by a submission that formed no run, and had that label or another secret"
+        ),
+        false => format!("the relays know no run and no submission with label {label}"),
+    };
     is_unknown.then_some(Finding { condition: Condition::Unknown, subject: Subject::Run, message })
 }
 

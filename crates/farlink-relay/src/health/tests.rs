@@ -58,6 +58,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         runs: vec![RunStatus {
             run_id: 1,
             label: None,
+            is_superseded: false,
             age: Duration::from_secs(100),
             idle_time: Duration::ZERO,
             heard: (0..8).into(),

@@ -15,7 +15,7 @@ use super::compatibility::Compatibility;
 use super::withdrawal::Withdrawal;
 use crate::rank::connections::JoinPath;
 use crate::rank::identity::Identity;
-use crate::wire::launch::Rejection;
+use crate::wire::launch::{LabelMismatch, Rejection};
 use crate::wire::routed::JoinMessage;
 use crate::{ContactTable, Contacts, RankOptions, RankSet, Time};
 
@@ -83,6 +83,8 @@ pub(super) struct Agreement {
     last_proposal: Option<(u64, Option<u64>)>,
     /// Why this site must withdraw, unless another site has already committed to one of `echoes`.
     rejection: Option<Rejection>,
+    /// Whether `rejection` is about ended submissions. The other leaders may be corrected ones, and must not get it.
+    is_rejection_private: bool,
     /// The run ids that this leader has echoed, each with its table. Another site may have committed to any of them,
     /// even if a rank has restarted since. After the commit, only that run remains.
     echoes: VecDeque<Echo>,
@@ -111,6 +113,7 @@ impl Agreement {
             proposals: BTreeMap::new(),
             last_proposal: None,
             rejection: None,
+            is_rejection_private: false,
             echoes: VecDeque::new(),
             exits: BTreeMap::new(),
             contact_table: None,
@@ -224,7 +227,17 @@ impl Agreement {
         let members = self.members.iter().map(|(rank, member)| (*rank, &member.label));
         let leaders = self.proposals.iter().map(|(site, proposal)| (sites[*site].ranks.start, &proposal.label));
         let mismatch = members.chain(leaders).find_map(|(rank, label)| compatibility.compare_labels(rank, label));
-        if let Some(rejection) = mismatch.or_else(|| compatibility.find_awaited_failure()) {
+        if mismatch.is_some() {
+            return mismatch;
+        }
+        // A site that still proposes has a live submission, whatever has become of its latest launch.
+        if let Some(LabelMismatch { labels, .. }) = compatibility.find_missed_mismatch()
+            && !self.proposals.keys().any(|site| labels.iter().any(|(rank, _)| sites[*site].ranks.contains(rank)))
+        {
+            self.is_rejection_private = true;
+            return Some(Rejection::UnequalLabels(labels.clone()));
+        }
+        if let Some(rejection) = compatibility.find_awaited_failure() {
             return Some(rejection);
         }
         self.proposals.retain(|site, Proposal { incarnation, launch_time, .. }| {
@@ -247,7 +260,7 @@ impl Agreement {
             members.map(|(rank, member)| (*rank, (member.incarnation, JoinPath::Reverse(member.relay_index))));
         let (sites, own_ranks) = (&self.identity.job.sites, &self.identity.get_own_site().ranks);
         let is_shared = matches!(&rejection, Rejection::UnequalLabels(labels) if labels.iter().any(|(rank, _)| !own_ranks.contains(rank)));
-        let leaders = self.proposals.iter().filter(|_| is_shared);
+        let leaders = self.proposals.iter().filter(|_| is_shared && !self.is_rejection_private);
         let leaders = leaders.map(|(site, proposal)| (sites[*site].ranks.start, (proposal.incarnation, JoinPath::All)));
         let recipients = members.chain(leaders).collect();
         Some(Withdrawal::new(rejection, recipients))

@@ -8,7 +8,7 @@ use farlink_config::{Job, RunLabel, describe_label};
 use crate::Time;
 use crate::rank::api::{JoinError, RankLaunch};
 use crate::rank::identity::Identity;
-use crate::wire::launch::{Rejection, StartFailure};
+use crate::wire::launch::{LabelMismatch, Rejection, StartFailure};
 
 pub(super) struct Compatibility {
     rank: u32,
@@ -17,6 +17,8 @@ pub(super) struct Compatibility {
     pub launch_time: Time,
     /// By site, the latest failed start, with a lower bound of its cutoff. See `relay::launches`.
     failures: BTreeMap<usize, (Time, StartFailure)>,
+    /// From the last status: the unequal labels of two other sites whose launches have overlapped this one.
+    label_mismatch: Option<LabelMismatch>,
 }
 
 impl Compatibility {
@@ -27,6 +29,7 @@ impl Compatibility {
             label: launch.label.clone(),
             launch_time: launch.start_time.unwrap_or(now),
             failures: BTreeMap::new(),
+            label_mismatch: None,
         }
     }
 
@@ -38,6 +41,16 @@ impl Compatibility {
                 self.failures.insert(site, (cutoff_time, failure.clone()));
             }
         }
+    }
+
+    /// Records the `mismatch` in a status that was sent at `send_time` or later, if its cutoff follows `launch_time`.
+    pub fn record_label_mismatch(&mut self, send_time: Time, mismatch: Option<&LabelMismatch>) {
+        self.label_mismatch = mismatch.filter(|mismatch| self.launch_time < send_time - mismatch.cutoff_age).cloned();
+    }
+
+    /// Returns the unequal labels of two other sites, if both have ended, or if a failed start fails this rank anyway.
+    pub fn find_missed_mismatch(&self) -> Option<&LabelMismatch> {
+        self.label_mismatch.as_ref().filter(|mismatch| mismatch.has_ended || self.find_awaited_failure().is_some())
     }
 
     pub fn compare_labels(&self, rank: u32, label: &Option<RunLabel>) -> Option<Rejection> {

@@ -22,7 +22,7 @@ use super::connections::{JoinNeeds, JoinPath, RelayConnections};
 use super::failure_detector::RANK_SLACK;
 use super::identity::Identity;
 use crate::rank_times::RankAges;
-use crate::wire::launch::StartFailure;
+use crate::wire::hop::JoinReport;
 use crate::wire::routed::JoinMessage;
 use crate::{Cause, ConnectError, ConnectionId, Contacts, RankSet, Refusal, Time, Verdict};
 
@@ -141,8 +141,9 @@ impl Joiner {
     }
 
     /// Records the failed starts in a status that was sent at `send_time` or later.
-    pub fn record_start_failures(&mut self, send_time: Time, failures: &[(Duration, StartFailure)]) {
-        self.agreement.compatibility.record_failures(&self.identity.job, send_time, failures);
+    pub fn record_start_failures(&mut self, send_time: Time, report: &JoinReport) {
+        self.agreement.compatibility.record_failures(&self.identity.job, send_time, &report.start_failures);
+        self.agreement.compatibility.record_label_mismatch(send_time, report.label_mismatch.as_ref());
     }
 
     /// Returns the ranks that a table may have. While another process has this leader's place at one relay there are
