@@ -57,6 +57,7 @@ The cutoff is as exact as the relays' knowledge. A test that killed a waiting su
 The simulator's ranks have one only in a scenario that restarts a rank during the join, and so expects the other sites to outlive that. At first all had one,
 which left the default untested, and hid that the checker called the new failure spurious: in 8 of 4,000 seeds, after a kill or an expired `join_timeout` at another site.
 The checker's first rule for that accepted any earlier kill. It now also requires no label, no commit at either site, and a join that began no more than 3 s after the failure.
+Counting every commit was too strict in 1 of 2,500 seeds: a process restarted after a run is a new submission, so only a commit during its join counts.
 
 ## `status`
 

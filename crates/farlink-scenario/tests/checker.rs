@@ -342,6 +342,13 @@ fn failed_start_justifies_no_join_error_after_a_commit_of_either_site() {
 }
 
 #[test]
+fn failed_start_justifies_the_join_error_of_a_process_that_began_after_an_earlier_commit() {
+    let failure = Outcome::Failed { cause: FailureCause::Rank(1), message: String::new() };
+    let recording = create_failed_start(20.0).clear_other_outcomes().replace_join(0, 0.0, Some((0.5, Outcome::Done)));
+    assert_spurious_join_error(recording.replace_join(5, 10.0, Some((21.0, failure))), false);
+}
+
+#[test]
 fn failed_start_justifies_no_join_error_of_a_later_launch() {
     let launch_at = |begin| create_failed_start(20.0).clear_other_outcomes().replace_join(4, begin, None);
     assert_spurious_join_error(launch_at(19.0), false);

@@ -119,7 +119,8 @@ impl Checker<'_> {
         let [own_ranks, peer_ranks] = [record.rank, peer].map(|rank| site_ranks[self.outages.get_site(rank)].clone());
         let first_join = self.joins[own_ranks.start as usize];
         let mut joins = own_ranks.chain(peer_ranks).filter_map(|rank| self.joins[rank as usize]);
-        let has_committed = joins.any(|join| join.has_succeeded() && join.get_end() <= time);
+        // A commit before `record.begin` is that of an earlier run, after which this rank was restarted.
+        let has_committed = joins.any(|join| join.has_succeeded() && (record.begin..=time).contains(&join.get_end()));
         let kill_time = self.outages.get_rank_faults(peer).first_kill.filter(|kill_time| *kill_time <= time);
         let failed_join = self.joins[peer as usize].filter(|join| join.get_cause().is_some() && join.get_end() < time);
         // The relays date a failure by its report, and a launch precedes its join. `ERROR_SLACK` covers both delays.
