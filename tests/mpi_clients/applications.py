@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import gzip
+import math
 import os
 import re
 import shutil
@@ -54,7 +55,10 @@ def require_success(outcome: Outcome) -> Outcome:
 
 
 def require_kill_in_traffic(outcome: Outcome) -> None:
-    """Checks that ocean-1 forwarded data in the second before one of its kills, and ocean-2 while ocean-1 was dead."""
+    """Checks that ocean-1 forwarded data in the second before one of its kills, and ocean-2 while ocean-1 was dead.
+
+    Also checks that the job went on after the permanent kill of atmosphere-1.
+    """
     samples = {relay["name"]: relay["samples"] for relay in outcome.report["measurements"]["relays"]}
 
     def get_seconds(duration: dict[str, int]) -> float:
@@ -73,6 +77,9 @@ def require_kill_in_traffic(outcome: Outcome) -> None:
         for begin, end in outages
     )
     require(has_hit_traffic, f"the relays forwarded no data around any outage of ocean-1: {outages}")
+    kill_times = [get_seconds(item["begin"]) for item in outcome.report["faults"] if not item["end"]]
+    has_survived = bool(kill_times) and has_forwarded("atmosphere-2", min(kill_times) + 0.5, math.inf)
+    require(has_survived, f"atmosphere-2 forwarded no data after the permanent kill of atmosphere-1 at {kill_times}")
 
 
 def build_oasis(directory: Path) -> None:
