@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use farlink_scenario::compute_stall_deadline;
 use farlink_sim::{Campaign, FAMILIES, Family, Serialization, run_campaign, simulate_scenario};
+use rayon::prelude::*;
 
 use self::seeds::{run_seeds, simulate_text};
 
@@ -116,7 +117,7 @@ fn thousands_of_pairs_and_floods_keep_the_promises_under_generated_faults() {
     }
 }
 
-/// Correct: the error comes within 2 `T` + 10 s. Under seed 8, it is 9 s late.
+/// Correct: the error comes within 2 `T` + 10 s. Seed 78 is late; after a change of the protocol, another one may be.
 #[test]
 fn known_issue_lasting_corruption_of_a_pair_is_reported_late_with_a_long_timeout() {
     let family = Family::find_by_name("stall-corruption").unwrap();
@@ -127,5 +128,5 @@ fn known_issue_lasting_corruption_of_a_pair_is_reported_late_with_a_long_timeout
             .iter()
             .all(|part| violation.contains(part))
     };
-    assert!((8..108).any(has_late_error));
+    assert!(has_late_error(78) || (8..108).into_par_iter().any(has_late_error));
 }
