@@ -172,3 +172,17 @@ pub trait Engine {
     /// Returns the time at which [`handle_timeout`](Self::handle_timeout) is due. It takes constant time.
     fn poll_timeout(&self) -> Option<Time>;
 }
+
+/// Implements the optional listener events of [`Engine`] for a wrapper, by passing them to the engine in its `$field`.
+#[macro_export]
+macro_rules! forward_listener_events {
+    ($field:ident) => {
+        fn handle_secret_notice(&mut self, now: $crate::Time, address: std::net::IpAddr) {
+            self.$field.handle_secret_notice(now, address);
+        }
+
+        fn handle_probe_accepted(&mut self, now: $crate::Time, size: Option<u32>) -> Option<$crate::ConnectionId> {
+            self.$field.handle_probe_accepted(now, size)
+        }
+    };
+}

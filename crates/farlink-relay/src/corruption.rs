@@ -41,13 +41,7 @@ impl Engine for CorruptibleEngine {
         self.engine.handle_accepted(now, network, segment_size)
     }
 
-    fn handle_secret_notice(&mut self, now: Time, address: std::net::IpAddr) {
-        self.engine.handle_secret_notice(now, address);
-    }
-
-    fn handle_probe_accepted(&mut self, now: Time, segment_size: Option<u32>) -> Option<ConnectionId> {
-        self.engine.handle_probe_accepted(now, segment_size)
-    }
+    farlink_proto::forward_listener_events!(engine);
 
     fn handle_input(&mut self, now: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
         self.engine.handle_input(now, connection, byte_count, frames);
