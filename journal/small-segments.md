@@ -51,7 +51,18 @@ its flights are shorter than a small segment. A stalled handshake starts a serie
 
 **A saturated LAN.** Most site-local streams then stall at times, and the tests of hundreds of pairs add to the load. The test of such an exchange failed once on a busy machine.
 So while a rank sees congestion, it starts no test, and uses small segments only after a stall of 8 s. With twelve copies of that test on three cores, which overloads them, 7 of 48
-failed before this change and 4 of 48 after it. That does not establish the cause, and the rate without any fallback was not measured.
+failed before this change and 4 of 48 after it.
+
+An independent test then ran this version and commit 0354fd4 side by side on three cores, and found no difference:
+
+| Copies at once | Failures with the fallback | Failures at 0354fd4 |
+| --- | --- | --- |
+| 12 | 2 of 24 | 1 of 24 |
+| 4 or 6 | 1 of 95 | 2 of 96 |
+| 1, on a busy machine | 1 of 2, with no log | 0 of 2 |
+
+The three verdicts with 12 copies were between ranks of one host, which use no TCP. The test's 48 ranks share an address space, and even with six copies their threads
+waited in `mmap` and `mprotect` for up to 1.4 s. The verdicts with six copies were not traced; at least one of each version was between hosts. CI now gives the test eight slots instead of one.
 
 ## Stalls are timed from the last probe
 
@@ -71,9 +82,24 @@ in 4 of 600 seeds at `T` = 10 s:
   whole link, once any pair of its site has had a receipt since. Without that condition, a corruption that outlasts the link's stall would be reported late.
 
 The same 600 seeds then had no violation. With a gap of 1 s, the 30 pairs went from 7 early errors in 12 seeds to 1 in 60; with 0.78 s, 2 in 24 remain.
+An independent test compared the share of seeds with an early error:
+
+| Link | Gap | Now | At 0354fd4, with a limit of 1,400 bytes |
+| --- | --- | --- | --- |
+| 10 Mbps | 1 s | 6 of 100 | 52 of 100 |
+| 10 Mbps | 1.5 s | 4 of 100 | 13 of 100 |
+| 10 Mbps | 2 s | 1 of 100 | 4 of 100 |
+| 10 Mbps | 3 s | 0 of 180 | 0 of 100 |
+| 2 Mbps | 4 s | 6 of 24 | 5 of 24 |
+| 64 kbps, four stalls of `T` | 0.58 s | 16 of 20 | 5 of 20 |
+
+The last row has become worse, and was not traced.
 
 ## Open
 
 - Separate stalls still add up if their gap carries no payload of any pair, as at 64 kbps.
+- With `attachment = "shared"`, the error for a lasting corruption of every frame was late in 7 of 9 seeds, and in none with direct connections. Commit 0354fd4 has that too.
+  The simulator reports some of these as hangs; in the one that was extended, the error came after 64 s instead of 50 s. Corrupt frames keep closing the forwarder's trunks,
+  and the watchdog probably counts only part of that time.
 - A black hole is found only when traffic stalls in it. An idle path keeps its segment size.
 - Traffic still returns from a drained relay to a sibling that drops even small segments.

@@ -3,7 +3,8 @@
 mod seeds;
 
 use farlink_scenario::Scenario;
-use farlink_sim::{Serialization, run_campaign};
+use farlink_sim::simulate_scenario;
+use rayon::prelude::*;
 
 use self::seeds::{run_seeds, simulate_text};
 
@@ -84,19 +85,35 @@ fn stall_of_almost_twice_the_timeout_only_delays_after_a_cut() {
     run_seeds(48, |seed| _ = simulate_text(seed, &text));
 }
 
-/// The gap of 1 s is too short for a turn of each of the 30 pairs. In one seed of 60, no pair has one.
-#[test]
-fn gap_after_a_stall_of_the_link_counts_for_the_pairs_that_get_no_turn_in_it() {
-    let text = r#"failure_timeout = "10s"
+/// Returns a scenario with `T` = 10 s and 30 pairs, whose two stalls of almost 2 `T` are `gap_seconds` apart.
+fn create_two_stalls(gap_seconds: u64) -> String {
+    let second_start = 21 + gap_seconds;
+    format!(
+        r#"failure_timeout = "10s"
+        site = [{{ name = "ocean", ranks = 8, relays = 4 }}, {{ name = "atmosphere", ranks = 8, relays = 3 }}]
+        link = {{ rate = "10 Mbps", round_trip = "45ms" }}
+        operations = {{ messages = 60, duration = "2s", max_length = "2 MB", pairs = 30 }}
         expect = "survives"
-        site = [{ name = "ocean", ranks = 8, relays = 4 }, { name = "atmosphere", ranks = 8, relays = 3 }]
-        link = { rate = "10 Mbps", round_trip = "45ms" }
-        operations = { messages = 60, duration = "2s", max_length = "2 MB", pairs = 30 }
         fault = [
-            { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms" },
-            { action = "corrupt", relay = "ocean", probability = 1.0, at = "22s", duration = "19s 990ms" },
-        ]"#;
-    let create_scenario = |seed| Scenario { seed, ..Scenario::parse(text).unwrap() };
-    let campaign = run_campaign(0..24, Serialization::CorruptedFrames, create_scenario, |_| {}).unwrap();
-    assert!(campaign.failures.len() <= 3, "{:?}", campaign.failures);
+            {{ action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms" }},
+            {{ action = "corrupt", relay = "ocean", probability = 1.0, at = "{second_start}s", duration = "19s 990ms" }},
+        ]"#
+    )
+}
+
+#[test]
+fn stalls_of_many_pairs_do_not_add_up_across_a_gap_of_three_seconds() {
+    run_seeds(24, |seed| _ = simulate_text(seed, &create_two_stalls(3)));
+}
+
+/// Correct: both stalls only delay. About one seed in 16 has the error.
+#[test]
+fn known_issue_stalls_of_many_pairs_add_up_across_a_gap_of_one_second() {
+    let scenario = Scenario::parse(&create_two_stalls(1)).unwrap();
+    let has_early_error = |seed| {
+        let report = simulate_scenario(&Scenario { seed, ..scenario.clone() }).unwrap();
+        let violation = format!("{:?}", report.check.find_first_violation());
+        violation.contains("was unreachable from") && violation.contains("no fault justifies")
+    };
+    assert!((0..400).into_par_iter().any(has_early_error));
 }

@@ -210,6 +210,20 @@ mod tests {
     }
 
     #[test]
+    fn end_of_a_link_stall_restarts_a_pair_only_after_a_later_receipt_on_its_lane() {
+        let measure_stall = |receipt_milliseconds, lane| {
+            let (mut pair, mut progress) = (LaneWatchdog::new(Time(0), Lane::Bulk), SiteProgress::default());
+            (1..=10).for_each(|second| pair.watchdog.record_heard_time(create_time(1000 * second)));
+            progress.record_receipt(create_time(receipt_milliseconds), lane);
+            pair.record_link_stall_end(create_time(8000), &progress);
+            pair.watchdog.get_stall_duration().as_secs()
+        };
+        assert_eq!(measure_stall(8100, Lane::Bulk), 2);
+        assert_eq!(measure_stall(7900, Lane::Bulk), 10);
+        assert_eq!(measure_stall(8100, Lane::Control), 10);
+    }
+
+    #[test]
     fn outage_of_any_length_counts_as_one_heartbeat() {
         let mut watchdog = StallWatchdog::new(create_time(1000));
         [900, 1500, 1400, 2000, 600_000, 600_700]

@@ -6,7 +6,7 @@ use farlink_scenario::{Promise, Report, Scenario};
 use farlink_sim::{Serialization, simulate_with_serialization};
 use rayon::prelude::*;
 
-use crate::seeds::simulate_text;
+use crate::seeds::{run_seeds, simulate_text};
 
 const SEED_COUNT: u64 = 400;
 
@@ -87,21 +87,40 @@ fn known_issue_repeated_outages_end_a_pair_that_waits_in_turn_for_a_slow_link() 
     expect_violation(text, Promise::NoSpuriousErrors, &["was unreachable from"]);
 }
 
+const DROP_TO_64_KBPS: &str = r#"failure_timeout = "2500ms"
+    expect = "either"
+    site = [{ name = "ocean", ranks = 1, relays = 3 }, { name = "atmosphere", ranks = 5, relays = 1 }]
+    link = { rate = "10 Mbps" }
+    operations = { messages = 300, duration = "150ms", max_length = "1 KiB", pairs = 2, burst = 0.9 }
+    fault = [{ action = "slow", rate = "64 kbps", at = "120ms" }]"#;
+
 /// Correct: finalize ends within `failure_timeout` + 3 s of the last other operation. One seed in 200 has it later.
 #[test]
 fn known_issue_drop_to_64_kbps_delays_finalize() {
-    let text = r#"failure_timeout = "2500ms"
+    let symptoms = ["finalize", "expected it to complete by"];
+    expect_violation_within(8 * SEED_COUNT, DROP_TO_64_KBPS, Promise::ErrorsNeverHangs, &symptoms);
+}
+
+/// The simulator reports a hang once no new byte was sent and no operation has ended for 2 `failure_timeout` + 20 s.
+#[test]
+fn every_operation_completes_after_a_drop_to_64_kbps() {
+    run_seeds(100, |seed| {
+        let verdicts = format!("{:?}", simulate_seed(seed, DROP_TO_64_KBPS).check.verdicts);
+        assert!(!verdicts.contains("never completed"), "seed {seed}: {verdicts}");
+    });
+}
+
+/// Correct: each error comes within 2 `failure_timeout` + 10 s, as with direct connections. Most seeds have a later one.
+#[test]
+fn known_issue_lasting_corruption_is_reported_late_behind_a_forwarder() {
+    let text = r#"failure_timeout = "20s"
+        attachment = "shared"
         expect = "either"
-        site = [{ name = "ocean", ranks = 1, relays = 3 }, { name = "atmosphere", ranks = 5, relays = 1 }]
-        link = { rate = "10 Mbps" }
-        operations = { messages = 300, duration = "150ms", max_length = "1 KiB", pairs = 2, burst = 0.9 }
-        fault = [{ action = "slow", rate = "64 kbps", at = "120ms" }]"#;
-    expect_violation_within(
-        8 * SEED_COUNT,
-        text,
-        Promise::ErrorsNeverHangs,
-        &["finalize", "expected it to complete by"],
-    );
+        site = [{ name = "ocean", ranks = 4, relays = 2 }, { name = "atmosphere", ranks = 3, relays = 1 }]
+        link = { rate = "50 Mbps", round_trip = "10ms" }
+        operations = { messages = 60, duration = "3s", max_length = "512 KiB", pairs = 2, burst = 0.9, wildcard = 1.0, collectives = 10 }
+        fault = [{ action = "corrupt", relay = "ocean", probability = 1.0, at = "666ms" }]"#;
+    expect_violation(text, Promise::ErrorsNeverHangs, &["was unreachable from", "was stalled from"]);
 }
 
 /// The link passes packets for 0.2 s between its cuts, while one site's gateway is off its LAN.
