@@ -102,3 +102,21 @@ fn sibling_behind_a_black_hole_carries_the_traffic_of_a_drained_relay() {
         });
     }
 }
+
+/// A small test whose echo waits for the paused relay predicts up to 32 s for the full-size echo.
+#[test]
+fn pause_of_the_relays_during_a_small_test_does_not_postpone_the_fallback() {
+    let text = r#"failure_timeout = "3s"
+        send_buffer = "64 KiB"
+        receive_buffer = "1 MiB"
+        bulk_transport = "tcp"
+        expect = "survives"
+        site = [{ name = "ocean", ranks = 1, relays = 2 }, { name = "atmosphere", ranks = 1, relays = 3 }]
+        link = { rate = "20 Mbps", max_rate = "20 Mbps", round_trip = "10ms", mtu = 9000 }
+        operations = { messages = 3000, duration = "10s", max_length = "64 B", burst = 1.0, probe = 0.5, synchronous = 0.5, unbuffered = 0.5, late_receive = 0.5, tags = 1, communicators = 1, wildcard = 0.0 }
+        fault = [
+            { action = "lan_mtu", gateway = "all", max_packet_size = 1280, at = "1374ms" },
+            { action = "pause", relay = "atmosphere", at = "2417ms", duration = "2990ms" },
+        ]"#;
+    run_seeds(60, |seed| _ = simulate_text(seed, text));
+}

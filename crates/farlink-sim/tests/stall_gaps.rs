@@ -106,14 +106,51 @@ fn stalls_of_many_pairs_do_not_add_up_across_a_gap_of_three_seconds() {
     run_seeds(24, |seed| _ = simulate_text(seed, &create_two_stalls(3)));
 }
 
-/// Correct: both stalls only delay. About one seed in 16 has the error.
+/// Only some of the 60 pairs get a receipt in the gap of 1 s. The others must not add the stalls, which last 32 s together.
 #[test]
-fn known_issue_stalls_of_many_pairs_add_up_across_a_gap_of_one_second() {
-    let scenario = Scenario::parse(&create_two_stalls(1)).unwrap();
+fn end_of_a_link_stall_restarts_the_watchdogs_of_pairs_without_a_turn_in_the_gap() {
+    let text = r#"failure_timeout = "10s"
+        expect = "survives"
+        site = [{ name = "ocean", ranks = 8, relays = 2 }, { name = "atmosphere", ranks = 8, relays = 2 }]
+        link = { rate = "10 Mbps", round_trip = "45ms" }
+        operations = { messages = 120, duration = "2s", max_length = "2 MB", pairs = 60 }
+        fault = [
+            { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms" },
+            { action = "corrupt", relay = "ocean", probability = 1.0, at = "22s", duration = "12s" },
+        ]"#;
+    run_seeds(16, |seed| _ = simulate_text(seed, text));
+}
+
+/// Requires a seed under which the scenario `text` has a pair's error, and its first violation contains `symptom`.
+fn expect_early_error(text: &str, symptom: &str) {
+    let scenario = Scenario::parse(text).unwrap();
     let has_early_error = |seed| {
         let report = simulate_scenario(&Scenario { seed, ..scenario.clone() }).unwrap();
         let violation = format!("{:?}", report.check.find_first_violation());
-        violation.contains("was unreachable from") && violation.contains("no fault justifies")
+        violation.contains("was unreachable from") && violation.contains(symptom)
     };
     assert!((0..400).into_par_iter().any(has_early_error));
+}
+
+/// Correct: both stalls only delay. About one seed in 16 has the error.
+#[test]
+fn known_issue_stalls_of_many_pairs_add_up_across_a_gap_of_one_second() {
+    expect_early_error(&create_two_stalls(1), "no fault justifies");
+}
+
+/// Node 1 is cut off for the whole gap of 6 s. Correct: each fault only delays. About one seed in 30 has the error.
+#[test]
+fn known_issue_stalls_add_up_for_a_rank_that_is_cut_off_during_their_gap() {
+    expect_early_error(
+        r#"failure_timeout = "10s"
+        expect = "survives"
+        site = [{ name = "ocean", ranks = 4, ranks_per_node = 1, relays = 2 }, { name = "atmosphere", ranks = 4, relays = 2 }]
+        link = { rate = "10 Mbps", round_trip = "45ms" }
+        operations = { messages = 400, duration = "28s", max_length = "200 kB", pairs = 16 }
+        fault = [
+            { action = "drop_large_packets", max_packet_size = 1000, at = "1s", duration = "19s 990ms", repeat = 2, period = "26s" },
+            { action = "cut_lan", node = 1, at = "20s", duration = "6s 900ms" },
+        ]"#,
+        "expected the job to survive",
+    );
 }

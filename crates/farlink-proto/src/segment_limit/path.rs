@@ -17,6 +17,9 @@ const FAILURE_COUNT: u32 = 2;
 const SMALL_TEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for the echo of a full-size test, beyond twice what the small test predicts. It covers one retransmission.
 const FULL_SIZE_TEST_MARGIN: Duration = Duration::from_millis(300);
+/// A longer wait for a full-size echo is predicted again by another small test. A pause of the relay or a retransmission
+/// may have delayed the first one, and the prediction multiplies that delay by up to 16.
+const MAX_PREDICTION_AGE: Duration = Duration::from_secs(3);
 /// The time between two series. While the path has small segments, it doubles up to [`MAX_SERIES_INTERVAL`].
 const MIN_SERIES_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(8);
@@ -45,6 +48,10 @@ pub(super) struct Path {
     small_test: Option<Test>,
     /// It stays open during the next small test, because a late echo still shows that the path works.
     full_size_test: Option<Test>,
+    /// The earliest time by which a small test has predicted the echo of `full_size_test`.
+    full_size_deadline: Time,
+    /// The number of small segments that the request of `full_size_test` would fill.
+    small_segment_count: u32,
     /// The timeout of the newest test, or else the start of the next series of a path with small segments.
     timeout: Option<Time>,
     /// The durations of the last small test that has passed: TCP's handshake, and the rest of the wait for its echo.
@@ -99,10 +106,25 @@ impl Path {
             self.timeout = Some(now + (now - test.dial_time) + SMALL_TEST_TIMEOUT);
         } else if let Some(test) = &mut self.full_size_test {
             test.request_time = Some(now);
-            let transmission_time = self.transmission_time * (request_length as u32).div_ceil(SMALL_SEGMENT_SIZE);
-            let round_trip_time = self.round_trip_time.max(now - test.dial_time);
-            self.timeout = Some(now + 2 * (round_trip_time + transmission_time) + FULL_SIZE_TEST_MARGIN);
+            self.small_segment_count = (request_length as u32).div_ceil(SMALL_SEGMENT_SIZE);
+            self.full_size_deadline = self.predict_full_size_deadline().unwrap_or(now);
+            self.wait_for_full_size_echo(now);
         }
+    }
+
+    /// Returns the deadline of `full_size_test` according to the last small test, if its request has been sent.
+    fn predict_full_size_deadline(&self) -> Option<Time> {
+        let Test { dial_time, request_time, .. } = self.full_size_test.as_ref()?;
+        let request_time = (*request_time)?;
+        let round_trip_time = self.round_trip_time.max(request_time - *dial_time);
+        let transmission_time = self.transmission_time * self.small_segment_count;
+        Some(request_time + 2 * (round_trip_time + transmission_time) + FULL_SIZE_TEST_MARGIN)
+    }
+
+    fn wait_for_full_size_echo(&mut self, now: Time) {
+        // A path with small segments ends its series at the timeout, without another small test.
+        let prediction_time = (!self.has_small_segments).then_some(now + MAX_PREDICTION_AGE);
+        self.timeout = prediction_time.into_iter().chain([self.full_size_deadline]).min();
     }
 
     pub fn handle_echo(&mut self, now: Time, connection: ConnectionId) {
@@ -113,6 +135,12 @@ impl Path {
         let request_time = test.request_time.unwrap_or(now);
         self.round_trip_time = request_time - test.dial_time;
         self.transmission_time = (now - request_time).saturating_sub(self.round_trip_time);
+        if let Some(deadline) = self.predict_full_size_deadline() {
+            self.full_size_deadline = self.full_size_deadline.min(deadline);
+            if now < self.full_size_deadline {
+                return self.wait_for_full_size_echo(now);
+            }
+        }
         self.failure_count += u32::from(self.full_size_test.is_some());
         if self.failure_count >= FAILURE_COUNT {
             return self.set_segment_size(now, true);
