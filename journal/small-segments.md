@@ -49,6 +49,11 @@ The families `black-hole`, `black-hole-repeated` and `black-hole-impaired` had n
 `two-outages-200kbps` at `T` = 20 s had an early error in 1 of 500 seeds, before and after. And a TLS handshake was expected to need the fallback, but
 its flights are shorter than a small segment. A stalled handshake starts a series anyway.
 
+**A pause during a small test.** Seed 1167 of `black-hole-impaired` at `T` = 3 s had a false error, for which two of its three faults suffice: a wrong MTU, and a pause of the relays.
+The kernel of a paused relay accepts the small test, whose echo then waits. The path took that wait of 1.2 s for transmission time, and multiplied it by 16 for a jumbo echo each way.
+So the first full-size test had 19 s, and the stall timeout only 12 s. A constant limit would fail the full-size test on a slow link. Instead, a small test is repeated after each 3 s of that wait,
+and the earliest predicted deadline counts. The seed's scenario went from 8 errors in 60 seeds to 0 in 120.
+
 **A saturated LAN.** Most site-local streams then stall at times, and the tests of hundreds of pairs add to the load. The test of such an exchange failed once on a busy machine.
 So while a rank sees congestion, it starts no test, and uses small segments only after a stall of 8 s. With twelve copies of that test on three cores, which overloads them, 7 of 48
 failed before this change and 4 of 48 after it.
@@ -91,15 +96,26 @@ An independent test compared the share of seeds with an early error:
 | 10 Mbps | 2 s | 1 of 100 | 4 of 100 |
 | 10 Mbps | 3 s | 0 of 180 | 0 of 100 |
 | 2 Mbps | 4 s | 6 of 24 | 5 of 24 |
-| 64 kbps, four stalls of `T` | 0.58 s | 16 of 20 | 5 of 20 |
 
-The last row has become worse, and was not traced.
+At 64 kbps, four stalls of `T` with gaps of 0.58 s first looked like a regression: 16 of 20 seeds against 5 of 20. But that compared a limit of 1,000 bytes with one of 1,400.
+A slow link's chunks shrink to 1 KiB, so some payload passes the higher limit: in a lasting stall, 0354fd4 verified 30.6 kB with it, and 192 B with the lower one.
+With equal faults, no limit is worse than before:
+
+| `max_packet_size` | Early errors now | At 0354fd4 |
+| --- | --- | --- |
+| 600 | 36 of 36 | 36 of 36 |
+| 1,000 | 32 of 36 | 34 of 36 |
+| 1,200 | 0 of 36 | 7 of 36 |
+| 1,300 | 0 of 36 | 4 of 36 |
+| 1,400 | 0 of 36 | 6 of 36 |
 
 ## Open
 
-- Separate stalls still add up if their gap carries no payload of any pair, as at 64 kbps.
+- Separate stalls still add up if their gap carries no payload of any pair, as at 64 kbps. They can also add up for a rank that is cut off during the whole gap:
+  2 of 60 seeds, against 28 of 60 at 0354fd4.
 - With `attachment = "shared"`, the error for a lasting corruption of every frame was late in 7 of 9 seeds, and in none with direct connections. Commit 0354fd4 has that too.
-  The simulator reports some of these as hangs; in the one that was extended, the error came after 64 s instead of 50 s. Corrupt frames keep closing the forwarder's trunks,
+  The simulator reports some of these as hangs; in the two that were extended, the error came after 64 s instead of 50 s, and at 1,269 s instead of 1,213 s
+  (`stall-corruption`, seed 60022, `T` = 10 min; at 1,209 s with direct connections). Corrupt frames keep closing the forwarder's trunks,
   and the watchdog probably counts only part of that time.
 - A black hole is found only when traffic stalls in it. An idle path keeps its segment size.
 - Traffic still returns from a drained relay to a sibling that drops even small segments.
