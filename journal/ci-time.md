@@ -4,7 +4,7 @@
 built the workspace from nothing. Each system test took four of nextest's slots, so eight ran at once.
 
 **Method.** The machine was shared, with a load average of 60 to 200, so every time below is high. Groups of tests ran on 8 cores, one run each.
-The schedule on 32 cores is a model from those runs; it was not measured.
+The schedule on 32 cores was first a model from those runs.
 
 ## Where the time goes
 
@@ -21,6 +21,14 @@ The schedule on 32 cores is a model from those runs; it was not measured.
 
 The sum is 18,400 CPU-seconds, so 32 cores need 9.6 minutes. The model gives 11 to 12: 2 for the build, 6 for the suite
 beside the short stages, and 3 for the differential test beside the further libraries.
+
+The first whole run, from a fresh clone on the idle machine, took **16 minutes 44 s**. The model had missed two waits:
+
+- One test searched 100 seeds in sequence for a known bug. A change of the protocol had moved its first hit, so it took 239 s instead of 3, and it started last. It now
+  tries the known seed first, and the others in parallel.
+- Open MPI itself deadlocked in four native runs of the differential test, each for the timeout of 120 s, and two of them in one batch. That stage took 322 s. The timeout is unchanged.
+
+The Open MPI that CI builds from source was ready after 399 s, twice the estimate, because its stage has the weight of two cores. The stages that need it wait for the suite in any case.
 
 ## Each change's gain
 

@@ -30,3 +30,16 @@ The host withheld processor time then, and limited five of those six runs.
 
 The endurance scenario passed with the Rust workload on 4 cores, a few commits before `425dc60`: 2,661,120 messages, and at most 32.8 MiB a relay. The descriptors of
 the two relays that never restart went from 69 to 75 and from 73 to 70, and the report marks the first as growth. That was not traced.
+
+## Labels, the route table, small segments and the further step of finalize
+
+The relays and ranks of `0354fd4` (before) and `70a27ba` (after) ran alternately under the later commit's `bench`, three times each, on an idle 32-core machine.
+Every byte was verified, and at most 1.1% of the packets were late. Times are the slowest later exchange of each run, divided by the link floor.
+
+| Case | Time before | Time after | Control p99 before (ms) | After (ms) | Rank CPU before (s/GB) | After (s/GB) |
+| --- | --- | --- | --- | --- | --- | --- |
+| `test` | 1.024, 1.020, 1.028 | 1.017, 1.019, 1.019 | 43, 38, 38 | 38, 38, 37 | 2.50–2.55 | 2.46–2.50 |
+| `480-waitall` | 1.026, 1.020, 1.014 | 1.015, 1.017, 1.016 | 148, 94, 104 | 102, 97, 106 | 2.21–2.85 | 2.26–2.37 |
+
+The case `faults` has no comparison. With the earlier relays, the later `bench` never saw the job join, probably because their protocol differs, and so failed for missing faults. The earlier
+`bench` applies faults in earlier exchanges than it should. After the changes, the exchange with a relay kill took 1.11–1.14, with a pause 1.11–1.14, with a gateway loss 1.11–1.19, with a drain 1.04–1.12, and with a cut of 1 s 1.68–1.69.
