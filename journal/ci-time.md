@@ -64,6 +64,9 @@ The resend counts stay asserted on real processes as well as in virtual time, be
 
 ## What failed
 
+- **Concurrent stages with a `kernel.pid_max` of 32,768.** The second whole run took 12 minutes 52 s, and failed. In one second, SIGTERM ended the differential stage, a test of another
+  stage, and a rank of a third test. That was 125 s into the stage, when a native hang of Open MPI would reach its timeout. An aborting `mpirun` signals the process group of each rank a second
+  later, also if it has reaped the rank, and the concurrent tests use up the process ids quickly. That cause fits, but was not reproduced. `.ci/run` now raises the limit.
 - **The couplers' kill by progress.** With a program, `progress` counts bytes on the link. YAC's run had 38 MB of payload and 554 MB on the wire, so a
   kill at a third of the payload came before the first message. The kill now repeats every 5 s, and one outage must have traffic on both sides of it.
   A second relay dies for good, so that the job still ends without one.
