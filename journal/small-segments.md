@@ -58,6 +58,10 @@ and the earliest predicted deadline counts. The seed's scenario went from 8 erro
 So while a rank sees congestion, it starts no test, and uses small segments only after a stall of 8 s. With twelve copies of that test on three cores, which overloads them, 7 of 48
 failed before this change and 4 of 48 after it.
 
+That wait of 8 s was a bug with a `failure_timeout` below it. A socket that has delivered a backlog, and that a black hole ends soon after, looks like congestion. When that evidence expired, the
+verdict raced with the first dial with small segments. `black_hole_gets_small_segments_until_its_repair` failed once in CI, and then in 6 of 48 concurrent copies. The wait is now at most half of
+`failure_timeout`, and 0 of 72 copies failed. A test with a cut before the black hole took 10.8 s before and 5.2 s after, but won that race in 6 of 6 runs, so it was not kept.
+
 An independent test then ran this version and commit 0354fd4 side by side on three cores, and found no difference:
 
 | Copies at once | Failures with the fallback | Failures at 0354fd4 |

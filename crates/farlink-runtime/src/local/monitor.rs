@@ -165,6 +165,10 @@ impl Monitor {
         }
     }
 
+    pub(super) fn get_failure_timeout(&self) -> Duration {
+        self.failure_timeout
+    }
+
     /// Returns the time at which `handle_timeout` is due.
     pub(super) fn get_deadline(&self) -> Instant {
         let probe_time = if self.due_checks.is_empty() { self.get_probe_time() } else { self.last_probe_time };

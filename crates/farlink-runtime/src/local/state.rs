@@ -222,7 +222,9 @@ impl State {
     /// Returns how to dial `peer`, after sockets that have connected but not delivered, or have had small segments.
     pub(super) fn select_dial_options(&mut self, peer: u32) -> DialOptions {
         // On a saturated network most streams stall at times, and their size tests would add to the load.
-        let min_duration = if self.is_congested(Instant::now()) { CONGESTION_SLACK } else { MIN_STALL_DURATION };
+        // Evidence of congestion can also precede a black hole, so small segments must still come well before a verdict.
+        let congested_duration = (self.protocol.get_failure_timeout() / 2).clamp(MIN_STALL_DURATION, CONGESTION_SLACK);
+        let min_duration = if self.is_congested(Instant::now()) { congested_duration } else { MIN_STALL_DURATION };
         let Some(connection) = self.routes.get(&peer).map(|key| &mut self.connections[*key]) else {
             return DialOptions::default();
         };

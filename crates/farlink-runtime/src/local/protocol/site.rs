@@ -101,6 +101,10 @@ impl Protocol {
         }
     }
 
+    pub(in crate::local) fn get_failure_timeout(&self) -> Duration {
+        self.monitor.get_failure_timeout()
+    }
+
     /// Queues `control` behind enough bytes for a full-size packet.
     pub(super) fn push_padded_control(&mut self, rank: u32, control: Control) {
         let outbox = &mut self.schedule_peer(rank).outbox;
