@@ -3,6 +3,9 @@
 Each entry records one design decision or one bug: the problem, the options with their numbers, and what failed. An entry describes the
 project when it was written. The [manual](../README.md#documentation) describes it now, and the [known issues](../docs/known-issues.md) list what is still open.
 
+Earlier entries say *verdict* for a declared failure, *receipt* for an acknowledgment, *ledger* for the run log, *auditor* for a monitor rank, and *witness* for a
+signal observer or a quorum peer.
+
 ## Rate control and the data path
 
 Decisions:

@@ -4,7 +4,7 @@
 declare -A job_ids
 # A case may replace these before it starts Slurm.
 process_tracker=linuxproc mpi=openmpi process_interface=pmix kills_on_bad_exit=0
-model_source=$checkout/crates/farlink-cli/tests/deployment/model.c
+model_source=$checkout/tests/system/deployment/model.c
 
 start_slurm() {
   mungekey --create --keyfile munge.key

@@ -100,10 +100,10 @@ def compare_runs(
             return "passed" if test in passes else "refused" if is_refused(outcome, test) else "failed"
 
         counts = Counter(map(classify_test, expected))
-        for verdict in counts.keys() - {"passed"}:
+        for case_result in counts.keys() - {"passed"}:
             calls = " ".join(sorted(set(REFUSAL.findall(outcome.output))))
-            detail = calls if verdict == "refused" else log.with_suffix(".log")
-            print(f"  {verdict}: {case.name} ({counts[verdict]}) {detail}", flush=True)
+            detail = calls if case_result == "refused" else log.with_suffix(".log")
+            print(f"  {case_result}: {case.name} ({counts[case_result]}) {detail}", flush=True)
         return counts
 
     output_directory.mkdir(exist_ok=True)

@@ -27,11 +27,13 @@ fn collect_test_names(directory: &Path, names: &mut BTreeSet<String>) {
 
 #[test]
 fn known_issues_name_exactly_their_tests() {
-    let crates_directory = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    let page = fs::read_to_string(crates_directory.join("../docs/known-issues.md")).unwrap();
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let page = fs::read_to_string(repository.join("docs/known-issues.md")).unwrap();
     let listed_names: BTreeSet<_> = page.split('`').filter_map(parse_test_name).collect();
     let mut test_names = BTreeSet::new();
-    collect_test_names(crates_directory, &mut test_names);
+    for directory in ["crates", "tests/system"] {
+        collect_test_names(&repository.join(directory), &mut test_names);
+    }
     let without_test = Vec::from_iter(listed_names.difference(&test_names));
     let without_row = Vec::from_iter(test_names.difference(&listed_names));
     assert!(without_test.is_empty(), "known-issues.md names tests that do not exist: {without_test:?}");

@@ -1,8 +1,8 @@
-//! Ends the job after `MPI_Abort`, a fatal error or a verdict, with one line of explanation at each site.
+//! Ends the job after `MPI_Abort`, a fatal error or a declared failure, with one line of explanation at each site.
 //!
 //! **A site that has lost one of its ranks ends**, under any error handler: the native library would wait for that rank
 //! in calls that nothing can interrupt, and a launcher need not intervene. The local path reports the loss to every rank
-//! of the site. Each then publishes a verdict for the whole site, and exits by itself. After a rank's exit, a
+//! of the site. Each then publishes a declared failure for the whole site, and exits by itself. After a rank's exit, a
 //! program that handles errors first gets `failure_timeout` for its checkpoint. A failure of the wide area alone ends
 //! no process, unless it leaves the site [deadlocked](crate::deadlock).
 #![allow(unsafe_code)]
@@ -14,7 +14,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farlink_proto::{Cause, Verdict, convert_abort_code, find_abort_code};
+use farlink_proto::{Cause, Failure, convert_abort_code, find_abort_code};
 
 use crate::abi::{Comm, ErrorClass, get_abi};
 use crate::call::Call;
@@ -24,7 +24,7 @@ use crate::error::{Error, Result};
 use crate::native;
 use crate::session::{Session, find_session, get_session};
 
-/// The time that the other ranks of a site give the one that explains a verdict: their exit would end it.
+/// The time that the other ranks of a site give the one that explains a declared failure: their exit would end it.
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 /// The time that a launcher gets to pass on a line. MPICH's discards unread output when a rank aborts.
 const OUTPUT_DELAY: Duration = Duration::from_millis(200);
@@ -32,17 +32,17 @@ const OUTPUT_DELAY: Duration = Duration::from_millis(200);
 const STAGGER_DELAY: Duration = Duration::from_millis(50);
 /// After a rank's exit, the time in which `farlink exec` and the launcher can report its status, which the local path lacks.
 const EXIT_REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The time for a site's verdict to spread. With `OUTPUT_DELAY`, it is what the local path leaves of the 3 s after
+/// The time for a site's failure to spread. With `OUTPUT_DELAY`, it is what the local path leaves of the 3 s after
 /// `failure_timeout`.
 const SITE_EXIT_DELAY: Duration = Duration::from_millis(300);
-/// The verdict behind a failure that a peer has passed on, or that ends this site, gets this long to arrive.
-const VERDICT_TIMEOUT: Duration = EXIT_REPORT_TIMEOUT.saturating_add(OUTPUT_DELAY);
+/// The declared failure behind a failure that a peer has passed on, or that ends this site, gets this long to arrive.
+const FAILURE_TIMEOUT: Duration = EXIT_REPORT_TIMEOUT.saturating_add(OUTPUT_DELAY);
 /// The time that the native library gets to abort, or to finalize a failed job. Either may wait for a lost rank.
 pub const NATIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An input of the watcher thread.
 enum Event {
-    Verdict(Cause),
+    Failure(Cause),
     /// The local path has lost a rank of the site.
     RankLoss(Cause),
     /// The site ends by this time for this cause, unless `Finalized` comes first.
@@ -55,16 +55,16 @@ enum Event {
 /// The thread that called `MPI_Init`, which gets `abort_signal`.
 static MAIN_THREAD: OnceLock<libc::pthread_t> = OnceLock::new();
 static WATCHER: OnceLock<Sender<Event>> = OnceLock::new();
-/// The end of the grace period, and whether this rank has explained the verdict. It is set at the first verdict.
+/// The end of the grace period, and whether this rank has explained the declared failure. It is set at the first declared failure.
 static ANNOUNCEMENT: OnceLock<(Instant, bool)> = OnceLock::new();
 /// Whether the program has set an error handler other than `MPI_ERRORS_ARE_FATAL` on any communicator.
 static HANDLES_ERRORS: AtomicBool = AtomicBool::new(false);
-/// The id of this process if the watcher gets an abort's verdict, or `None` if it has been stopped before.
+/// The id of this process if the watcher gets an abort's declared failure, or `None` if it has been stopped before.
 static ABORTED_PROCESS: OnceLock<Option<u32>> = OnceLock::new();
 static HAS_ENTERED_NATIVE_ABORT: AtomicBool = AtomicBool::new(false);
 static HAS_RETURNED_FAILURE: AtomicBool = AtomicBool::new(false);
 
-/// Records that the program gets an `Error::Failed`, which a peer may pass on before the verdict of an abort arrives.
+/// Records that the program gets an `Error::Failed`, which a peer may pass on before the declared failure of an abort arrives.
 pub fn record_returned_failure() {
     if let Some(session) = find_session().filter(|_| !HAS_RETURNED_FAILURE.swap(true, Ordering::Relaxed)) {
         session.endpoint.record_failed_call();
@@ -101,8 +101,8 @@ fn get_grace_period(session: &Session) -> Duration {
     job.abort_signal.map_or(Duration::ZERO, |_| job.abort_grace_period)
 }
 
-/// Explains the first verdict and sends `abort_signal`, once. Returns the value of `ANNOUNCEMENT`.
-fn announce_verdict(session: &Session, cause: &Cause) -> (Instant, bool) {
+/// Explains the first declared failure and sends `abort_signal`, once. Returns the value of `ANNOUNCEMENT`.
+fn announce_failure(session: &Session, cause: &Cause) -> (Instant, bool) {
     let mut is_first = false;
     let announcement = *ANNOUNCEMENT.get_or_init(|| {
         is_first = true;
@@ -120,8 +120,8 @@ fn announce_verdict(session: &Session, cause: &Cause) -> (Instant, bool) {
 }
 
 /// Announces `cause`, and waits for the grace period and for the site's line.
-fn wait_after_verdict(session: &Session, cause: &Cause) {
-    let (grace_end, is_reporter) = announce_verdict(session, cause);
+fn wait_after_failure(session: &Session, cause: &Cause) {
+    let (grace_end, is_reporter) = announce_failure(session, cause);
     sleep_until(grace_end + if is_reporter { OUTPUT_DELAY } else { REPORT_DELAY });
 }
 
@@ -149,11 +149,11 @@ pub fn start_watching() -> Result<()> {
         .map_err(|error| Error::new(ErrorClass::Other, error.to_string()))?;
     WATCHER.get_or_init(|| sender);
     let endpoint = &session.endpoint;
-    endpoint.get_wide_area().set_verdict_handler(|verdict| {
-        if let Cause::Aborted { .. } = verdict.cause {
+    endpoint.get_wide_area().set_failure_handler(|failure| {
+        if let Cause::Aborted { .. } = failure.cause {
             ABORTED_PROCESS.get_or_init(|| Some(std::process::id()));
         }
-        notify_watcher(Event::Verdict(verdict.cause.clone()));
+        notify_watcher(Event::Failure(failure.cause.clone()));
     });
     endpoint.set_site_failure_handler(|cause| notify_watcher(Event::RankLoss(cause.clone())));
     Ok(())
@@ -206,20 +206,20 @@ extern "C" fn wait_for_abort(_status: i32, _argument: *mut c_void) {
 }
 
 fn run_watcher(session: &'static Session, events: &Receiver<Event>) {
-    let (mut site_failure, mut has_verdict): (Option<(Instant, Cause)>, _) = (None, false);
+    let (mut site_failure, mut has_failure): (Option<(Instant, Cause)>, _) = (None, false);
     loop {
         let timeout = site_failure.as_ref().map(|(time, _)| time.saturating_duration_since(Instant::now()));
         match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
-            Ok(Event::Verdict(cause @ Cause::Aborted { code, .. })) => {
-                wait_after_verdict(session, &cause);
+            Ok(Event::Failure(cause @ Cause::Aborted { code, .. })) => {
+                wait_after_failure(session, &cause);
                 if crate::launcher::request_hydra_abort(convert_abort_code(code)) {
                     thread::sleep(OUTPUT_DELAY);
                 }
                 exit_process(convert_abort_code(code));
             }
-            Ok(Event::Verdict(cause)) => {
-                announce_verdict(session, &cause);
-                if !std::mem::replace(&mut has_verdict, true) {
+            Ok(Event::Failure(cause)) => {
+                announce_failure(session, &cause);
+                if !std::mem::replace(&mut has_failure, true) {
                     watch_for_deadlock(session, cause);
                 }
             }
@@ -258,7 +258,7 @@ fn schedule_site_end(session: &Session, cause: Cause) {
     }
 }
 
-/// Ends the site if its ranks wait for one that has omitted a call after the verdict with `cause`.
+/// Ends the site if its ranks wait for one that has omitted a call after the declared failure with `cause`.
 fn watch_for_deadlock(session: &'static Session, cause: Cause) {
     let timeout = session.endpoint.get_job().failure_timeout.max(NATIVE_TIMEOUT);
     let watch = move || {
@@ -277,10 +277,10 @@ fn watch_for_deadlock(session: &'static Session, cause: Cause) {
 /// Fails every operation of other sites with this one, and exits after the grace period.
 fn end_site(session: &Session, cause: Cause) -> ! {
     let (wide_area, world) = (session.endpoint.get_wide_area(), 0..session.endpoint.get_job().get_world_size());
-    let (grace_end, _) = announce_verdict(session, &cause);
-    wide_area.report_verdict(Verdict { first: session.site_ranks.clone().into(), second: world.into(), cause });
+    let (grace_end, _) = announce_failure(session, &cause);
+    wide_area.report_failure(Failure { first: session.site_ranks.clone().into(), second: world.into(), cause });
     sleep_until(grace_end.max(Instant::now()) + SITE_EXIT_DELAY);
-    let code = find_abort_code(&wide_area.get_verdicts()).unwrap_or(1);
+    let code = find_abort_code(&wide_area.get_failures()).unwrap_or(1);
     // Only the launcher can end a paused rank, and the native abort asks it to. That call may block.
     if farlink_runtime::spawn_progress_thread("farlink-abort", move || abort_site(code)).is_ok() {
         thread::sleep(OUTPUT_DELAY);
@@ -288,10 +288,10 @@ fn end_site(session: &Session, cause: Cause) -> ! {
     exit_process(convert_abort_code(code))
 }
 
-/// Waits as `wait_after_verdict` does, and ends this site.
-fn abort_after_verdict(session: &Session, verdicts: &[Verdict]) -> ! {
-    wait_after_verdict(session, &verdicts[0].cause);
-    let code = find_abort_code(verdicts).unwrap_or(1);
+/// Waits as `wait_after_failure` does, and ends this site.
+fn abort_after_failure(session: &Session, failures: &[Failure]) -> ! {
+    wait_after_failure(session, &failures[0].cause);
+    let code = find_abort_code(failures).unwrap_or(1);
     notify_watcher(Event::Abort(Instant::now(), code));
     // Other sites get errors, not an abort, so a model that handles errors can still write its checkpoint.
     session.endpoint.revoke_job();
@@ -322,9 +322,9 @@ fn abort_everywhere(reason: &str, code: i32) -> ! {
         exit_process(convert_abort_code(code))
     };
     thread::sleep(stagger);
-    let verdicts = session.endpoint.get_wide_area().get_verdicts();
-    if find_abort_code(&verdicts).is_some() {
-        abort_after_verdict(session, &verdicts);
+    let failures = session.endpoint.get_wide_area().get_failures();
+    if find_abort_code(&failures).is_some() {
+        abort_after_failure(session, &failures);
     }
     // The other ranks of this site get `abort_signal` too.
     let delay = get_grace_period(session) + OUTPUT_DELAY;
@@ -342,9 +342,9 @@ pub fn abort_with_error(function: &str, error: &Error) -> ! {
         Error::Invalid { class, cause } => (cause.to_string(), class.get_code()),
         Error::Failed(cause) => {
             if let Some(session) = find_session() {
-                session.endpoint.wait_until(Some(Instant::now() + VERDICT_TIMEOUT), || session.has_verdict());
-                if session.has_verdict() {
-                    abort_after_verdict(session, &session.endpoint.get_wide_area().get_verdicts());
+                session.endpoint.wait_until(Some(Instant::now() + FAILURE_TIMEOUT), || session.has_failure());
+                if session.has_failure() {
+                    abort_after_failure(session, &session.endpoint.get_wide_area().get_failures());
                 }
             }
             (cause.to_string(), 1)

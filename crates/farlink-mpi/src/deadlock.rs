@@ -1,4 +1,4 @@
-//! Finds a site that waits forever for ranks that have omitted a call after a verdict.
+//! Finds a site that waits forever for ranks that have omitted a call after a declared failure.
 //!
 //! A rank that gets an error may finalize without its part in a site-local call, and the native library cannot fail that
 //! call at the other ranks. Nor can Farlink fail an `MPI_Intercomm_create` that its local leader omits: only that rank knows
@@ -94,7 +94,7 @@ impl Token {
     }
 }
 
-/// A verdict need not concern every rank, and one that still computes may exchange messages with this one.
+/// A declared failure need not concern every rank, and one that still computes may exchange messages with this one.
 fn has_open_remote_rank(session: &Session) -> bool {
     let mut remote_ranks =
         (0..session.site_ranks.start).chain(session.site_ranks.end..session.endpoint.get_job().get_world_size());

@@ -11,7 +11,7 @@ pub enum Error {
     Reported(i32),
     /// An invalid or unsupported call.
     Invalid { class: ErrorClass, cause: Box<str> },
-    /// A verdict: a rank died, or the link was down for longer than the timeout.
+    /// A declared failure: a rank died, or the link was down for longer than the timeout.
     Failed(Box<str>),
 }
 

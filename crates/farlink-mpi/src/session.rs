@@ -93,8 +93,8 @@ impl Session {
         ByteOrder::NATIVE == ByteOrder::Big && self.get_agreement().byte_orders_differ
     }
 
-    pub fn has_verdict(&self) -> bool {
-        self.endpoint.get_wide_area().get_verdict_count() > 0
+    pub fn has_failure(&self) -> bool {
+        self.endpoint.get_wide_area().get_failure_count() > 0
     }
 
     /// Creates the group of distinct world ranks.
@@ -233,7 +233,7 @@ extern "C-unwind" fn leave_job() -> i32 {
         abort::limit_native_finalize(cause);
     } else {
         // This rank's outcome is final. The local path still reports the loss of a rank that the native library needs.
-        endpoint.get_wide_area().set_verdict_handler(|_| {});
+        endpoint.get_wide_area().set_failure_handler(|_| {});
     }
     launcher::retain_connection();
     0

@@ -14,7 +14,7 @@ use crate::stream::Scratch;
 
 /// Frames are collected into one write until they reach this size.
 const WRITE_BATCH_SIZE: usize = 64 << 10;
-/// One event makes a thread write to this many connections, which covers a frame and the grant or the receipt that
+/// One event makes a thread write to this many connections, which covers a frame and the grant or the acknowledgment that
 /// follows it. A larger burst goes to the owners, which work in parallel.
 const MAX_CLAIM_COUNT: usize = 3;
 /// It writes this many batches to each. The poll after the first tells the engine that the connection is idle again.

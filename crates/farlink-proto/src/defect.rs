@@ -24,12 +24,12 @@ pub enum Defect {
     MatchOutOfOrder,
     /// A synchronous send completes before it has matched.
     CompleteSynchronousSendEarly,
-    /// Verdicts come when an outage has lasted slightly less than `failure_timeout`.
+    /// Declared failures come when an outage has lasted slightly less than `failure_timeout`.
     JudgeEarly,
-    /// Verdicts come slightly later than `failure_timeout` + 3 s.
+    /// Declared failures come slightly later than `failure_timeout` + 3 s.
     JudgeLate,
-    /// A rank keeps its verdicts from the other ranks.
-    WithholdVerdicts,
+    /// A rank keeps its declared failures from the other ranks.
+    WithholdFailures,
     /// A finalize reports no error.
     HideFinalizeError,
     /// A receiver stores unmatched payload beyond its budget.

@@ -1,7 +1,7 @@
 //! Farlink's wire format and its two sans-IO engines.
 //!
 //! [`RankEngine`] owns reliability: sequence numbers, checksums, acknowledgments, resends, matching and failure
-//! verdicts. [`RelayEngine`] forwards, paces and reports, and holds nothing that the ranks cannot restore. Both
+//! declared failures. [`RelayEngine`] forwards, paces and reports, and holds nothing that the ranks cannot restore. Both
 //! implement [`Engine`], through which the socket driver and the simulator run them.
 
 mod connection;
@@ -9,7 +9,6 @@ mod contacts;
 mod defect;
 mod engine;
 mod forwarder;
-mod ledger;
 mod liveness;
 mod load;
 mod matcher;
@@ -18,6 +17,7 @@ mod rank_set;
 mod rank_times;
 mod relay;
 mod run_clock;
+mod run_log;
 mod segment_limit;
 mod summary;
 mod time;
@@ -30,10 +30,9 @@ pub use contacts::{ContactTable, Contacts};
 pub use defect::{Defect, set_defect};
 pub use engine::{Action, CloseReason, ConnectionId, Engine, Lane, Network};
 pub use forwarder::{Demultiplexer, ForwarderEngine};
-pub use ledger::{Cause, Ledger, Verdict, convert_abort_code, find_abort_code};
 pub use matcher::{Envelope, Matcher, Pattern};
 pub use rank::api::*;
-pub use rank::stall_watchdog::compute_stall_timeout;
+pub use rank::membership::stall_watchdog::compute_stall_timeout;
 pub use rank::{
     CopyCharge, EncodingJob, MessageBudgets, OutstandingSend, PayloadCharge, RankEngine, ReceiveBudget, ReceiveCredit,
     SendCredit, Task,
@@ -41,8 +40,9 @@ pub use rank::{
 pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
-pub use relay::launches::{LAUNCH_LIFETIME, LAUNCH_REPORT_INTERVAL};
-pub use relay::startup::{Startup, compute_initialization_report_interval};
+pub use relay::run::launches::{LAUNCH_LIFETIME, LAUNCH_REPORT_INTERVAL};
+pub use relay::run::startup::{Startup, compute_initialization_report_interval};
+pub use run_log::{Cause, Failure, RunLog, convert_abort_code, find_abort_code};
 pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use time::Time;
 pub use totals::RunTotals;

@@ -17,10 +17,10 @@ const MIN_BUSY_RANK_COUNT: usize = 2048;
 /// No allowance exceeds one part in this many of `failure_timeout`.
 const TIMEOUT_DIVISOR: u32 = 32;
 /// A resend's allowance doubles with each failure up to this many times, and ends after that many failures: a pair
-/// must then notice at once that its path works again, before its verdict is due.
+/// must then notice at once that its path works again, before its declared failure is due.
 const MAX_DOUBLING_COUNT: u32 = 3;
 const MAX_ALLOWED_FAILURE_COUNT: u32 = 8;
-/// A frame and its receipt wait for a batch at three hops, each for at most one part in this many of the allowance.
+/// A frame and its acknowledgment wait for a batch at three hops, each for at most one part in this many of the allowance.
 const BATCH_DELAY_DIVISOR: u32 = 16;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 

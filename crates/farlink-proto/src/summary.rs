@@ -3,7 +3,7 @@
 //! While the ranks of a large site start, reconnect or finalize, a set has thousands of ranges, and sending it to every
 //! rank would cost the square of the rank count. A summary replaces such a site by all of its ranks or by none,
 //! whichever can only delay a decision: too many ranks are reachable, and too few have finalized. It stays exact about
-//! the ranks that the receiver deals with. A few ranks of each site, the auditors, get exact sets.
+//! the ranks that the receiver deals with. A few ranks of each site, the monitor ranks, get exact sets.
 //!
 //! Heard times are never summarized, because a rank must outlive every other holder of them. Fragmented ones are
 //! encoded once for all ranks, and cross a forwarder's trunk once.
@@ -18,7 +18,7 @@ use crate::rank_times::{RankAges, RankTimes};
 use crate::wire::hop::{RelayMessage, Subscription, encode_hop_message};
 use crate::{Frame, RankSet, Time};
 
-const AUDITOR_COUNT: u32 = 32;
+const MONITOR_RANK_COUNT: u32 = 32;
 /// A set with more ranges is fragmented.
 const MAX_COMPACT_RANGE_COUNT: usize = 16;
 /// More entries of heard times than this get a frame of their own.
@@ -26,10 +26,10 @@ const MAX_INLINE_TIME_COUNT: usize = 2 * MAX_COMPACT_RANGE_COUNT;
 /// The ranks with the same first relay have at most this many different second relays.
 pub(crate) const MAX_SUBSETS_PER_RELAY: usize = 4;
 
-/// Iterates over the auditors of a site. The leader, which join keeps busy, is none. Their distances vary, so that
+/// Iterates over the monitor ranks of a site. The leader, which join keeps busy, is none. Their distances vary, so that
 /// they are on different nodes under a cyclic placement too.
-pub(crate) fn iter_auditors(site_ranks: Range<u32>) -> impl Iterator<Item = u32> {
-    let stride = (site_ranks.len() as u32).div_ceil(AUDITOR_COUNT).max(2);
+pub(crate) fn iter_monitor_ranks(site_ranks: Range<u32>) -> impl Iterator<Item = u32> {
+    let stride = (site_ranks.len() as u32).div_ceil(MONITOR_RANK_COUNT).max(2);
     let ranks = (0..).map(move |index| site_ranks.start + index * stride + (index + 1) % stride);
     ranks.take_while(move |rank| *rank < site_ranks.end)
 }
@@ -158,9 +158,9 @@ mod tests {
     }
 
     #[test]
-    fn auditors_are_on_different_nodes_under_block_and_cyclic_placement() {
+    fn monitor_ranks_are_on_different_nodes_under_block_and_cyclic_placement() {
         for find_node in [|rank| rank / 128, |rank| rank % 480] {
-            assert_eq!(iter_auditors(0..61_440).map(find_node).collect::<RankSet>().count_ranks(), 32);
+            assert_eq!(iter_monitor_ranks(0..61_440).map(find_node).collect::<RankSet>().count_ranks(), 32);
         }
     }
 }

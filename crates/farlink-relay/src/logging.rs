@@ -41,8 +41,8 @@ fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
         }
         RelayEvent::Refused(refusal) => tracing::warn!(error = refusal.to_string(), "refused a connection"),
         RelayEvent::DrainChanged(state) => tracing::info!(?state, "drain state changed"),
-        RelayEvent::Verdict(verdict) => {
-            tracing::error!(cause = verdict.cause.to_string(), "the job reported a failure")
+        RelayEvent::Failure(failure) => {
+            tracing::error!(cause = failure.cause.to_string(), "the job reported a failure")
         }
     }
 }
@@ -73,8 +73,8 @@ impl SummaryLogger {
         let world = RankSet::from(0..self.surveyor.job.get_world_size());
         self.logged_run_ids.retain(|run_id| runs.iter().any(|run| run.run_id == *run_id));
         for run in runs.iter().filter(|run| run.heard.is_empty()) {
-            let has_failed = !run.ledger.verdicts.is_empty();
-            let has_ended = has_failed || run.ledger.settled.contains_all(&world);
+            let has_failed = !run.run_log.failures.is_empty();
+            let has_ended = has_failed || run.run_log.settled.contains_all(&world);
             let Some(totals) = run.totals.filter(|_| has_ended && !self.logged_run_ids.contains(&run.run_id)) else {
                 continue;
             };

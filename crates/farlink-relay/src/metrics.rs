@@ -148,7 +148,7 @@ impl Snapshot {
                 Some(path_findings.count() as u64),
             ),
             ("local_stall_seconds", "Longest wait of messages between ranks of this site.", Some(local_stall_seconds)),
-            ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.ledger.verdicts.len() as u64))),
+            ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.run_log.failures.len() as u64))),
             ("start_failed", "1 if ranks ended before they joined.", Some(has_start_failed.into())),
             ("failure_timeout_seconds", "The job's failure_timeout.", Some(job.failure_timeout.as_secs())),
         ] {
@@ -188,7 +188,7 @@ impl Snapshot {
         })?;
         family.encode_gauge(
             "link_payload_stall_seconds",
-            "Time in which this relay's ranks have waited for a receipt of payload.",
+            "Time in which this relay's ranks have waited for an acknowledgment of payload.",
             |link| Some(link.payload_wait.unwrap_or_default().as_secs_f64()),
         )?;
 

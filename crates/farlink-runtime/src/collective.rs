@@ -107,7 +107,7 @@ impl CollectiveCall {
             Error::Cancelled
         } else {
             // The local path fails receives by itself, so waiting for them usually takes no lock.
-            if self.sends.count_requests() == 0 && endpoint.get_wide_area().get_verdict_count() == 0 {
+            if self.sends.count_requests() == 0 && endpoint.get_wide_area().get_failure_count() == 0 {
                 return false;
             }
             let Err(error) = endpoint.check_group(&self.members) else { return false };

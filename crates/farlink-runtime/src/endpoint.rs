@@ -8,8 +8,8 @@ use std::time::Instant;
 
 use farlink_config::{ConfigError, Job};
 use farlink_proto::{
-    Cause, Envelope, Error, FinalizeReport, Pattern, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest,
-    SendRequest, Verdict,
+    Cause, Envelope, Error, Failure, FinalizeReport, Pattern, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest,
+    SendRequest,
 };
 use parking_lot::Mutex;
 
@@ -100,7 +100,7 @@ impl Endpoint {
             wide_area.get_budgets(),
             notifier.clone(),
         )?;
-        local.set_verdict_reporter(wide_area.create_verdict_reporter());
+        local.set_failure_reporter(wide_area.create_failure_reporter());
         local.set_stall_handler(wide_area.create_stall_handler());
         local.wait_for_contacts();
         let (sender, receiver) = channel();
@@ -149,7 +149,7 @@ impl Endpoint {
         self.local.get_ranks_per_processor()
     }
 
-    /// Returns the wide-area path, for its verdicts and for probes that skip the local path.
+    /// Returns the wide-area path, for its declared failures and for probes that skip the local path.
     pub fn get_wide_area(&self) -> &WideAreaEndpoint {
         &self.wide_area
     }
@@ -304,7 +304,7 @@ impl Endpoint {
         }
     }
 
-    /// Fails if a member of `group` at this site has failed, or a verdict applies between members at two sites.
+    /// Fails if a member of `group` at this site has failed, or a declared failure applies between members at two sites.
     pub fn check_group(&self, group: &RankSet) -> Result<(), Error> {
         self.local.check_group(group)?;
         if self.site_set.contains_all(group) { Ok(()) } else { self.wide_area.check_group(group) }
@@ -330,7 +330,7 @@ impl Endpoint {
     /// Waits until `condition` holds or `deadline` passes, and returns the last value of `condition`.
     ///
     /// The thread spins for a bounded time, during which it moves site-local data itself, and then sleeps.
-    /// `condition` is evaluated again after each completion, new unmatched message, verdict and call of
+    /// `condition` is evaluated again after each completion, new unmatched message, declared failure and call of
     /// [`notify_waiters`](Self::notify_waiters). No lock is held meanwhile, so it may call the endpoint.
     #[inline]
     pub fn wait_until(&self, deadline: Option<Instant>, condition: impl FnMut() -> bool) -> bool {
@@ -388,7 +388,7 @@ impl Endpoint {
     }
 
     /// Like [`revoke_job`](Self::revoke_job), for a process that is about to exit with `code`. It waits up to one
-    /// second for a relay to confirm the verdict.
+    /// second for a relay to confirm the declared failure.
     pub fn abort_job(&self, code: i32) {
         self.wide_area.abort_job(code);
     }
@@ -413,13 +413,13 @@ impl Endpoint {
     pub fn get_finalize_report(&self) -> Option<FinalizeReport> {
         let is_job_closed = self.wide_area.is_job_closed();
         let local = self.local.get_finalize_report(is_job_closed)?;
-        let verdict = local.error.as_ref().and_then(|error| self.create_site_verdict(error));
+        let failure = local.error.as_ref().and_then(|error| self.create_site_failure(error));
         // A rank that settled before the job is closed would let the last rank succeed across a cut of any earlier time.
-        if (is_job_closed || verdict.is_some()) && !self.has_site_outcome.swap(true, Ordering::Relaxed) {
-            if verdict.is_none() {
+        if (is_job_closed || failure.is_some()) && !self.has_site_outcome.swap(true, Ordering::Relaxed) {
+            if failure.is_none() {
                 self.wide_area.check_unreceived_messages(&self.local.get_unreceived_messages());
             }
-            self.wide_area.record_site_outcome(verdict);
+            self.wide_area.record_site_outcome(failure);
         }
         let wide_area = self.wide_area.get_finalize_report()?;
         let unreceived_message_count = local.unreceived_message_count + wide_area.unreceived_message_count;
@@ -462,15 +462,15 @@ impl Endpoint {
         self.wide_area.get_statistics()
     }
 
-    /// Returns the verdict on a failure of the local path, which separates no rank from one at another site.
-    fn create_site_verdict(&self, error: &Error) -> Option<Verdict> {
+    /// Returns the declared failure of a failure of the local path, which separates no rank from one at another site.
+    fn create_site_failure(&self, error: &Error) -> Option<Failure> {
         let Error::Failed(cause) = error else { return None };
         let (first, second) = match **cause {
             Cause::Unreachable { source, destination, .. } => (source.into(), destination.into()),
             Cause::Exited { rank, .. } => (rank.into(), self.site_set.clone()),
             _ => unreachable!("the local path detects only timeouts and exits"),
         };
-        Some(Verdict { first, second, cause: Cause::clone(cause) })
+        Some(Failure { first, second, cause: Cause::clone(cause) })
     }
 
     /// Returns whether the local path, and whether the wide-area path, can have a message for `pattern`.

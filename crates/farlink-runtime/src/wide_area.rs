@@ -8,15 +8,15 @@ use farlink_codec::ByteOrder;
 use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
-    ClaimedMessage, Envelope, Error, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
+    ClaimedMessage, Envelope, Error, Failure, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
     RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, Time,
-    UnreceivedMessages, Verdict,
+    UnreceivedMessages,
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::encoder::EncoderThread;
-use crate::local::{RelayAnswers, RelayLookup, StallHandler, VerdictReporter};
+use crate::local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
 use crate::notifier::Notifier;
 use crate::probe_cache::ProbeCache;
 use crate::request::{Path, Request};
@@ -36,7 +36,7 @@ pub(crate) struct Run {
     pub contacts: farlink_proto::Contacts,
 }
 
-type VerdictHandler = Box<dyn FnMut(&Verdict) + Send>;
+type FailureHandler = Box<dyn FnMut(&Failure) + Send>;
 
 /// The results of the engine's events.
 #[derive(Default)]
@@ -45,15 +45,15 @@ struct Outcomes {
     receives: FxHashMap<OperationId, Target>,
     join_obstacle: Option<String>,
     join_result: Option<Result<Run, JoinError>>,
-    verdicts: Vec<Verdict>,
-    verdict_handler: Option<VerdictHandler>,
+    failures: Vec<Failure>,
+    failure_handler: Option<FailureHandler>,
     finalize_report: Option<FinalizeReport>,
 }
 
 struct Shared {
     /// Locked after the engine's lock, never before it.
     outcomes: Mutex<Outcomes>,
-    verdict_count: AtomicUsize,
+    failure_count: AtomicUsize,
     /// Whether a thread waits for a relay to confirm its abort.
     is_aborting: AtomicBool,
     /// The result of [`RankEngine::is_job_closed`].
@@ -81,7 +81,7 @@ impl Shared {
         if engine.has_encoding_job() {
             self.has_encoding_job.store(true, Ordering::Release);
         }
-        if self.is_aborting.load(Ordering::Relaxed) && engine.is_ledger_published() {
+        if self.is_aborting.load(Ordering::Relaxed) && engine.is_run_log_published() {
             self.is_aborting.store(false, Ordering::Relaxed);
             self.needs_notification.store(true, Ordering::Release);
         }
@@ -107,12 +107,12 @@ impl Shared {
                     target.complete_receive(result, buffer);
                 }
                 RankEvent::ProbeChanged => self.probe_cache.invalidate_misses(),
-                RankEvent::Verdict(verdict) => {
-                    if let Some(handler) = &mut outcomes.verdict_handler {
-                        handler(&verdict);
+                RankEvent::Failure(failure) => {
+                    if let Some(handler) = &mut outcomes.failure_handler {
+                        handler(&failure);
                     }
-                    outcomes.verdicts.push(verdict);
-                    self.verdict_count.store(outcomes.verdicts.len(), Ordering::Release);
+                    outcomes.failures.push(failure);
+                    self.failure_count.store(outcomes.failures.len(), Ordering::Release);
                 }
                 RankEvent::Finalized(report) => outcomes.finalize_report = Some(report),
             }
@@ -153,11 +153,11 @@ impl WideAreaEndpoint {
         farlink_config::preload::remove_join_marker()?;
         let mut engine = RankEngine::new(read_clock(), job.clone(), rank_options);
         engine.set_contact_source(contact_source);
-        let (outcomes, verdict_count, is_aborting, needs_notification, has_encoding_job, encoder, probe_cache) =
+        let (outcomes, failure_count, is_aborting, needs_notification, has_encoding_job, encoder, probe_cache) =
             Default::default();
         let shared = Arc::new(Shared {
             outcomes,
-            verdict_count,
+            failure_count,
             is_aborting,
             is_job_closed: AtomicBool::new(false),
             needs_notification,
@@ -209,9 +209,9 @@ impl WideAreaEndpoint {
         })
     }
 
-    pub(crate) fn create_verdict_reporter(&self) -> VerdictReporter {
+    pub(crate) fn create_failure_reporter(&self) -> FailureReporter {
         let driver = self.driver.clone();
-        Box::new(move |verdict| driver.with_engine(|engine, now| engine.report_verdict(now, verdict)))
+        Box::new(move |failure| driver.with_engine(|engine, now| engine.report_failure(now, failure)))
     }
 
     pub(crate) fn create_stall_handler(&self) -> StallHandler {
@@ -279,9 +279,9 @@ impl WideAreaEndpoint {
         request
     }
 
-    /// Fails if a verdict applies between any members of `group`.
+    /// Fails if a declared failure applies between any members of `group`.
     pub fn check_group(&self, group: &RankSet) -> Result<(), Error> {
-        if self.get_verdict_count() == 0 {
+        if self.get_failure_count() == 0 {
             return Ok(());
         }
         self.driver.with_engine(|engine, _| engine.check_group(group))
@@ -292,27 +292,27 @@ impl WideAreaEndpoint {
         self.driver.with_engine(|engine, _| engine.has_message_in_transit())
     }
 
-    /// Returns the length of [`get_verdicts`](Self::get_verdicts). It is one atomic load.
-    pub fn get_verdict_count(&self) -> usize {
-        self.shared.verdict_count.load(Ordering::Acquire)
+    /// Returns the length of [`get_failures`](Self::get_failures). It is one atomic load.
+    pub fn get_failure_count(&self) -> usize {
+        self.shared.failure_count.load(Ordering::Acquire)
     }
 
-    /// Returns every verdict of the run, in the order in which this rank learned them. Some may not concern it.
-    pub fn get_verdicts(&self) -> Vec<Verdict> {
-        self.shared.outcomes.lock().verdicts.clone()
+    /// Returns every declared failure of the run, in the order in which this rank learned them. Some may not concern it.
+    pub fn get_failures(&self) -> Vec<Failure> {
+        self.shared.outcomes.lock().failures.clone()
     }
 
-    /// Calls `handler` for each verdict so far, and later for each new one before the operations that it fails
+    /// Calls `handler` for each declared failure so far, and later for each new one before the operations that it fails
     /// complete. It runs under the engine's lock, so it must not block or call the endpoint.
-    pub fn set_verdict_handler(&self, mut handler: impl FnMut(&Verdict) + Send + 'static) {
+    pub fn set_failure_handler(&self, mut handler: impl FnMut(&Failure) + Send + 'static) {
         let mut outcomes = self.shared.outcomes.lock();
-        outcomes.verdicts.iter().for_each(&mut handler);
-        outcomes.verdict_handler = Some(Box::new(handler));
+        outcomes.failures.iter().for_each(&mut handler);
+        outcomes.failure_handler = Some(Box::new(handler));
     }
 
-    /// Adds a verdict that the front end has made, and sends it to every site.
-    pub fn report_verdict(&self, verdict: Verdict) {
-        self.driver.with_engine(|engine, now| engine.report_verdict(now, verdict));
+    /// Adds a declared failure that the front end has made, and sends it to every site.
+    pub fn report_failure(&self, failure: Failure) {
+        self.driver.with_engine(|engine, now| engine.report_failure(now, failure));
     }
 
     pub(crate) fn post_targeted_receive(&self, receive: ReceiveRequest, target: Target) {
@@ -345,8 +345,8 @@ impl WideAreaEndpoint {
         self.driver.with_engine(|engine, now| engine.check_unreceived_messages(now, local));
     }
 
-    pub(crate) fn record_site_outcome(&self, verdict: Option<Verdict>) {
-        self.driver.with_engine(|engine, now| engine.record_site_outcome(now, verdict));
+    pub(crate) fn record_site_outcome(&self, failure: Option<Failure>) {
+        self.driver.with_engine(|engine, now| engine.record_site_outcome(now, failure));
     }
 
     pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {
@@ -369,8 +369,8 @@ impl WideAreaEndpoint {
         probe: impl FnOnce(&mut RankEngine) -> Result<Option<T>, Error>,
     ) -> Result<Option<T>, Error> {
         let probe = || self.driver.with_engine(|engine, _| probe(engine));
-        // After a verdict, the result also depends on the probe's group.
-        if self.get_verdict_count() > 0 {
+        // After a declared failure, the result also depends on the probe's group.
+        if self.get_failure_count() > 0 {
             probe()
         } else {
             self.shared.probe_cache.run_probe(Instant::now(), pattern, probe)

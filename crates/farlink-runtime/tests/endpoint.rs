@@ -88,7 +88,7 @@ fn wait_payload(endpoint: &Endpoint, request: &Request) -> Vec<u8> {
 fn wait_cause(endpoint: &Endpoint, request: &Request) -> Cause {
     match wait_completion(endpoint, request).result {
         Err(Error::Failed(cause)) => Cause::clone(&cause),
-        result => panic!("expected a verdict, got {result:?}"),
+        result => panic!("expected a failure, got {result:?}"),
     }
 }
 
@@ -356,15 +356,15 @@ fn cut_between_two_hosts_reaches_the_relays_and_spares_other_pairs() {
     assert!(is_cut(&wait_cause(&endpoints[1], &post_receive(&endpoints[1], 2, 0))));
     let deadline = Instant::now() + TEST_TIMEOUT;
     for relay in &deployment.relays {
-        let verdicts = loop {
+        let failures = loop {
             let mut status = relay.with_engine(|engine, now| engine.get_status(now));
-            if let Some(run) = status.runs.pop().filter(|run| !run.ledger.verdicts.is_empty()) {
-                break run.ledger.verdicts;
+            if let Some(run) = status.runs.pop().filter(|run| !run.run_log.failures.is_empty()) {
+                break run.run_log.failures;
             }
-            assert!(Instant::now() < deadline, "relay {} has no verdict", status.relay);
+            assert!(Instant::now() < deadline, "relay {} has no failure", status.relay);
             thread::sleep(Duration::from_millis(10));
         };
-        assert!(verdicts.iter().all(|verdict| is_cut(&verdict.cause)), "{verdicts:?}");
+        assert!(failures.iter().all(|failure| is_cut(&failure.cause)), "{failures:?}");
     }
     for (first, second) in (0..4).map(|rank| (rank, 4)).chain([(0, 1), (2, 3), (4, 5)]) {
         assert_delivery(&endpoints, first, second);
@@ -458,7 +458,7 @@ fn abort_reaches_the_other_site_after_the_rank_has_exited() {
     let (_deployment, mut endpoints) = start_job(&[2, 1]);
     let receive = post_receive(&endpoints[0], 2, 1);
     let (sender, causes) = std::sync::mpsc::channel();
-    endpoints[0].get_wide_area().set_verdict_handler(move |verdict| sender.send(verdict.cause.clone()).unwrap());
+    endpoints[0].get_wide_area().set_failure_handler(move |failure| sender.send(failure.cause.clone()).unwrap());
     endpoints.pop().unwrap().abort_job(7);
     assert_eq!(wait_cause(&endpoints[0], &receive), Cause::Aborted { rank: 2, site: "site-1".to_owned(), code: 7 });
     assert_eq!(causes.try_recv(), Ok(Cause::Aborted { rank: 2, site: "site-1".to_owned(), code: 7 }));
@@ -481,7 +481,7 @@ fn start_revoked_job() -> (Deployment, Vec<Endpoint>) {
     });
     assert_delivery(&endpoints, 0, 2);
     endpoints[3].revoke_job();
-    endpoints.iter().for_each(|endpoint| wait_until(endpoint, || endpoint.get_wide_area().get_verdict_count() > 0));
+    endpoints.iter().for_each(|endpoint| wait_until(endpoint, || endpoint.get_wide_area().get_failure_count() > 0));
     (deployment, endpoints)
 }
 
@@ -520,7 +520,7 @@ fn known_issue_unreported_exit_of_the_last_rank_of_a_host_takes_the_timeout() {
     let mut endpoints = deployment.join_ranks();
     assert_delivery(&endpoints, 0, 2);
     endpoints[3].revoke_job();
-    endpoints.iter().for_each(|endpoint| wait_until(endpoint, || endpoint.get_wide_area().get_verdict_count() > 0));
+    endpoints.iter().for_each(|endpoint| wait_until(endpoint, || endpoint.get_wide_area().get_failure_count() > 0));
     let exit_time = Instant::now();
     drop(endpoints.remove(2));
     let cause = wait_cause(&endpoints[0], &post_receive(&endpoints[0], 2, 1));
@@ -559,10 +559,10 @@ fn finalize_publishes_the_loss_of_messages_from_a_rank_that_seems_to_have_exited
     let cause = wait_cause(&endpoints[0], &post_receive(&endpoints[0], 1, 2));
     endpoints[0].begin_finalize();
     let remote = endpoints[1].get_wide_area();
-    let has_verdict = |endpoint: &Endpoint| endpoint.get_wide_area().get_verdict_count() > 0;
-    wait_until(&endpoints[0], || endpoints[0].get_finalize_report().is_some() || has_verdict(&endpoints[0]));
-    wait_until(&endpoints[1], || has_verdict(&endpoints[1]));
-    assert!(remote.get_verdicts()[0].separates_ranks(0, 1) && remote.get_verdicts()[0].cause == cause);
+    let has_failure = |endpoint: &Endpoint| endpoint.get_wide_area().get_failure_count() > 0;
+    wait_until(&endpoints[0], || endpoints[0].get_finalize_report().is_some() || has_failure(&endpoints[0]));
+    wait_until(&endpoints[1], || has_failure(&endpoints[1]));
+    assert!(remote.get_failures()[0].separates_ranks(0, 1) && remote.get_failures()[0].cause == cause);
 }
 
 #[test]
@@ -637,7 +637,7 @@ fn forwarder_moves_to_another_rank_when_its_rank_stops() {
     wait_until(&endpoints[1], || endpoints[1].get_statistics().lost_connections > 0);
 }
 
-/// Rank 3 begins with the first two relays. Its receipts and heartbeats pass, so it has no timeout of its own.
+/// Rank 3 begins with the first two relays. Its acknowledgments and heartbeats pass, so it has no timeout of its own.
 #[test]
 fn receiver_leaves_two_relays_that_pass_it_no_payload() {
     run_in_namespace(|| {

@@ -1,4 +1,4 @@
-//! Translates the protocol's verdicts into the terms of the history checker, which does not depend on the protocol.
+//! Translates the protocol's promise results into the terms of the history checker, which does not depend on the protocol.
 
 use farlink_config::Job;
 use farlink_proto::Cause;

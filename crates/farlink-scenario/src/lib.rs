@@ -25,7 +25,7 @@ pub use fault_entry::{Action, FaultEntry};
 pub use history::{Event, EventKind, FailureCause, FaultRecord, History, Operation, Outcome, ProcessMemory};
 pub use pair_link::{PairExchanges, PairLink};
 pub use report::{
-    CheckResult, ExchangeCost, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseVerdict,
+    CheckResult, ExchangeCost, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseResult,
     RelaySample, RelayTimeline, Report, ResendSample, Violation,
 };
 pub use scenario::{

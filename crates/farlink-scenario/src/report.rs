@@ -9,7 +9,7 @@ use crate::history::{FaultRecord, History};
 use crate::pair_link::{PairExchanges, measure_pair_exchanges};
 use crate::scenario::Scenario;
 
-/// The verdicts and measurements of one run.
+/// The promise results and measurements of one run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// The scenario, with the seed that was used.
@@ -51,8 +51,9 @@ pub enum LinkKind {
 /// The checker's result.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckResult {
-    /// One verdict for each of [`Promise::ALL`].
-    pub verdicts: Vec<PromiseVerdict>,
+    /// One promise result for each of [`Promise::ALL`].
+    #[serde(rename = "verdicts")]
+    pub promise_results: Vec<PromiseResult>,
     /// The count of received messages that equal the message sent.
     pub verified_message_count: u64,
     /// The bytes of those messages.
@@ -87,7 +88,7 @@ pub enum Promise {
 
 /// The result for one promise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PromiseVerdict {
+pub struct PromiseResult {
     /// The promise.
     pub promise: Promise,
     /// How many cases were tested. Zero means that the run did not exercise the promise.
@@ -250,7 +251,9 @@ impl CheckResult {
 
     /// Returns the first violation of the first violated promise.
     pub fn find_first_violation(&self) -> Option<(Promise, &Violation)> {
-        self.verdicts.iter().find_map(|verdict| Some((verdict.promise, verdict.violations.first()?)))
+        self.promise_results
+            .iter()
+            .find_map(|promise_result| Some((promise_result.promise, promise_result.violations.first()?)))
     }
 }
 

@@ -82,8 +82,8 @@ impl Recording {
     #[track_caller]
     fn assert_violations(self, expected: &[Promise]) {
         let result = check_history(&Scenario { expect: ExpectedOutcome::Either, ..Scenario::default() }, &self.0);
-        let violated = result.verdicts.iter().filter(|verdict| verdict.violation_count > 0);
-        assert_eq!(violated.map(|verdict| verdict.promise).collect::<Vec<_>>(), expected, "{result:#?}");
+        let violated = result.promise_results.iter().filter(|promise_result| promise_result.violation_count > 0);
+        assert_eq!(violated.map(|promise_result| promise_result.promise).collect::<Vec<_>>(), expected, "{result:#?}");
     }
 }
 
@@ -308,8 +308,12 @@ fn create_failed_start(kill_time: f64) -> Recording {
 #[track_caller]
 fn assert_spurious_join_error(recording: Recording, is_expected: bool) {
     let result = check_history(&Scenario { expect: ExpectedOutcome::Either, ..Scenario::default() }, &recording.0);
-    let verdict = result.verdicts.iter().find(|verdict| verdict.promise == Promise::NoSpuriousErrors).unwrap();
-    let text = format!("{verdict:?}");
+    let promise_result = result
+        .promise_results
+        .iter()
+        .find(|promise_result| promise_result.promise == Promise::NoSpuriousErrors)
+        .unwrap();
+    let text = format!("{promise_result:?}");
     assert_eq!(text.contains("rank 5"), is_expected, "{text}");
 }
 

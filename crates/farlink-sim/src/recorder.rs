@@ -194,18 +194,18 @@ impl Recorder {
         }
     }
 
-    pub fn count_verdict(&mut self, cause: &Cause) {
+    pub fn count_failure(&mut self, cause: &Cause) {
         let name = match cause {
-            Cause::ManyFailed { .. } => "verdict.many_failed",
-            Cause::Silent { .. } => "verdict.silent",
-            Cause::Exited { .. } => "verdict.exited",
-            Cause::LinkDown { .. } => "verdict.link_down",
-            Cause::LinkStalled { .. } => "verdict.link_stalled",
-            Cause::Isolated { .. } => "verdict.isolated",
-            Cause::Unreachable { .. } => "verdict.unreachable",
-            Cause::Aborted { .. } => "verdict.aborted",
-            Cause::Revoked { .. } => "verdict.revoked",
-            Cause::Unreceived { .. } => "verdict.unreceived",
+            Cause::ManyFailed { .. } => "failure.many_failed",
+            Cause::Silent { .. } => "failure.silent",
+            Cause::Exited { .. } => "failure.exited",
+            Cause::LinkDown { .. } => "failure.link_down",
+            Cause::LinkStalled { .. } => "failure.link_stalled",
+            Cause::Isolated { .. } => "failure.isolated",
+            Cause::Unreachable { .. } => "failure.unreachable",
+            Cause::Aborted { .. } => "failure.aborted",
+            Cause::Revoked { .. } => "failure.revoked",
+            Cause::Unreceived { .. } => "failure.unreceived",
         };
         self.add_count(name, 1);
     }

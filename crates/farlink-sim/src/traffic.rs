@@ -11,7 +11,7 @@ pub struct Traffic([Counts; 2]);
 
 #[derive(Default)]
 struct Counts {
-    /// Heartbeats, statuses and reports, with the verdicts in them. Each counts as a packet of its own.
+    /// Heartbeats, statuses and reports, with the declared failures in them. Each counts as a packet of its own.
     heartbeat_bytes: u64,
     /// Frames between ranks on the control lane: join, envelopes, acknowledgments and small messages.
     control_bytes: u64,

@@ -103,7 +103,7 @@ fn stall_of_all_pairs_is_an_error_in_time() {
         fault = [{ action = "corrupt", relay = "all", probability = 1.0, exchange = 1, progress = 0.1 }]"#;
     run_seeds(2, |seed| {
         let report = simulate_all_pairs(seed, 24, 8, "10 Mbps", settings);
-        assert!(report.measurements.counters["verdict.unreachable"] > 0, "seed {seed}");
+        assert!(report.measurements.counters["failure.unreachable"] > 0, "seed {seed}");
     });
 }
 

@@ -16,8 +16,9 @@ fn simulate_seed(seed: u64, defect: Option<Defect>) -> Report {
 fn assert_defect_is_caught(defect: Defect, promise: Promise) {
     let is_violated = |seed: &u64| {
         let report = simulate_seed(*seed, Some(defect));
-        let verdict = report.check.verdicts.iter().find(|verdict| verdict.promise == promise).unwrap();
-        verdict.violations.iter().any(|violation| !violation.message.starts_with("panic"))
+        let promise_result =
+            report.check.promise_results.iter().find(|promise_result| promise_result.promise == promise).unwrap();
+        promise_result.violations.iter().any(|violation| !violation.message.starts_with("panic"))
     };
     let seed = (0..MAX_SEED_COUNT).find(is_violated).unwrap_or_else(|| panic!("no seed catches {defect:?}"));
     println!("seed {seed} catches {defect:?}");
@@ -43,9 +44,9 @@ define_defect_tests! {
     catches_completion_out_of_order: CompleteOutOfOrder violates Order,
     catches_matching_out_of_order: MatchOutOfOrder violates Order,
     catches_early_synchronous_completion: CompleteSynchronousSendEarly violates Delivery,
-    catches_early_verdict: JudgeEarly violates NoSpuriousErrors,
-    catches_late_verdict: JudgeLate violates ErrorsNeverHangs,
-    catches_withheld_verdict: WithholdVerdicts violates ErrorsNeverHangs,
+    catches_early_failure: JudgeEarly violates NoSpuriousErrors,
+    catches_late_failure: JudgeLate violates ErrorsNeverHangs,
+    catches_withheld_failure: WithholdFailures violates ErrorsNeverHangs,
     catches_hidden_finalize_error: HideFinalizeError violates ErrorsNeverHangs,
     catches_exceeded_receive_budget: IgnoreReceiveBudget violates BoundedMemory,
 }

@@ -70,7 +70,7 @@ fn large_packets_dropped_in_one_direction_end_both_sites_in_time() {
         );
         run_seeds(4, |seed| {
             let report = simulate_text(seed, &text);
-            assert!(report.measurements.counters["verdict.link_stalled"] > 0, "seed {seed} of {text}");
+            assert!(report.measurements.counters["failure.link_stalled"] > 0, "seed {seed} of {text}");
             let deadline = Duration::from_secs(1) + compute_stall_deadline(Duration::from_secs(3));
             assert!(report.duration <= deadline, "the job ended at {:?}: seed {seed} of {text}", report.duration);
         });

@@ -46,7 +46,7 @@ fn join_and_heartbeat_bytes_of_a_rank_do_not_grow_with_the_site() {
 }
 
 #[test]
-fn exits_of_many_ranks_share_verdicts() {
+fn exits_of_many_ranks_share_failures() {
     run_seeds(2, |seed| {
         let faults = (1..1024).step_by(2).map(|rank| format!(r#"{{ action = "kill", rank = {rank}, at = "10ms" }}"#));
         let report = simulate_sites(
@@ -55,8 +55,8 @@ fn exits_of_many_ranks_share_verdicts() {
             &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")),
         );
         let surviving_count = 2048 - 512;
-        assert!(get_counter(&report, "verdict.many_failed") >= surviving_count);
-        assert!(get_counter(&report, "verdict.exited") < 130 * surviving_count);
+        assert!(get_counter(&report, "failure.many_failed") >= surviving_count);
+        assert!(get_counter(&report, "failure.exited") < 130 * surviving_count);
     });
 }
 
@@ -69,30 +69,30 @@ fn scattered_silent_ranks_fail_in_time_although_statuses_are_summaries() {
             256,
             &format!("expect = \"fails\"\nfault = [{}]", faults.collect::<Vec<_>>().join(",")),
         );
-        assert!(get_counter(&report, "verdict.silent") > 0);
+        assert!(get_counter(&report, "failure.silent") > 0);
     });
 }
 
 #[test]
-fn scattered_silent_ranks_fail_although_every_auditor_was_paused() {
+fn scattered_silent_ranks_fail_although_every_monitor_rank_was_paused() {
     run_seeds(2, |seed| {
         let ranks = (2..128).step_by(4).map(|rank| format!(r#"{{ action = "pause", rank = {rank}, at = "100ms" }}"#));
         let nodes =
             (0..2).map(|node| format!(r#"{{ action = "pause", node = {node}, at = "10ms", duration = "1200ms" }}"#));
         let faults = ranks.chain(nodes).collect::<Vec<_>>().join(",");
         let report = simulate_sites(seed, 128, &format!("expect = \"fails\"\nfault = [{faults}]"));
-        assert!(get_counter(&report, "verdict.silent") > 0);
+        assert!(get_counter(&report, "failure.silent") > 0);
     });
 }
 
-/// Stops 32 scattered ranks of a site, and 3 s later the auditors of both sites and the ranks of `stops_later`.
+/// Stops 32 scattered ranks of a site, and 3 s later the monitor ranks of both sites and the ranks of `stops_later`.
 /// Most pairs first communicate after that, so no subscription has timed their peers.
 fn simulate_two_failures(seed: u64, attachment: &str, stops_later: fn(u32) -> bool, further_fault: &str) {
-    let is_auditor = |rank: u32| rank % 8 == (rank / 8 + 1) % 8;
+    let is_monitor_rank = |rank: u32| rank % 8 == (rank / 8 + 1) % 8;
     let stop_rank = |rank: u32| {
         let time = (rank % 8 == 7 && rank < 256)
             .then_some("100ms")
-            .or((is_auditor(rank) || stops_later(rank)).then_some("3s"))?;
+            .or((is_monitor_rank(rank) || stops_later(rank)).then_some("3s"))?;
         Some(format!(r#"{{ action = "pause", rank = {rank}, at = "{time}" }},"#))
     };
     let faults: String = (0..512).filter_map(stop_rank).collect();
@@ -108,11 +108,11 @@ fn simulate_two_failures(seed: u64, attachment: &str, stops_later: fn(u32) -> bo
         fault = [{faults}{further_fault}]"#
         ),
     );
-    assert!(get_counter(&report, "verdict.silent") > 0);
+    assert!(get_counter(&report, "failure.silent") > 0);
 }
 
 #[test]
-fn scattered_silent_ranks_fail_in_time_although_all_auditors_stop_later() {
+fn scattered_silent_ranks_fail_in_time_although_all_monitor_ranks_stop_later() {
     run_seeds(2, |seed| {
         for attachment in ["direct", "subset"] {
             simulate_two_failures(seed, attachment, |rank| rank % 8 != 0, "");
@@ -121,7 +121,7 @@ fn scattered_silent_ranks_fail_in_time_although_all_auditors_stop_later() {
 }
 
 #[test]
-fn scattered_silent_ranks_fail_in_time_although_relays_restart_and_auditors_stop() {
+fn scattered_silent_ranks_fail_in_time_although_relays_restart_and_monitor_ranks_stop() {
     run_seeds(2, |seed| {
         for attachment in ["direct", "subset"] {
             simulate_two_failures(

@@ -24,7 +24,7 @@ fn scattered_silent_ranks_fail_in_time_although_no_relay_and_almost_no_rank_reme
                 operations = {{ messages = 20000, pairs = 60000, duration = "9s", max_length = "100 B", synchronous = 1.0 }}
                 fault = [{faults}{{ action = "restart", relay = "all", at = "3100ms" }}]"#
             );
-            assert!(simulate_text(seed, &text).measurements.counters["verdict.silent"] > 0);
+            assert!(simulate_text(seed, &text).measurements.counters["failure.silent"] > 0);
         }
     });
 }

@@ -36,13 +36,13 @@ const RECOVERY_COUNTERS: [&str; 27] = [
     "relay.replaced_connections",
     "scenario.at_least_1_gbps",
     "scenario.three_or_more_sites",
-    "verdict.exited",
-    "verdict.isolated",
-    "verdict.link_down",
-    "verdict.link_stalled",
-    "verdict.revoked",
-    "verdict.silent",
-    "verdict.unreachable",
+    "failure.exited",
+    "failure.isolated",
+    "failure.link_down",
+    "failure.link_stalled",
+    "failure.revoked",
+    "failure.silent",
+    "failure.unreachable",
 ];
 
 fn load_scenarios(directory: &str) -> Vec<Scenario> {

@@ -50,7 +50,7 @@ fn link_that_recovers_with_jitter_or_a_longer_path_leaves_the_slow_state() {
     }
 }
 
-/// The payload takes the link for less than 2 s, but its receipts overflow the relays' queues.
+/// The payload takes the link for less than 2 s, but its acknowledgments overflow the relays' queues.
 #[test]
 fn small_messages_between_all_pairs_arrive_at_1_mbps() {
     let text = r#"failure_timeout = "3s"

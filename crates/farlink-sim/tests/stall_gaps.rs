@@ -106,7 +106,7 @@ fn stalls_of_many_pairs_do_not_add_up_across_a_gap_of_three_seconds() {
     run_seeds(24, |seed| _ = simulate_text(seed, &create_two_stalls(3)));
 }
 
-/// Only some of the 60 pairs get a receipt in the gap of 1 s. The others must not add the stalls, which last 32 s together.
+/// Only some of the 60 pairs get an acknowledgment in the gap of 1 s. The others must not add the stalls, which last 32 s together.
 #[test]
 fn end_of_a_link_stall_restarts_the_watchdogs_of_pairs_without_a_turn_in_the_gap() {
     let text = r#"failure_timeout = "10s"

@@ -75,8 +75,13 @@ pub fn verify_run(scenario: &Scenario, directory: &Path, fault_list: Option<&Pat
     let mut report = Report::new(&scenario, LinkKind::Real, &history, measurements);
     report.pending_faults = schedule.list_pending_faults();
     // The checker has counted the peak of 0 of each relay without samples.
-    for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise == Promise::BoundedMemory) {
-        verdict.checked_count -= relay_samples.iter().filter(|samples| samples.is_empty()).count() as u64;
+    for promise_result in report
+        .check
+        .promise_results
+        .iter_mut()
+        .filter(|promise_result| promise_result.promise == Promise::BoundedMemory)
+    {
+        promise_result.checked_count -= relay_samples.iter().filter(|samples| samples.is_empty()).count() as u64;
     }
     let limit = scenario.compute_relay_memory_limit();
     for (name, peak) in relay_names[relay_count..].iter().zip(other_peaks) {

@@ -34,7 +34,7 @@ pub fn render_page(report: &Report, summary: &Summary) -> anyhow::Result<String>
                 @for chart in list_charts(report) { (render_chart(report, &chart)?) }
                 p.detail { "Time is measured from the launch. Gray bands are exchanges; red lines are the numbered faults." }
                 section.tables {
-                    div { (render_verdicts(report)) }
+                    div { (render_promise_results(report)) }
                     div { (render_faults(report)) }
                     div { (render_exchanges(report)) }
                 }
@@ -61,18 +61,18 @@ fn render_chart(report: &Report, chart: &Chart) -> anyhow::Result<Markup> {
     })
 }
 
-fn render_verdicts(report: &Report) -> Markup {
+fn render_promise_results(report: &Report) -> Markup {
     html! {
         h2 { "Promises" }
         table {
-            @for verdict in &report.check.verdicts {
-                @let (status, detail) = text::describe_verdict(verdict);
+            @for promise_result in &report.check.promise_results {
+                @let (status, detail) = text::describe_promise_result(promise_result);
                 tr {
                     td.kept[status == Status::Kept].violated[status == Status::Violated] { (status.get_symbol()) }
-                    td { (verdict.promise.get_title()) }
+                    td { (promise_result.promise.get_title()) }
                     td.detail { (detail) }
                 }
-                @for violation in &verdict.violations {
+                @for violation in &promise_result.violations {
                     tr { td {} td.violated colspan="2" { "at " (text::format_seconds(violation.time)) ": " (violation.message) } }
                 }
             }

@@ -22,7 +22,7 @@ pub fn render_report(report: &Report, summary: &Summary) -> String {
         list_faults(report).iter().map(|fault| format!("  Fault: {fault}")).collect(),
         text::list_figures(report, summary).into_iter().map(describe_figure).collect(),
         report.check.first_error.iter().map(|error| format!("  First error: {}", escape_controls(error))).collect(),
-        render_verdicts(report),
+        render_promise_results(report),
         vec![if summary.has_passed { result.green() } else { result.red() }.to_string()],
     ];
     let join_lines = |lines: &Vec<String>| lines.iter().map(|line| line.trim_end()).collect::<Vec<_>>().join("\n");
@@ -45,17 +45,17 @@ pub fn list_faults(report: &Report) -> Vec<String> {
     begun.chain(pending).map(|(label, detail)| format!("{} {detail}", escape_controls(label))).collect()
 }
 
-fn render_verdicts(report: &Report) -> Vec<String> {
+fn render_promise_results(report: &Report) -> Vec<String> {
     let mut lines = Vec::new();
-    for verdict in &report.check.verdicts {
-        let (status, detail) = text::describe_verdict(verdict);
+    for promise_result in &report.check.promise_results {
+        let (status, detail) = text::describe_promise_result(promise_result);
         let symbol = match status {
             Status::Kept => style(status.get_symbol()).green(),
             Status::Violated => style(status.get_symbol()).red().bold(),
             Status::NotExercised => style(status.get_symbol()).dim(),
         };
-        lines.push(format!("  {symbol} {:<31}{detail}", verdict.promise.get_title()));
-        for violation in &verdict.violations {
+        lines.push(format!("  {symbol} {:<31}{detail}", promise_result.promise.get_title()));
+        for violation in &promise_result.violations {
             lines.push(format!(
                 "      at {}: {}",
                 text::format_seconds(violation.time),

@@ -43,13 +43,16 @@ fn create_report(exchange_count: u32) -> Report {
         resends: times().map(|(resent_bytes, time)| ResendSample { time, resent_bytes }).collect(),
         ..Measurements::default()
     };
-    let create_verdict =
-        |promise| PromiseVerdict { promise, checked_count: 5, violation_count: 0, violations: Vec::new() };
+    let create_promise_result =
+        |promise| PromiseResult { promise, checked_count: 5, violation_count: 0, violations: Vec::new() };
     Report {
         scenario,
         link_kind: LinkKind::Emulator,
         duration: Duration::from_secs(10) * exchange_count,
-        check: CheckResult { verdicts: Promise::ALL.map(create_verdict).into(), ..CheckResult::default() },
+        check: CheckResult {
+            promise_results: Promise::ALL.map(create_promise_result).into(),
+            ..CheckResult::default()
+        },
         faults: Vec::new(),
         pending_faults: Vec::new(),
         pair_exchanges: Vec::new(),
@@ -91,9 +94,10 @@ fn violations_incomplete_exchanges_and_limits_of_the_testbed_are_shown() {
     report.measurements.send_lateness_p99 = Some(Duration::from_millis(6));
     report.measurements.exchanges[1].duration = None;
     report.pending_faults = vec!["kill relay ocean-1".into()];
-    report.check.verdicts[1].checked_count = 0;
-    report.check.verdicts[0].violation_count = 1;
-    report.check.verdicts[0].violations = vec![Violation { time: Duration::ZERO, message: "rank 3 hangs".into() }];
+    report.check.promise_results[1].checked_count = 0;
+    report.check.promise_results[0].violation_count = 1;
+    report.check.promise_results[0].violations =
+        vec![Violation { time: Duration::ZERO, message: "rank 3 hangs".into() }];
     for output in render_both(&report) {
         for expected in [
             "FAILED",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use farlink_scenario::{FaultRecord, LinkKind, Promise, PromiseVerdict, Report, Scenario};
+use farlink_scenario::{FaultRecord, LinkKind, Promise, PromiseResult, Report, Scenario};
 
 use super::summary::{LATE_FRACTION_LIMIT, Summary};
 
@@ -223,11 +223,11 @@ pub enum Status {
     NotExercised,
 }
 
-pub fn describe_verdict(verdict: &PromiseVerdict) -> (Status, String) {
-    match (verdict.violation_count, verdict.checked_count) {
+pub fn describe_promise_result(promise_result: &PromiseResult) -> (Status, String) {
+    match (promise_result.violation_count, promise_result.checked_count) {
         (0, 0) => (Status::NotExercised, "not exercised".into()),
         (0, checked_count) => (Status::Kept, format!("{checked_count} checked")),
-        _ if verdict.promise == Promise::ExpectedOutcome => (Status::Violated, "NOT MET".into()),
+        _ if promise_result.promise == Promise::ExpectedOutcome => (Status::Violated, "NOT MET".into()),
         (violation_count, checked_count) => {
             (Status::Violated, format!("VIOLATED in {violation_count} of {checked_count} cases"))
         }
@@ -250,10 +250,10 @@ pub fn describe_result(report: &Report) -> String {
         return "PASSED: no promise was violated".to_owned();
     };
     let has_history = !report.measurements.exchanges.is_empty() || report.scenario.operations.is_some();
-    let is_broken_promise = |verdict: &PromiseVerdict| {
-        let is_program_result = matches!(verdict.promise, Promise::ExpectedOutcome | Promise::ErrorsNeverHangs);
-        verdict.violation_count > 0 && (has_history || !is_program_result)
+    let is_broken_promise = |promise_result: &PromiseResult| {
+        let is_program_result = matches!(promise_result.promise, Promise::ExpectedOutcome | Promise::ErrorsNeverHangs);
+        promise_result.violation_count > 0 && (has_history || !is_program_result)
     };
-    let is_violated = report.check.verdicts.iter().any(is_broken_promise);
+    let is_violated = report.check.promise_results.iter().any(is_broken_promise);
     format!("FAILED: {}", if is_violated { "a promise was violated" } else { &violation.message })
 }

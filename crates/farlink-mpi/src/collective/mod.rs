@@ -357,7 +357,7 @@ impl SiteVote {
     }
 }
 
-/// Returns `result` if it is a success at every member of this site, and an error otherwise. A verdict can fail a call
+/// Returns `result` if it is a success at every member of this site, and an error otherwise. A declared failure can fail a call
 /// at one member after it has succeeded at another.
 ///
 /// `result` must be that of a call that succeeds only if every member has entered it.

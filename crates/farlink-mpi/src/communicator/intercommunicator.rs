@@ -137,7 +137,7 @@ fn wait_for_collective<T>(request: Request, storage: T, members: &[u32]) -> Resu
 }
 
 /// Sends the `bytes` of `leader` to each member of the native `comm` directly. A broadcast would need other members to
-/// pass them on, and one that already knows a verdict may never enter the call.
+/// pass them on, and one that already knows a declared failure may never enter the call.
 fn scatter_copies(comm: Comm, members: &[u32], leader: i32, mut bytes: Vec<[u8; 8]>) -> Result<Vec<[u8; 8]>> {
     let count = if members[leader as usize] == get_session().rank { members.len() as i32 } else { 0 };
     let (mut copies, data) = (bytes.repeat(count as usize), describe_words(&mut bytes));

@@ -29,7 +29,7 @@ pub fn run_creation<T>(members: &[u32], create: impl FnOnce() -> T) -> T {
     create()
 }
 
-/// Blocks until a creation is stranded, and returns the failure of its member. It polls, so call it after a verdict.
+/// Blocks until a creation is stranded, and returns the failure of its member. It polls, so call it after a declared failure.
 pub fn wait_for_stranded_creation() -> farlink_proto::Error {
     let find_failure = |creation: &Weak<RankSet>| get_session().endpoint.check_group(&*creation.upgrade()?).err();
     loop {

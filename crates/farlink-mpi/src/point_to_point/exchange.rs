@@ -47,11 +47,11 @@ impl Exchange {
     }
 }
 
-/// Returns whether a live `destination` may have cancelled its receive, because a verdict has failed another member of
+/// Returns whether a live `destination` may have cancelled its receive, because a declared failure has failed another member of
 /// `communicator`. A send to a failed destination completes with its own error.
 fn may_omit_receive((communicator, destination): &(Spanning, u32)) -> bool {
     let session = crate::session::get_session();
-    session.has_verdict()
+    session.has_failure()
         && session.endpoint.check_group(&communicator.member_set).is_err()
         && session.endpoint.check_group(&[session.rank, *destination].into_iter().collect()).is_ok()
 }

@@ -67,7 +67,7 @@ enum Wakeup<'a> {
 fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: impl FnMut() -> Option<T>) -> Option<T> {
     let endpoint = &get_session().endpoint;
     let mut duration = SCHEDULE.compute_sleep(now, endpoint.get_ranks_per_processor());
-    // Any other wait may end for a reason that does not wake it, such as a verdict.
+    // Any other wait may end for a reason that does not wake it, such as a declared failure.
     let is_relieved = !role.try_take() && matches!(wakeup, Wakeup::AnyRequest(_));
     if is_relieved {
         duration = duration.max(SCHEDULE.compute_unlimited_interval(now));

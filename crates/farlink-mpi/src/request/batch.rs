@@ -176,9 +176,9 @@ impl<'a> Batch<'a> {
         let (pending, Self { call, handles, own, retired, sweep_time, .. }) = (PendingSet::get_set(), self);
         // The array is more likely to be in the cache than the request.
         let get_handle = |index: usize| handles.read_at(index).expect("the array has been read");
-        // After a verdict, a failed request ends the call although others are pending.
+        // After a declared failure, a failed request ends the call although others are pending.
         let watch_last = |own: &[(usize, _)]| {
-            !get_session().has_verdict() && own.iter().rev().any(|(index, _)| pending.watch_handle(get_handle(*index)))
+            !get_session().has_failure() && own.iter().rev().any(|(index, _)| pending.watch_handle(get_handle(*index)))
         };
         if own.len() > SHORT_LENGTH && read_clock() < *sweep_time && watch_last(own) {
             return true;
@@ -241,11 +241,11 @@ impl<'a> Batch<'a> {
             .own
             .iter()
             .all(|(_, request)| !request.poll_is_pending() || is_blocking && request.fail_unless_cancellable());
-        // After a verdict, the other requests may never complete: their peers have got errors too.
+        // After a declared failure, the other requests may never complete: their peers have got errors too.
         let has_failed = |(_, request): &(usize, Arc<OwnRequest>)| {
             !request.poll_is_pending() && matches!(request.get_completion().result, Err(Error::Failed(_)))
         };
-        let is_failed = get_session().has_verdict() && self.own.iter().any(has_failed);
+        let is_failed = get_session().has_failure() && self.own.iter().any(has_failed);
         if !is_finished && !is_failed {
             if is_blocking {
                 self.retire_native_requests()?;

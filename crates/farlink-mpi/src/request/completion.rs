@@ -94,10 +94,10 @@ fn complete_all(
     flag: Option<Slot<i32>>,
     statuses: Statuses,
 ) -> Result<()> {
-    // After a verdict, a failed request ends the call although others are pending.
+    // After a declared failure, a failed request ends the call although others are pending.
     if let Some(flag) = flag
         && scan::has_pending_request(handles, count)
-        && !get_session().has_verdict()
+        && !get_session().has_failure()
     {
         advance_requests();
         return report_incomplete_array(call, count, handles, flag);

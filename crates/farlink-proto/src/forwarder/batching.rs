@@ -1,6 +1,6 @@
 //! Lets the short frames of a busy relay share the writes to a trunk.
 //!
-//! A relay of a large site gets a frame for each of thousands of rank pairs, and a receipt for each. A write, a packet
+//! A relay of a large site gets a frame for each of thousands of rank pairs, and an acknowledgment for each. A write, a packet
 //! and its acknowledgment for every one of them cost far more than their bytes.
 
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ const BURST_WRITE_COUNT: u32 = 16;
 /// Writes that are due within this time share one run of the timer.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
 
-/// Returns whether `frame` is payload of the bulk lane, or a receipt. Control messages, statuses, grants, and the frames
+/// Returns whether `frame` is payload of the bulk lane, or an acknowledgment. Control messages, statuses, grants, and the frames
 /// of a pair that has had a timeout never wait.
 pub(super) fn is_delayable(frame: &Frame) -> bool {
     frame.is_routed

@@ -52,11 +52,11 @@ struct Trunk {
     channels: BTreeMap<ConnectionId, Channel>,
     /// The channels whose hello or heartbeat the relay has yet to answer.
     waiting_channels: BTreeSet<ConnectionId>,
-    /// Heartbeats and receipts that wait for a common write, and when that is due.
+    /// Heartbeats and acknowledgments that wait for a common write, and when that is due.
     batch: Vec<Frame>,
     flush_time: Option<Time>,
-    /// Receipts before this time join the batch.
-    next_receipt_time: Time,
+    /// Acknowledgments before this time join the batch.
+    next_acknowledgment_time: Time,
     shared_frame: Option<Frame>,
     /// Whether a rank has closed its channel since the last hello.
     has_lost_channel: bool,
@@ -79,7 +79,8 @@ impl ForwarderEngine {
     pub fn new(job: &Job, site: usize) -> Self {
         let create_trunk = |relay, lane| {
             let dialer = Dialer::new(relay, Network::Lan, lane);
-            let (channels, waiting_channels, batch, flush_time, next_receipt_time, shared_frame) = Default::default();
+            let (channels, waiting_channels, batch, flush_time, next_acknowledgment_time, shared_frame) =
+                Default::default();
             Trunk {
                 relay,
                 lane,
@@ -88,7 +89,7 @@ impl ForwarderEngine {
                 waiting_channels,
                 batch,
                 flush_time,
-                next_receipt_time,
+                next_acknowledgment_time,
                 shared_frame,
                 has_lost_channel: false,
             }
@@ -182,8 +183,8 @@ impl ForwarderEngine {
         if trunk.lane == Lane::Bulk {
             self.table.send_frame(connection, frame);
         } else if frame.is_routed {
-            let may_wait = now < trunk.next_receipt_time && is_delayable(&frame);
-            let time = if may_wait { trunk.next_receipt_time } else { now };
+            let may_wait = now < trunk.next_acknowledgment_time && is_delayable(&frame);
+            let time = if may_wait { trunk.next_acknowledgment_time } else { now };
             self.add_to_batch(now, index, frame, time);
         } else if let Some(state) = trunk.channels.get_mut(&channel) {
             if !trunk.waiting_channels.insert(channel) {
@@ -210,7 +211,7 @@ impl ForwarderEngine {
     fn flush_batch(&mut self, now: Time, index: usize) {
         let trunk = &mut self.trunks[index];
         let Some(connection) = trunk.dialer.established.filter(|_| !trunk.batch.is_empty()) else { return };
-        (trunk.flush_time, trunk.next_receipt_time) = (None, now + self.batch_delay);
+        (trunk.flush_time, trunk.next_acknowledgment_time) = (None, now + self.batch_delay);
         for frame in trunk.batch.drain(..) {
             let limit = if frame.is_routed { TRUNK_QUEUE_LIMIT } else { u64::MAX };
             self.table.try_send_frame(connection, frame, limit);
@@ -316,7 +317,7 @@ impl Engine for ForwarderEngine {
                 Some(Role::Answered) | None => {}
             }
         }
-        // Routed frames answer no heartbeat, and a peer that gets no receipt keeps sending them.
+        // Routed frames answer no heartbeat, and a peer that gets no acknowledgment keeps sending them.
         if let Some(Role::Trunk(index)) = self.get_role(connection)
             && !((is_only_routed || is_only_pushed) && self.trunks[index].lane == Lane::Control)
         {

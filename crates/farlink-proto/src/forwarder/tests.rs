@@ -37,7 +37,7 @@ fn take_write(engine: &mut impl Engine, connection: ConnectionId) -> Vec<Frame> 
     if actions.contains(&Action::Wake(connection)) { drain_frames(engine, connection) } else { Vec::new() }
 }
 
-/// Returns a frame from rank 1 to itself, which is a receipt unless it has a `transmission`.
+/// Returns a frame from rank 1 to itself, which is an acknowledgment unless it has a `transmission`.
 fn create_frame(transmission: Option<u64>) -> Frame {
     let route = Route {
         run_id: 1,
@@ -102,7 +102,7 @@ impl Fixture {
 }
 
 #[test]
-fn forwarder_of_a_large_site_holds_further_receipts_until_a_message_or_the_batch_delay() {
+fn forwarder_of_a_large_site_holds_further_acknowledgments_until_a_message_or_the_batch_delay() {
     let mut fixture = Fixture::new(8192);
     assert_eq!([None, None, None, Some(1), None].map(|number| fixture.pass_forwarder(number)), [1, 0, 0, 3, 0]);
     let deadline = fixture.forwarder.poll_timeout().unwrap();
@@ -112,7 +112,7 @@ fn forwarder_of_a_large_site_holds_further_receipts_until_a_message_or_the_batch
 }
 
 #[test]
-fn relay_of_a_large_site_holds_receipts_beyond_a_burst_until_a_message_or_the_batch_delay() {
+fn relay_of_a_large_site_holds_acknowledgments_beyond_a_burst_until_a_message_or_the_batch_delay() {
     let mut fixture = Fixture::new(8192);
     let written_count: usize = (0..100).map(|_| fixture.pass_relay(None)).sum();
     assert!((1..50).contains(&written_count), "{written_count}");

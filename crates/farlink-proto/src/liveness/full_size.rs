@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
-use crate::rank::stall_watchdog::StallWatchdog;
+use crate::rank::membership::stall_watchdog::StallWatchdog;
 
 /// The first relay probes a direction after this time without an answer.
 const INTERVAL: Duration = Duration::from_secs(2);

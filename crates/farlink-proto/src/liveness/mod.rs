@@ -1,4 +1,4 @@
-//! The inputs of a link verdict: which probes a relay sends to another site, and what their answers prove.
+//! The inputs of a link failure: which probes a relay sends to another site, and what their answers prove.
 //!
 //! Nothing here reads a rate, a queue or a stream. The data plane reads [`LinkMonitor::is_up`].
 

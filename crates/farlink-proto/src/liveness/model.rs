@@ -21,7 +21,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::LinkMonitor;
 use crate::Time;
-use crate::rank::failure_detector::FailureDetector;
+use crate::rank::membership::failure_detector::FailureDetector;
 use crate::wire::hop::RANK_HEARTBEAT_INTERVAL;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -131,7 +131,7 @@ struct State {
     messages: Vec<Message>,
     detector: FailureDetector,
     is_status_due: bool,
-    has_verdict: bool,
+    has_failure: bool,
     fault: Option<Fault>,
     /// When the last outage started, or ended if `fault` is `None`.
     change_time: Time,
@@ -296,7 +296,7 @@ impl LinkModel {
             state.detector.record_rank_times(relay.remote_rank_time.into_iter().map(|time| (1..2, time)));
         }
         let skew = if self.mutation == Some(Mutation::RemoveSlack) { Duration::from_secs(2) } else { Duration::ZERO };
-        state.has_verdict = state.detector.poll_silence(now + skew, &1.into()).is_ok();
+        state.has_failure = state.detector.poll_silence(now + skew, &1.into()).is_ok();
     }
 
     fn set_fault(state: &mut State, fault: Option<Fault>) {
@@ -326,7 +326,7 @@ impl Model for LinkModel {
             messages: Vec::new(),
             detector,
             is_status_due: false,
-            has_verdict: false,
+            has_failure: false,
             fault: None,
             change_time: START_TIME,
             outage_count: 0,
@@ -341,7 +341,7 @@ impl Model for LinkModel {
         let window = self.find_outage_window(state).filter(|(_, end)| state.now <= *end);
         let duration = state.get_outage_duration();
         let is_finished = window.is_none() && state.has_recovered();
-        if is_finished || state.has_verdict || duration >= self.failure_timeout + MAX_ERROR_DELAY {
+        if is_finished || state.has_failure || duration >= self.failure_timeout + MAX_ERROR_DELAY {
             return;
         }
         steps.push(Step::AdvanceTime(None));
@@ -393,20 +393,20 @@ impl Model for LinkModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(NO_SPURIOUS_ERROR, |model, state| {
-                !state.has_verdict || state.get_outage_duration() > model.failure_timeout
+                !state.has_failure || state.get_outage_duration() > model.failure_timeout
             }),
             Property::<Self>::always(ERROR_IN_TIME, |model, state| {
-                state.has_verdict || state.get_outage_duration() < model.failure_timeout + MAX_ERROR_DELAY
+                state.has_failure || state.get_outage_duration() < model.failure_timeout + MAX_ERROR_DELAY
             }),
             Property::<Self>::always(NO_ANSWER_IN_OUTAGE, |_, state| {
                 matches!(state.fault, None | Some(Fault::KillRemoteRank))
                     || state.relays.iter().all(|relay| relay.monitor.get_heard_time() <= Some(state.change_time))
             }),
             Property::<Self>::sometimes("a cut causes an error", |_, state| {
-                state.has_verdict && state.fault == Some(Fault::Cut)
+                state.has_failure && state.fault == Some(Fault::Cut)
             }),
             Property::<Self>::sometimes("a dead rank causes an error while the link is up", |_, state| {
-                state.has_verdict && state.relays[0].monitor.is_up(state.now)
+                state.has_failure && state.relays[0].monitor.is_up(state.now)
             }),
             Property::<Self>::sometimes("the last outage lasts for the timeout", |model, state| {
                 state.outage_count == model.max_outage_count && state.get_outage_duration() == model.failure_timeout
@@ -452,19 +452,19 @@ fn check_model(model: LinkModel, dialing_variants: &[[bool; 2]]) {
 }
 
 #[test]
-fn verdicts_are_right_after_two_outages() {
+fn failures_are_right_after_two_outages() {
     for delays in [[1, 0], [1, 1]] {
         check_model(LinkModel { delays, ..BASE_MODEL }, &DIALING_VARIANTS);
     }
 }
 
 #[test]
-fn verdicts_are_right_if_probes_are_lost() {
+fn failures_are_right_if_probes_are_lost() {
     check_model(LOSSY_MODEL, &DIALING_VARIANTS[..2]);
 }
 
 #[test]
-fn verdicts_are_right_if_probes_are_lost_and_only_the_other_site_dials() {
+fn failures_are_right_if_probes_are_lost_and_only_the_other_site_dials() {
     check_model(LOSSY_MODEL, &DIALING_VARIANTS[2..]);
 }
 

@@ -7,7 +7,7 @@ use farlink_codec::{ByteOrder, Layout};
 use farlink_config::RunLabel;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, Contacts, Envelope, Pattern, RankSet, Time, Verdict};
+use crate::{Cause, Contacts, Envelope, Failure, Pattern, RankSet, Time};
 
 /// The most sends that one rank may have outstanding.
 pub const OUTSTANDING_SEND_LIMIT: usize = 1 << 22;
@@ -130,7 +130,7 @@ pub struct ReceiveRequest {
     /// The messages that match.
     pub pattern: Pattern,
     /// For a wildcard source or a step of a collective: the communicator's members. While the receive is unmatched, a
-    /// verdict between any two of them fails it.
+    /// declared failure between any two of them fails it.
     pub group: Option<Arc<RankSet>>,
     /// Present if the receive is also posted on another path.
     pub gate: Option<Arc<dyn MatchGate>>,
@@ -145,8 +145,8 @@ pub struct OperationId(pub u64);
 /// A message that a matched probe removed from matching.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ClaimedMessage {
-    pub(super) envelope: Envelope,
-    pub(super) sequence: u64,
+    pub(crate) envelope: Envelope,
+    pub(crate) sequence: u64,
 }
 
 impl ClaimedMessage {
@@ -160,7 +160,7 @@ impl ClaimedMessage {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes its fields")]
 pub enum Error {
-    /// A verdict applies to the peer or the communicator.
+    /// A declared failure applies to the peer or the communicator.
     #[error("{0}")]
     Failed(Arc<Cause>),
     /// The receive buffer is too small. The message stays available to the next receive.
@@ -222,7 +222,7 @@ pub enum JoinError {
 /// The outcome of a finalize.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FinalizeReport {
-    /// The first verdict that applies to this rank, or else the first of any other ranks, or else the first rejection of a
+    /// The first declared failure that applies to this rank, or else the first of any other ranks, or else the first rejection of a
     /// send that had already completed.
     pub error: Option<Error>,
     /// The number of messages from other sites that no receive matched.
@@ -244,8 +244,8 @@ pub enum RankEvent {
     ReceiveCompleted { operation: OperationId, result: Result<Envelope, Error>, buffer: Box<dyn ReceiveBuffer> },
     /// The result of a probe may have changed.
     ProbeChanged,
-    /// The rank learned a verdict, which need not concern it. The operations that it fails complete after this event.
-    Verdict(Verdict),
+    /// The rank learned a declared failure, which need not concern it. The operations that it fails complete after this event.
+    Failure(Failure),
     /// Finalize completed. The process may exit.
     Finalized(FinalizeReport),
 }
@@ -280,7 +280,7 @@ pub struct RankOptions {
 
 #[cfg(test)]
 impl RankOptions {
-    pub(super) fn for_test(rank: u32) -> Self {
+    pub(crate) fn for_test(rank: u32) -> Self {
         Self {
             rank,
             incarnation: rank.into(),

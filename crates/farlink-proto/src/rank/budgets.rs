@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use farlink_config::Job;
 
 use super::api::{Error, OUTSTANDING_SEND_LIMIT};
-use super::inbound::{MIN_GUARANTEED_CREDIT, get_envelope_limit, get_guaranteed_credit};
-use super::receive_budget::ReceiveBudget;
+use super::receive::inbound::{MIN_GUARANTEED_CREDIT, get_envelope_limit, get_guaranteed_credit};
+use super::receive::receive_budget::ReceiveBudget;
 use super::resources::fits_budget;
 use crate::defect::Defect;
 use crate::wire::INITIAL_SEQUENCE;
@@ -70,7 +70,7 @@ impl MessageBudgets {
         OutstandingSend(self.clone())
     }
 
-    pub(super) fn get_copied_bytes(&self) -> u64 {
+    pub(crate) fn get_copied_bytes(&self) -> u64 {
         self.copied_bytes.load(Ordering::Relaxed)
     }
 

@@ -5,22 +5,22 @@ use std::time::Duration;
 use super::RankEngine;
 use super::api::{FinalizeReport, RankEvent};
 use super::connections::{Input, Loss};
-use super::finalizer::{Finalizer, SendProgress};
-use super::liveness::Liveness;
+use super::membership::finalizer::{Finalizer, SendProgress};
+use super::membership::liveness::Liveness;
+use super::membership::site_progress::list_acknowledgment_ages;
+use super::membership::subscription::{MAX_RANGE_COUNT, create_subscription};
 use super::pair_table::Selection;
-use super::receiver::CREDIT_CHECK_INTERVAL;
-use super::site_progress::list_receipt_ages;
-use super::subscription::{MAX_RANGE_COUNT, create_subscription};
+use super::receive::receiver::CREDIT_CHECK_INTERVAL;
 use super::timers::Timer;
 use crate::defect::Defect;
 use crate::wire::hop::{Status, Subscription};
 use crate::wire::routed::{Body, JoinMessage, Route};
-use crate::{Cause, ConnectionId, Frame, Lane, Ledger, RankSet, Time, Verdict, WireError};
+use crate::{Cause, ConnectionId, Failure, Frame, Lane, RankSet, RunLog, Time, WireError};
 
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 
 impl RankEngine {
-    pub(super) fn handle_frame(&mut self, now: Time, connection: ConnectionId, frame: Frame) {
+    pub(crate) fn handle_frame(&mut self, now: Time, connection: ConnectionId, frame: Frame) {
         let result = self.connections.handle_frame(now, connection, &frame, &mut self.timers).and_then(|input| {
             match input {
                 Some(Input::Routed(relay_index)) => self.handle_routed_frame(now, (connection, relay_index), &frame)?,
@@ -44,7 +44,7 @@ impl RankEngine {
         }
     }
 
-    pub(super) fn handle_corrupt_frame(&mut self, now: Time, connection: ConnectionId, defect: (&Frame, WireError)) {
+    pub(crate) fn handle_corrupt_frame(&mut self, now: Time, connection: ConnectionId, defect: (&Frame, WireError)) {
         self.pairs.resources.statistics.corrupt_frames += 1;
         self.connections.handle_corrupt_frame(now, connection, defect, &mut self.timers);
     }
@@ -62,7 +62,7 @@ impl RankEngine {
         }
         match body {
             // It is from that rank's process for the next run, which this leader must not exclude.
-            Body::Join(JoinMessage::Request { .. }) if self.run_state.get_ledger().settled.contains(peer) => {}
+            Body::Join(JoinMessage::Request { .. }) if self.run_state.get_run_log().settled.contains(peer) => {}
             Body::Join(message) => {
                 self.joiner.handle_message(now, &mut self.connections, (peer, relay_index, message));
                 self.apply_join_progress(now);
@@ -88,14 +88,14 @@ impl RankEngine {
     fn handle_status(&mut self, now: Time, relay_index: usize, status: Box<Status>) {
         let liveness = self.liveness.as_mut().filter(|_| status.run_id == self.connections.get_run_id());
         let is_current = liveness.is_some();
-        let has_new_facts = is_current && self.run_state.merge_ledger(&status.ledger);
+        let has_new_facts = is_current && self.run_state.merge_run_log(&status.run_log);
         let send_time = status.timestamp.get_send_time(now);
         if let Some(report) = &status.join_report {
             self.joiner.record_start_failures(send_time.unwrap_or(now), report);
         }
         if let Some((liveness, send_time)) = liveness.zip(send_time) {
             let may_be_due = liveness.record_status(send_time, &status, self.connections.get_new_relay_time());
-            self.timers.schedule_timer(Timer::Verdict, may_be_due.then_some(now));
+            self.timers.schedule_timer(Timer::Failure, may_be_due.then_some(now));
             let sites = self.pairs.resources.site_progress.iter_mut().zip(&status.links);
             sites.for_each(|(progress, report)| progress.record_report(send_time, report));
             // The next outage may begin before the usual heartbeat, and this rank would take its stall for a part of it.
@@ -105,7 +105,7 @@ impl RankEngine {
             self.joiner.record_heard_ranks(&status.heard);
         }
         let change =
-            self.connections.store_status(now, relay_index, status, self.run_state.get_ledger(), &mut self.timers);
+            self.connections.store_status(now, relay_index, status, self.run_state.get_run_log(), &mut self.timers);
         if has_new_facts {
             self.apply_run_state(now);
         }
@@ -126,7 +126,7 @@ impl RankEngine {
         }
     }
 
-    pub(super) fn handle_connection_losses(&mut self, now: Time) {
+    pub(crate) fn handle_connection_losses(&mut self, now: Time) {
         self.pairs.resources.statistics.bypassed_forwarders = self.connections.get_bypass_count();
         for Loss { relay_index, is_closed, may_have_lost_frames } in self.connections.take_losses() {
             // A node's forwarder ends with the first of its ranks that completes finalize, which is no fault.
@@ -172,13 +172,13 @@ impl RankEngine {
             create_subscription(&self.identity, (&self.pairs, &self.receiver, &self.run_state), &missing)
         };
         let totals = self.meter.compute_totals(now, &self.pairs.resources.statistics);
-        let receipt_ages = list_receipt_ages(now, &self.pairs.resources.site_progress);
+        let acknowledgment_ages = list_acknowledgment_ages(now, &self.pairs.resources.site_progress);
         for relay_index in relay_indexes {
             self.connections.send_heartbeat(
                 now,
                 relay_index,
-                (self.run_state.get_ledger(), &subscription, &totals),
-                &receipt_ages,
+                (self.run_state.get_run_log(), &subscription, &totals),
+                &acknowledgment_ages,
             );
         }
     }
@@ -187,7 +187,7 @@ impl RankEngine {
         self.send_heartbeats(now, 0..self.connections.get_relay_count());
     }
 
-    pub(super) fn run_timer(&mut self, now: Time, timer: Timer) {
+    pub(crate) fn run_timer(&mut self, now: Time, timer: Timer) {
         match timer {
             Timer::Connections => {
                 self.select_relays(now);
@@ -212,10 +212,10 @@ impl RankEngine {
                 let Self { identity, transmitter, pairs, connections, timers, .. } = self;
                 let (source, timeout) = (identity.rank, identity.job.failure_timeout);
                 for destination in transmitter.run_resend_timer(now, pairs, (connections, liveness), timers) {
-                    if self.can_declare_failure() && !self.run_state.get_ledger().confirmed.contains(destination) {
+                    if self.can_declare_failure() && !self.run_state.get_run_log().confirmed.contains(destination) {
                         let sites = self.identity.list_link_sites(self.identity.job.find_site_of_rank(destination));
                         let cause = Cause::Unreachable { source, destination, sites, timeout };
-                        self.declare_verdict(now, Verdict { first: source.into(), second: destination.into(), cause });
+                        self.declare_failure(now, Failure { first: source.into(), second: destination.into(), cause });
                     }
                 }
                 self.select_relays(now);
@@ -237,14 +237,14 @@ impl RankEngine {
                 self.timers.schedule_timer(Timer::History, now + HISTORY_CHECK_INTERVAL);
             }
             Timer::Encoder => self.pairs.resume_grants(),
-            Timer::Verdict => {
+            Timer::Failure => {
                 while self.can_declare_failure()
                     && let Some(liveness) = &mut self.liveness
                 {
                     let monitored = self.run_state.list_monitored_ranks();
-                    match liveness.poll_verdict(now, &monitored, || self.connections.describe_errors()) {
-                        Ok(verdict) => self.declare_verdict(now, verdict),
-                        Err(deadline) => return self.timers.schedule_timer(Timer::Verdict, deadline),
+                    match liveness.poll_failure(now, &monitored, || self.connections.describe_errors()) {
+                        Ok(failure) => self.declare_failure(now, failure),
+                        Err(deadline) => return self.timers.schedule_timer(Timer::Failure, deadline),
                     }
                 }
             }
@@ -272,12 +272,12 @@ impl RankEngine {
         } else if self.liveness.is_none() && self.connections.get_run_id().is_some() {
             self.meter.record_join(now);
             self.liveness = Some(Liveness::new(now, self.identity.clone()));
-            self.timers.schedule_timer(Timer::Verdict, now);
+            self.timers.schedule_timer(Timer::Failure, now);
             self.publish_run_state(now);
             self.update_routes(now);
         }
-        for verdict in self.joiner.take_verdicts(&self.connections, &self.run_state.get_ledger().confirmed) {
-            self.declare_verdict(now, verdict);
+        for failure in self.joiner.take_failures(&self.connections, &self.run_state.get_run_log().confirmed) {
+            self.declare_failure(now, failure);
         }
     }
 
@@ -285,9 +285,9 @@ impl RankEngine {
         !self.finalizer.as_ref().is_some_and(Finalizer::has_outcome)
     }
 
-    pub(super) fn declare_verdict(&mut self, now: Time, verdict: Verdict) {
+    pub(crate) fn declare_failure(&mut self, now: Time, failure: Failure) {
         if self.liveness.is_some()
-            && self.run_state.merge_ledger(&Ledger { verdicts: vec![verdict], ..Ledger::default() })
+            && self.run_state.merge_run_log(&RunLog { failures: vec![failure], ..RunLog::default() })
         {
             self.apply_run_state(now);
             if !self.is_monitor {
@@ -298,15 +298,15 @@ impl RankEngine {
 
     /// Acts on new facts.
     fn apply_run_state(&mut self, now: Time) {
-        let verdicts = self.run_state.apply_verdicts();
-        if !verdicts.is_empty() {
+        let failures = self.run_state.apply_failures();
+        if !failures.is_empty() {
             self.joiner.announce_join(&mut self.pairs.resources.events);
-            self.pairs.resources.events.extend(verdicts.into_iter().map(RankEvent::Verdict));
+            self.pairs.resources.events.extend(failures.into_iter().map(RankEvent::Failure));
             let (run_state, peers) = (&self.run_state, self.run_state.get_peers());
             self.receiver.retain_sources(peers);
             self.pairs
                 .remove_failed_pairs(|peer| if peers.contains(peer) { Ok(()) } else { run_state.check_peer(peer) });
-            // If every rank passed on each verdict at once, the relays would compare it with all others that often.
+            // If every rank passed on each declared failure at once, the relays would compare it with all others that often.
             if self.is_monitor {
                 self.publish_run_state(now);
             }
@@ -314,16 +314,16 @@ impl RankEngine {
         self.receiver.fail_unmatchable_receives(&mut self.pairs, &self.run_state);
     }
 
-    pub(super) fn advance_finalize(&mut self, now: Time) {
-        match self.finalizer.as_ref().and_then(|finalizer| finalizer.find_site_verdict(self.run_state.get_ledger())) {
-            Some((verdict, time)) if now >= time => self.declare_verdict(now, verdict),
+    pub(crate) fn advance_finalize(&mut self, now: Time) {
+        match self.finalizer.as_ref().and_then(|finalizer| finalizer.find_site_failure(self.run_state.get_run_log())) {
+            Some((failure, time)) if now >= time => self.declare_failure(now, failure),
             pending => self.timers.schedule_timer(Timer::Finalize, pending.map(|(_, time)| time)),
         }
         if let Some(finalizer) = self.finalizer.as_mut().filter(|finalizer| !finalizer.has_outcome()) {
-            let is_closed = self.run_state.get_ledger().closed.contains(self.identity.rank);
+            let is_closed = self.run_state.get_run_log().closed.contains(self.identity.rank);
             // The sender of a stored message learns of its rejection only from a notice, and must before it confirms.
             let are_rejections_acknowledged = self.receiver.get_unreceived_messages().get_count() == 0
-                || self.run_state.get_ledger().settled.contains(self.identity.rank)
+                || self.run_state.get_run_log().settled.contains(self.identity.rank)
                 || !self.pairs.iter_active_pairs().any(|pair| pair.is_active());
             let progress = SendProgress {
                 are_envelopes_acknowledged: is_closed
@@ -332,28 +332,28 @@ impl RankEngine {
                     && are_rejections_acknowledged,
                 late_error: self.pairs.resources.late_error.clone(),
             };
-            let may_lack_verdict = self
+            let may_lack_failure = self
                 .liveness
                 .as_ref()
-                .is_some_and(|liveness| finalizer.poll_missing_verdict(now, &self.run_state, liveness));
-            let is_echoed = !may_lack_verdict && self.connections.is_settlement_echoed();
+                .is_some_and(|liveness| finalizer.poll_missing_failure(now, &self.run_state, liveness));
+            let is_echoed = !may_lack_failure && self.connections.is_settlement_echoed();
             if finalizer.record_progress(now, &mut self.run_state, progress, is_echoed) {
                 self.publish_run_state(now);
             }
         }
         let (Some(finalizer), Some(liveness)) = (&mut self.finalizer, &self.liveness) else { return };
-        let ledger = self.run_state.get_ledger();
-        let is_published = finalizer.has_outcome() && self.connections.is_ledger_published(ledger);
+        let run_log = self.run_state.get_run_log();
+        let is_published = finalizer.has_outcome() && self.connections.is_run_log_published(run_log);
         let Some(exit_time) = finalizer.find_exit_time(&self.run_state, liveness, is_published) else { return };
-        let exit_time = self.joiner.find_admission_end(&ledger.confirmed).map_or(exit_time, |end| end.max(exit_time));
+        let exit_time = self.joiner.find_admission_end(&run_log.confirmed).map_or(exit_time, |end| end.max(exit_time));
         if now < exit_time {
             return self.timers.schedule_timer(Timer::Finalize, exit_time);
         }
         let error = finalizer.finish_lingering().filter(|_| !Defect::HideFinalizeError.is_active());
-        // Ranks that get summaries cannot see that a settled rank has died, and no verdict follows any more.
+        // Ranks that get summaries cannot see that a settled rank has died, and no declared failure follows any more.
         let confirmed = liveness.find_silent_neighbors(now).intersect_with(self.run_state.get_peers());
         if !self.connections.is_recovering(now)
-            && self.run_state.merge_ledger(&Ledger { confirmed, ..Ledger::default() })
+            && self.run_state.merge_run_log(&RunLog { confirmed, ..RunLog::default() })
         {
             self.publish_run_state(now);
         }

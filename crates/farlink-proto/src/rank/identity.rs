@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use farlink_config::{Job, Site};
 
-use super::failure_detector::FailureDetector;
+use super::membership::failure_detector::FailureDetector;
 use crate::{RankSet, Time};
 
 #[derive(Clone)]
-pub(super) struct Identity {
+pub(crate) struct Identity {
     pub job: Arc<Job>,
     pub rank: u32,
     pub site: usize,

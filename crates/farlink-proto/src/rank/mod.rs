@@ -7,42 +7,20 @@
 //! a [`Task`] or an [`EncodingJob`].
 
 pub(crate) mod api;
-mod arrival;
-mod attribution;
 mod budgets;
-mod byte_ranges;
 mod compression;
 mod connections;
-mod control_window;
-mod deferred_cache;
 mod events;
-pub(crate) mod failure_detector;
-mod finalizer;
 mod identity;
-mod in_flight;
-mod inbound;
-mod inline_budget;
-mod joiner;
-mod liveness;
-mod matching;
+pub(crate) mod membership;
 mod operations;
-mod outbound;
 mod pair;
 mod pair_table;
-mod receive_budget;
-mod receiver;
-mod resend_timeout;
+pub(crate) mod receive;
 mod resources;
-mod run_state;
-mod send_window;
-mod sink;
-mod site_progress;
-pub(crate) mod stall_watchdog;
-mod storage;
-mod subscription;
+pub(crate) mod send;
 mod task;
 mod timers;
-mod transmitter;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,20 +31,20 @@ use self::api::{RankEvent, RankOptions};
 pub use self::budgets::{CopyCharge, MessageBudgets, OutstandingSend, ReceiveCredit};
 pub use self::compression::EncodingJob;
 use self::connections::{ConnectionRole, RelayConnections};
-use self::finalizer::Finalizer;
 use self::identity::Identity;
-use self::joiner::Joiner;
-use self::liveness::Liveness;
-pub use self::outbound::SendCredit;
+use self::membership::finalizer::Finalizer;
+use self::membership::joiner::Joiner;
+use self::membership::liveness::Liveness;
+use self::membership::run_state::RunState;
 use self::pair_table::PairTable;
-pub use self::receive_budget::{PayloadCharge, ReceiveBudget};
-use self::receiver::Receiver;
+pub use self::receive::receive_budget::{PayloadCharge, ReceiveBudget};
+use self::receive::receiver::Receiver;
 use self::resources::PairResources;
-use self::run_state::RunState;
+pub use self::send::outbound::SendCredit;
+use self::send::transmitter::Transmitter;
 pub use self::task::Task;
 use self::timers::{Timer, Timers};
-use self::transmitter::Transmitter;
-use crate::summary::iter_auditors;
+use crate::summary::iter_monitor_ranks;
 use crate::totals::RunMeter;
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
 
@@ -78,7 +56,7 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(500);
 /// After any call with `&mut self`, drain [`poll_event`](Self::poll_event) as well as [`Engine::poll_action`].
 pub struct RankEngine {
     identity: Identity,
-    /// Whether this rank gets exact sets from its relays, and repeats each verdict to them.
+    /// Whether this rank gets exact sets from its relays, and repeats each declared failure to them.
     is_monitor: bool,
     timers: Timers,
     connections: RelayConnections,
@@ -106,7 +84,7 @@ impl RankEngine {
         let mut timers = Timers::default();
         [Timer::Connections, Timer::History].into_iter().for_each(|timer| timers.schedule_timer(timer, now));
         Self {
-            is_monitor: iter_auditors(identity.get_own_site().ranks.clone()).any(|rank| rank == options.rank),
+            is_monitor: iter_monitor_ranks(identity.get_own_site().ranks.clone()).any(|rank| rank == options.rank),
             timers,
             connections: RelayConnections::new(identity.clone(), &options),
             joiner: Joiner::new(now, identity.clone(), &options),

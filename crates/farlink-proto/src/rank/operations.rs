@@ -6,9 +6,9 @@ use super::api::{
     ClaimedMessage, Error, OperationId, RankEvent, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest,
 };
 use super::compression::{find_job, finish_job, take_job};
-use super::finalizer::{Finalizer, SiteOutcome};
+use super::membership::finalizer::{Finalizer, SiteOutcome};
 use super::{EncodingJob, MessageBudgets, RankEngine};
-use crate::{Cause, Envelope, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages, Verdict};
+use crate::{Cause, Envelope, Failure, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages};
 
 impl RankEngine {
     /// Returns the next output for the front end.
@@ -107,7 +107,7 @@ impl RankEngine {
         operation
     }
 
-    /// Fails if a verdict applies between any members of `group`. A collective checks this while it waits.
+    /// Fails if a declared failure applies between any members of `group`. A collective checks this while it waits.
     pub fn check_group(&self, group: &RankSet) -> Result<(), Error> {
         self.run_state.check_group(group)
     }
@@ -122,28 +122,28 @@ impl RankEngine {
     pub fn revoke_job(&mut self, now: Time) {
         let (rank, site, world) =
             (self.identity.rank, self.identity.get_own_site().name.clone(), self.identity.get_world());
-        self.report_verdict(now, Verdict { first: world.clone(), second: world, cause: Cause::Revoked { rank, site } });
+        self.report_failure(now, Failure { first: world.clone(), second: world, cause: Cause::Revoked { rank, site } });
     }
 
-    /// Like `revoke_job`, with [`Cause::Aborted`]. Wait a bounded time for `is_ledger_published` before exiting.
+    /// Like `revoke_job`, with [`Cause::Aborted`]. Wait a bounded time for `is_run_log_published` before exiting.
     pub fn abort_job(&mut self, now: Time, code: i32) {
         let (rank, site, world) =
             (self.identity.rank, self.identity.get_own_site().name.clone(), self.identity.get_world());
-        self.report_verdict(
+        self.report_failure(
             now,
-            Verdict { first: world.clone(), second: world, cause: Cause::Aborted { rank, site, code } },
+            Failure { first: world.clone(), second: world, cause: Cause::Aborted { rank, site, code } },
         );
     }
 
-    /// Adds a verdict that the front end has made, and publishes it.
-    pub fn report_verdict(&mut self, now: Time, verdict: Verdict) {
-        self.declare_verdict(now, verdict);
+    /// Adds a declared failure that the front end has made, and publishes it.
+    pub fn report_failure(&mut self, now: Time, failure: Failure) {
+        self.declare_failure(now, failure);
         self.advance_finalize(now);
     }
 
-    /// Returns whether a relay has confirmed every verdict that this rank knows.
-    pub fn is_ledger_published(&self) -> bool {
-        self.connections.is_ledger_published(self.run_state.get_ledger())
+    /// Returns whether a relay has confirmed every declared failure that this rank knows.
+    pub fn is_run_log_published(&self) -> bool {
+        self.connections.is_run_log_published(self.run_state.get_run_log())
     }
 
     /// Cancels unmatched receives and starts finalization, which ends with [`RankEvent::Finalized`].
@@ -162,31 +162,31 @@ impl RankEngine {
     /// Counts the unreceived messages of this path and the `local` one, and fails the run if one of them is lost.
     ///
     /// Call it once [`is_job_closed`](Self::is_job_closed), so that every cancellation has arrived, and before
-    /// [`record_site_outcome`](Self::record_site_outcome), so that no rank can succeed without this verdict.
+    /// [`record_site_outcome`](Self::record_site_outcome), so that no rank can succeed without this declared failure.
     pub fn check_unreceived_messages(&mut self, now: Time, local: &UnreceivedMessages) {
         let paths = [self.receiver.get_unreceived_messages(), local];
         self.meter.unreceived_message_count = paths.iter().map(|messages| messages.get_count()).sum();
         let lost_message = paths.iter().find_map(|messages| messages.find_lost_message());
         if let Some(Envelope { source, tag, length, .. }) = lost_message
-            && self.run_state.get_ledger().verdicts.is_empty()
+            && self.run_state.get_run_log().failures.is_empty()
         {
             let (site, world) = (self.identity.get_own_site().name.clone(), self.identity.get_world());
             let cause = Cause::Unreceived { source, destination: self.identity.rank, site, tag, length };
-            // One such verdict implies those of all other ranks.
-            self.report_verdict(now, Verdict { first: world.clone(), second: world, cause });
+            // One such declared failure implies those of all other ranks.
+            self.report_failure(now, Failure { first: world.clone(), second: world, cause });
         }
     }
 
-    /// Reports the end of the local path's finalize, with the verdict on its failure if it has failed.
-    pub fn record_site_outcome(&mut self, now: Time, verdict: Option<Verdict>) {
-        self.finalizer.as_mut().expect("finalize has begun").record_site_outcome(now, verdict);
+    /// Reports the end of the local path's finalize, with the declared failure of its failure if it has failed.
+    pub fn record_site_outcome(&mut self, now: Time, failure: Option<Failure>) {
+        self.finalizer.as_mut().expect("finalize has begun").record_site_outcome(now, failure);
         self.advance_finalize(now);
     }
 
-    /// Returns whether every rank of the job is finalizing and its envelopes have arrived, or a verdict fails finalize.
+    /// Returns whether every rank of the job is finalizing and its envelopes have arrived, or a declared failure fails finalize.
     pub fn is_job_closed(&self) -> bool {
-        let ledger = self.run_state.get_ledger();
-        !ledger.verdicts.is_empty() || ledger.closed.contains_all(self.run_state.get_peers())
+        let run_log = self.run_state.get_run_log();
+        !run_log.failures.is_empty() || run_log.closed.contains_all(self.run_state.get_peers())
     }
 
     fn start_finalizer(&mut self, now: Time, keeps_receives: bool, site_outcome: SiteOutcome) {
@@ -211,14 +211,14 @@ impl RankEngine {
         self.joiner.query_contacts(now, &mut self.connections, ranks)
     }
 
-    /// Returns whether the process of `rank` has exited, or has finalized after a failure and may exit. It takes a verdict on
-    /// that exit, or a relay's answer to [`query_contacts`](Self::query_contacts). Other verdicts also exclude live ranks.
+    /// Returns whether the process of `rank` has exited, or has finalized after a failure and may exit. It takes a declared failure of
+    /// that exit, or a relay's answer to [`query_contacts`](Self::query_contacts). Other declared failures also exclude live ranks.
     pub fn is_exit_expected(&self, rank: u32) -> bool {
-        let ledger = self.run_state.get_ledger();
-        let is_exit = |verdict: &Verdict| matches!(verdict.cause, Cause::Exited { rank: exited, .. } if exited == rank);
+        let run_log = self.run_state.get_run_log();
+        let is_exit = |failure: &Failure| matches!(failure.cause, Cause::Exited { rank: exited, .. } if exited == rank);
         self.joiner.has_exit_report(rank)
-            || ledger.verdicts.iter().any(is_exit)
-            || (ledger.confirmed.contains(rank) && self.check_group(&rank.into()).is_err())
+            || run_log.failures.iter().any(is_exit)
+            || (run_log.confirmed.contains(rank) && self.check_group(&rank.into()).is_err())
     }
 
     /// Returns whether [`take_encoding_job`](Self::take_encoding_job) would return a job. It takes constant time unless
@@ -251,7 +251,7 @@ impl RankEngine {
         OperationId(self.next_operation)
     }
 
-    pub(super) fn check_running(&self) -> Result<(), Error> {
+    pub(crate) fn check_running(&self) -> Result<(), Error> {
         if self.joiner.is_announced() && self.finalizer.is_none() { Ok(()) } else { Err(Error::NotRunning) }
     }
 }

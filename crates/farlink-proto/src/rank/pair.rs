@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::arrival::{Arrival, ArrivedSegment};
 use super::compression::FramePolicy;
-use super::control_window::{Attempt, ControlCharge};
-use super::in_flight::{InFlightFrames, Transmission};
-use super::inbound::{Inbound, get_guaranteed_credit};
-use super::outbound::{Batch, Outbound, PlannedFrame, SEGMENT_OVERHEAD};
+use super::membership::site_progress::SiteProgress;
+use super::membership::stall_watchdog::{LaneWatchdog, Waiting};
+use super::receive::arrival::{Arrival, ArrivedSegment};
+use super::receive::inbound::{Inbound, get_guaranteed_credit};
 use super::resources::PairResources;
-use super::site_progress::SiteProgress;
-use super::stall_watchdog::{LaneWatchdog, Waiting};
+use super::send::control_window::{Attempt, ControlCharge};
+use super::send::in_flight::{InFlightFrames, Transmission};
+use super::send::outbound::{Batch, Outbound, PlannedFrame, SEGMENT_OVERHEAD};
 use crate::defect::Defect;
-use crate::wire::routed::{Notice, PROBING_FAILURE_COUNT, Receipt, RefusedData, Route, Transfer};
+use crate::wire::routed::{Acknowledgment, Notice, PROBING_FAILURE_COUNT, RefusedData, Route, Transfer};
 use crate::{Frame, Lane, Time, WireError};
 
 /// The target size of a control frame.
@@ -24,11 +24,11 @@ const SLOW_CONTROL_FRAME_LENGTH: u64 = 1 << 10;
 const MAX_REDUNDANT_SEGMENT_COUNT: usize = 16;
 const MAX_NOTICE_COUNT: usize = 4096;
 const SLOW_NOTICE_COUNT: usize = (SLOW_CONTROL_FRAME_LENGTH / SEGMENT_OVERHEAD) as usize;
-const MAX_UNROUTED_RECEIPT_COUNT: usize = 256;
+const MAX_UNROUTED_ACKNOWLEDGMENT_COUNT: usize = 256;
 const RECENT_TRANSMISSION_COUNT: usize = 8;
 
 /// The path and time of a transmission.
-pub(super) struct TransmitContext {
+pub(crate) struct TransmitContext {
     pub now: Time,
     pub route: Route,
     /// The index of the relay of this site that carries it. A redundant frame also takes a second one.
@@ -46,22 +46,22 @@ pub(super) struct TransmitContext {
 
 /// A pair's turn in the [`ControlWindow`](super::control_window::ControlWindow).
 #[derive(Clone, Copy)]
-pub(super) struct Turn {
+pub(crate) struct Turn {
     pub attempt: Attempt,
     /// The bytes of envelopes that its frame may have.
     pub allowance: u64,
 }
 
-pub(super) struct Pair {
+pub(crate) struct Pair {
     /// The site of the peer.
     pub site: usize,
     pub outbound: Outbound,
     pub inbound: Inbound,
     pub in_flight: InFlightFrames,
-    /// Receipts that wait for the control lane. They are not resent: the peer's resend gets a new one.
-    receipts: Vec<Receipt>,
-    /// The highest `Route::failure_count` of the frames that `receipts` acknowledge. Earlier receipts may have been lost.
-    receipt_failure_count: u32,
+    /// Acknowledgments that wait for the control lane. They are not resent: the peer's resend gets a new one.
+    acknowledgments: Vec<Acknowledgment>,
+    /// The highest `Route::failure_count` of the frames that `acknowledgments` acknowledge. Earlier acknowledgments may have been lost.
+    acknowledgment_failure_count: u32,
     recent_transmissions: VecDeque<u64>,
     /// The turn for which the pair last began to wait in its window.
     awaited_attempt: Option<Attempt>,
@@ -69,7 +69,7 @@ pub(super) struct Pair {
     watchdogs: [Option<LaneWatchdog>; 2],
 }
 
-/// Returns the bytes of a frame that need a receipt.
+/// Returns the bytes of a frame that need an acknowledgment.
 fn compute_length(transfer: &Transfer, batch: &Batch) -> u64 {
     batch.compute_length() + transfer.notices.len() as u64 * SEGMENT_OVERHEAD
 }
@@ -81,9 +81,9 @@ impl Pair {
             outbound: Outbound::new(get_guaranteed_credit(resources.receive_budget)),
             inbound: Inbound::new(),
             in_flight: InFlightFrames::default(),
-            receipts: Vec::new(),
+            acknowledgments: Vec::new(),
             recent_transmissions: VecDeque::new(),
-            receipt_failure_count: 0,
+            acknowledgment_failure_count: 0,
             awaited_attempt: None,
             watchdogs: [None, None],
         }
@@ -100,8 +100,8 @@ impl Pair {
             || !self.outbound.history.releases.is_empty()
     }
 
-    pub fn has_receipts(&self) -> bool {
-        !self.receipts.is_empty()
+    pub fn has_acknowledgments(&self) -> bool {
+        !self.acknowledgments.is_empty()
     }
 
     /// Returns the kind of turn that the pair needs, if its own window has room for notices or envelopes that wait.
@@ -111,9 +111,10 @@ impl Pair {
         (self.has_reliable_output() && self.in_flight.get_allowance(Lane::Control) > 0).then_some(attempt)
     }
 
-    /// Returns whether the pair has receipts, or needs a turn for which it does not wait yet.
+    /// Returns whether the pair has acknowledgments, or needs a turn for which it does not wait yet.
     pub fn has_new_control_output(&self) -> bool {
-        self.has_receipts() || self.find_control_attempt().is_some_and(|attempt| Some(attempt) != self.awaited_attempt)
+        self.has_acknowledgments()
+            || self.find_control_attempt().is_some_and(|attempt| Some(attempt) != self.awaited_attempt)
     }
 
     /// Enters the pair into its window's rotation, if it needs a turn.
@@ -136,7 +137,7 @@ impl Pair {
         self.outbound.get_backlog() > 0 || !self.in_flight.is_empty()
     }
 
-    /// Returns whether anything waits for transmission or for a receipt. A deferred message does not count.
+    /// Returns whether anything waits for transmission or for an acknowledgment. A deferred message does not count.
     pub fn is_active(&self) -> bool {
         self.has_reliable_output() || self.is_transmitting()
     }
@@ -146,13 +147,13 @@ impl Pair {
         match lane {
             Lane::Bulk => self.in_flight.get_failure_count(lane),
             Lane::Control if self.has_reliable_output() => {
-                self.in_flight.get_failure_count(lane).max(self.receipt_failure_count)
+                self.in_flight.get_failure_count(lane).max(self.acknowledgment_failure_count)
             }
-            Lane::Control => self.receipt_failure_count,
+            Lane::Control => self.acknowledgment_failure_count,
         }
     }
 
-    /// Returns whether `lane` has had no receipt for `stall_timeout`, although something waits for it. That counts up
+    /// Returns whether `lane` has had no acknowledgment for `stall_timeout`, although something waits for it. That counts up
     /// to `heard_time`, at which the peer and its link were last heard. `has_path` is whether a relay reaches the peer.
     pub fn detect_stall(
         &mut self,
@@ -170,7 +171,7 @@ impl Pair {
         let waiting = match (has_path(), is_sent) {
             (false, _) => Waiting::Path,
             (true, false) => Waiting::Turn,
-            (true, true) => Waiting::Receipt,
+            (true, true) => Waiting::Acknowledgment,
         };
         let watchdog = self.watchdogs[lane as usize].get_or_insert_with(|| LaneWatchdog::new(now, lane));
         watchdog.detect_stall(
@@ -197,15 +198,18 @@ impl Pair {
         self.recent_transmissions.contains(&transmission)
     }
 
-    /// Handles the receipts, notices and envelopes of a frame.
+    /// Handles the acknowledgments, notices and envelopes of a frame.
     pub fn handle_metadata(&mut self, now: Time, resources: &mut PairResources, peer: u32, transfer: &Transfer) {
-        transfer.receipts.iter().for_each(|receipt| self.handle_receipt(now, resources, peer, receipt));
+        transfer
+            .acknowledgments
+            .iter()
+            .for_each(|acknowledgment| self.handle_acknowledgment(now, resources, peer, acknowledgment));
         transfer.notices.iter().for_each(|notice| self.handle_notice(resources, peer, *notice));
         transfer.held_end.inspect(|end| self.outbound.acknowledge_messages(resources, *end));
         transfer.segments.iter().for_each(|segment| self.inbound.add_envelope(peer, segment));
     }
 
-    /// Accepts the verified chunks of a frame. If one is damaged, the frame gets no receipt.
+    /// Accepts the verified chunks of a frame. If one is damaged, the frame gets no acknowledgment.
     pub fn accept_chunks(&mut self, resources: &mut PairResources, arrival: Arrival) -> Result<(), WireError> {
         let Arrival { route, segments, result, codec, .. } = arrival;
         resources.decoders.extend(codec.map(|(decoder, _)| decoder));
@@ -239,7 +243,10 @@ impl Pair {
         }
         result.expect("the chunks are verified")?;
         if let Some(transmission) = route.transmission {
-            self.add_receipt(Receipt { transmission, refused, held, retained_step_counts }, route.failure_count);
+            self.add_acknowledgment(
+                Acknowledgment { transmission, refused, held, retained_step_counts },
+                route.failure_count,
+            );
         }
         Ok(())
     }
@@ -252,36 +259,42 @@ impl Pair {
         self.in_flight.handle_drop(now, transmission, is_overflow)
     }
 
-    fn add_receipt(&mut self, receipt: Receipt, failure_count: u32) {
-        self.receipt_failure_count = self.receipt_failure_count.max(failure_count);
+    fn add_acknowledgment(&mut self, acknowledgment: Acknowledgment, failure_count: u32) {
+        self.acknowledgment_failure_count = self.acknowledgment_failure_count.max(failure_count);
         self.recent_transmissions.truncate(RECENT_TRANSMISSION_COUNT - 1);
-        self.recent_transmissions.push_front(receipt.transmission);
-        self.receipts.push(receipt);
+        self.recent_transmissions.push_front(acknowledgment.transmission);
+        self.acknowledgments.push(acknowledgment);
     }
 
-    fn handle_receipt(&mut self, now: Time, resources: &mut PairResources, peer: u32, receipt: &Receipt) {
-        for refused in &receipt.refused {
+    fn handle_acknowledgment(
+        &mut self,
+        now: Time,
+        resources: &mut PairResources,
+        peer: u32,
+        acknowledgment: &Acknowledgment,
+    ) {
+        for refused in &acknowledgment.refused {
             if let RefusedData::Rejected(sequence) = *refused {
                 self.handle_notice(resources, peer, Notice::Rejected(sequence));
             }
         }
-        let sent = self.in_flight.acknowledge_transmission(now, receipt.transmission);
+        let sent = self.in_flight.acknowledge_transmission(now, acknowledgment.transmission);
         if let Some(sent) = &sent {
             // The frame has passed, even if its messages were acknowledged or deferred meanwhile.
             self.watchdogs[sent.lane as usize] = None;
-            resources.site_progress[self.site].record_receipt(now, sent.lane);
+            resources.site_progress[self.site].record_acknowledgment(now, sent.lane);
             if sent.lane == Lane::Control {
-                resources.control_windows[self.site].record_receipt(sent.charge, now - sent.send_time);
+                resources.control_windows[self.site].record_acknowledgment(sent.charge, now - sent.send_time);
             }
         }
         for (index, segment_range) in sent.into_iter().flat_map(|sent| sent.segment_ranges).enumerate() {
-            let is_deferred = receipt.refused.contains(&RefusedData::Deferred(segment_range.0));
-            if let Some(&step_count @ 1..) = receipt.retained_step_counts.get(index).filter(|_| !is_deferred) {
+            let is_deferred = acknowledgment.refused.contains(&RefusedData::Deferred(segment_range.0));
+            if let Some(&step_count @ 1..) = acknowledgment.retained_step_counts.get(index).filter(|_| !is_deferred) {
                 self.outbound.confirm_block(&segment_range, step_count);
             }
             self.outbound.acknowledge_segment(resources, segment_range, is_deferred);
         }
-        for segment_range in &receipt.held {
+        for segment_range in &acknowledgment.held {
             self.outbound.acknowledge_segment(resources, segment_range.clone(), false);
         }
     }
@@ -314,7 +327,7 @@ impl Pair {
         deadline
     }
 
-    /// Builds a frame of receipts, and in a `turn` of notices and envelopes. Returns it with the number of relays that
+    /// Builds a frame of acknowledgments, and in a `turn` of notices and envelopes. Returns it with the number of relays that
     /// carry it, and its resend deadline.
     pub fn build_control_frame(
         &mut self,
@@ -322,11 +335,12 @@ impl Pair {
         mut context: TransmitContext,
         turn: Option<Turn>,
     ) -> (Frame, usize, Option<Time>) {
-        let mut transfer = Transfer { receipts: std::mem::take(&mut self.receipts), ..Transfer::default() };
-        transfer.held_end = (!transfer.receipts.is_empty()).then(|| self.inbound.find_held_end());
+        let mut transfer =
+            Transfer { acknowledgments: std::mem::take(&mut self.acknowledgments), ..Transfer::default() };
+        transfer.held_end = (!transfer.acknowledgments.is_empty()).then(|| self.inbound.find_held_end());
         let mut batch = Batch::default();
         let envelope_count = turn.map_or(0, |_| self.outbound.get_queued_envelope_count());
-        self.receipt_failure_count = 0;
+        self.acknowledgment_failure_count = 0;
         if let Some(Turn { allowance, .. }) = turn {
             let notices = &mut self.inbound.notices;
             notices.extend(self.outbound.history.releases.drain(..).map(Notice::Released));
@@ -336,12 +350,12 @@ impl Pair {
             let capacity = max_length.min(allowance).min(self.in_flight.get_allowance(Lane::Control));
             batch = self.outbound.take_envelopes(resources, capacity);
         }
-        // Nothing waits for a receipt, so its copies pay only while losses are plausible.
+        // Nothing waits for an acknowledgment, so its copies pay only while losses are plausible.
         let is_urgent = !(batch.segment_ranges.is_empty() && transfer.notices.is_empty())
             || context.is_disrupted
             || context.is_link_slow
             || context.route.failure_count > 0
-            || transfer.receipts.iter().any(|receipt| !receipt.held.is_empty());
+            || transfer.acknowledgments.iter().any(|acknowledgment| !acknowledgment.held.is_empty());
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
         let (is_searching, peer) = (context.route.failure_count >= PROBING_FAILURE_COUNT, context.route.destination);
         context.route.is_redundant = is_searching || (is_urgent && envelope_count <= MAX_REDUNDANT_SEGMENT_COUNT);
@@ -399,9 +413,9 @@ impl Pair {
         (PlannedFrame::new(route, transfer, batch, resources.byte_order), deadline)
     }
 
-    /// Keeps only the newest receipts while they have no route.
-    pub fn limit_receipts(&mut self) {
-        self.receipts.drain(..self.receipts.len().saturating_sub(MAX_UNROUTED_RECEIPT_COUNT));
+    /// Keeps only the newest acknowledgments while they have no route.
+    pub fn limit_acknowledgments(&mut self) {
+        self.acknowledgments.drain(..self.acknowledgments.len().saturating_sub(MAX_UNROUTED_ACKNOWLEDGMENT_COUNT));
     }
 }
 

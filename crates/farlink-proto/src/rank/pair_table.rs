@@ -8,10 +8,10 @@ use std::time::Duration;
 use farlink_config::Job;
 
 use super::api::Error;
-use super::outbound::Outbound;
 use super::pair::{Pair, Turn};
+use super::receive::storage::{Area, Storage};
 use super::resources::PairResources;
-use super::storage::{Area, Storage};
+use super::send::outbound::Outbound;
 use crate::{Lane, RankSet, Time};
 
 /// The paths stop leaving room for each other after a whole period without the receive of a stored payload. Both have
@@ -20,7 +20,7 @@ const RELEASE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Which of the active pairs an update concerns.
 #[derive(Clone, Copy)]
-pub(super) enum Selection<'a> {
+pub(crate) enum Selection<'a> {
     All,
     /// Those with a frame in flight or a backlog.
     Transmitting,
@@ -28,7 +28,7 @@ pub(super) enum Selection<'a> {
 }
 
 /// A pair changes only through its methods, so the queues always agree with the pairs.
-pub(super) struct PairTable {
+pub(crate) struct PairTable {
     pub resources: PairResources,
     job: Arc<Job>,
     pairs: BTreeMap<u32, Pair>,
@@ -218,7 +218,7 @@ impl PairTable {
     }
 
     /// Gives pairs to `transmit`, which returns whether it had a route: first in each turn that their window permits,
-    /// and then for the remaining receipts. Output without a route is queued again by
+    /// and then for the remaining acknowledgments. Output without a route is queued again by
     /// [`update_active_pairs`](Self::update_active_pairs).
     pub fn serve_control_queue(
         &mut self,
@@ -238,7 +238,7 @@ impl PairTable {
         }
         while let Some(peer) = self.control_queue.pop_first() {
             let pair = self.pairs.get_mut(&peer).expect("a queued pair exists");
-            if pair.has_receipts() && !transmit(peer, pair, &mut self.resources, None) {
+            if pair.has_acknowledgments() && !transmit(peer, pair, &mut self.resources, None) {
                 self.active_peers.insert(peer);
             }
         }

@@ -10,18 +10,18 @@ use farlink_config::Job;
 use super::api::{Error, RankEvent, RankStatistics};
 use super::budgets::MessageBudgets;
 use super::compression::{BlockPool, EncoderSchedule, StepPool};
-use super::control_window::ControlWindow;
-use super::outbound::EndedSend;
-use super::site_progress::SiteProgress;
+use super::membership::site_progress::SiteProgress;
+use super::send::control_window::ControlWindow;
+use super::send::outbound::EndedSend;
 use super::task::Task;
 
 /// A non-blocking send is copied at once up to this length, unless it waits behind a backlog. It also has priority over longer messages.
-pub(super) const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
+pub(crate) const SMALL_MESSAGE_LENGTH: u64 = 64 << 10;
 
 /// One part in this many of each budget is reserved for control messages.
-pub(super) const RESERVE_DIVISOR: u64 = 8;
+pub(crate) const RESERVE_DIVISOR: u64 = 8;
 
-pub(super) struct PairResources {
+pub(crate) struct PairResources {
     pub byte_order: ByteOrder,
     pub budgets: Arc<MessageBudgets>,
     pub receive_budget: u64,
@@ -97,6 +97,6 @@ impl PairResources {
 }
 
 /// Returns whether `length` more bytes fit a budget.
-pub(super) fn fits_budget(budget: u64, used: u64, length: u64, may_use_reserve: bool) -> bool {
+pub(crate) fn fits_budget(budget: u64, used: u64, length: u64, may_use_reserve: bool) -> bool {
     used.saturating_add(length) <= if may_use_reserve { budget } else { budget - budget / RESERVE_DIVISOR }
 }

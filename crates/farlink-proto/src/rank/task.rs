@@ -1,22 +1,22 @@
 //! The work on message bytes that runs outside the engine: copies, checksums and decompression.
 
 use super::RankEngine;
-use super::arrival::Arrival;
-use super::outbound::{CopyTask, PlannedFrame};
+use super::receive::arrival::Arrival;
+use super::receive::sink::StoreTask;
 use super::resources::SMALL_MESSAGE_LENGTH;
-use super::sink::StoreTask;
+use super::send::outbound::{CopyTask, PlannedFrame};
 use crate::{ConnectionId, Frame, Time};
 
 /// The engine itself does the work on a small message, which takes at most about 10 µs.
-pub(super) const MIN_TASK_LENGTH: u64 = SMALL_MESSAGE_LENGTH + 1;
+pub(crate) const MIN_TASK_LENGTH: u64 = SMALL_MESSAGE_LENGTH + 1;
 
 /// Work that owns all that it reads and writes, so that it runs on any thread, without the engine.
 ///
 /// Get it from [`Engine::poll_task`](crate::Engine::poll_task), call [`process_bytes`](Self::process_bytes), and pass it
 /// to [`Engine::finish_task`](crate::Engine::finish_task). Tasks may run concurrently, and finish in any order.
-pub struct Task(pub(super) Box<Work>);
+pub struct Task(pub(crate) Box<Work>);
 
-pub(super) enum Work {
+pub(crate) enum Work {
     /// Reads and checksums the payload of a frame for a bulk connection.
     Fill(ConnectionId, PlannedFrame),
     /// Copies a message, which completes its send.
@@ -53,7 +53,7 @@ impl From<Work> for Task {
 
 impl RankEngine {
     /// Applies the result of `task`, after running it if the driver has not.
-    pub(super) fn apply_task(&mut self, mut task: Task) {
+    pub(crate) fn apply_task(&mut self, mut task: Task) {
         task.process_bytes();
         match *task.0 {
             Work::Fill(connection, frame) => {
@@ -70,7 +70,7 @@ impl RankEngine {
     }
 
     /// Verifies the chunks of a frame at once, or in a task if they are long.
-    pub(super) fn start_verification(&mut self, now: Time, connection: ConnectionId, mut arrival: Arrival) {
+    pub(crate) fn start_verification(&mut self, now: Time, connection: ConnectionId, mut arrival: Arrival) {
         if arrival.get_decoded_length() >= MIN_TASK_LENGTH {
             return self.pairs.resources.tasks.push_back(Work::Verify(connection, now, arrival).into());
         }

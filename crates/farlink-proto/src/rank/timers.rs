@@ -4,7 +4,7 @@ use crate::Time;
 
 /// Timers that are due together run in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Timer {
+pub(crate) enum Timer {
     /// Heartbeats, dials and the replacement of silent connections. It is due at least once a heartbeat interval.
     Connections,
     /// The repetition of join messages, and the timeouts of the join.
@@ -19,8 +19,8 @@ pub(super) enum Timer {
     History,
     /// A grant stops waiting for the encoder.
     Encoder,
-    /// A verdict on a link or on ranks may be due.
-    Verdict,
+    /// A declared failure of a link or on ranks may be due.
+    Failure,
     /// A finalizing rank stops lingering.
     Finalize,
 }
@@ -34,14 +34,14 @@ impl Timer {
         Self::Credit,
         Self::History,
         Self::Encoder,
-        Self::Verdict,
+        Self::Failure,
         Self::Finalize,
     ];
 }
 
 /// A timer may expire early: its handler checks what is due, and schedules it again.
 #[derive(Default)]
-pub(super) struct Timers([Option<Time>; Timer::ALL.len()]);
+pub(crate) struct Timers([Option<Time>; Timer::ALL.len()]);
 
 impl Timers {
     /// Makes `timer` expire at `deadline` or earlier.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 pub use super::link::{LinkReason, LinkState};
 pub use super::routes::row::{PathState, RouteReport, RouteRow};
-pub use super::site_end::SiteEnd;
-use crate::{CloseReason, Launch, Ledger, RankSet, RunTotals, Startup, WireError};
+pub use super::run::site_end::SiteEnd;
+use crate::{CloseReason, Launch, RankSet, RunLog, RunTotals, Startup, WireError};
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,9 +47,9 @@ pub enum Refusal {
     /// A member of a failed run has returned while the client's submission was waiting. The client keeps dialing.
     #[error("rank {rank} of a failed run has yet to end")]
     RunEnding { rank: u32 },
-    /// These verdicts exclude the client from its run, and the site has been submitted again.
+    /// These declared failures exclude the client from its run, and the site has been submitted again.
     #[error("this rank has failed, and its site has been submitted again")]
-    RankFailed { verdicts: Vec<crate::Verdict> },
+    RankFailed { failures: Vec<crate::Failure> },
     /// All ranks of another submission of the site wait to join.
     #[error("another submission of this site is waiting to join; end its ranks, and submit the site again")]
     SubmissionWaiting,
@@ -122,7 +122,7 @@ pub enum OperatorRequest {
     GetStatus,
     /// Starts or ends the operator's drain. A drain for another reason continues.
     SetDrain(bool),
-    /// Reports that a supervised process ended. If it had joined and not finalized, this is a verdict.
+    /// Reports that a supervised process ended. If it had joined and not finalized, this is a declared failure.
     ReportExit {
         /// World rank.
         rank: u32,
@@ -208,8 +208,8 @@ pub enum RelayEvent {
     Refused(Refusal),
     /// The drain state changed.
     DrainChanged(DrainState),
-    /// The relay learned a verdict.
-    Verdict(crate::Verdict),
+    /// The relay learned a declared failure.
+    Failure(crate::Failure),
 }
 
 /// Counters and gauges of a relay engine. Byte counts are frame bytes, without TLS or packet headers.
@@ -296,7 +296,7 @@ pub struct LinkStatus {
     pub backlog_bytes: u64,
     /// The time since the last two-way progress, if there was any.
     pub progress_age: Option<Duration>,
-    /// For how long a rank has waited for the receipt of payload, while no rank of this relay got one.
+    /// For how long a rank has waited for the acknowledgment of payload, while no rank of this relay got one.
     pub payload_wait: Option<Duration>,
 }
 
@@ -334,8 +334,9 @@ pub struct RunStatus {
     pub idle_time: Duration,
     /// The ranks of all sites that are heard now.
     pub heard: RankSet,
-    /// Verdicts and finalization.
-    pub ledger: Ledger,
+    /// Declared failures and finalization.
+    #[serde(rename = "ledger")]
+    pub run_log: RunLog,
     /// The totals of this relay's site, if the relay has heard any of its ranks.
     pub totals: Option<RunTotals>,
     /// The last totals of each of those ranks. Empty unless the request was [`OperatorRequest::GetRankTotals`].

@@ -3,7 +3,7 @@
 use farlink_config::{BulkTransport, Job};
 
 /// In bytes. The remainder covers the process, partial frames and idle buffers.
-pub(super) struct Budget {
+pub(crate) struct Budget {
     /// For each other site: grants and queued frames. Frames of expired grants may add a quarter.
     grants: u64,
     /// For each other site and direction: unconfirmed bytes on the streams, which occupy socket buffers.

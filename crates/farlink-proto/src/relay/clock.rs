@@ -19,7 +19,7 @@ const MIN_RUNNING_DURATION: Duration = Duration::from_millis(400);
 /// would then seem recent. Other processes send lower bounds of this relay's time, so the first of their messages shows
 /// the step. Adding it turns the suspension into an ordinary pause.
 #[derive(Default)]
-pub(super) struct Clock {
+pub(crate) struct Clock {
     offset: Duration,
     time: Time,
     resume_time: Time,

@@ -21,7 +21,7 @@ const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(3);
 
 /// A connection to a relay of another site.
 #[derive(Clone, Copy)]
-pub(super) struct PeerRole {
+pub(crate) struct PeerRole {
     pub relay: usize,
     pub lane: Lane,
     /// Identifies the dialer of an outbound connection.
@@ -29,7 +29,7 @@ pub(super) struct PeerRole {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Role {
+pub(crate) enum Role {
     /// Accepted, and waiting for the hello.
     Accepted(Network),
     /// An operator or a refused client, which closes the connection after the answer.
@@ -45,7 +45,7 @@ pub(super) enum Role {
     Probe,
 }
 
-pub(super) struct Context {
+pub(crate) struct Context {
     pub job: Arc<Job>,
     pub job_digest: u64,
     /// Index into `Job::relays`.

@@ -12,7 +12,7 @@ use crate::Time;
 const NOTICE_PERIOD: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
-pub(super) struct Drain {
+pub(crate) struct Drain {
     reasons: Vec<String>,
     is_operator_drain: bool,
     start_time: Time,

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 
 use super::RelayEngine;
-use super::ranks::deliver_control_frame;
+use super::run::ranks::deliver_control_frame;
 use crate::defect::Defect;
-use crate::wire::routed::{Body, JOIN_RUN_ID, JoinMessage, Receipt, Route, Transfer, encode_routed_frame};
+use crate::wire::routed::{Acknowledgment, Body, JOIN_RUN_ID, JoinMessage, Route, Transfer, encode_routed_frame};
 use crate::{Cause, Frame, Lane, Time, WireError};
 
 impl RelayEngine {
     /// Forwards a frame from the local rank `sender`, or else from a peer relay.
-    pub(super) fn forward_frame(&mut self, now: Time, frame: Frame, sender: Option<u32>) -> Result<(), WireError> {
+    pub(crate) fn forward_frame(&mut self, now: Time, frame: Frame, sender: Option<u32>) -> Result<(), WireError> {
         let route: Route = frame.decode_message()?;
         let is_local = self.context.job.sites[self.context.site].ranks.contains(&route.destination);
         if route.source.max(route.destination) >= self.context.job.get_world_size()
@@ -30,13 +30,13 @@ impl RelayEngine {
         let length = frame.get_length() as u64;
         if Defect::AcknowledgeAtRelay.is_active() {
             self.answer_source(now, route, |transmission| {
-                let receipts = vec![Receipt {
+                let acknowledgments = vec![Acknowledgment {
                     transmission,
                     refused: Vec::new(),
                     held: Vec::new(),
                     retained_step_counts: Vec::new(),
                 }];
-                Body::Transfer(Transfer { receipts, ..Transfer::default() })
+                Body::Transfer(Transfer { acknowledgments, ..Transfer::default() })
             });
         }
         let index = self.find_link_index(site);
@@ -64,10 +64,10 @@ impl RelayEngine {
             return None;
         };
         let (run, rank) = (self.membership.runs.get_run(run_id)?, route.destination);
-        // Only a leader's verdict shows that a process which this relay has not heard in the run belonged to it.
+        // Only a leader's declared failure shows that a process which this relay has not heard in the run belonged to it.
         let has_rank = |cause: &Cause| matches!(cause, Cause::ManyFailed { ranks, .. } if ranks.contains(rank));
         let has_exited_in_join = self.attachments.get_attachment(rank).is_some_and(|process| process.has_unjoined_exit)
-            && run.ledger.verdicts.iter().any(|verdict| has_rank(&verdict.cause));
+            && run.run_log.failures.iter().any(|failure| has_rank(&failure.cause));
         (run.exited_ranks.contains(rank) || has_exited_in_join).then(|| {
             let reverse = Route::for_join(route.destination, route.source);
             (reverse, encode_routed_frame(reverse, &Body::Join(JoinMessage::ReportedExit { run_id }), Bytes::new()))
@@ -94,7 +94,7 @@ impl RelayEngine {
     }
 
     /// Tells the sources of lost bulk frames that they need not wait for their timers.
-    pub(super) fn report_lost_frames(&mut self, now: Time) {
+    pub(crate) fn report_lost_frames(&mut self, now: Time) {
         while let Some((route, is_overflow)) = self.context.poll_lost_frame() {
             self.answer_source(now, route, |transmission| Body::Dropped { transmission, is_overflow });
         }
@@ -109,7 +109,7 @@ impl RelayEngine {
         self.route_frame(now, reverse, frame).expect("a frame without payload needs no conversion");
     }
 
-    pub(super) fn sum_held_bytes(&self) -> u64 {
+    pub(crate) fn sum_held_bytes(&self) -> u64 {
         self.links.iter().map(|link| link.sum_held_bytes()).sum::<u64>()
             + self.attachments.get_delivery_bytes()
             + self.context.table.get_total_charged_memory()

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use super::ranks::HEARD_DURATION;
+use super::run::ranks::HEARD_DURATION;
 use crate::Time;
 use crate::wire::hop::{ContactAges, RANK_HEARTBEAT_INTERVAL};
 
@@ -36,7 +36,7 @@ struct SiteTimes {
 
 /// Sites are named by their index. A `link_time` is the send time of the newest answered probe.
 #[derive(Default)]
-pub(super) struct LanMonitor {
+pub(crate) struct LanMonitor {
     /// When the last heartbeat of any rank arrived.
     heartbeat_time: Option<Time>,
     /// The time of the first check. A relay can start during an outage of the LAN.

@@ -16,7 +16,7 @@ use crate::{Action, ConnectError, ConnectionId, Frame, Launch, Network, Time, Wi
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Listener {
+pub(crate) struct Listener {
     deadlines: VecDeque<(Time, ConnectionId)>,
     last_refusal: Option<(Time, String)>,
     last_mismatch: Option<(Time, String)>,
@@ -104,7 +104,7 @@ impl Listener {
 }
 
 /// Returns the client of a hello on `network`, if this relay serves it there.
-pub(super) fn check_hello(
+pub(crate) fn check_hello(
     context: &Context,
     siblings: &Siblings,
     network: Network,

@@ -20,25 +20,16 @@ mod context;
 mod drain;
 mod forward;
 mod lan_monitor;
-mod launch_reports;
-pub(crate) mod launches;
 mod link;
 mod listener;
-mod membership;
 mod operator;
 mod prober;
-mod ranks;
 mod routes;
-mod runs;
+pub(crate) mod run;
 mod siblings;
-mod site_end;
-pub(crate) mod startup;
-#[cfg(test)]
-mod startup_tests;
 mod succession;
 mod timers;
 mod unconfirmed;
-mod views;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,14 +41,14 @@ use self::context::{Context, PeerRole, Role};
 use self::drain::Drain;
 use self::link::{LinkInput, LocalState, Peer, SiteLink};
 use self::listener::{Listener, check_hello};
-use self::membership::{Membership, REPORT_INTERVAL};
 use self::prober::{Answer, Prober};
-use self::ranks::{Attachments, RankInput};
 use self::routes::RouteTable;
+use self::run::membership::{Membership, REPORT_INTERVAL};
+use self::run::ranks::{Attachments, RankInput};
+use self::run::views::Views;
 use self::siblings::{SiblingInput, Siblings};
 use self::succession::RankRelease;
 use self::timers::Timer;
-use self::views::Views;
 use crate::wire::handshake::{Client, encode_answer};
 use crate::wire::hop::SiblingReport;
 use crate::wire::probe::ProbeMessage;
@@ -71,7 +62,7 @@ const LONG_PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 /// Borrows the fields of an engine one by one, which leaves its `context` and its `views` free.
 macro_rules! borrow_view_sources {
     ($engine:expr) => {
-        $crate::relay::views::ViewSources {
+        $crate::relay::run::views::ViewSources {
             attachments: &$engine.attachments,
             links: &$engine.links,
             listener: &$engine.listener,
@@ -253,8 +244,8 @@ impl RelayEngine {
             RankInput::Heartbeat(run) => {
                 let resume_time = self.context.clock.get_resume_time();
                 self.membership.lan.record_heartbeat(now, resume_time, |site| self.prober.get_answered_times(site)[0]);
-                if let Some((run_id, ledger, totals)) = run {
-                    self.membership.runs.merge_ledger(now, &mut self.context, run_id, &ledger);
+                if let Some((run_id, run_log, totals)) = run {
+                    self.membership.runs.merge_run_log(now, &mut self.context, run_id, &run_log);
                     self.membership.runs.record_totals(run_id, rank, totals);
                     let label = self.attachments.get_attachment(rank).and_then(|process| process.launch.label.as_ref());
                     self.membership.runs.record_label(run_id, label);

@@ -4,13 +4,13 @@ use bytes::Bytes;
 
 use super::RelayEngine;
 use super::api::{DrainState, OperatorRequest, RelayEvent, RelayStatistics, RelayStatus, RunStatus};
-use super::launches::LaunchRecord;
 use super::link::SiteLink;
-use super::runs::RunState;
+use super::run::launches::LaunchRecord;
+use super::run::runs::RunState;
 use super::timers::Timer;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame, list_join_recipients};
-use crate::{Cause, Frame, Lane, Ledger, RankSet, Refusal, RunTotals, Startup, Time};
+use crate::{Cause, Frame, Lane, RankSet, Refusal, RunLog, RunTotals, Startup, Time};
 
 impl RelayEngine {
     /// Sets the lines, such as sensor readings, that [`get_status`](Self::get_status) passes on.
@@ -25,7 +25,7 @@ impl RelayEngine {
 
     /// Records the `refusal` of the LAN client that sent `hello`. A rank with another job file ends, and the report of its
     /// supervisor is refused too, so this counts as its exit.
-    pub(super) fn record_lan_refusal(&mut self, now: Time, hello: &Frame, refusal: &Refusal) {
+    pub(crate) fn record_lan_refusal(&mut self, now: Time, hello: &Frame, refusal: &Refusal) {
         if let Some((rank, launch)) = self.listener.record_mismatch(now, hello, refusal) {
             let (job, ranks) = (&self.context.job, &self.context.job.sites[self.context.site].ranks);
             let status = format!("relay {} refused it, because {refusal}", job.relays[self.context.relay].name);
@@ -79,7 +79,7 @@ impl RelayEngine {
                     .max(now - run.active_time),
                 idle_time: now - run.active_time,
                 heard,
-                ledger: run.ledger.clone(),
+                run_log: run.run_log.clone(),
                 totals,
             }
         };
@@ -101,8 +101,13 @@ impl RelayEngine {
         let peers = self.links.iter().flat_map(|link| link.get_peers().iter().map(move |peer| (link, peer)));
         let describe_link = |link: &SiteLink| {
             let (site, rank_wait) = (link.get_site(), self.routes.rank_reports.find_payload_wait(now, link.get_site()));
-            let receipt_time = self.attachments.get_receipt_times(site)[Lane::Bulk as usize].unwrap_or_default();
-            link.describe_link(now, self.attachments.grants.sum_backlogs(site), rank_wait.min(Some(now - receipt_time)))
+            let acknowledgment_time =
+                self.attachments.get_acknowledgment_times(site)[Lane::Bulk as usize].unwrap_or_default();
+            link.describe_link(
+                now,
+                self.attachments.grants.sum_backlogs(site),
+                rank_wait.min(Some(now - acknowledgment_time)),
+            )
         };
         RelayStatus {
             relay: self.context.relay,
@@ -136,7 +141,7 @@ impl RelayEngine {
         }
     }
 
-    pub(super) fn handle_request(&mut self, now: Time, request: OperatorRequest) -> RelayStatus {
+    pub(crate) fn handle_request(&mut self, now: Time, request: OperatorRequest) -> RelayStatus {
         match request {
             OperatorRequest::GetStatus => {}
             OperatorRequest::SetDrain(is_requested) => {
@@ -211,11 +216,11 @@ impl RelayEngine {
             self.attachments.record_unjoined_exit(rank);
             return match failed_run_id {
                 // The process was waiting for its welcome, so its end is the last activity of that run.
-                Some(run_id) => self.membership.runs.merge_ledger(now, &mut self.context, run_id, &Ledger::default()),
+                Some(run_id) => self.membership.runs.merge_run_log(now, &mut self.context, run_id, &RunLog::default()),
                 None => self.report_unjoined_exit(now, rank, status),
             };
         };
-        if !self.membership.runs.get_run(run_id).is_some_and(|run| run.ledger.confirmed.contains(rank)) {
+        if !self.membership.runs.get_run(run_id).is_some_and(|run| run.run_log.confirmed.contains(rank)) {
             let cause = Cause::Exited { rank, site: self.context.job.sites[self.context.site].name.clone(), status };
             self.membership.runs.add_failure(now, &mut self.context, run_id, rank.into(), cause);
         }

@@ -33,7 +33,7 @@ const NEW_OUTAGE_AGES: Range<Duration> = Duration::from_millis(800)..Duration::f
 
 /// What the last probe of a peer has shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum ProbeResult {
+pub(crate) enum ProbeResult {
     Answered,
     /// Its port is open, but gave no valid answer. Only a TLS handshake can tell why.
     Unanswered,
@@ -85,7 +85,7 @@ struct ProbedLink {
 }
 
 /// An answered probe.
-pub(super) struct Answer {
+pub(crate) struct Answer {
     pub relay: usize,
     /// The process that has answered.
     pub identity: RelayIdentity,
@@ -96,7 +96,7 @@ pub(super) struct Answer {
     pub report: ProbeReport,
 }
 
-pub(super) struct Prober {
+pub(crate) struct Prober {
     /// Indexed like `Job::sites`. The entry of this site is unused.
     links: Vec<ProbedLink>,
     probes: BTreeMap<ConnectionId, Probe>,

@@ -48,7 +48,7 @@ struct Sibling {
 }
 
 /// What a frame from a sibling means for the other parts of the relay.
-pub(super) enum SiblingInput {
+pub(crate) enum SiblingInput {
     /// The sibling needs a report: it has just connected.
     Connected,
     /// `time` is a lower bound of when it was sent. Without one, the sibling needs a report to date its next.
@@ -60,7 +60,7 @@ pub(super) enum SiblingInput {
 }
 
 /// By index into `Job::relays`.
-pub(super) struct Siblings(BTreeMap<usize, Sibling>);
+pub(crate) struct Siblings(BTreeMap<usize, Sibling>);
 
 impl Siblings {
     pub fn new(context: &Context) -> Self {

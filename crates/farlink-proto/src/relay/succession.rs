@@ -23,7 +23,7 @@ const MAX_RELEASE_INTERVAL: Duration = Duration::from_secs(16);
 
 /// The processes that have had the name of one other relay.
 #[derive(Default)]
-pub(super) struct Succession {
+pub(crate) struct Succession {
     /// The process in use, and the time of its last handshake.
     current: Option<(RelayIdentity, Time)>,
     /// Incarnations, the newest first.
@@ -81,7 +81,7 @@ impl Succession {
 /// When a relay probes the draining relays of one other site. Their connections stay healthy when an address moves, and
 /// only a new connection reaches the new process.
 #[derive(Default)]
-pub(super) struct SuccessorProbes {
+pub(crate) struct SuccessorProbes {
     /// The time and the relay of the last probe.
     last_probe: Option<(Time, usize)>,
 }
@@ -109,7 +109,7 @@ impl SuccessorProbes {
 
 /// When a relay that may have been replaced closes its LAN connections. If its host name has not moved, they return.
 #[derive(Default)]
-pub(super) struct RankRelease {
+pub(crate) struct RankRelease {
     /// Since when it may have been replaced, and the time of the next release.
     schedule: Option<(Time, Time)>,
     count: u64,

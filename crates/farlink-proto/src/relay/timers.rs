@@ -4,7 +4,7 @@ use crate::Time;
 
 /// In the order in which timers that are due together run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Timer {
+pub(crate) enum Timer {
     /// An accepted connection must have sent its hello.
     Handshakes,
     /// A grant expires.
@@ -42,7 +42,7 @@ impl Timer {
 const NEVER: Time = Time(u64::MAX);
 
 /// One deadline for each [`Timer`]. The work of a timer schedules it again.
-pub(super) struct Timers([Time; Timer::ALL.len()]);
+pub(crate) struct Timers([Time; Timer::ALL.len()]);
 
 impl Timers {
     /// Every timer is due at `now`.

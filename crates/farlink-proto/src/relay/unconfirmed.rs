@@ -6,7 +6,7 @@ use crate::wire::routed::Route;
 
 /// These frames occupy socket memory, and are lost if the connection ends.
 #[derive(Default)]
-pub(super) struct Unconfirmed {
+pub(crate) struct Unconfirmed {
     /// Each frame's end offset in the connection, its length, and its route unless it is padding.
     frames: VecDeque<(u64, u64, Option<Route>)>,
     bytes: u64,

@@ -10,7 +10,7 @@ use crate::rank_times::RankAges;
 use crate::time::Timestamp;
 use crate::wire::launch::{LabelMismatch, LaunchReport, StartFailure};
 use crate::wire::{INITIAL_BYTE_COUNT, MAX_PAYLOAD_LENGTH};
-use crate::{ConnectError, Frame, Lane, Ledger, RankSet, RouteRow, RunTotals, Time};
+use crate::{ConnectError, Frame, Lane, RankSet, RouteRow, RunLog, RunTotals, Time};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
 pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,15 +35,15 @@ pub(crate) fn encode_padding(message: &impl Serialize, length: u64) -> Frame {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RankMessage {
-    /// On the control connection. `ledger` has the facts that the relay's last status lacked, and possibly others.
+    /// On the control connection. `run_log` has the facts that the relay's last status lacked, and possibly others.
     Heartbeat {
         timestamp: Timestamp,
         run_id: Option<u64>,
         /// See `crate::run_clock`. It is zero without `run_id`.
         run_time: Duration,
-        ledger: Box<Ledger>,
+        run_log: Box<RunLog>,
         totals: Box<RunTotals>,
-        receipt_ages: Box<[ReceiptAge]>,
+        acknowledgment_ages: Box<[AcknowledgmentAge]>,
         subscription: Box<Subscription>,
         /// The ranks that the local path reaches only with small segments. It only informs operators.
         small_segment_peers: RankSet,
@@ -77,9 +77,9 @@ pub(crate) enum RelayMessage {
     PaddingRequest { length: u64 },
 }
 
-/// The time since a frame to a rank of `site` got its receipt.
+/// The time since a frame to a rank of `site` got its acknowledgment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct ReceiptAge {
+pub(crate) struct AcknowledgmentAge {
     pub site: usize,
     pub lane: Lane,
     pub age: Duration,
@@ -88,8 +88,8 @@ pub(crate) struct ReceiptAge {
 /// What a rank needs in each [`Status`]. The sets are empty unless the last status was a summary.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Subscription {
-    /// The number of the relay's verdicts that the rank has.
-    pub known_verdict_count: usize,
+    /// The number of the relay's declared failures that the rank has.
+    pub known_failure_count: usize,
     /// Whether the rank needs exact sets.
     pub is_exact: bool,
     /// The ranks about which a summary is exact.
@@ -148,7 +148,7 @@ pub(crate) struct Status {
     /// Whether it answers a heartbeat, which shows that the connection works in both directions.
     /// [`readdress_status`] depends on the order of the fields up to here.
     pub is_answer: bool,
-    /// The run of the rank's last heartbeat, to which `routes`, `heard` and `ledger` refer.
+    /// The run of the rank's last heartbeat, to which `routes`, `heard` and `run_log` refer.
     pub run_id: Option<u64>,
     /// See `crate::run_clock`.
     pub run_time: Option<Duration>,
@@ -157,10 +157,10 @@ pub(crate) struct Status {
     pub disruption_count: u64,
     /// The age of the last report that heard each rank. Empty if [`RelayMessage::HeardAges`] follows.
     pub heard: RankAges,
-    pub ledger: Ledger,
-    /// The index in the relay's ledger of the first verdict of `ledger`.
-    pub first_verdict_index: usize,
-    /// Whether `routes` may have too many ranks, and the sets of `ledger` too few. See `crate::summary`.
+    pub run_log: RunLog,
+    /// The index in the relay's run log of the first declared failure of `run_log`.
+    pub first_failure_index: usize,
+    /// Whether `routes` may have too many ranks, and the sets of `run_log` too few. See `crate::summary`.
     pub is_summary: bool,
     /// Whether the relay drains, or lacks a good path that another relay of its site has.
     pub is_impaired: bool,
@@ -197,8 +197,8 @@ pub(crate) struct LinkReport {
     pub full_size_age: Option<Duration>,
     /// Whether a full-size probe of this relay is overdue.
     pub is_probe_overdue: bool,
-    /// By lane, the least [`ReceiptAge`] of this relay's ranks.
-    pub receipt_ages: [Option<Duration>; 2],
+    /// By lane, the least [`AcknowledgmentAge`] of this relay's ranks.
+    pub acknowledgment_ages: [Option<Duration>; 2],
     /// The time since this relay or one of that site had no room for a control frame between them.
     pub overflow_age: Option<Duration>,
     /// The latest that any relay of the other site has reported.
@@ -317,7 +317,7 @@ pub(crate) struct PeerHeartbeat {
     pub is_slow: bool,
     /// Whether the sender's own direction keeps it so.
     pub is_rate_low: bool,
-    /// Whether the sender has recently had no room for a control frame, such as a receipt, toward the receiver's site.
+    /// Whether the sender has recently had no room for a control frame, such as an acknowledgment, toward the receiver's site.
     pub is_overflowing: bool,
     /// The least queueing delay of the receiver's recent heartbeats.
     #[serde(deserialize_with = "deserialize_delay")]
@@ -370,7 +370,7 @@ pub(crate) struct RunReport {
     pub attached: RankSet,
     /// Ranks whose last heartbeat is recent.
     pub heard: RankSet,
-    pub ledger: Ledger,
+    pub run_log: RunLog,
     /// Without `run_id`, and only for the relays of the same site: by submission, the ranks that are attached or dial.
     pub submissions: Vec<(u64, RankSet)>,
     /// Absent if the relay has no evidence, as after its own restart or pause.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::liveness::Direction;
 use crate::wire::handshake::RelayIdentity;
 use crate::wire::hop::{ContactAges, encode_hop_message};
-use crate::{Frame, Ledger, RankSet, Time};
+use crate::{Frame, RankSet, RunLog, Time};
 
 /// Fills a jumbo packet.
 static PADDING: [u8; 9216] = [0; 9216];
@@ -59,7 +59,7 @@ impl ProbeMessage {
     }
 }
 
-/// The part of a site's reports that a verdict needs. It fits a short packet, and omits what does not.
+/// The part of a site's reports that a declared failure needs. It fits a short packet, and omits what does not.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ProbeReport {
     /// The time since the oldest of those reports was made.
@@ -68,5 +68,5 @@ pub(crate) struct ProbeReport {
     pub full_size_ages: [Option<Duration>; 2],
     pub contact: ContactAges,
     /// Each run id, with the run time of that report, heard ranks of the sender's site and facts of the run.
-    pub runs: Vec<(Option<u64>, Option<Duration>, RankSet, Ledger)>,
+    pub runs: Vec<(Option<u64>, Option<Duration>, RankSet, RunLog)>,
 }

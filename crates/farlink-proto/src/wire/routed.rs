@@ -27,7 +27,7 @@ pub(crate) struct Route {
     pub run_id: u64,
     pub source: u32,
     pub destination: u32,
-    /// Numbers the frames of one rank pair and direction that need a receipt. A resend has a new number.
+    /// Numbers the frames of one rank pair and direction that need an acknowledgment. A resend has a new number.
     pub transmission: Option<u64>,
     pub lane: Lane,
     /// Whether relays copy the frame to each of their control connections.
@@ -57,8 +57,8 @@ pub(crate) fn encode_routed_frame(route: Route, body: &Body, payload: Bytes) -> 
 /// Every part is idempotent, so frames may be lost, duplicated and reordered.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Transfer {
-    pub receipts: Vec<Receipt>,
-    /// Beside receipts: the receiver has all data of the messages below this sequence number, whatever receipts were lost.
+    pub acknowledgments: Vec<Acknowledgment>,
+    /// Beside acknowledgments: the receiver has all data of the messages below this sequence number, whatever acknowledgments were lost.
     pub held_end: Option<u64>,
     pub notices: Vec<Notice>,
     /// The payload is the data of these segments, in order.
@@ -68,11 +68,11 @@ pub(crate) struct Transfer {
 
 /// Acknowledges everything in one transmission, except the data of the `refused` messages.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Receipt {
+pub(crate) struct Acknowledgment {
     pub transmission: u64,
     pub refused: Vec<RefusedData>,
     /// For each resent or duplicate chunk of a longer message: that message, and the range around the chunk that the
-    /// receiver holds. The receipts of that range may have been lost.
+    /// receiver holds. The acknowledgments of that range may have been lost.
     pub held: Vec<(u64, Range<u64>)>,
     /// For each segment, the number of steps in the block that its chunk has become. Trailing zeros are omitted.
     pub retained_step_counts: Vec<u8>,
@@ -230,8 +230,8 @@ pub(crate) enum JoinMessage {
     Exited { incarnation: u64, status: String },
     /// After the join, between two ranks of a site: a query, or the source's `contact` in answer to one.
     Contact { run_id: u64, contact: Option<Vec<u8>> },
-    /// From a relay, in answer to such a query: `farlink exec` has reported the exit of the source. The ledger has no
-    /// verdict on that exit if an earlier one implies it, as a revoke does.
+    /// From a relay, in answer to such a query: `farlink exec` has reported the exit of the source. The run log has no
+    /// declared failure of that exit if an earlier one implies it, as a revoke does.
     ReportedExit { run_id: u64 },
     /// After the join, from a sender whose payload is stalled to a receiver that uses a subset of its relays: add
     /// `relay_count` more. A receiver has no timeouts of its own.

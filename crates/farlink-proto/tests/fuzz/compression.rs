@@ -233,7 +233,7 @@ fn encoder_that_never_runs_delays_nothing_for_long() {
 }
 
 #[test]
-fn lost_chunks_and_receipts_leave_both_histories_equal() {
+fn lost_chunks_and_acknowledgments_leave_both_histories_equal() {
     for seed in 0..8 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut coupling = Coupling::new(0, Layout::primitive(8), None);

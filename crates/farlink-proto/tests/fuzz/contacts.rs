@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use farlink_config::{Attachment, Job};
-use farlink_proto::{Cause, Verdict};
+use farlink_proto::{Cause, Failure};
 
 use crate::cluster::Cluster;
 use crate::ended_runs::kill_supervised_rank;
-use crate::known_issues_verdicts::JOIN_DURATION;
+use crate::known_issues_failures::JOIN_DURATION;
 
 /// With subsets, rank 1 uses relays 2 and 3, and rank 2 uses relays 4 and 5.
 #[test]
@@ -34,7 +34,7 @@ fn query_exit(cluster: &mut Cluster, rank: u32) -> bool {
     cluster.ranks[1].is_exit_expected(rank)
 }
 
-/// The revoke implies the verdict on the exit, so no ledger has that.
+/// The revoke implies the declared failure of the exit, so no run log has that.
 #[test]
 fn query_after_a_revoke_distinguishes_a_reported_exit_from_a_pause() {
     for attachment in [Attachment::Direct, Attachment::Subset] {
@@ -51,10 +51,10 @@ fn query_after_a_revoke_distinguishes_a_reported_exit_from_a_pause() {
     }
 }
 
-/// Exits that reach the leaders just before the commit share one verdict, whose cause can also cover live ranks.
+/// Exits that reach the leaders just before the commit share one declared failure, whose cause can also cover live ranks.
 #[test]
 fn query_reports_each_of_several_exits_at_any_step_of_the_join() {
-    let mut shared_verdict_count = 0;
+    let mut shared_failure_count = 0;
     for step_count in 0..40 {
         let mut cluster = Cluster::from_sites(Job::new("contacts", "unused"), "50 Mbps", [(4, 1), (1, 1)]);
         cluster.paused = [4].into();
@@ -64,9 +64,9 @@ fn query_reports_each_of_several_exits_at_any_step_of_the_join() {
         (2..4).for_each(|rank| kill_supervised_rank(&mut cluster, rank));
         cluster.run_for(JOIN_DURATION);
         let Some(run) = cluster.relays[0].get_status(cluster.now).runs.pop() else { continue };
-        let is_shared = matches!(run.ledger.verdicts[..], [Verdict { cause: Cause::ManyFailed { .. }, .. }]);
-        shared_verdict_count += u32::from(is_shared);
+        let is_shared = matches!(run.run_log.failures[..], [Failure { cause: Cause::ManyFailed { .. }, .. }]);
+        shared_failure_count += u32::from(is_shared);
         assert_eq!([0, 2, 3].map(|rank| query_exit(&mut cluster, rank)), [false, true, true], "step {step_count}");
     }
-    assert!(shared_verdict_count > 0);
+    assert!(shared_failure_count > 0);
 }

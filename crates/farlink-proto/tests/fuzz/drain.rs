@@ -6,7 +6,7 @@ use farlink_config::{Attachment, Job};
 use farlink_proto::{Action, Engine, Lane, Network, RelayEngine};
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{
+use crate::known_issues_failures::{
     STALL_DEADLINE, TIMEOUT, create_cluster, join_ranks, post_message, take_receive_results,
 };
 

@@ -12,7 +12,7 @@ use farlink_proto::{
 };
 
 use crate::cluster::Cluster;
-use crate::known_issues_verdicts::{
+use crate::known_issues_failures::{
     ERROR_DEADLINE, JOIN_DURATION, SITE_SIZE, STALL_DEADLINE, create_cluster, join_ranks, post_receive,
     start_lan_stall, take_receive_results,
 };
@@ -39,7 +39,7 @@ fn measure_idle_traffic(peer_count: usize) -> usize {
 }
 
 #[test]
-fn traffic_of_idle_relays_does_not_depend_on_the_verdicts_of_an_earlier_run() {
+fn traffic_of_idle_relays_does_not_depend_on_the_failures_of_an_earlier_run() {
     let [few_pairs_bytes, all_pairs_bytes] = [1, SITE_SIZE].map(measure_idle_traffic);
     assert!(few_pairs_bytes > 0);
     assert!(all_pairs_bytes < few_pairs_bytes * 11 / 10, "{all_pairs_bytes} bytes against {few_pairs_bytes}");
@@ -151,7 +151,7 @@ fn create_second_process(cluster: &Cluster, rank: u32, submission: u64) -> RankE
 }
 
 #[test]
-fn exit_before_the_join_is_no_verdict_on_the_restarted_rank() {
+fn exit_before_the_join_is_no_failure_on_the_restarted_rank() {
     let create_process = |cluster: &Cluster, rank: u32, incarnation| {
         let (supervisor, byte_order) = (Some(rank.into()), ByteOrder::Little);
         let launch = RankLaunch { label: "1".parse().ok(), start_time: None };
@@ -169,11 +169,11 @@ fn exit_before_the_join_is_no_verdict_on_the_restarted_rank() {
     cluster.run_for(JOIN_DURATION);
     cluster.paused.clear();
     join_ranks(&mut cluster, 0..4);
-    assert_eq!(count_verdicts(&cluster, 0), 0);
+    assert_eq!(count_failures(&cluster, 0), 0);
 }
 
-fn count_verdicts(cluster: &Cluster, relay: usize) -> usize {
-    cluster.relays[relay].get_status(cluster.now).runs.iter().map(|run| run.ledger.verdicts.len()).sum()
+fn count_failures(cluster: &Cluster, relay: usize) -> usize {
+    cluster.relays[relay].get_status(cluster.now).runs.iter().map(|run| run.run_log.failures.len()).sum()
 }
 
 /// Returns a running job of two ranks and `relay_count` relays a site. The engines of `RESUBMISSION` are paused.
@@ -213,7 +213,7 @@ fn check_paused_job_survives(cluster: &mut Cluster) {
     let results = take_join_results(cluster);
     assert!(matches!(results[..], [Err(JoinError::RunInProgress { .. }), _, _, _]), "{results:?}");
     let runs = cluster.relays[0].get_status(cluster.now).runs;
-    assert!(runs.len() == 1 && runs[0].heard == (0..4).into() && runs[0].ledger.verdicts.is_empty(), "{runs:?}");
+    assert!(runs.len() == 1 && runs[0].heard == (0..4).into() && runs[0].run_log.failures.is_empty(), "{runs:?}");
 }
 
 #[test]
@@ -273,7 +273,7 @@ fn check_resumed_ranks_end(end_other_site: fn(&mut Cluster)) {
     cluster.paused.extend(0..2);
     cluster.run_for(PAUSE_DURATION);
     end_other_site(&mut cluster);
-    // The run becomes idle, so the other site's reports no longer have all verdicts.
+    // The run becomes idle, so the other site's reports no longer have all declared failures.
     cluster.run_for(2 * PAUSE_DURATION);
     resume_engines(&mut cluster, 4..6);
     cluster.run_for(JOIN_DURATION);
@@ -326,7 +326,7 @@ fn relay_that_has_missed_the_end_of_a_run_does_not_delay_the_next() {
 }
 
 #[test]
-fn rank_that_returns_to_a_restarted_relay_gets_every_verdict_of_an_idle_run() {
+fn rank_that_returns_to_a_restarted_relay_gets_every_failure_of_an_idle_run() {
     let mut cluster = start_job(1);
     post_receive(&mut cluster, 3, 0);
     cluster.paused.extend(0..2);
@@ -438,7 +438,7 @@ fn failed_duplicate_leaves_a_paused_job_alive_after_a_relay_restart_or_a_cut() {
         resume_engines(&mut cluster, 0..4);
         cluster.run_for(3 * PAUSE_DURATION);
         assert_eq!(cluster.relays[0].get_status(cluster.now).runs[0].heard, (0..4).into());
-        assert_eq!((count_verdicts(&cluster, 0), count_failed_start_reports(&cluster)), (0, 0));
+        assert_eq!((count_failures(&cluster, 0), count_failed_start_reports(&cluster)), (0, 0));
         report_count
     };
     assert_eq!(count_reports(2, |_| {}), 0);

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use farlink_proto::{
-    Cause, Claim, Envelope, Error, MatchGate, Pattern, RankEngine, RankEvent, RankSet, ReceiveRequest, SendMode,
-    Verdict,
+    Cause, Claim, Envelope, Error, Failure, MatchGate, Pattern, RankEngine, RankEvent, RankSet, ReceiveRequest,
+    SendMode,
 };
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{ERROR_DEADLINE, TIMEOUT, create_cluster, join_ranks};
+use crate::known_issues_failures::{ERROR_DEADLINE, TIMEOUT, create_cluster, join_ranks};
 
 #[test]
 fn send_to_a_finalizing_rank_reports_its_rejection() {
@@ -31,11 +31,11 @@ fn send_to_a_finalizing_rank_reports_its_rejection() {
 }
 
 #[test]
-fn verdict_between_two_other_ranks_fails_finalize() {
+fn failure_between_two_other_ranks_fails_finalize() {
     let mut cluster = Cluster::join_with_budgets(4 << 20);
     let (sites, timeout) = (["ocean", "ocean"].map(String::from), Duration::from_secs(1));
     let cause = Cause::Unreachable { source: 0, destination: 1, sites, timeout };
-    cluster.ranks[0].report_verdict(cluster.now, Verdict { first: 0.into(), second: 1.into(), cause: cause.clone() });
+    cluster.ranks[0].report_failure(cluster.now, Failure { first: 0.into(), second: 1.into(), cause: cause.clone() });
     (0..4).for_each(|rank| cluster.ranks[rank].begin_finalize(cluster.now));
     cluster.run_for(Duration::from_secs(3));
     for rank in &mut cluster.ranks {
@@ -58,7 +58,7 @@ fn failure_of_a_local_finalize_fails_a_rank_whose_own_has_succeeded() {
     let (sites, timeout) = (["ocean", "ocean"].map(String::from), Duration::from_secs(1));
     let cause = Cause::Unreachable { source: 0, destination: 1, sites, timeout };
     cluster.ranks[1]
-        .record_site_outcome(cluster.now, Some(Verdict { first: 0.into(), second: 1.into(), cause: cause.clone() }));
+        .record_site_outcome(cluster.now, Some(Failure { first: 0.into(), second: 1.into(), cause: cause.clone() }));
     cluster.run_for(Duration::from_secs(5));
     for rank in &mut cluster.ranks {
         let get_error = |event| if let RankEvent::Finalized(report) = event { Some(report.error) } else { None };
@@ -99,7 +99,7 @@ fn rank_that_is_paused_in_finalize_has_the_outcome_of_the_others() {
     }
 }
 
-/// Rank 0 is paused before rank 1 calls finalize. Its relays restart without the verdict, and echo its own stale ledger.
+/// Rank 0 is paused before rank 1 calls finalize. Its relays restart without the declared failure, and echo its own stale run log.
 #[test]
 fn rank_that_is_paused_in_finalize_fails_with_the_others_at_restarted_relays() {
     let mut cluster = create_cluster(1);
@@ -129,9 +129,9 @@ fn poll_finalize_failure(rank: &mut RankEngine) -> Option<bool> {
     from_fn(|| rank.poll_event()).find_map(has_failed)
 }
 
-/// Rank 0 resumes at the verdict of rank 1, whose relays hold that back for `link_delay`.
+/// Rank 0 resumes at the declared failure of rank 1, whose relays hold that back for `link_delay`.
 #[test]
-fn rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_link() {
+fn rank_that_is_paused_in_finalize_fails_by_a_failure_that_still_crosses_the_link() {
     for link_delay in [20, 300, 1000].map(Duration::from_millis) {
         let mut cluster = create_cluster(1);
         join_ranks(&mut cluster, 0..2);
@@ -140,7 +140,7 @@ fn rank_that_is_paused_in_finalize_fails_by_a_verdict_that_still_crosses_the_lin
         cluster.paused.insert(0);
         cluster.run_for(Duration::from_secs(1));
         cluster.ranks[1].begin_finalize(cluster.now);
-        run_until_verdict(&mut cluster);
+        run_until_failure(&mut cluster);
         cluster.ranks[0].record_site_outcome(cluster.now, None);
         cluster.paused = (4..6).collect();
         cluster.run_for(link_delay);
@@ -164,20 +164,20 @@ fn pause_prepared_rank() -> Cluster {
     cluster
 }
 
-/// Runs `cluster` until rank 1 makes a verdict on a pause that began 1 s ago.
-fn run_until_verdict(cluster: &mut Cluster) {
+/// Runs `cluster` until rank 1 declares a failure on a pause that began 1 s ago.
+fn run_until_failure(cluster: &mut Cluster) {
     let deadline = cluster.now + ERROR_DEADLINE - Duration::from_secs(1);
-    while !from_fn(|| cluster.ranks[1].poll_event()).any(|event| matches!(event, RankEvent::Verdict(_))) {
-        assert!(cluster.now < deadline, "rank 1 has made no verdict");
+    while !from_fn(|| cluster.ranks[1].poll_event()).any(|event| matches!(event, RankEvent::Failure(_))) {
+        assert!(cluster.now < deadline, "rank 1 has made no failure");
         cluster.run_step(|_| {});
     }
 }
 
 #[test]
-fn paused_prepared_rank_fails_by_a_verdict_that_still_crosses_the_link() {
+fn paused_prepared_rank_fails_by_a_failure_that_still_crosses_the_link() {
     for link_delay in [20, 300, 1000].map(Duration::from_millis) {
         let mut cluster = pause_prepared_rank();
-        run_until_verdict(&mut cluster);
+        run_until_failure(&mut cluster);
         cluster.paused = (4..6).collect();
         cluster.run_for(link_delay);
         cluster.paused.clear();

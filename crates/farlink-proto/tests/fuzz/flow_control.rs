@@ -8,7 +8,7 @@ use farlink_config::Job;
 use farlink_proto::{Pattern, RankEvent, ReceiveRequest, SendMode};
 
 use crate::cluster::Cluster;
-use crate::known_issues_verdicts::join_ranks;
+use crate::known_issues_failures::join_ranks;
 
 /// It allows 8,192 envelopes.
 const BUDGET: u64 = 4 << 20;

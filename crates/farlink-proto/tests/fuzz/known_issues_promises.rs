@@ -5,7 +5,7 @@ use std::time::Duration;
 use farlink_proto::{Pattern, RankEvent, ReceiveRequest, SendMode};
 
 use crate::cluster::Cluster;
-use crate::known_issues_verdicts::{ERROR_DEADLINE, SITE_SIZE, STALL_DEADLINE, start_lan_stall, take_receive_results};
+use crate::known_issues_failures::{ERROR_DEADLINE, SITE_SIZE, STALL_DEADLINE, start_lan_stall, take_receive_results};
 
 /// Correct: every receive fails within `failure_timeout` + 3 s, as after a cut.
 #[test]

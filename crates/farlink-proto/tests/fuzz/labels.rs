@@ -121,7 +121,7 @@ impl Deployment {
         let get_result = |event| match event {
             RankEvent::Joined { .. } => Some(Ok(())),
             RankEvent::JoinFailed(error) => Some(Err(error)),
-            RankEvent::Verdict(verdict) => panic!("{verdict:?}"),
+            RankEvent::Failure(failure) => panic!("{failure:?}"),
             _ => None,
         };
         ranks.flat_map(|rank| from_fn(|| rank.poll_event())).filter_map(get_result).collect()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use farlink_proto::Cause;
 
 use crate::cluster::Cluster;
-use crate::known_issues_verdicts::{
+use crate::known_issues_failures::{
     ERROR_DEADLINE, TIMEOUT, create_cluster, join_ranks, post_receive, take_receive_results,
 };
 

@@ -8,7 +8,7 @@ use farlink_proto::{
 };
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{create_cluster, join_ranks, post_message, take_receive_results};
+use crate::known_issues_failures::{create_cluster, join_ranks, post_message, take_receive_results};
 
 const SECOND: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -7,7 +7,7 @@ use farlink_config::{Attachment, Job};
 use farlink_proto::{Cause, LinkState, RelayEvent};
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{
+use crate::known_issues_failures::{
     ERROR_DEADLINE, STALL_DEADLINE, TIMEOUT, create_cluster, join_ranks, post_message, post_receive,
     take_receive_results,
 };

@@ -6,7 +6,7 @@ use farlink_config::Job;
 use farlink_proto::SendMode;
 
 use crate::cluster::{Cluster, FrameFilter};
-use crate::known_issues_verdicts::{join_ranks, post_message, post_receive, take_receive_results};
+use crate::known_issues_failures::{join_ranks, post_message, post_receive, take_receive_results};
 use crate::route_table::{PADDING_LENGTH, test_routes};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use farlink_config::Job;
 use farlink_proto::{Pattern, RankEvent, ReceiveRequest, SendMode, SendRequest};
 
 use crate::cluster::Cluster;
-use crate::known_issues_verdicts::post_receive;
+use crate::known_issues_failures::post_receive;
 
 fn join_cluster(max_rate: &str, receive_buffer: u64) -> Cluster {
     let mut job = Job::new("waiting", "unused");
@@ -48,7 +48,7 @@ fn stream_of_deferred_messages_is_no_stall() {
         cluster.run_for(Duration::from_millis(4));
     }
     assert!(cluster.ranks[2].get_statistics().deferred_messages > 2000);
-    assert!(!from_fn(|| cluster.ranks[0].poll_event()).any(|event| matches!(event, RankEvent::Verdict(_))));
+    assert!(!from_fn(|| cluster.ranks[0].poll_event()).any(|event| matches!(event, RankEvent::Failure(_))));
     assert!(try_receive(&mut cluster, 2, 0, Duration::from_millis(500)));
 }
 

@@ -20,9 +20,9 @@ fn find_required_ranks(job: &Job, statuses: &[&RelayStatus], table: &RouteTable)
     let views = views.filter(|view| view.run_id == run.run_id);
     let is_paused = table.iter_rows().any(|row| row.has_paused_ranks);
     let max_idle_time = if is_paused { compute_stall_timeout(job.failure_timeout) } else { RECONNECTION_TIME };
-    if run.idle_time < max_idle_time && views.clone().all(|view| view.ledger.verdicts.is_empty()) {
+    if run.idle_time < max_idle_time && views.clone().all(|view| view.run_log.failures.is_empty()) {
         let mut unsettled = RankSet::from(0..job.get_world_size());
-        views.for_each(|view| unsettled.remove_all(&view.ledger.settled));
+        views.for_each(|view| unsettled.remove_all(&view.run_log.settled));
         ranks.insert_all(&unsettled);
     }
     ranks

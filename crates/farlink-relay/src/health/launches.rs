@@ -160,8 +160,8 @@ impl Evaluator<'_> {
         let describe_run = |(age, run_id)| {
             let views = || views.clone().filter(move |view| view.run_id == run_id);
             let state = match () {
-                () if views().any(|view| !view.ledger.verdicts.is_empty()) => "failed",
-                () if views().any(|view| view.ledger.settled.contains_all(&world)) => "finished",
+                () if views().any(|view| !view.run_log.failures.is_empty()) => "failed",
+                () if views().any(|view| view.run_log.settled.contains_all(&world)) => "finished",
                 () if views().any(|view| !view.heard.is_empty()) => "running",
                 () => "silent",
             };

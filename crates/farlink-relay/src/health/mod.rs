@@ -111,7 +111,7 @@ fn sort_findings(findings: &mut [Finding]) {
 pub(crate) fn find_silent_ranks(job: &Job, run: &RunStatus) -> RankSet {
     let mut ranks = RankSet::from(0..job.get_world_size());
     ranks.remove_all(&run.heard);
-    ranks.remove_all(&run.ledger.settled);
+    ranks.remove_all(&run.run_log.settled);
     ranks
 }
 
@@ -352,8 +352,8 @@ impl<'a> Evaluator<'a> {
         let world = RankSet::from(0..self.job.get_world_size());
         let describe_exit = |site: &Site| startup.describe_early_exit(self.job, &site.ranks.clone().into());
         // A relay discards the exit of another submission only with the next heartbeat of the run.
-        let is_running = self.find_run().is_some_and(|RunStatus { heard, ledger, .. }| {
-            !heard.is_empty() && ledger.verdicts.is_empty() && !ledger.closed.contains_all(&world)
+        let is_running = self.find_run().is_some_and(|RunStatus { heard, run_log, .. }| {
+            !heard.is_empty() && run_log.failures.is_empty() && !run_log.closed.contains_all(&world)
         });
         let mut start_failures: Vec<_> =
             self.job.sites.iter().filter(|_| !is_running).filter_map(describe_exit).collect();
@@ -371,10 +371,10 @@ impl<'a> Evaluator<'a> {
         }
         let mut joining = startup.started;
         let is_superseded = |run: &RunStatus| match start_failures.is_empty() {
-            false => run.heard.is_empty() || run.ledger.closed.contains_all(&world),
+            false => run.heard.is_empty() || run.run_log.closed.contains_all(&world),
             true => {
                 (run.heard.is_empty() && !joining.is_empty())
-                    || (launch_wait.is_some() && (run.heard.is_empty() || run.ledger.settled.contains_all(&world)))
+                    || (launch_wait.is_some() && (run.heard.is_empty() || run.run_log.settled.contains_all(&world)))
             }
         };
         let Some(run) = self.find_run().filter(|run| !is_superseded(run)) else {
@@ -395,10 +395,10 @@ impl<'a> Evaluator<'a> {
             self.statuses.iter().flat_map(|status| &status.runs).filter(|view| view.run_id == run.run_id).collect();
         for view in views {
             ranks.silent = ranks.silent.intersect_with(&find_silent_ranks(self.job, view));
-            ranks.finalizing.insert_all(&view.ledger.closed);
-            settled.insert_all(&view.ledger.settled);
-            for verdict in &view.ledger.verdicts {
-                self.add_finding(Condition::Failed, Subject::Run, verdict.cause.to_string());
+            ranks.finalizing.insert_all(&view.run_log.closed);
+            settled.insert_all(&view.run_log.settled);
+            for failure in &view.run_log.failures {
+                self.add_finding(Condition::Failed, Subject::Run, failure.cause.to_string());
             }
         }
         ranks.silent.remove_all(&self.unobserved);

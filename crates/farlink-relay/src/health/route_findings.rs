@@ -1,6 +1,6 @@
 //! The findings that follow from the route table.
 
-use farlink_proto::{Ledger, PathState, PeerStatus, RankSet, RouteRow, RunStatus, Stall, StallSubject};
+use farlink_proto::{PathState, PeerStatus, RankSet, RouteRow, RunLog, RunStatus, Stall, StallSubject};
 
 use super::routes::Separation;
 use super::{
@@ -32,7 +32,7 @@ impl Evaluator<'_> {
         let mut ranks = self.table.collect_tested_ranks().intersect_with(&health.connected);
         ranks.insert_all(&members);
         // These ranks exit at any time.
-        self.find_run().filter(|run| !run.heard.is_empty()).inspect(|run| ranks.remove_all(&run.ledger.settled));
+        self.find_run().filter(|run| !run.heard.is_empty()).inspect(|run| ranks.remove_all(&run.run_log.settled));
         let unrouted_ranks = self.evaluate_separations(&ranks);
         for row in Vec::from_iter(self.table.iter_rows()) {
             self.evaluate_wan_paths(row);
@@ -50,7 +50,7 @@ impl Evaluator<'_> {
         let is_steady = |run: &&RunStatus| {
             run.age > oldest_age.saturating_add(STALL_THRESHOLD)
                 && !run.heard.is_empty()
-                && run.ledger == Ledger::default()
+                && run.run_log == RunLog::default()
         };
         let Some(run) = self.find_run().filter(is_steady) else { return RankSet::default() };
         let mut members = self.table.collect_tested_ranks();

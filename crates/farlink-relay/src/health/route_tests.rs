@@ -3,7 +3,7 @@
 use farlink_config::Attachment;
 use farlink_proto::{PathState, RouteReport, RouteRow};
 
-use super::tests::{assert_verdict, create_status};
+use super::tests::{assert_condition, create_status};
 use super::*;
 
 /// A healthy run of two sites with 4 ranks each, as the first site's relays report it.
@@ -112,7 +112,11 @@ fn create_example(fault: impl Fn(&mut Example)) -> Example {
 #[test]
 fn complete_table_is_healthy_and_permits_a_drain_without_answers_of_the_other_site() {
     let example = Example::new(2);
-    assert_verdict(&example.evaluate_health(), Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
+    assert_condition(
+        &example.evaluate_health(),
+        Condition::Healthy,
+        "running, 8 of 8 ranks connected, all 4 relays up",
+    );
     assert!(example.find_dependents().is_empty());
 }
 
@@ -274,7 +278,7 @@ fn silent_job_needs_routes_while_it_may_resume() {
         example.rows[2].has_paused_ranks = has_paused_ranks;
         example.iter_statuses().for_each(|status| status.runs[0].idle_time = Duration::from_secs(idle_seconds));
         assert_eq!(example.find_dependents().count_ranks(), expected, "{has_paused_ranks}, {idle_seconds} s");
-        example.iter_statuses().for_each(|status| status.runs[0].ledger.settled = (0..8).into());
+        example.iter_statuses().for_each(|status| status.runs[0].run_log.settled = (0..8).into());
         assert!(example.find_dependents().is_empty());
     }
 }

@@ -1,4 +1,4 @@
-use farlink_proto::{Cause, CloseReason, ConnectError, Ledger, LinkStatus, Verdict};
+use farlink_proto::{Cause, CloseReason, ConnectError, Failure, LinkStatus, RunLog};
 
 use super::*;
 
@@ -62,7 +62,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
             age: Duration::from_secs(100),
             idle_time: Duration::ZERO,
             heard: (0..8).into(),
-            ledger: Ledger::default(),
+            run_log: RunLog::default(),
             totals: None,
             rank_totals: Vec::new(),
         }],
@@ -84,14 +84,14 @@ fn evaluate_view(modify: impl Fn(&mut RelayStatus)) -> JobHealth {
 }
 
 #[track_caller]
-pub(super) fn assert_verdict(health: &JobHealth, condition: Condition, summary: &str) {
+pub(super) fn assert_condition(health: &JobHealth, condition: Condition, summary: &str) {
     assert_eq!((health.condition, &*health.summary), (condition, summary));
 }
 
 #[test]
 fn remote_relays_behind_a_firewall_are_judged_by_their_peers() {
     let health = evaluate_view(|_| ());
-    assert_verdict(&health, Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
+    assert_condition(&health, Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
     assert_eq!((health.links.len(), health.links[0].bits_per_second, health.links[0].backlog_bytes), (1, 80, 7));
 }
 
@@ -103,13 +103,13 @@ fn outage_shows_the_time_left_and_does_not_blame_remote_ranks() {
         status.peers.iter_mut().for_each(|peer| (peer.is_live, peer.error) = (false, Some(ConnectError::Timeout)));
     });
     let summary = "the link from ocean to atmosphere has made no progress for 1m 30s, 8m 30s before failure_timeout";
-    assert_verdict(&health, Condition::Stalled, summary);
+    assert_condition(&health, Condition::Stalled, summary);
     assert!(health.ranks.silent.is_empty());
     assert_eq!(health.relays[3].state, "silent");
 }
 
 #[test]
-fn site_that_cannot_dial_names_another_secret_in_the_verdict_and_blames_no_firewall() {
+fn site_that_cannot_dial_names_another_secret_in_the_failure_and_blames_no_firewall() {
     let health = evaluate_view(|status| {
         status.links[0].progress_age = None;
         let error = ConnectError::InboundRefused("from 192.0.2.9, which has another secret".to_owned());
@@ -170,7 +170,7 @@ fn ranks_in_the_native_initialization_are_not_missing() {
         (status.runs, status.reachable, status.startup.started) = (Vec::new(), (0..4).into(), (0..7).into());
         status.join_wait_time = Some(Duration::from_secs([5, 90][status.relay]));
     });
-    assert_verdict(
+    assert_condition(
         &health,
         Condition::Healthy,
         "joining for 1m 30s, waiting for rank 7 of site atmosphere (its rank 3)",
@@ -182,22 +182,26 @@ fn ranks_in_the_native_initialization_are_not_missing() {
 fn rank_that_one_relay_hears_is_not_silent() {
     let health =
         evaluate_view(|status| status.runs[0].heard.remove_all(&[status.relay as u32, 6].into_iter().collect()));
-    assert_verdict(&health, Condition::Stalled, "no relay hears rank 6 of site atmosphere (its rank 2)");
+    assert_condition(&health, Condition::Stalled, "no relay hears rank 6 of site atmosphere (its rank 2)");
 }
 
 #[test]
-fn verdict_outranks_other_findings_until_a_new_run_joins() {
+fn failure_outranks_other_findings_until_a_new_run_joins() {
     let fail_run = |status: &mut RelayStatus| {
         let cause = Cause::Aborted { rank: 1, site: "ocean".to_owned(), code: 7 };
-        status.runs[0].ledger.verdicts.push(Verdict { first: 1.into(), second: (0..8).into(), cause });
+        status.runs[0].run_log.failures.push(Failure { first: 1.into(), second: (0..8).into(), cause });
         (status.runs[0].heard, status.reachable) = Default::default();
     };
-    assert_verdict(&evaluate_view(fail_run), Condition::Failed, "rank 1 of site \"ocean\" aborted the job with code 7");
+    assert_condition(
+        &evaluate_view(fail_run),
+        Condition::Failed,
+        "rank 1 of site \"ocean\" aborted the job with code 7",
+    );
     let health = evaluate_view(|status| {
         fail_run(status);
         (status.reachable, status.startup.started) = ((0..5).into(), (0..5).into());
     });
-    assert_verdict(
+    assert_condition(
         &health,
         Condition::Healthy,
         "joining for 0s, waiting for ranks 5-7 of site atmosphere (its ranks 1-3)",
@@ -207,18 +211,18 @@ fn verdict_outranks_other_findings_until_a_new_run_joins() {
 #[test]
 fn finished_run_is_healthy() {
     let health = evaluate_view(|status| {
-        let ledger = &mut status.runs[0].ledger;
-        (ledger.closed, ledger.settled) = ((0..8).into(), (0..8).into());
+        let run_log = &mut status.runs[0].run_log;
+        (run_log.closed, run_log.settled) = ((0..8).into(), (0..8).into());
         (status.runs[0].heard, status.reachable) = Default::default();
     });
-    assert_verdict(&health, Condition::Healthy, "finished, 0 of 8 ranks connected, all 4 relays up");
+    assert_condition(&health, Condition::Healthy, "finished, 0 of 8 ranks connected, all 4 relays up");
 }
 
 #[test]
 fn run_is_finished_once_its_ranks_are_settled_although_they_are_still_heard_or_connected() {
     let get_phase = |settled_count, heard_count| {
         let health = evaluate_view(|RelayStatus { runs, .. }| {
-            (runs[0].ledger.closed, runs[0].ledger.settled) = ((0..8).into(), (0..settled_count).into());
+            (runs[0].run_log.closed, runs[0].run_log.settled) = ((0..8).into(), (0..settled_count).into());
             runs[0].heard = (0..heard_count).into();
         });
         health.ranks.phase
@@ -234,7 +238,7 @@ fn latest_run_or_start_is_reported_although_one_relay_has_missed_it() {
             (run.run_id, run.heard) = (status.relay as u64, RankSet::default());
             run.idle_time = Duration::from_secs(run_seconds[status.relay]);
             if status.relay == 0 {
-                (run.ledger.closed, run.ledger.settled) = ((0..8).into(), (0..8).into());
+                (run.run_log.closed, run.run_log.settled) = ((0..8).into(), (0..8).into());
                 status.last_wait = Some(((0..4).into(), Duration::from_secs(wait_seconds)));
             }
         });
@@ -253,9 +257,9 @@ fn early_exit_is_a_failed_start_only_after_the_end_of_the_run() {
             modify(&mut status.runs[0]);
         })
     };
-    assert_verdict(&evaluate_exit(|_| ()), Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
+    assert_condition(&evaluate_exit(|_| ()), Condition::Healthy, "running, 8 of 8 ranks connected, all 4 relays up");
     assert!(evaluate_exit(|run| run.heard = RankSet::default()).ranks.has_start_failed);
-    assert!(evaluate_exit(|run| run.ledger.closed = (0..8).into()).ranks.has_start_failed);
+    assert!(evaluate_exit(|run| run.run_log.closed = (0..8).into()).ranks.has_start_failed);
 }
 
 #[test]

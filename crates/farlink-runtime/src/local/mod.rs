@@ -1,7 +1,7 @@
 //! The path between the ranks of one site: shared memory on one host, TCP between hosts, never a relay.
 //!
 //! A thread that posts or waits moves data itself, and a progress thread takes over when none does. The path shares no
-//! lock, pool or queue with the wide area, except in a [`RelayLookup`], a [`VerdictReporter`] and a [`StallHandler`], and
+//! lock, pool or queue with the wide area, except in a [`RelayLookup`], a [`FailureReporter`] and a [`StallHandler`], and
 //! detects failures by itself. Both paths count their use of the [`MessageBudgets`].
 
 mod connection;
@@ -52,7 +52,7 @@ use self::inbox::{MessageKey, Receive};
 use self::progress::{ProgressThread, WAKER_TOKEN};
 use self::protocol::Protocol;
 pub(crate) use self::stall_reporter::StallHandler;
-pub(crate) use self::state::VerdictReporter;
+pub(crate) use self::state::FailureReporter;
 use self::state::{FailureHandler, State};
 use crate::JoinOptions;
 use crate::notifier::Notifier;
@@ -248,8 +248,8 @@ impl LocalEndpoint {
         state.report_site_failure();
     }
 
-    pub(crate) fn set_verdict_reporter(&self, reporter: VerdictReporter) {
-        self.core.lock_state().verdict_reporter = Some(reporter);
+    pub(crate) fn set_failure_reporter(&self, reporter: FailureReporter) {
+        self.core.lock_state().failure_reporter = Some(reporter);
     }
 
     pub(crate) fn set_stall_handler(&self, handler: StallHandler) {

@@ -8,13 +8,13 @@
 //!
 //! Only an answer ends a timeout, but any data from the rank restarts it: a probe and its answer may wait behind payload.
 //!
-//! A congested network may pass no data of one pair for longer than that. So a verdict is postponed while the rank's
+//! A congested network may pass no data of one pair for longer than that. So a declared failure is postponed while the rank's
 //! kernel answers, which excludes a cut, and either this rank sees congestion, or connections are being replaced while
 //! the rank's host sends data. If the rank is paused, its own host detects that: each rank has a second monitor for the
 //! ranks of its host, which uses only shared memory.
 //!
-//! A rank has failed once it has been silent for `failure_timeout`, and this rank has then run for `VERDICT_SLACK` in
-//! total. So this rank's own stalls cause no verdict, and they postpone one by a bounded amount of running time.
+//! A rank has failed once it has been silent for `failure_timeout`, and this rank has then run for `FAILURE_SLACK` in
+//! total. So this rank's own stalls cause no declared failure, and they postpone one by a bounded amount of running time.
 //! A [`QuorumCheck`] adds to that slack if this rank is the one that was cut off.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,10 +33,10 @@ const EXPANSION_INTERVAL: Duration = Duration::from_millis(100);
 const EXPANSION_FACTOR: usize = 4;
 /// Added to `failure_timeout` for the recovery from a cut: up to 1 s until ARP repeats its request, up to 0.1 s until
 /// the next connection attempt, and the handshake and answer.
-const VERDICT_SLACK: Duration = Duration::from_millis(1500);
+const FAILURE_SLACK: Duration = Duration::from_millis(1500);
 /// Added to `failure_timeout` for a payload stall, because each outage within it counts for up to 2 s.
 const PAYLOAD_STALL_SLACK: Duration = Duration::from_secs(5);
-/// A stall that exceeds `failure_timeout` by this makes the rank exchange full-size packets with witnesses.
+/// A stall that exceeds `failure_timeout` by this makes the rank exchange full-size packets with quorum peers.
 const PAYLOAD_CHECK_DELAY: Duration = Duration::from_secs(2);
 /// Added to `PAYLOAD_STALL_SLACK` unless they answer. Both ends time a stall, and the one with the fault must be second.
 const PAYLOAD_MINORITY_SLACK: Duration = Duration::from_secs(3);
@@ -45,14 +45,14 @@ const PAYLOAD_CHECK_LIFETIME: Duration = Duration::from_secs(10);
 /// The longest time for which an acknowledgment, or evidence of congestion, counts. A handshake that loses packets can
 /// take about 5 s to fail.
 pub(super) const CONGESTION_SLACK: Duration = Duration::from_secs(8);
-/// The longest time by which congestion postpones a verdict.
+/// The longest time by which congestion postpones a declared failure.
 pub(super) const MAX_POSTPONEMENT: Duration = Duration::from_secs(30);
 /// A timer that is later than this shows a stall of this rank.
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 /// The number of backup observers among the nearest predecessors, and again of those spread evenly over the site. Under a
 /// cyclic or a block placement of ranks, one of the two kinds is on as many other hosts, if the site has them.
 const BACKUP_COUNT: usize = 4;
-/// Delays the verdict of a backup observer, so that the site normally gets one notice, from the predecessor.
+/// Delays the declared failure of a backup observer, so that the site normally gets one notice, from the predecessor.
 const BACKUP_DELAY: Duration = Duration::from_millis(200);
 
 /// What is due at one time.
@@ -64,13 +64,13 @@ pub(super) struct MonitorActions {
     pub suspected_ranks: RankSet,
     /// The ranks that must be told of `suspected_ranks`.
     pub backup_observers: Vec<u32>,
-    /// The ranks that are probed once, apart from the successors: other ranks' suspects, `backup_observers` and witnesses.
+    /// The ranks that are probed once, apart from the successors: other ranks' suspects, `backup_observers` and quorum peers.
     pub checked_ranks: Vec<u32>,
 }
 
 /// The timeout of one silent rank.
 struct Timeout {
-    /// The start of its `VERDICT_SLACK`.
+    /// The start of its `FAILURE_SLACK`.
     expiry: Instant,
     /// The part of `expiry` that is due to congestion.
     postponement: Duration,
@@ -112,14 +112,14 @@ pub(super) struct Monitor {
     due_checks: Vec<u32>,
     /// The same from then on, until they answer. They are timed in `outage_timeouts`.
     open_checks: BTreeSet<u32>,
-    /// The latest one. Its witnesses are not timed.
+    /// The latest one. Its quorum peers are not timed.
     quorum_check: Option<QuorumCheck>,
-    /// The check for a payload stall. Only its start and its witnesses count.
+    /// The check for a payload stall. Only its start and its quorum peers count.
     payload_check: Option<QuorumCheck>,
-    /// The witnesses whose probes are over, until `take_released_ranks`.
-    released_witnesses: Vec<u32>,
-    /// No verdict is due before this.
-    next_verdict_time: Option<Instant>,
+    /// The quorum peers whose probes are over, until `take_released_ranks`.
+    released_quorum_peers: Vec<u32>,
+    /// No declared failure is due before this.
+    next_failure_time: Option<Instant>,
     /// The ranks that have answered since the last time that no probe was outstanding.
     answered_ranks: BTreeSet<u32>,
     /// The nearest rank that has answered since the last call of `take_released_ranks`.
@@ -151,8 +151,8 @@ impl Monitor {
             open_checks: BTreeSet::new(),
             quorum_check: None,
             payload_check: None,
-            released_witnesses: Vec::new(),
-            next_verdict_time: None,
+            released_quorum_peers: Vec::new(),
+            next_failure_time: None,
             answered_ranks: BTreeSet::new(),
             nearest_answer: None,
             wake_time: now,
@@ -172,7 +172,7 @@ impl Monitor {
     /// Returns the time at which `handle_timeout` is due.
     pub(super) fn get_deadline(&self) -> Instant {
         let probe_time = if self.due_checks.is_empty() { self.get_probe_time() } else { self.last_probe_time };
-        self.next_verdict_time.map_or(probe_time, |time| time.min(probe_time))
+        self.next_failure_time.map_or(probe_time, |time| time.min(probe_time))
     }
 
     /// Iterates over the other ranks, from the successor around the site.
@@ -208,7 +208,7 @@ impl Monitor {
     pub(super) fn record_outage(&mut self, rank: u32, start: Instant) {
         let timeout = Timeout::new((start + self.failure_timeout).max(self.resume_time));
         let expiry = self.outage_timeouts.entry(rank).or_insert(timeout).expiry;
-        self.next_verdict_time = self.next_verdict_time.into_iter().chain([expiry + VERDICT_SLACK]).min();
+        self.next_failure_time = self.next_failure_time.into_iter().chain([expiry + FAILURE_SLACK]).min();
     }
 
     /// Restarts the running timeouts of `rank`, as if it had answered at `input_time` and then missed the next probe.
@@ -233,9 +233,9 @@ impl Monitor {
         }
     }
 
-    /// Postpones the verdicts on the ranks whose silence may be due to congestion. `find_host_input_time` returns the
+    /// Postpones the declared failures of the ranks whose silence may be due to congestion. `find_host_input_time` returns the
     /// arrival time of the last data from a rank's host.
-    pub(super) fn postpone_verdicts(&mut self, find_host_input_time: impl Fn(u32) -> Option<Instant>) {
+    pub(super) fn postpone_failures(&mut self, find_host_input_time: impl Fn(u32) -> Option<Instant>) {
         // So evidence from before a fault never outlasts that fault's timeout.
         let evidence_slack = CONGESTION_SLACK.min(self.failure_timeout);
         for (rank, timeout) in self.probe_timeouts.iter_mut().chain(&mut self.outage_timeouts) {
@@ -257,7 +257,7 @@ impl Monitor {
         duration > self.failure_timeout + PAYLOAD_STALL_SLACK + minority_slack
     }
 
-    /// Starts a check if a payload stall of `duration` needs one, and then returns its witnesses.
+    /// Starts a check if a payload stall of `duration` needs one, and then returns its quorum peers.
     pub(super) fn start_payload_check(
         &mut self,
         now: Instant,
@@ -273,14 +273,14 @@ impl Monitor {
 
     pub(super) fn record_payload_answer(&mut self, rank: u32) {
         if self.payload_check.as_mut().is_some_and(|check| check.silent_ranks.remove(&rank)) {
-            self.released_witnesses.push(rank);
+            self.released_quorum_peers.push(rank);
         }
     }
 
     pub(super) fn record_answer(&mut self, rank: u32) {
         self.outage_timeouts.remove(&rank);
         if self.quorum_check.as_mut().is_some_and(|check| check.silent_ranks.remove(&rank)) {
-            self.released_witnesses.push(rank);
+            self.released_quorum_peers.push(rank);
         }
         if self.open_checks.remove(&rank) {
             self.answered_ranks.insert(rank);
@@ -293,7 +293,7 @@ impl Monitor {
         }
     }
 
-    /// Returns the ranks whose probes are over: witnesses, those that have answered, once no probe is outstanding, and those
+    /// Returns the ranks whose probes are over: quorum peers, those that have answered, once no probe is outstanding, and those
     /// beyond an answering rank whose dials are postponed. Nothing has reached those, and they are that rank's task.
     pub(super) fn take_released_ranks(&mut self, is_postponed: impl Fn(u32) -> bool) -> Vec<u32> {
         let Some(nearest) = self.nearest_answer.take() else { return self.take_answered_ranks() };
@@ -304,7 +304,7 @@ impl Monitor {
         ranks
     }
 
-    /// Ends the timeouts of `rank`. As a witness it stays silent: a late quorum would delay the other verdicts.
+    /// Ends the timeouts of `rank`. As a quorum peer it stays silent: a late quorum would delay the other declared failures.
     pub(super) fn forget_rank(&mut self, rank: u32) {
         self.probe_timeouts.remove(&rank);
         self.outage_timeouts.remove(&rank);
@@ -349,21 +349,21 @@ impl Monitor {
             }
         }
         if let Some(check) = self.payload_check.take_if(|check| now >= check.start_time + PAYLOAD_CHECK_LIFETIME) {
-            self.released_witnesses.extend(check.silent_ranks);
+            self.released_quorum_peers.extend(check.silent_ranks);
         }
         actions.checked_ranks.extend(self.run_quorum_check(now, &is_live));
         actions.failed_ranks = self.take_failed_ranks(now);
         actions
     }
 
-    /// Starts a check for the first expiry that the last one does not cover, and then returns its witnesses.
+    /// Starts a check for the first expiry that the last one does not cover, and then returns its quorum peers.
     fn run_quorum_check(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> Vec<u32> {
         if let Some(check) = &mut self.quorum_check {
             check.update_end_time(now);
             if now < check.end_time {
                 return Vec::new();
             }
-            self.released_witnesses.extend(std::mem::take(&mut check.silent_ranks));
+            self.released_quorum_peers.extend(std::mem::take(&mut check.silent_ranks));
         }
         let is_uncovered = |expiry: &Instant| self.quorum_check.as_ref().is_none_or(|check| *expiry > check.end_time);
         let first_expiry = self.iter_expiries().filter(is_uncovered).min();
@@ -391,7 +391,7 @@ impl Monitor {
         }
     }
 
-    /// Extends each `VERDICT_SLACK` by the part of `stall` that follows its start.
+    /// Extends each `FAILURE_SLACK` by the part of `stall` that follows its start.
     fn exclude_stall(&mut self, stall: Range<Instant>) {
         for Timeout { expiry, .. } in self.probe_timeouts.values_mut().chain(self.outage_timeouts.values_mut()) {
             *expiry += stall.end.saturating_duration_since(stall.start.max(*expiry));
@@ -411,14 +411,14 @@ impl Monitor {
     }
 
     fn take_failed_ranks(&mut self, now: Instant) -> Vec<u32> {
-        let get_verdict_time = |expiry: Instant| match &self.quorum_check {
-            Some(check) if expiry >= check.start_time => check.end_time.max(expiry + VERDICT_SLACK),
-            _ => expiry + VERDICT_SLACK,
+        let get_failure_time = |expiry: Instant| match &self.quorum_check {
+            Some(check) if expiry >= check.start_time => check.end_time.max(expiry + FAILURE_SLACK),
+            _ => expiry + FAILURE_SLACK,
         };
-        let is_due = |_: &u32, timeout: &mut Timeout| now >= get_verdict_time(timeout.expiry);
+        let is_due = |_: &u32, timeout: &mut Timeout| now >= get_failure_time(timeout.expiry);
         let failed = self.probe_timeouts.extract_if(.., is_due).chain(self.outage_timeouts.extract_if(.., is_due));
         let ranks = failed.map(|(rank, _)| rank).collect();
-        self.next_verdict_time = self.iter_expiries().min().map(get_verdict_time);
+        self.next_failure_time = self.iter_expiries().min().map(get_failure_time);
         ranks
     }
 
@@ -431,7 +431,7 @@ impl Monitor {
     }
 
     fn take_answered_ranks(&mut self) -> Vec<u32> {
-        let mut ranks = std::mem::take(&mut self.released_witnesses);
+        let mut ranks = std::mem::take(&mut self.released_quorum_peers);
         if self.probe_timeouts.is_empty() {
             ranks.extend(std::mem::take(&mut self.answered_ranks));
         }
@@ -450,11 +450,11 @@ mod tests {
 
     const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
-    /// Runs the monitor of rank 0 in steps of 10 ms, and returns the time of each verdict after the start of `pause`.
-    fn collect_verdicts(paused_ranks: Range<u32>, pause: Range<Duration>) -> BTreeMap<u32, Duration> {
+    /// Runs the monitor of rank 0 in steps of 10 ms, and returns the time of each declared failure after the start of `pause`.
+    fn collect_failures(paused_ranks: Range<u32>, pause: Range<Duration>) -> BTreeMap<u32, Duration> {
         let start = Instant::now();
         let mut monitor = Monitor::new(0, 0..paused_ranks.end.max(480), FAILURE_TIMEOUT, start);
-        let (mut verdicts, mut unanswered) = (BTreeMap::new(), Vec::new());
+        let (mut failures, mut unanswered) = (BTreeMap::new(), Vec::new());
         for elapsed in (0..4000).map(|step| Duration::from_millis(10 * step)) {
             let (now, is_paused) = (start + elapsed, |rank| paused_ranks.contains(&rank) && pause.contains(&elapsed));
             if is_paused(0) {
@@ -463,33 +463,33 @@ mod tests {
             if now < monitor.get_deadline() && elapsed != pause.end {
                 continue;
             }
-            let actions = monitor.handle_timeout(now, |rank| !verdicts.contains_key(&rank)).unwrap_or_default();
+            let actions = monitor.handle_timeout(now, |rank| !failures.contains_key(&rank)).unwrap_or_default();
             unanswered.extend(actions.probed_ranks.into_iter().chain(actions.checked_ranks));
             for rank in actions.failed_ranks {
-                verdicts.insert(rank, elapsed - pause.start);
+                failures.insert(rank, elapsed - pause.start);
                 monitor.record_failure(rank);
             }
             for rank in unanswered.extract_if(.., |rank| !is_paused(*rank)) {
                 monitor.record_answer(rank);
             }
         }
-        verdicts
+        failures
     }
 
     #[test]
     fn consecutive_paused_ranks_fail_within_three_seconds_of_the_timeout() {
         for (end, start_milliseconds) in [(2, 1000), (129, 760), (480, 10), (480, 1500), (61_440, 10)] {
-            let verdicts = collect_verdicts(1..end, Duration::from_millis(start_milliseconds)..Duration::MAX);
-            assert!(verdicts.keys().copied().eq(1..end));
+            let failures = collect_failures(1..end, Duration::from_millis(start_milliseconds)..Duration::MAX);
+            assert!(failures.keys().copied().eq(1..end));
             let expected = FAILURE_TIMEOUT..FAILURE_TIMEOUT + Duration::from_secs(3);
-            assert!(verdicts.values().all(|time| expected.contains(time)), "{verdicts:?}");
+            assert!(failures.values().all(|time| expected.contains(time)), "{failures:?}");
         }
     }
 
     #[test]
     fn pause_of_exactly_the_timeout_is_no_failure() {
         for start in (0..100).map(|step| Duration::from_millis(10 * step)) {
-            assert_eq!(collect_verdicts(1..5, start..start + FAILURE_TIMEOUT), BTreeMap::new());
+            assert_eq!(collect_failures(1..5, start..start + FAILURE_TIMEOUT), BTreeMap::new());
         }
     }
 
@@ -526,27 +526,27 @@ mod tests {
 
     /// Returns when a silent successor fails, if this rank sees congestion throughout, and has its acknowledgments for
     /// `acknowledgment_duration`.
-    fn find_verdict_time_in_congestion(acknowledgment_duration: Duration) -> Duration {
+    fn find_failure_time_in_congestion(acknowledgment_duration: Duration) -> Duration {
         let start = Instant::now();
         let mut monitor = Monitor::new(0, 0..2, FAILURE_TIMEOUT, start);
-        let has_verdict = |elapsed: &Duration| {
+        let has_failure = |elapsed: &Duration| {
             monitor.record_congestion(start + *elapsed);
             monitor.record_acknowledgment(1, start + acknowledgment_duration.min(*elapsed), false);
-            monitor.postpone_verdicts(|_| None);
+            monitor.postpone_failures(|_| None);
             monitor.handle_timeout(start + *elapsed, |_| true).is_some_and(|actions| actions.failed_ranks == [1])
         };
-        (0..1000).map(|step| step * EXPANSION_INTERVAL).find(has_verdict).expect("a verdict is made within 100 s")
+        (0..1000).map(|step| step * EXPANSION_INTERVAL).find(has_failure).expect("a failure is made within 100 s")
     }
 
     #[test]
-    fn congestion_does_not_postpone_the_verdict_on_a_rank_that_is_cut_off() {
-        assert_eq!(find_verdict_time_in_congestion(Duration::ZERO), FAILURE_TIMEOUT + VERDICT_SLACK);
+    fn congestion_does_not_postpone_the_failure_on_a_rank_that_is_cut_off() {
+        assert_eq!(find_failure_time_in_congestion(Duration::ZERO), FAILURE_TIMEOUT + FAILURE_SLACK);
     }
 
-    /// Correct: the verdict on a paused rank, whose kernel keeps answering, is within 3 s of the timeout too.
+    /// Correct: the declared failure of a paused rank, whose kernel keeps answering, is within 3 s of the timeout too.
     #[test]
-    fn known_issue_congestion_postpones_the_verdict_on_a_paused_host() {
-        assert_eq!(find_verdict_time_in_congestion(Duration::MAX), FAILURE_TIMEOUT + MAX_POSTPONEMENT + VERDICT_SLACK);
+    fn known_issue_congestion_postpones_the_failure_on_a_paused_host() {
+        assert_eq!(find_failure_time_in_congestion(Duration::MAX), FAILURE_TIMEOUT + MAX_POSTPONEMENT + FAILURE_SLACK);
     }
 
     /// Returns the number of probes of rank 0 of 240 in 10 s, if every answer takes `latency`.
@@ -572,7 +572,7 @@ mod tests {
     }
 
     #[test]
-    fn own_pause_causes_no_verdict() {
+    fn own_pause_causes_no_failure() {
         let start = Instant::now();
         let mut monitor = Monitor::new(0, 0..2, FAILURE_TIMEOUT, start);
         assert_eq!(monitor.handle_timeout(start, |_| true).unwrap().probed_ranks, [1]);

@@ -63,15 +63,15 @@ impl ProgressThread {
             let deadline = self.run_timers(&mut state, now);
             let mut has_changed = state.protocol.update_operations();
             state.report_site_failure();
-            let (report_verdict, report_stall) = (state.take_verdict_report(), state.stall_reporter.take_report());
+            let (report_failure, report_stall) = (state.take_failure_report(), state.stall_reporter.take_report());
             core.has_requests.store(state.protocol.has_requests(), Ordering::Relaxed);
             let has_failed = state.protocol.get_membership().get_own_failure().is_some();
             if has_failed {
                 state.close_connections();
             }
             drop(state);
-            if let Some(report_verdict) = report_verdict {
-                report_verdict();
+            if let Some(report_failure) = report_failure {
+                report_failure();
             }
             if let Some(report_stall) = report_stall {
                 report_stall();

@@ -1,15 +1,15 @@
-//! Delays the verdicts of a rank that is itself cut off from most of its site. It performs no I/O.
+//! Delays the declared failures of a rank that is itself cut off from most of its site. It performs no I/O.
 //!
 //! Both sides of a cut time each other out, and a notice excludes its ranks from the whole site. If the cut heals just
 //! then, the notices of the smaller side must not precede those of the larger one. So when a timeout expires, a rank probes
-//! a sample of its site, the *witnesses*. While a majority of the site answers, that delays nothing.
+//! a sample of its site, the *quorum peers*. While a majority of the site answers, that delays nothing.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-/// The most witnesses of one check.
-const WITNESS_COUNT: usize = 16;
-/// The time after an expiry at which a rank without a quorum makes its verdict. The larger side's verdicts are then at
+/// The most quorum peers of one check.
+const QUORUM_PEER_COUNT: usize = 16;
+/// The time after an expiry at which a rank without a quorum declares its failure. The larger side's declared failures are then at
 /// least 150 ms old for a host of up to 85 ranks: they take a probe interval, three expansions and the slack.
 const MINORITY_SLACK: Duration = Duration::from_millis(2200);
 /// The time after the quorum's answer in which other ranks may still be reconnecting: ARP repeats a request after 1 s.
@@ -18,16 +18,16 @@ const RECOVERY_DURATION: Duration = Duration::from_millis(1200);
 /// The test of a rank's contact with its site, for the timeouts that expire from `start_time` to `end_time`.
 pub(super) struct QuorumCheck {
     pub start_time: Instant,
-    /// No verdict on those timeouts is made before this.
+    /// No declared failure of those timeouts is made before this.
     pub end_time: Instant,
-    /// The witnesses that have not answered.
+    /// The quorum peers that have not answered.
     pub silent_ranks: BTreeSet<u32>,
     /// The length of `silent_ranks` that leaves half of the sample, which includes this rank. Absent once it was reached.
     max_silent_count: Option<usize>,
 }
 
 impl QuorumCheck {
-    /// Selects the witnesses among `live_ranks`, which ascend from this rank's successor around the site.
+    /// Selects the quorum peers among `live_ranks`, which ascend from this rank's successor around the site.
     ///
     /// The stride has no common divisor with the site's size, so the sample is even under a cyclic placement too.
     pub(super) fn new(start_time: Instant, live_ranks: &[u32]) -> Self {
@@ -35,8 +35,8 @@ impl QuorumCheck {
         let is_coprime = |stride: &usize| {
             (2..=*stride).all(|divisor| !stride.is_multiple_of(divisor) || !size.is_multiple_of(divisor))
         };
-        let stride = (size.div_ceil(WITNESS_COUNT + 1)..).find(is_coprime).expect("size + 1 is coprime with size");
-        let indexes = (1..size.min(WITNESS_COUNT + 1)).map(|step| step * stride % size - 1);
+        let stride = (size.div_ceil(QUORUM_PEER_COUNT + 1)..).find(is_coprime).expect("size + 1 is coprime with size");
+        let indexes = (1..size.min(QUORUM_PEER_COUNT + 1)).map(|step| step * stride % size - 1);
         let silent_ranks = BTreeSet::from_iter(indexes.map(|index| live_ranks[index]));
         let max_silent_count = Some(silent_ranks.len().div_ceil(2));
         Self { start_time, end_time: start_time + MINORITY_SLACK, silent_ranks, max_silent_count }

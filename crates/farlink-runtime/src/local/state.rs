@@ -23,8 +23,8 @@ const RECORDS_PER_PASS: usize = 16;
 /// The least time between two calls of `check_sockets` that take effect, which make a system call for each socket.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Passes a verdict to the relays. It takes the wide area's lock.
-pub(crate) type VerdictReporter = Box<dyn FnOnce(farlink_proto::Verdict) + Send>;
+/// Passes a declared failure to the relays. It takes the wide area's lock.
+pub(crate) type FailureReporter = Box<dyn FnOnce(farlink_proto::Failure) + Send>;
 pub(crate) type FailureHandler = Box<dyn FnOnce(&Cause) + Send>;
 
 /// Everything behind the local path's lock.
@@ -45,7 +45,7 @@ pub(super) struct State {
     pass_count: u8,
     finalize_report: Option<FinalizeReport>,
     pub failure_handler: Option<FailureHandler>,
-    pub verdict_reporter: Option<VerdictReporter>,
+    pub failure_reporter: Option<FailureReporter>,
     pub stall_reporter: StallReporter,
     /// Whether the progress thread must attend to a connection, such as one that failed or has yet to be dialed.
     pub has_connection_work: bool,
@@ -73,7 +73,7 @@ impl State {
             routes: FxHashMap::default(),
             finalize_report: None,
             failure_handler: None,
-            verdict_reporter: None,
+            failure_reporter: None,
             stall_reporter: StallReporter::default(),
             has_connection_work: false,
             is_thread_idle: false,
@@ -167,10 +167,10 @@ impl State {
         }
     }
 
-    /// Returns a call that publishes this rank's own verdict, once. Make it after releasing the lock.
-    pub(super) fn take_verdict_report(&mut self) -> Option<impl FnOnce() + use<>> {
-        let verdict = self.verdict_reporter.as_ref().and_then(|_| self.protocol.find_own_verdict())?;
-        self.verdict_reporter.take().map(|reporter| move || reporter(verdict))
+    /// Returns a call that publishes this rank's own declared failure, once. Make it after releasing the lock.
+    pub(super) fn take_failure_report(&mut self) -> Option<impl FnOnce() + use<>> {
+        let failure = self.failure_reporter.as_ref().and_then(|_| self.protocol.find_own_failure())?;
+        self.failure_reporter.take().map(|reporter| move || reporter(failure))
     }
 
     /// Returns the protocol's report. Once the site has finished, it stays available when other ranks' exits add notices.
@@ -222,7 +222,7 @@ impl State {
     /// Returns how to dial `peer`, after sockets that have connected but not delivered, or have had small segments.
     pub(super) fn select_dial_options(&mut self, peer: u32) -> DialOptions {
         // On a saturated network most streams stall at times, and their size tests would add to the load.
-        // Evidence of congestion can also precede a black hole, so small segments must still come well before a verdict.
+        // Evidence of congestion can also precede a black hole, so small segments must still come well before a declared failure.
         let congested_duration = (self.protocol.get_failure_timeout() / 2).clamp(MIN_STALL_DURATION, CONGESTION_SLACK);
         let min_duration = if self.is_congested(Instant::now()) { congested_duration } else { MIN_STALL_DURATION };
         let Some(connection) = self.routes.get(&peer).map(|key| &mut self.connections[*key]) else {
@@ -247,7 +247,7 @@ impl State {
         }
         self.last_check_time = Some(now);
         self.share_congestion(now);
-        // The congested hop may be this host's own, so evidence from other hosts postpones the verdict on a stall too.
+        // The congested hop may be this host's own, so evidence from other hosts postpones the declared failure of a stall too.
         let is_congested = |time: Option<Instant>| time.is_some_and(|time| now < time + CONGESTION_SLACK);
         let postponements = self.congestion_times.map(|time| MAX_POSTPONEMENT * u32::from(is_congested(time)));
         let mut longest_stall = self.protocol.find_longest_silence(now);

@@ -67,7 +67,7 @@ struct Checker<'a> {
     findings: &'a mut Findings,
     joins: Vec<Option<&'a Record<'a>>>,
     finalizes: Vec<Option<&'a Record<'a>>>,
-    /// The first operation of a rank with a peer that a verdict failed.
+    /// The first operation of a rank with a peer that a promise result failed.
     first_errors: FxHashMap<(u32, u32), &'a Record<'a>>,
     /// The last call, the last completion other than of a finalize, or the last change of a fault, such as the exit of a
     /// terminated relay.
@@ -92,7 +92,7 @@ impl Checker<'_> {
             (Operation::Finalize, _) => self.check_finalize(record),
             (_, Some(peer)) => {
                 self.check_required_failure(record, peer);
-                self.check_verdict_is_permanent(record, peer);
+                self.check_failure_is_permanent(record, peer);
             }
             (_, None) => {
                 // A wildcard receive that has matched depends only on its sender, so only the failure that the error
@@ -151,7 +151,7 @@ impl Checker<'_> {
     }
 
     /// After an error between two ranks, later operations fail at that rank, and at its peer once a notification can reach it.
-    fn check_verdict_is_permanent(&mut self, record: &Record, peer: u32) {
+    fn check_failure_is_permanent(&mut self, record: &Record, peer: u32) {
         if let Some(first) = self.first_errors.get(&(record.rank, peer)) {
             let is_later = first.completion.is_some_and(|completion| completion.index < record.begin_index);
             self.findings.check_promise(

@@ -45,7 +45,7 @@ impl<'a> Deliveries<'a> {
             .filter_map(|((context, tag), channel)| Some((*context, *tag, *channel.sends.get(channel.receives.len())?)))
     }
 
-    /// Returns the context, the tag, the send and the time of receipt, or [`NEVER`], of each message of a pair.
+    /// Returns the context, the tag, the send and the time of acknowledgment, or [`NEVER`], of each message of a pair.
     pub fn iter_messages(
         &self,
         source: u32,

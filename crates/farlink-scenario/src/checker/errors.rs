@@ -149,7 +149,7 @@ impl Checker<'_> {
             && record.get_named_peer().is_none_or(|named| named == peer)
             && match record.operation {
                 Operation::Receive { .. } | Operation::Probe { .. } => {
-                    // A message that a verdict stranded is lost with that error, which is checked separately.
+                    // A message that a promise result stranded is lost with that error, which is checked separately.
                     let mut unreceived = self.deliveries.iter_unreceived(peer, record.rank);
                     self.outages.get_pair(record.rank, peer).first_justified_error.min(self.first_revoke)
                         <= record.get_end()

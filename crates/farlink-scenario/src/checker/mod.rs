@@ -18,7 +18,7 @@ use self::outages::Outages;
 pub use self::stalls::compute_stall_deadline;
 use crate::fault::Fault;
 use crate::history::{FaultRecord, History, Operation, Outcome};
-use crate::report::{CheckResult, Promise, PromiseVerdict, Violation};
+use crate::report::{CheckResult, Promise, PromiseResult, Violation};
 use crate::scenario::{ExpectedOutcome, Scenario};
 
 /// How many violations of one promise are described. All are counted.
@@ -60,7 +60,7 @@ pub fn check_history(scenario: &Scenario, history: &History) -> CheckResult {
         ExpectedOutcome::Either => {}
     }
     CheckResult {
-        verdicts: findings.verdicts,
+        promise_results: findings.promise_results,
         verified_message_count: deliveries.verified_message_count,
         verified_bytes: deliveries.verified_bytes,
         failed_operation_count: failures().count() as u64,
@@ -141,23 +141,23 @@ pub(crate) fn derive_traffic_hits(scenario: &Scenario, history: &History) -> Vec
 /// Counts the cases of each promise and collects the violations.
 struct Findings {
     /// In the order of [`Promise::ALL`], which is the order of declaration.
-    verdicts: Vec<PromiseVerdict>,
+    promise_results: Vec<PromiseResult>,
 }
 
 impl Findings {
     fn new() -> Self {
-        let create_verdict =
-            |promise| PromiseVerdict { promise, checked_count: 0, violation_count: 0, violations: Vec::new() };
-        Self { verdicts: Promise::ALL.map(create_verdict).into() }
+        let create_promise_result =
+            |promise| PromiseResult { promise, checked_count: 0, violation_count: 0, violations: Vec::new() };
+        Self { promise_results: Promise::ALL.map(create_promise_result).into() }
     }
 
     fn check_promise(&mut self, promise: Promise, holds: bool, time: Duration, describe: impl FnOnce() -> String) {
-        let verdict = &mut self.verdicts[promise as usize];
-        verdict.checked_count += 1;
+        let promise_result = &mut self.promise_results[promise as usize];
+        promise_result.checked_count += 1;
         if !holds {
-            verdict.violation_count += 1;
-            if verdict.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
-                verdict.violations.push(Violation { time, message: describe() });
+            promise_result.violation_count += 1;
+            if promise_result.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
+                promise_result.violations.push(Violation { time, message: describe() });
             }
         }
     }

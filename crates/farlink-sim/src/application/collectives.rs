@@ -36,7 +36,7 @@ impl Application {
             self.post_action(environment, recorder, &mut collective, action);
             has_progressed = true;
         }
-        // The local path would notice a dead rank by itself. Here a verdict stands for that.
+        // The local path would notice a dead rank by itself. Here a declared failure stands for that.
         let failure = self.process.engine.check_group(&self.world).err();
         collective.local_receives.retain(|&(id, source, tag)| {
             let message = environment.local_messages.remove(&(self.run_id, source, self.rank, tag));

@@ -234,7 +234,7 @@ impl Application {
                 self.stage = Stage::Exited;
                 (operation, report.error.map_or(Outcome::Done, |error| self.convert_error(&error, None)))
             }
-            (RankEvent::Verdict(verdict), _) => return recorder.count_verdict(&verdict.cause),
+            (RankEvent::Failure(failure), _) => return recorder.count_failure(&failure.cause),
             (RankEvent::JoinWaiting { .. } | RankEvent::ProbeChanged, _) => return,
             (_, stage) => panic!("rank {} got a completion that is impossible in stage {stage:?}", self.rank),
         };

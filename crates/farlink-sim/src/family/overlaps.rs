@@ -10,7 +10,7 @@ const LAN_OUTAGES: [&str; 4] = [
     r#"action = "suspend", gateway = "atmosphere""#,
 ];
 
-/// Keeps the messages short, which makes a seed cheap. The verdicts read no payload.
+/// Keeps the messages short, which makes a seed cheap. The declared failures read no payload.
 fn shorten_messages(builder: &mut Builder) {
     let operations = builder.get_operations();
     (operations.messages, operations.max_length) = (operations.messages.min(60), 1 << 10);

@@ -40,10 +40,10 @@ pub fn simulate_with_serialization(scenario: &Scenario, serialization: Serializa
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         let violation = Violation { time: report.duration, message: format!("panic: {}", text.unwrap_or_default()) };
         // The history is cut short, so its other violations mean nothing.
-        for verdict in &mut report.check.verdicts {
-            verdict.violations =
-                Vec::from_iter((verdict.promise == Promise::NoSpuriousErrors).then(|| violation.clone()));
-            verdict.violation_count = verdict.violations.len() as u64;
+        for promise_result in &mut report.check.promise_results {
+            promise_result.violations =
+                Vec::from_iter((promise_result.promise == Promise::NoSpuriousErrors).then(|| violation.clone()));
+            promise_result.violation_count = promise_result.violations.len() as u64;
         }
     }
     Ok(report)

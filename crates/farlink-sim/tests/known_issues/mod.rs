@@ -26,10 +26,13 @@ fn expect_violation(text: &str, promise: Promise, symptoms: &[&str]) {
 fn expect_violation_within(seed_count: u64, text: &str, promise: Promise, symptoms: &[&str]) {
     let has_symptoms = |seed| {
         let report = simulate_seed(seed, text);
-        let mut violated = report.check.verdicts.iter().filter(|verdict| verdict.violation_count > 0);
-        violated.clone().for_each(|verdict| assert_eq!(verdict.promise, promise, "seed {seed}: {verdict:?}"));
+        let mut violated =
+            report.check.promise_results.iter().filter(|promise_result| promise_result.violation_count > 0);
+        violated
+            .clone()
+            .for_each(|promise_result| assert_eq!(promise_result.promise, promise, "seed {seed}: {promise_result:?}"));
         let is_expected = |message: &str| symptoms.iter().all(|symptom| message.contains(symptom));
-        violated.any(|verdict| verdict.violations.iter().any(|violation| is_expected(&violation.message)))
+        violated.any(|failure| failure.violations.iter().any(|violation| is_expected(&violation.message)))
     };
     assert!((0..seed_count).any(has_symptoms), "no seed violates {promise:?} with {symptoms:?}");
 }
@@ -105,8 +108,8 @@ fn known_issue_drop_to_64_kbps_delays_finalize() {
 #[test]
 fn every_operation_completes_after_a_drop_to_64_kbps() {
     run_seeds(100, |seed| {
-        let verdicts = format!("{:?}", simulate_seed(seed, DROP_TO_64_KBPS).check.verdicts);
-        assert!(!verdicts.contains("never completed"), "seed {seed}: {verdicts}");
+        let promise_results = format!("{:?}", simulate_seed(seed, DROP_TO_64_KBPS).check.promise_results);
+        assert!(!promise_results.contains("never completed"), "seed {seed}: {promise_results}");
     });
 }
 

@@ -186,7 +186,7 @@ impl Site {
                 for (time, index, event) in node.with_engine(|node, _| std::mem::take(&mut node.events)) {
                     match &event {
                         RankEvent::JoinFailed(error) => bail!("{error}"),
-                        RankEvent::Verdict(verdict) => bail!("{}", verdict.cause),
+                        RankEvent::Failure(failure) => bail!("{}", failure.cause),
                         RankEvent::SendCompleted { result: Err(error), .. }
                         | RankEvent::ReceiveCompleted { result: Err(error), .. } => bail!("{error}"),
                         RankEvent::Finalized(report) => ensure!(report.error.is_none(), "{report:?}"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farlink_relay::Sample;
 use farlink_scenario::{
-    ExpectedOutcome, History, Measurements, Promise, PromiseVerdict, RelaySample, RelayTimeline, Report, Violation,
+    ExpectedOutcome, History, Measurements, Promise, PromiseResult, RelaySample, RelayTimeline, Report, Violation,
 };
 
 use super::deployment::Deployment;
@@ -65,8 +65,14 @@ pub(super) fn create_report(deployment: &Deployment<'_>, observations: Observati
     let mut report = Report::new(scenario, deployment.network.get_backend().get_link_kind(), &history, measurements);
     if is_program {
         // A program records no history, so only the relays' memory and its exit statuses can be judged.
-        for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise != Promise::BoundedMemory) {
-            *verdict = PromiseVerdict { checked_count: 0, violation_count: 0, violations: Vec::new(), ..*verdict };
+        for promise_result in report
+            .check
+            .promise_results
+            .iter_mut()
+            .filter(|promise_result| promise_result.promise != Promise::BoundedMemory)
+        {
+            *promise_result =
+                PromiseResult { checked_count: 0, violation_count: 0, violations: Vec::new(), ..*promise_result };
         }
     }
     report.pending_faults = schedule.list_pending_faults();
@@ -127,14 +133,16 @@ fn judge_program(report: &mut Report, failures: &[RankFailure], has_joined: bool
     }
 }
 
-/// Adds a case that the history does not show to the verdict of `promise`.
+/// Adds a case that the history does not show to the promise result of `promise`.
 pub fn add_case(report: &mut Report, promise: Promise, time: Duration, violation: Option<String>) {
-    for verdict in report.check.verdicts.iter_mut().filter(|verdict| verdict.promise == promise) {
-        verdict.checked_count += 1;
+    for promise_result in
+        report.check.promise_results.iter_mut().filter(|promise_result| promise_result.promise == promise)
+    {
+        promise_result.checked_count += 1;
         if let Some(message) = violation.clone() {
-            verdict.violation_count += 1;
-            if verdict.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
-                verdict.violations.push(Violation { time, message });
+            promise_result.violation_count += 1;
+            if promise_result.violations.len() < MAX_DESCRIBED_VIOLATION_COUNT {
+                promise_result.violations.push(Violation { time, message });
             }
         }
     }

@@ -11,7 +11,7 @@ fn split_by_site(session: &Session) -> Communicator {
     session.get_world().split_communicator(Some(session.get_site_index() as u32), 0).unwrap().unwrap()
 }
 
-/// Checks that a collective failed because of a verdict, here or at the member that it waited for.
+/// Checks that a collective failed because of a declared failure, here or at the member that it waited for.
 #[track_caller]
 fn expect_collective_failure<T>(result: Result<T, Error>, expected_text: &str) {
     let Err(error @ (Error::Failed(_) | Error::MemberFailed { .. })) = result else { panic!("{:?}", result.err()) };

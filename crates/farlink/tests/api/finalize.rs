@@ -78,7 +78,7 @@ fn finalize_reports_a_dropped_send_to_a_rank_that_had_finalized() {
 fn finalize_reports_a_message_that_its_receiver_stored_and_never_received() {
     let send = |world: &Communicator, peer| {
         world.send_message(peer, 0, &[1u8]).unwrap();
-        // The receipt of the first message precedes the answer.
+        // The acknowledgment of the first message precedes the answer.
         world.receive_message(peer, 1, &mut [0u8]).unwrap();
         world.send_message(peer, 1, &[2u8]).unwrap();
     };

@@ -109,9 +109,11 @@ impl ProgramResult {
         }
         // Messages of one channel differ, so one that arrives out of order does not verify.
         let is_checked = |promise| matches!(promise, Promise::Delivery | Promise::Order);
-        for verdict in report.check.verdicts.iter_mut().filter(|verdict| is_checked(verdict.promise)) {
-            verdict.checked_count = message_count;
-            verdict.violation_count = message_count - self.verified_message_count;
+        for promise_result in
+            report.check.promise_results.iter_mut().filter(|promise_result| is_checked(promise_result.promise))
+        {
+            promise_result.checked_count = message_count;
+            promise_result.violation_count = message_count - self.verified_message_count;
         }
     }
 }

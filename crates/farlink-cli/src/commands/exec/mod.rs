@@ -172,7 +172,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     };
     supervisor
         .signals
-        .start_witnesses(&handle_kill)
+        .start_signal_observers(&handle_kill)
         .map_err(|error| add_limits(error, "start a process", THREAD_LIMITS))?;
     let markers = join_markers.iter().map(|(rank, marker)| (*rank, marker.to_path_buf())).collect();
     initialization::start_reporting(job.clone(), secret.clone(), site, markers)?;

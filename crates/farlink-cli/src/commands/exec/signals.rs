@@ -1,6 +1,6 @@
 //! Decides which of the supervisor's signals the ranks have not received themselves.
 //!
-//! A signal does not say which [`Scope`] its sender has chosen. So the supervisor has three more children, the witnesses,
+//! A signal does not say which [`Scope`] its sender has chosen. So the supervisor has three more children, the signal observers,
 //! which leave every signal pending: one in its process group, one elsewhere in its session, and one outside that.
 //! A signal that they lack after [`FORWARD_DELAY`] was sent to the supervisor alone. See `journal/signal-delivery.md`.
 
@@ -19,7 +19,7 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 /// The time that a sender gets to signal the other processes, one by one. It is below the 1 s between Open MPI's
 /// SIGTERM and SIGKILL.
 const FORWARD_DELAY: Duration = Duration::from_millis(500);
-/// A witness that does not answer within this time has been stopped alone, and is not asked again.
+/// A signal observer that does not answer within this time has been stopped alone, and is not asked again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The signals that stop a process by default, and that it can handle.
 pub const STOP_SIGNALS: [c_int; 3] = [SIGTSTP, SIGTTIN, SIGTTOU];
@@ -102,22 +102,22 @@ pub struct Delivery {
 pub struct SignalQueue {
     /// Each signal with its time of arrival, oldest first.
     signals: VecDeque<(Instant, c_int)>,
-    /// Each witness with the narrowest scope that includes it, the widest first.
-    witnesses: Vec<(Scope, Witness)>,
+    /// Each signal observer with the narrowest scope that includes it, the widest first.
+    signal_observers: Vec<(Scope, SignalObserver)>,
 }
 
 impl SignalQueue {
-    /// Call this with every signal blocked, before any thread starts, and after the ranks have started: a witness must not
-    /// get a signal that they miss. The first witness outlives a SIGKILL for the session, and then calls `handle_kill`.
-    pub fn start_witnesses(&mut self, handle_kill: &dyn Fn()) -> io::Result<()> {
+    /// Call this with every signal blocked, before any thread starts, and after the ranks have started: a signal observer must not
+    /// get a signal that they miss. The first signal observer outlives a SIGKILL for the session, and then calls `handle_kill`.
+    pub fn start_signal_observers(&mut self, handle_kill: &dyn Fn()) -> io::Result<()> {
         for (scope, handle_kill) in [(Scope::All, handle_kill), (Scope::Session, &|| ()), (Scope::Group, &|| ())] {
-            self.witnesses.push((scope, Witness::start_process(scope, handle_kill)?));
+            self.signal_observers.push((scope, SignalObserver::start_process(scope, handle_kill)?));
         }
         Ok(())
     }
 
     pub fn add_signal(&mut self, signal: c_int) {
-        // The kernel does the same, also in the witness. A late stop signal would never be undone.
+        // The kernel does the same, also in the signal observer. A late stop signal would never be undone.
         if signal == SIGCONT {
             self.signals.retain(|(_, queued)| !STOP_SIGNALS.contains(queued));
         }
@@ -131,12 +131,12 @@ impl SignalQueue {
 
     pub fn take_delivery(&mut self) -> Option<Delivery> {
         let (arrival_time, signal) = self.signals.pop_front_if(|(time, _)| time.elapsed() >= FORWARD_DELAY)?;
-        // Without a witness every signal is forwarded: twice is better than never.
+        // Without a signal observer every signal is forwarded: twice is better than never.
         let mut widest_scope = None;
-        for (scope, witness) in &mut self.witnesses {
-            widest_scope = witness.confirm_signal(signal, arrival_time).then(|| widest_scope.unwrap_or(*scope));
+        for (scope, signal_observer) in &mut self.signal_observers {
+            widest_scope = signal_observer.confirm_signal(signal, arrival_time).then(|| widest_scope.unwrap_or(*scope));
         }
-        // This process may have been stopped and continued since `add_signal`. The witness has then lost `signal`.
+        // This process may have been stopped and continued since `add_signal`. The signal observer has then lost `signal`.
         if STOP_SIGNALS.contains(&signal) && is_signal_pending(SIGCONT) {
             return None;
         }
@@ -144,14 +144,14 @@ impl SignalQueue {
     }
 }
 
-struct Witness {
+struct SignalObserver {
     pid: Pid,
     socket: UnixStream,
     /// When it last had each signal. Several instances of a signal are pending as one.
     confirmation_times: HashMap<c_int, Instant>,
 }
 
-impl Witness {
+impl SignalObserver {
     fn start_process(scope: Scope, handle_kill: &dyn Fn()) -> io::Result<Self> {
         let supervisor_pid = process::getpid();
         let (socket, child_socket) = UnixStream::pair()?;
@@ -162,7 +162,7 @@ impl Witness {
             -1 => Err(io::Error::last_os_error()),
             0 => {
                 drop(socket);
-                // This signal also wakes a witness that has been stopped.
+                // This signal also wakes a signal observer that has been stopped.
                 let _ = process::set_parent_process_death_signal(Some(Signal::CONT));
                 let _ = match scope {
                     Scope::Supervisor | Scope::Group => Ok(()),
@@ -182,15 +182,15 @@ impl Witness {
             }
             pid => {
                 let pid = Pid::from_raw(pid).expect("a process id is positive");
-                let mut witness = Self { pid, socket, confirmation_times: HashMap::new() };
+                let mut signal_observer = Self { pid, socket, confirmation_times: HashMap::new() };
                 // Any answer shows that it has its own name, group and session.
-                witness.take_pending(libc::SIGKILL);
-                Ok(witness)
+                signal_observer.take_pending(libc::SIGKILL);
+                Ok(signal_observer)
             }
         }
     }
 
-    /// Returns whether the witness has received the `signal` that reached the supervisor at `arrival_time`.
+    /// Returns whether the signal observer has received the `signal` that reached the supervisor at `arrival_time`.
     fn confirm_signal(&mut self, signal: c_int, arrival_time: Instant) -> bool {
         if self.take_pending(signal) {
             self.confirmation_times.insert(signal, Instant::now());
@@ -198,7 +198,7 @@ impl Witness {
         self.confirmation_times.get(&signal).is_some_and(|time| arrival_time < *time + FORWARD_DELAY)
     }
 
-    /// Returns whether the witness has received `signal` since the last such call. After a missing answer, it returns `false`.
+    /// Returns whether the signal observer has received `signal` since the last such call. After a missing answer, it returns `false`.
     fn take_pending(&mut self, signal: c_int) -> bool {
         let mut message = [signal as u8];
         let result = self.socket.write_all(&message).and_then(|()| self.socket.read_exact(&mut message));
@@ -209,7 +209,7 @@ impl Witness {
     }
 }
 
-impl Drop for Witness {
+impl Drop for SignalObserver {
     fn drop(&mut self) {
         let _ = process::kill_process(self.pid, Signal::KILL);
         let _ = process::waitpid(Some(self.pid), WaitOptions::empty());
@@ -226,10 +226,10 @@ fn answer_queries(mut socket: UnixStream) -> io::Result<()> {
     }
 }
 
-/// A sender that selects the supervisor by its name must miss the witness, as it misses the ranks. `name_length` is
+/// A sender that selects the supervisor by its name must miss the signal observer, as it misses the ranks. `name_length` is
 /// the length of the first argument.
 fn rename_process(name_length: usize) {
-    const NAME: &std::ffi::CStr = c"witness";
+    const NAME: &std::ffi::CStr = c"signal_observer";
     unsafe extern "C" {
         static program_invocation_name: *mut c_char;
     }

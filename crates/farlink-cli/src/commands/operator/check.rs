@@ -155,7 +155,7 @@ fn wait_for_site(surveyor: &Surveyor, site: usize, report: &mut Report) {
 /// Returns the connected ranks that wait to join, or whose run has neither failed nor begun to finalize.
 fn find_started_ranks(status: &RelayStatus) -> RankSet {
     let mut started = status.startup.started.clone();
-    let runs = status.runs.iter().filter(|run| run.ledger.verdicts.is_empty() && run.ledger.closed.is_empty());
+    let runs = status.runs.iter().filter(|run| run.run_log.failures.is_empty() && run.run_log.closed.is_empty());
     runs.for_each(|run| started.insert_all(&run.heard));
     started.intersect_with(&status.reachable)
 }

@@ -12,8 +12,8 @@ use super::job::EncodingJob;
 use super::pipeline::{EncodedChunk, Pipeline, Unconfirmed};
 use crate::Time;
 use crate::rank::api::SendRequest;
-use crate::rank::outbound::{SegmentRange, Source};
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
+use crate::rank::send::outbound::{SegmentRange, Source};
 use crate::wire::routed::{Chunk, Position, Reference};
 
 const MIN_MESSAGE_LENGTH: u64 = 4 << 10;

@@ -6,7 +6,7 @@ use farlink_codec::{ByteOrder, Layout, compute_canonical_crc};
 
 use super::block::{StepParts, Steps};
 use super::step_pool::StepPool;
-use crate::rank::outbound::Source;
+use crate::rank::send::outbound::Source;
 use crate::wire::routed::{Position, Reference};
 
 /// One chunk to encode. It owns all that it reads, so it runs on any thread, without the engine.

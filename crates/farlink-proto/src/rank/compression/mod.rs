@@ -4,7 +4,7 @@
 //! previous steps of the same values. A chunk that a block predicts *consumes* that block: it inherits the newer steps,
 //! and the oldest is freed. So in a steady state nothing is copied, allocated or released.
 //!
-//! The sender refers only to blocks that a receipt has confirmed, and encodes each range at most once. A resend is raw
+//! The sender refers only to blocks that an acknowledgment has confirmed, and encodes each range at most once. A resend is raw
 //! and depends on nothing.
 
 mod block;
@@ -12,15 +12,15 @@ mod history;
 mod job;
 mod pipeline;
 mod received;
-pub(super) mod receiver_load;
+pub(crate) mod receiver_load;
 mod schedule;
 mod search;
 mod step_pool;
 
-pub(super) use self::block::{BlockPool, StepParts, Steps};
-pub(super) use self::history::History;
+pub(crate) use self::block::{BlockPool, StepParts, Steps};
+pub(crate) use self::history::History;
 pub use self::job::EncodingJob;
-pub(super) use self::pipeline::{EncodedChunk, Pipeline};
-pub(super) use self::received::{ReceivedHistory, UNDECODABLE};
-pub(super) use self::schedule::{EncoderSchedule, FramePolicy, find_job, finish_job, take_job};
-pub(super) use self::step_pool::StepPool;
+pub(crate) use self::pipeline::{EncodedChunk, Pipeline};
+pub(crate) use self::received::{ReceivedHistory, UNDECODABLE};
+pub(crate) use self::schedule::{EncoderSchedule, FramePolicy, find_job, finish_job, take_job};
+pub(crate) use self::step_pool::StepPool;

@@ -8,7 +8,7 @@ use farlink_codec::Layout;
 
 use super::block::Block;
 use super::search::SearchState;
-use crate::rank::sink::Piece;
+use crate::rank::receive::sink::Piece;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, Position};
 

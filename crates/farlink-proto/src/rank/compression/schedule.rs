@@ -103,11 +103,7 @@ impl EncoderSchedule {
 }
 
 /// Returns the peer and the message with the next chunk to compress, for a rank that holds `grant_count` grants.
-pub(in crate::rank) fn find_job(
-    job: &Job,
-    pairs: &mut PairTable,
-    grant_count: usize,
-) -> Option<(u32, u64, FramePolicy)> {
+pub(crate) fn find_job(job: &Job, pairs: &mut PairTable, grant_count: usize) -> Option<(u32, u64, FramePolicy)> {
     if !pairs.resources.encoder.may_have_job || pairs.resources.encoder.is_job_running {
         return None;
     }
@@ -116,7 +112,7 @@ pub(in crate::rank) fn find_job(
     next
 }
 
-pub(in crate::rank) fn take_job(job: &Job, pairs: &mut PairTable, grant_count: usize) -> Option<EncodingJob> {
+pub(crate) fn take_job(job: &Job, pairs: &mut PairTable, grant_count: usize) -> Option<EncodingJob> {
     let (peer, sequence, policy) = find_job(job, pairs, grant_count)?;
     pairs.resources.encoder.is_job_running = true;
     pairs.update_encoding(peer, |outbound, resources| outbound.create_encoding_job(resources, sequence, policy))
@@ -144,7 +140,7 @@ fn select_message(job: &Job, pairs: &PairTable, grant_count: usize) -> Option<(u
     None
 }
 
-pub(in crate::rank) fn finish_job(now: Time, job: &Job, pairs: &mut PairTable, encoding_job: EncodingJob) {
+pub(crate) fn finish_job(now: Time, job: &Job, pairs: &mut PairTable, encoding_job: EncodingJob) {
     let peer = encoding_job.peer;
     pairs.resources.encoder.is_job_running = false;
     pairs.update_encoding(peer, |outbound, resources| outbound.finish_encoding_job(now, resources, encoding_job));

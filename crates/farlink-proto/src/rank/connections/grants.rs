@@ -6,7 +6,7 @@ use crate::wire::hop::{Grant, RankMessage};
 use crate::{Frame, Time};
 
 #[derive(Default)]
-pub(in crate::rank) struct Grants {
+pub(crate) struct Grants {
     /// Each with the time until which it may wait for the encoder.
     queue: VecDeque<(Grant, Time)>,
     finished_count: u64,

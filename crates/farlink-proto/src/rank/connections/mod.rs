@@ -14,11 +14,11 @@ use farlink_config::Attachment;
 use self::forwarding::Forwarding;
 use self::grants::Grants;
 use self::session::RelaySession;
-pub(super) use self::session::{ConnectionRole, PathCost, StatusChange};
-pub(super) use self::subset::JoinNeeds;
+pub(crate) use self::session::{ConnectionRole, PathCost, StatusChange};
+pub(crate) use self::subset::JoinNeeds;
 use super::api::RankOptions;
-use super::failure_detector::RECOVERY_PERIOD;
 use super::identity::Identity;
+use super::membership::failure_detector::RECOVERY_PERIOD;
 use super::timers::{Timer, Timers};
 use crate::connection::{ConnectionTable, extend_quarantine};
 use crate::defect::Defect;
@@ -28,12 +28,12 @@ use crate::run_clock::RunClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::{Client, RankIdentity, decode_answer, encode_hello};
 use crate::wire::hop::{
-    Grant, JoinReport, LinkReport, MAX_TEST_FRAME_LENGTH, RankMessage, ReceiptAge, RelayMessage, Status, Subscription,
-    encode_hop_message, encode_padding,
+    AcknowledgmentAge, Grant, JoinReport, LinkReport, MAX_TEST_FRAME_LENGTH, RankMessage, RelayMessage, Status,
+    Subscription, encode_hop_message, encode_padding,
 };
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame};
 use crate::{
-    Action, CloseReason, ConnectError, ConnectionId, Frame, Lane, Launch, Ledger, RankLaunch, RankSet, RunTotals, Time,
+    Action, CloseReason, ConnectError, ConnectionId, Frame, Lane, Launch, RankLaunch, RankSet, RunLog, RunTotals, Time,
     WireError,
 };
 
@@ -48,7 +48,7 @@ const STABILIZATION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The relays that carry a join message.
 #[derive(Clone, Copy)]
-pub(super) enum JoinPath {
+pub(crate) enum JoinPath {
     /// A request takes the best relay of this turn, and the next request another: the leader gets those of a whole site.
     Rotating(usize),
     /// An answer returns through the relay with this index.
@@ -60,7 +60,7 @@ pub(super) enum JoinPath {
 }
 
 /// A frame that concerns the rest of the engine, with the index of its relay.
-pub(super) enum Input {
+pub(crate) enum Input {
     Routed(usize),
     /// Pass it on to [`RelayConnections::store_status`].
     Status(usize, Box<Status>),
@@ -70,7 +70,7 @@ pub(super) enum Input {
 }
 
 /// A relay that the rank's traffic no longer takes.
-pub(super) struct Loss {
+pub(crate) struct Loss {
     pub relay_index: usize,
     /// Whether an established connection has failed. Otherwise the relay is suspected or no longer needed.
     pub is_closed: bool,
@@ -79,7 +79,7 @@ pub(super) struct Loss {
 
 /// Relays are named by their index among those of the site. After each call with `&mut Timers`, call
 /// [`take_losses`](Self::take_losses).
-pub(super) struct RelayConnections {
+pub(crate) struct RelayConnections {
     identity: Identity,
     process: RankIdentity,
     launch: RankLaunch,
@@ -210,14 +210,14 @@ impl RelayConnections {
         sessions.peek().is_some() && sessions.all(|session| session.is_bulk_output_blocked(now))
     }
 
-    pub fn is_ledger_published(&self, ledger: &Ledger) -> bool {
-        self.sessions.iter().any(|session| session.knows_ledger(ledger, self.identity.rank))
+    pub fn is_run_log_published(&self, run_log: &RunLog) -> bool {
+        self.sessions.iter().any(|session| session.knows_run_log(run_log, self.identity.rank))
     }
 
     /// Returns whether a relay's status shows this rank as settled.
     pub fn is_settlement_echoed(&self) -> bool {
         let mut statuses = self.iter_statuses().filter(|status| status.run_id == self.run_id);
-        statuses.any(|status| status.ledger.settled.contains(self.identity.rank))
+        statuses.any(|status| status.run_log.settled.contains(self.identity.rank))
     }
 
     /// Iterates over the last connection errors, each with its index into `Job::relays`.
@@ -398,13 +398,13 @@ impl RelayConnections {
         }
     }
 
-    /// `ledger` is the rank's own, with the facts of `status`.
+    /// `run_log` is the rank's own, with the facts of `status`.
     pub fn store_status(
         &mut self,
         now: Time,
         index: usize,
         status: Box<Status>,
-        ledger: &Ledger,
+        run_log: &RunLog,
         timers: &mut Timers,
     ) -> StatusChange {
         self.status_time = now;
@@ -421,10 +421,10 @@ impl RelayConnections {
         let is_bulk_stalled =
             session.detect_bulk_stall(now, self.table.get_counts(bulk), status.bulk_counts, is_recovering);
         session.get_dialer(Lane::Control).record_input(&mut self.table, status.is_answer);
-        let mut change = session.store_status(now, status, ledger);
-        // A relay that has restarted gets the ledger back at once.
+        let mut change = session.store_status(now, status, run_log);
+        // A relay that has restarted gets the run log back at once.
         change.needs_heartbeat |=
-            is_current && change.has_new_routes && !session.knows_ledger(ledger, self.identity.rank);
+            is_current && change.has_new_routes && !session.knows_run_log(run_log, self.identity.rank);
         change.has_new_summary &= is_current;
         if let Some(connection) = bulk.filter(|_| is_bulk_stalled) {
             self.close_connection(now, connection, ConnectError::Timeout, timers);
@@ -473,27 +473,27 @@ impl RelayConnections {
         &mut self,
         now: Time,
         index: usize,
-        (ledger, subscription, totals): (&Ledger, &Subscription, &RunTotals),
-        receipt_ages: &[ReceiptAge],
+        (run_log, subscription, totals): (&RunLog, &Subscription, &RunTotals),
+        acknowledgment_ages: &[AcknowledgmentAge],
     ) {
         let session = &mut self.sessions[index];
         let Some(connection) = session.get_connection(Lane::Control) else { return };
-        let mut ledger = session.select_unknown_facts(ledger);
-        if Defect::WithholdVerdicts.is_active() {
-            ledger.verdicts.clear();
+        let mut run_log = session.select_unknown_facts(run_log);
+        if Defect::WithholdFailures.is_active() {
+            run_log.failures.clear();
         }
         let status = session.status.as_ref().filter(|status| status.run_id == self.run_id);
-        let known_verdict_count = status.map_or(0, |status| status.ledger.verdicts.len());
+        let known_failure_count = status.map_or(0, |status| status.run_log.failures.len());
         self.run_clock = self.run_clock.or(self.run_id.map(|_| RunClock::new(now, Duration::ZERO)));
         let heartbeat = RankMessage::Heartbeat {
             timestamp: session.record_heartbeat(now, self.process.incarnation),
             run_id: self.run_id,
             run_time: self.run_clock.map_or(Duration::ZERO, |clock| clock.get_run_time(now)),
-            ledger: Box::new(ledger),
+            run_log: Box::new(run_log),
             totals: Box::new(RunTotals::clone(totals)),
-            receipt_ages: receipt_ages.into(),
+            acknowledgment_ages: acknowledgment_ages.into(),
             subscription: Box::new(Subscription {
-                known_verdict_count,
+                known_failure_count,
                 ranks: subscription.ranks.clone(),
                 groups: subscription.groups.clone(),
                 ..*subscription

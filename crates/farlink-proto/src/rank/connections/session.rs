@@ -10,7 +10,7 @@ use crate::connection::{ConnectionTable, Dialer, SilenceTimeouts};
 use crate::time::{PeerClock, Timestamp};
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::hop::{ByteCounts, RANK_HEARTBEAT_INTERVAL, Status};
-use crate::{ConnectError, ConnectionId, Frame, Lane, Ledger, Network, RankSet, Time};
+use crate::{ConnectError, ConnectionId, Frame, Lane, Network, RankSet, RunLog, Time};
 
 /// The mean interval between connection attempts.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,11 +29,11 @@ const MIN_PAYLOAD_LENGTH: u64 = 1 << 10;
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(700);
 /// Applies to the bulk connection just after a pause. If the whole node was paused, the relay's TCP has backed off.
 const RESUMED_STALL_TIMEOUT: Duration = Duration::from_millis(300);
-/// The same for the control connection, which leaves time to reconnect before the rank may make a verdict again.
+/// The same for the control connection, which leaves time to reconnect before the rank may declare a failure again.
 const RESUMED_ANSWER_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy)]
-pub(in crate::rank) struct ConnectionRole {
+pub(crate) struct ConnectionRole {
     /// Index among the relays of this site.
     pub relay_index: usize,
     pub lane: Lane,
@@ -41,7 +41,7 @@ pub(in crate::rank) struct ConnectionRole {
 
 /// Orders the paths to a rank. The default is the best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::rank) struct PathCost {
+pub(crate) struct PathCost {
     pub is_suspected: bool,
     /// Whether the pair's resends should try another relay first.
     pub has_lost_frames: bool,
@@ -50,14 +50,14 @@ pub(in crate::rank) struct PathCost {
 }
 
 /// How a status differs from the relay's previous one.
-pub(in crate::rank) struct StatusChange {
+pub(crate) struct StatusChange {
     pub needs_heartbeat: bool,
     pub has_new_routes: bool,
     /// The ranks that the relay no longer reaches.
     pub lost_ranks: RankSet,
     /// Whether the relay has learned of a silent relay.
     pub has_new_disruption: bool,
-    /// Whether it is the first summary, or one with a new verdict.
+    /// Whether it is the first summary, or one with a new declared failure.
     pub has_new_summary: bool,
 }
 
@@ -90,8 +90,8 @@ pub(super) struct RelaySession {
     bulk: BulkProgress,
     /// Until this time the bulk connection counts as blocked, because its predecessor timed out with unread output.
     blockage_end: Time,
-    /// The number of the rank's first verdicts that the relay is known to have.
-    published_verdict_count: usize,
+    /// The number of the rank's first declared failures that the relay is known to have.
+    published_failure_count: usize,
     /// A leader's answers to join requests. Other frames pass them, so that heartbeats do not wait for a whole site's.
     pub join_answers: VecDeque<Frame>,
     /// Absent while the rank does not use this relay.
@@ -117,7 +117,7 @@ impl RelaySession {
             grants: Grants::default(),
             bulk: BulkProgress::default(),
             blockage_end: Time(0),
-            published_verdict_count: 0,
+            published_failure_count: 0,
             join_answers: VecDeque::new(),
             selection: Some(Selection::default()),
             forwarding: None,
@@ -210,55 +210,55 @@ impl RelaySession {
         SilenceTimeouts { standby: is_direct.then_some(standby), replacement: Some(replacement) }
     }
 
-    /// Completes the status with the verdicts of the earlier ones.
-    pub fn store_status(&mut self, now: Time, mut status: Box<Status>, own_ledger: &Ledger) -> StatusChange {
+    /// Completes the status with the declared failures of the earlier ones.
+    pub fn store_status(&mut self, now: Time, mut status: Box<Status>, own_run_log: &RunLog) -> StatusChange {
         self.clock.observe_timestamp(now, &status.timestamp);
         let mut previous = self.status.take();
         if let Some(previous) = previous.as_mut().filter(|previous| previous.run_id == status.run_id) {
-            previous.ledger.verdicts.truncate(status.first_verdict_index);
-            previous.ledger.verdicts.append(&mut status.ledger.verdicts);
-            std::mem::swap(&mut previous.ledger.verdicts, &mut status.ledger.verdicts);
+            previous.run_log.failures.truncate(status.first_failure_index);
+            previous.run_log.failures.append(&mut status.run_log.failures);
+            std::mem::swap(&mut previous.run_log.failures, &mut status.run_log.failures);
         }
-        let unpublished = own_ledger.verdicts[self.published_verdict_count..].iter();
-        self.published_verdict_count +=
-            unpublished.take_while(|verdict| status.ledger.implies_verdict(verdict)).count();
+        let unpublished = own_run_log.failures[self.published_failure_count..].iter();
+        self.published_failure_count +=
+            unpublished.take_while(|failure| status.run_log.implies_failure(failure)).count();
         let same_run = previous.as_ref().filter(|previous| previous.run_id == status.run_id);
         let has_new_routes = same_run.is_none_or(|previous| previous.routes != status.routes);
         let mut lost_ranks =
             same_run.filter(|_| has_new_routes).map(|old| old.routes.reachable.clone()).unwrap_or_default();
         lost_ranks.remove_all(&status.routes.reachable);
-        let has_new_verdict = status.first_verdict_index < status.ledger.verdicts.len();
+        let has_new_failure = status.first_failure_index < status.run_log.failures.len();
         let change = StatusChange {
             needs_heartbeat: previous.is_none() || (status.needs_heartbeat && !status.is_answer),
             has_new_routes,
             lost_ranks,
             has_new_disruption: same_run.is_some_and(|previous| previous.disruption_count != status.disruption_count),
             has_new_summary: status.is_summary
-                && previous.is_some_and(|previous| !previous.is_summary || has_new_verdict),
+                && previous.is_some_and(|previous| !previous.is_summary || has_new_failure),
         };
         self.status = Some(status);
         change
     }
 
-    /// Returns whether the relay has every fact of `ledger`. A summary shows only the progress of `rank` itself.
-    pub fn knows_ledger(&self, ledger: &Ledger, rank: u32) -> bool {
+    /// Returns whether the relay has every fact of `run_log`. A summary shows only the progress of `rank` itself.
+    pub fn knows_run_log(&self, run_log: &RunLog, rank: u32) -> bool {
         self.status.as_ref().is_some_and(|status| {
-            let mut sets = ledger.list_sets().into_iter().zip(status.ledger.list_sets());
-            self.published_verdict_count == ledger.verdicts.len()
+            let mut sets = run_log.list_sets().into_iter().zip(status.run_log.list_sets());
+            self.published_failure_count == run_log.failures.len()
                 && match status.is_summary {
                     true => sets.all(|(own, known)| known.contains(rank) || !own.contains(rank)),
-                    false => status.ledger.includes_sets(ledger),
+                    false => status.run_log.includes_sets(run_log),
                 }
         })
     }
 
-    /// Returns at least the facts of `ledger` that the relay may lack.
-    pub fn select_unknown_facts(&self, ledger: &Ledger) -> Ledger {
-        let are_sets_known = self.status.as_ref().is_some_and(|status| status.ledger.includes_sets(ledger));
+    /// Returns at least the facts of `run_log` that the relay may lack.
+    pub fn select_unknown_facts(&self, run_log: &RunLog) -> RunLog {
+        let are_sets_known = self.status.as_ref().is_some_and(|status| status.run_log.includes_sets(run_log));
         let [closed, prepared, settled, confirmed] =
-            ledger.list_sets().map(|set| if are_sets_known { Default::default() } else { set.clone() });
-        Ledger {
-            verdicts: ledger.verdicts[self.published_verdict_count..].to_vec(),
+            run_log.list_sets().map(|set| if are_sets_known { Default::default() } else { set.clone() });
+        RunLog {
+            failures: run_log.failures[self.published_failure_count..].to_vec(),
             closed,
             prepared,
             settled,
@@ -326,7 +326,7 @@ impl RelaySession {
     fn forget_relay(&mut self, table: &mut ConnectionTable<ConnectionRole>) {
         self.get_dialer(Lane::Bulk).reset_dialer(table);
         (self.status, self.output_time) = (None, None);
-        (self.published_verdict_count, self.join_answers) = (0, VecDeque::new());
+        (self.published_failure_count, self.join_answers) = (0, VecDeque::new());
     }
 
     /// Closes a connection or an attempt. The loss of the control connection also closes the bulk connection.

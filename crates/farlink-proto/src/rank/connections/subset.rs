@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::session::SUSPICION_TIMEOUT;
 use super::{Loss, PathCost, RelayConnections};
 use crate::load::{LONG_ANSWER_TIMEOUT, compute_load_allowance, is_recovery_urgent};
-use crate::rank::failure_detector::MAX_HEALTHY_AGE;
 use crate::rank::identity::Identity;
+use crate::rank::membership::failure_detector::MAX_HEALTHY_AGE;
 use crate::rank::timers::{Timer, Timers};
 use crate::summary::MAX_SUBSETS_PER_RELAY;
 use crate::{Lane, Time};
@@ -31,7 +31,7 @@ pub(super) struct Selection {
 }
 
 /// The signs that the relays in use do not serve the join, the contact queries or a sender.
-pub(in crate::rank) struct JoinNeeds {
+pub(crate) struct JoinNeeds {
     /// The request lifetimes in which every rank has been connected without a commit. Each adds a relay.
     pub stalled_period_count: u32,
     /// Counts like the timeouts of a pair.
@@ -63,7 +63,7 @@ impl RelayConnections {
             .find(|index| self.compute_path_cost(now, *index, Lane::Control, rank) == Some(PathCost::default()))
     }
 
-    /// During join all ranks start at once, and no verdict is near. After a stall one may be.
+    /// During join all ranks start at once, and no declared failure is near. After a stall one may be.
     pub(super) fn get_answer_timeout(&self, now: Time) -> Duration {
         let is_urgent = self.run_id.is_some() && (is_recovery_urgent(&self.identity.job) || self.is_recovering(now));
         if is_urgent { ANSWER_TIMEOUT } else { LONG_ANSWER_TIMEOUT }

@@ -22,7 +22,7 @@ const MAX_REDUNDANT_QUEUE_LENGTH: u64 = 16 << 10;
 const BATCH_INTERVAL: Duration = Duration::from_micros(750);
 /// A shorter link has as many batches in flight, so that batching adds the same share to its latency.
 const BATCHES_PER_ROUND_TRIP: u32 = 60;
-/// An idle lane saves up this many batches, so that a reply does not wait behind the receipt that precedes it.
+/// An idle lane saves up this many batches, so that a reply does not wait behind the acknowledgment that precedes it.
 const SAVED_BATCH_COUNT: u32 = 3;
 /// Routed frames may use as much of the link as this relay's bulk frames, in bursts of this duration.
 const BURST_DURATION: Duration = Duration::from_millis(20);

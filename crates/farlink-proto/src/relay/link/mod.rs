@@ -23,8 +23,8 @@ use std::time::Duration;
 use self::control_lane::ControlLane;
 use self::dial_schedule::DialSchedule;
 use self::estimate::LinkEstimate;
-pub(super) use self::peer::{PathCost, Peer};
-pub(super) use self::reporting::LocalState;
+pub(crate) use self::peer::{PathCost, Peer};
+pub(crate) use self::reporting::LocalState;
 use self::reporting::Reporter;
 use self::sender::BulkSender;
 pub use self::state::{LinkReason, LinkState};
@@ -33,7 +33,7 @@ use self::stream_count::StreamCount;
 use super::api::RelayEvent;
 use super::context::{Context, PeerRole};
 use super::prober::{ProbeResult, Prober};
-use super::ranks::GrantPlan;
+use super::run::ranks::GrantPlan;
 use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
@@ -54,7 +54,7 @@ const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_INPUT_LENGTH: u64 = 100;
 
 /// What a frame from a peer means for the other parts of the relay.
-pub(super) enum LinkInput {
+pub(crate) enum LinkInput {
     Routed(Frame),
     /// `time` is a lower bound of when the reports were made. They answer a heartbeat of `echo_time`.
     Reports {
@@ -68,7 +68,7 @@ pub(super) enum LinkInput {
     Routes(RouteMessage),
 }
 
-pub(super) struct SiteLink {
+pub(crate) struct SiteLink {
     site: usize,
     peers: Vec<Peer>,
     state: StateMachine,

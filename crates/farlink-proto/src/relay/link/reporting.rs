@@ -8,7 +8,7 @@ use super::peer::Peer;
 use crate::Time;
 use crate::relay::context::Context;
 use crate::relay::lan_monitor::LanMonitor;
-use crate::relay::membership::REPORT_INTERVAL;
+use crate::relay::run::membership::REPORT_INTERVAL;
 use crate::relay::timers::Timer;
 use crate::summary::is_fragmented;
 use crate::wire::hop::{PeerHeartbeat, PeerMessage, RunReport, SourceReport, encode_hop_message};
@@ -18,7 +18,7 @@ const ATTACHMENT_PERIOD: Duration = Duration::from_secs(5);
 
 /// What the other parts of the relay contribute to those messages.
 #[derive(Clone, Copy)]
-pub(in crate::relay) struct LocalState<'a> {
+pub(crate) struct LocalState<'a> {
     pub reports: &'a [RunReport],
     /// When they were made.
     pub report_time: Time,
@@ -128,7 +128,7 @@ impl Reporter<'_> {
             (&job.sites[site].relays, self.context.relay + (now - Time(0)).div_duration_f64(REPORT_INTERVAL) as usize);
         // The progress of a large finalize is long. One peer gets it, and passes it on to its siblings.
         if job.has_relay_subsets(site) && peer.get_relay() != relays.start + turn % relays.len() {
-            let sets = runs.iter_mut().flat_map(|run| run.ledger.list_sets_mut());
+            let sets = runs.iter_mut().flat_map(|run| run.run_log.list_sets_mut());
             sets.filter(|set| is_fragmented(set)).for_each(|set| *set = Default::default());
         }
         let (timestamp, echo_time) =

@@ -17,7 +17,7 @@ impl SiteLink {
     }
 
     /// Iterates over the relay indexes of the peers that are live, or whose silence is too short to be an outage.
-    pub(in crate::relay) fn iter_recent_peers(&self, now: Time) -> impl Iterator<Item = usize> {
+    pub(crate) fn iter_recent_peers(&self, now: Time) -> impl Iterator<Item = usize> {
         let max_silence = MAX_RECENT_SILENCE + 2 * self.estimate.get_min_response_time();
         let is_recent = move |peer: &&Peer| {
             peer.is_live() || peer.get_session().get_heartbeat_time().is_some_and(|time| now - time <= max_silence)
@@ -25,12 +25,12 @@ impl SiteLink {
         self.peers.iter().filter(is_recent).map(Peer::get_relay)
     }
 
-    pub(in crate::relay) fn has_slow_direction(&self) -> bool {
+    pub(crate) fn has_slow_direction(&self) -> bool {
         self.estimate.is_slow() || self.peers.iter().any(Peer::is_rate_low)
     }
 
     /// Returns whether any connection to the peer `relay` uses small segments.
-    pub(in crate::relay) fn has_small_segments(&self, context: &Context, relay: usize) -> bool {
+    pub(crate) fn has_small_segments(&self, context: &Context, relay: usize) -> bool {
         let peer = self.get_peer(relay);
         let mut ids =
             peer.get_connections().iter_control_ids().chain(peer.get_streams().iter_streams().map(|(id, _)| id));
@@ -39,14 +39,14 @@ impl SiteLink {
 
     /// Returns the bytes that the peer `relay` has read from `stream`, and when that count last rose. It returns `None` if
     /// the stream has been closed.
-    pub(in crate::relay) fn get_stream_progress(&self, relay: usize, stream: ConnectionId) -> Option<(u64, Time)> {
+    pub(crate) fn get_stream_progress(&self, relay: usize, stream: ConnectionId) -> Option<(u64, Time)> {
         let (_, stream) = self.get_peer(relay).get_streams().iter_streams().find(|(id, _)| *id == stream)?;
         Some((stream.get_unconfirmed().get_confirmed_offset(), stream.get_progress_time()))
     }
 
     /// Returns the stream and the end offset of an unconfirmed frame of at least `length` to the peer `relay`. If the job
     /// has no such frame in flight, this sends padding.
-    pub(in crate::relay) fn send_test_frame(
+    pub(crate) fn send_test_frame(
         &mut self,
         now: Time,
         context: &mut Context,
@@ -63,7 +63,7 @@ impl SiteLink {
         streams.find_frame_end(length)
     }
 
-    pub(in crate::relay) fn send_route_message(&mut self, context: &mut Context, relay: usize, message: RouteMessage) {
+    pub(crate) fn send_route_message(&mut self, context: &mut Context, relay: usize, message: RouteMessage) {
         let peer = &self.peers[self.find_peer_index(relay)];
         if self.state.get_state() != LinkState::Down {
             self.control.send_frame(context, peer, encode_hop_message(&PeerMessage::Routes(message)), true);

@@ -10,7 +10,7 @@ const SLOW_RESET_DELAY: Duration = Duration::from_secs(2);
 const TRIAL_DURATION: Duration = Duration::from_secs(1);
 /// A link that overloads within this time after it was slow stays slow for longer each time, within these limits. A
 /// policer passes single frames as quickly as a fast link.
-const RELAPSE_PERIOD: Duration = Duration::from_secs(10);
+const REPEATED_OVERLOAD_PERIOD: Duration = Duration::from_secs(10);
 const MIN_SLOW_DURATION: Duration = Duration::from_millis(500);
 const MAX_SLOW_DURATION: Duration = Duration::from_secs(16);
 /// For this long, the overload of one link suggests that the gateway of all has slowed.
@@ -77,7 +77,7 @@ pub(super) struct StateMachine {
     /// When the connections are reset, unless the link is up again by then.
     reset_time: Option<Time>,
     /// Whether the link has resumed at its former rate, and has not yet carried that.
-    is_on_trial: bool,
+    is_rate_unconfirmed: bool,
     /// Whether the link is slow because its former rate has failed, and not only as a precaution.
     has_failed: bool,
     slow_duration: Duration,
@@ -126,13 +126,13 @@ impl StateMachine {
     /// Returns whether to close every connection, so that TCP does not go on sending what it holds.
     pub fn update_state(&mut self, now: Time, observation: Observation) -> bool {
         let (previous_state, mut needs_reset) = (self.get_state(), false);
-        self.is_on_trial &= !self.is_up || observation.echo_time < self.change_time + TRIAL_DURATION;
+        self.is_rate_unconfirmed &= !self.is_up || observation.echo_time < self.change_time + TRIAL_DURATION;
         let reason = match (previous_state, observation.is_up) {
             (LinkState::Down, false) => None,
             (LinkState::Down, true) => {
                 self.reset_time = None;
                 self.is_slow |= observation.is_probe_delayed;
-                Some(match (observation.is_probe_delayed, self.is_slow && self.is_on_trial) {
+                Some(match (observation.is_probe_delayed, self.is_slow && self.is_rate_unconfirmed) {
                     (true, _) => LinkReason::DelayedProbe,
                     (false, true) => LinkReason::RepeatedOutage,
                     (false, false) => LinkReason::AnsweredProbe,
@@ -144,7 +144,7 @@ impl StateMachine {
             }
             (LinkState::Fast, false) => {
                 self.reset_time = Some(now);
-                if std::mem::replace(&mut self.is_on_trial, true) {
+                if std::mem::replace(&mut self.is_rate_unconfirmed, true) {
                     self.enter_slow_state(now);
                 }
                 Some(LinkReason::UnansweredProbes)
@@ -154,7 +154,7 @@ impl StateMachine {
                 observation.overload.or(observation.low_rate).inspect(|_| self.enter_slow_state(now))
             }
             (LinkState::Slow, true) if observation.low_rate.is_none() && now >= self.slow_end => {
-                (self.is_slow, self.is_on_trial, self.exit_time) = (false, true, Some(now));
+                (self.is_slow, self.is_rate_unconfirmed, self.exit_time) = (false, true, Some(now));
                 Some(LinkReason::RecoveredRate)
             }
             (LinkState::Slow, true) => None,
@@ -167,7 +167,7 @@ impl StateMachine {
     }
 
     fn enter_slow_state(&mut self, now: Time) {
-        self.slow_duration = match self.exit_time.is_some_and(|time| now - time < RELAPSE_PERIOD) {
+        self.slow_duration = match self.exit_time.is_some_and(|time| now - time < REPEATED_OVERLOAD_PERIOD) {
             true => (2 * self.slow_duration).clamp(MIN_SLOW_DURATION, MAX_SLOW_DURATION),
             false => Duration::ZERO,
         };
@@ -217,7 +217,7 @@ mod tests {
     }
 
     #[test]
-    fn each_relapse_doubles_the_time_in_the_slow_state() {
+    fn each_repeated_overload_doubles_the_time_in_the_slow_state() {
         let (mut machine, mut seconds) = (StateMachine::default(), 1.0);
         update_state(&mut machine, seconds, UP);
         for expected_duration in [0.0, 0.5, 1.0, 2.0] {

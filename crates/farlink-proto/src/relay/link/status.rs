@@ -10,14 +10,14 @@ use crate::{ConnectError, RankSet, Time};
 
 impl SiteLink {
     /// Asks the live peers to fill their direction of the link with padding for `duration`.
-    pub(in crate::relay) fn request_reverse_padding(&mut self, context: &mut Context, duration: Duration) {
+    pub(crate) fn request_reverse_padding(&mut self, context: &mut Context, duration: Duration) {
         for peer in self.peers.iter().filter(|peer| peer.is_live()) {
             self.control.send_frame(context, peer, encode_hop_message(&PeerMessage::PaddingRequest(duration)), true);
         }
     }
 
     /// Returns the status of `peer` without its ranks.
-    pub(in crate::relay) fn describe_peer(
+    pub(crate) fn describe_peer(
         &self,
         now: Time,
         context: &Context,
@@ -47,12 +47,7 @@ impl SiteLink {
         }
     }
 
-    pub(in crate::relay) fn describe_link(
-        &self,
-        now: Time,
-        backlog_bytes: u64,
-        payload_wait: Option<Duration>,
-    ) -> LinkStatus {
+    pub(crate) fn describe_link(&self, now: Time, backlog_bytes: u64, payload_wait: Option<Duration>) -> LinkStatus {
         let measurement = self.estimate.get_measurement();
         LinkStatus {
             site: self.site,

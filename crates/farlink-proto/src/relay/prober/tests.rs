@@ -8,7 +8,7 @@ use crate::relay::context::Context;
 use crate::wire::handshake::PROTOCOL_VERSION;
 use crate::wire::hop::encode_hop_message;
 use crate::wire::probe::{ProbeMessage, ProbeReport, encode_padded_message};
-use crate::{Action, ConnectionId, Engine, Frame, Ledger, RelayEngine, Time};
+use crate::{Action, ConnectionId, Engine, Frame, RelayEngine, RunLog, Time};
 
 const RUN_ID: u64 = 7;
 
@@ -48,8 +48,8 @@ fn accept_frame(engine: &mut RelayEngine, now: Time, frame: &Frame) -> (Connecti
 fn add_fact(frame: &Frame) -> Frame {
     let mut message = frame.decode_message::<ProbeMessage>().unwrap();
     if let ProbeMessage::Answer { report, .. } | ProbeMessage::Confirmation { report, .. } = &mut message {
-        let ledger = Ledger { closed: 4.into(), ..Ledger::default() };
-        *report = ProbeReport { runs: vec![(Some(RUN_ID), None, 4.into(), ledger)], ..ProbeReport::default() };
+        let run_log = RunLog { closed: 4.into(), ..RunLog::default() };
+        *report = ProbeReport { runs: vec![(Some(RUN_ID), None, 4.into(), run_log)], ..ProbeReport::default() };
     }
     encode_hop_message(&message)
 }

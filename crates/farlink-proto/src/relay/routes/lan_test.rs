@@ -11,7 +11,7 @@ use super::row::RouteRow;
 use super::{MAX_TEST_DURATION, PATH_TIMEOUT, TICK_INTERVAL};
 use crate::load::compute_load_allowance;
 use crate::relay::context::Context;
-use crate::relay::ranks::{Attachment, Attachments};
+use crate::relay::run::ranks::{Attachment, Attachments};
 use crate::wire::hop::{RelayMessage, encode_hop_message, encode_padding};
 use crate::{ConnectionId, Lane, Time};
 

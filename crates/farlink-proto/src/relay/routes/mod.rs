@@ -7,7 +7,7 @@
 
 mod lan_test;
 mod rank_reports;
-pub(super) mod row;
+pub(crate) mod row;
 mod wan_test;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -50,7 +50,7 @@ struct RouteTest {
 }
 
 #[derive(Default)]
-pub(super) struct RouteTable {
+pub(crate) struct RouteTable {
     /// By relay, the last row with the time of its arrival.
     rows: BTreeMap<usize, (Time, RowVersion, RouteRow)>,
     test: Option<RouteTest>,
@@ -106,7 +106,7 @@ impl RelayEngine {
         self.start_monitoring(self.context.clock.convert_reading(now));
     }
 
-    pub(super) fn start_monitoring(&mut self, now: Time) {
+    pub(crate) fn start_monitoring(&mut self, now: Time) {
         if std::mem::replace(&mut self.routes.monitoring_end, now + MONITORING_DURATION) < now {
             self.routes.rows.retain(|_, (arrival_time, ..)| now - *arrival_time < MONITORING_INTERVAL);
         }
@@ -123,7 +123,7 @@ impl RelayEngine {
         trunks.insert(channel, trunk);
     }
 
-    pub(super) fn describe_routes(&self, now: Time) -> RouteReport {
+    pub(crate) fn describe_routes(&self, now: Time) -> RouteReport {
         RouteReport {
             rows: self.routes.iter_rows(now).map(|(_, row)| row).collect(),
             neighbors: self.list_neighbors(now),
@@ -145,7 +145,7 @@ impl RelayEngine {
     }
 
     /// Handles the request of an operator, who repeats it until all rows have arrived.
-    pub(super) fn request_route_test(&mut self, now: Time, test_id: u32) {
+    pub(crate) fn request_route_test(&mut self, now: Time, test_id: u32) {
         if self.queue_test(now, test_id) || now >= self.routes.next_request_time {
             self.spread_request(now, test_id);
         }
@@ -170,7 +170,7 @@ impl RelayEngine {
         }
     }
 
-    pub(super) fn handle_route_message(
+    pub(crate) fn handle_route_message(
         &mut self,
         now: Time,
         sender: usize,
@@ -215,7 +215,7 @@ impl RelayEngine {
         }
     }
 
-    pub(super) fn run_route_timer(&mut self, now: Time) {
+    pub(crate) fn run_route_timer(&mut self, now: Time) {
         if now < self.routes.monitoring_end {
             self.request_monitoring_test(now);
             self.context.timers.schedule_timer(Timer::Routes, now + REQUEST_INTERVAL);

@@ -1,4 +1,4 @@
-//! What ranks report about the paths that a relay cannot test: the local path, and receipts from other sites.
+//! What ranks report about the paths that a relay cannot test: the local path, and acknowledgments from other sites.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +18,7 @@ struct Report {
 
 /// The last report of each attached rank, by the site of its peer and the rank.
 #[derive(Default)]
-pub(in crate::relay) struct RankReports(BTreeMap<(usize, u32), Report>);
+pub(crate) struct RankReports(BTreeMap<(usize, u32), Report>);
 
 impl RankReports {
     /// Records that the messages between the attached `rank` and `peer` have waited for `duration`.
@@ -41,7 +41,7 @@ impl RankReports {
         reports.filter(move |(_, report)| now - report.arrival_time < REPORT_LIFETIME)
     }
 
-    /// Returns the longest time for which the payload of an attached rank has had no receipt from `site`.
+    /// Returns the longest time for which the payload of an attached rank has had no acknowledgment from `site`.
     pub fn find_payload_wait(&self, now: Time, site: usize) -> Option<Duration> {
         self.iter_reports(now, site).map(|(_, report)| report.duration.saturating_add(now - report.arrival_time)).max()
     }

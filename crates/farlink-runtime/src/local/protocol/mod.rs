@@ -120,7 +120,7 @@ pub(super) struct Protocol {
     contacts: ContactLog,
     membership: Membership,
     monitor: Monitor,
-    /// Watches only the ranks of this host, so congestion postpones none of its verdicts. Absent if there are none, or if
+    /// Watches only the ranks of this host, so congestion postpones none of its declared failures. Absent if there are none, or if
     /// they are the whole site.
     host_monitor: Option<Monitor>,
     /// The arrival time of the last data from each other host.

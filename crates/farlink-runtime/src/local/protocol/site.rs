@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use farlink_proto::{Cause, Error, RankSet, Verdict};
+use farlink_proto::{Cause, Error, Failure, RankSet};
 
 use super::{Peer, Phase, Protocol, Subscription, check_unmatched_receive};
 use crate::local::contact_log::ContactLog;
@@ -93,8 +93,8 @@ impl Protocol {
         if self.membership.has_failed(rank) || self.membership.is_site_finished() {
             return;
         }
-        for witness in self.monitor.start_payload_check(now, duration, |rank| !self.membership.has_failed(rank)) {
-            self.push_padded_control(witness, Control::PayloadProbe);
+        for quorum_peer in self.monitor.start_payload_check(now, duration, |rank| !self.membership.has_failed(rank)) {
+            self.push_padded_control(quorum_peer, Control::PayloadProbe);
         }
         if self.monitor.is_stall_expired(duration) {
             self.add_notice(Notice { ranks: rank..rank + 1, observer: Some(self.rank) });
@@ -127,7 +127,7 @@ impl Protocol {
         self.monitor.find_longest_silence(now)
     }
 
-    /// Returns whether `handle_timeout` would probe or make a verdict.
+    /// Returns whether `handle_timeout` would probe or declare a failure.
     pub(in crate::local) fn is_monitor_due(&self, now: Instant) -> bool {
         now >= self.monitor.get_deadline()
     }
@@ -182,12 +182,12 @@ impl Protocol {
         if let Error::Failed(cause) = failure? { Some(cause) } else { None }
     }
 
-    /// Returns the site's first failure as a verdict for the relays, if this rank has detected it by a timeout. They may
+    /// Returns the site's first failure as a declared failure for the relays, if this rank has detected it by a timeout. They may
     /// hear both ranks, and so know nothing of it. It separates no rank from one at another site.
-    pub(in crate::local) fn find_own_verdict(&self) -> Option<Verdict> {
+    pub(in crate::local) fn find_own_failure(&self) -> Option<Failure> {
         match self.get_site_failure()? {
             cause @ &Cause::Unreachable { source, destination, .. } if source == self.rank => {
-                Some(Verdict { first: source.into(), second: destination.into(), cause: cause.clone() })
+                Some(Failure { first: source.into(), second: destination.into(), cause: cause.clone() })
             }
             _ => None,
         }
@@ -215,7 +215,7 @@ impl Protocol {
         let is_live = |rank| !is_finished && !self.membership.has_failed(rank);
         if self.is_monitor_due(now) {
             self.monitor
-                .postpone_verdicts(|rank| self.host_input_times.get(self.contacts.find_host_id(rank)?).copied());
+                .postpone_failures(|rank| self.host_input_times.get(self.contacts.find_host_id(rank)?).copied());
         }
         let site_actions = self.monitor.handle_timeout(now, is_live);
         let is_on_host = |rank| self.contacts.find_host_id(rank) == self.contacts.find_host_id(self.rank);

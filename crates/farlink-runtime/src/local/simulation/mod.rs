@@ -104,9 +104,9 @@ fn rank_detects_the_pause_of_a_rank_of_its_host_without_other_hosts() {
     assert_eq!(check_results(&scenario, &run_scenario(&scenario)), Ok(()));
 }
 
-/// In these seeds, half of the site is lost, and a witness of the other half fails during the quorum check.
+/// In these seeds, half of the site is lost, and a quorum peer of the other half fails during the quorum check.
 #[test]
-fn failure_of_a_witness_delays_no_other_verdict() {
+fn failure_of_a_quorum_peer_delays_no_other_failure() {
     for seed in [500, 902, 930] {
         let scenario = Scenario::generate(Family::SuccessiveLosses, seed);
         assert_eq!(check_results(&scenario, &run_scenario(&scenario)), Ok(()), "seed {seed}");
@@ -141,7 +141,7 @@ fn expect_violation(family: Family, rule: Rule, run: impl Fn(&mut Scenario) -> V
 }
 
 #[test]
-fn checker_finds_early_and_late_verdicts() {
+fn checker_finds_early_and_late_failures() {
     expect_violation(Family::Transient, Rule::NoSpuriousError, |scenario| {
         Site::new(scenario, scenario.failure_timeout - 1000).run_ranks()
     });

@@ -1,4 +1,4 @@
-//! Cuts of hosts from their site that heal while the verdicts of both sides are due.
+//! Cuts of hosts from their site that heal while the declared failures of both sides are due.
 
 use super::scenario::{ERROR_MARGIN, Effect, Message, Scenario};
 use super::{create_message, run_scenario};

@@ -182,7 +182,7 @@ impl Scenario {
     fn add_loss(&mut self, start: u64, random: &mut ChaCha8Rng) {
         let rank = random.random_range(0..self.hosts.len());
         let long_pause = start + self.failure_timeout + random.random_range(ERROR_MARGIN..20_000);
-        // Stalls postpone a verdict, so a rank that resumes might escape it.
+        // Stalls postpone a declared failure, so a rank that resumes might escape it.
         let end = if random.random() || self.stall_allowance > 0 { NEVER } else { long_pause };
         let ranks = match random.random_range(0..3) {
             0 => return self.add_kill(rank, start),

@@ -1,7 +1,7 @@
 //! The one part of the wide-area finalize that the local path relies on.
 //!
 //! An excluded rank closes its sockets, and a settled rank cannot tell that from a regular exit. But its finalize also
-//! waits for the excluded rank to settle at the relays, which that rank does only after a verdict.
+//! waits for the excluded rank to settle at the relays, which that rank does only after a declared failure.
 //! `failure_of_a_local_finalize_fails_a_rank_whose_own_has_succeeded` in `farlink-proto` tests that on the engines.
 
 use farlink_proto::{Error, FinalizeReport};

@@ -42,7 +42,7 @@ fn assert_transfer(endpoints: &[LocalEndpoint], sources: &[u32], length: usize, 
     assert_delivery(endpoints, 1, 0);
 }
 
-/// A probe waits for about 8 s behind the payload, and 256 KiB of it take longer than a verdict.
+/// A probe waits for about 8 s behind the payload, and 256 KiB of it take longer than a declared failure.
 fn assert_slow_transfer(sources: &[u32]) {
     run_in_namespace(|| {
         let endpoints = start_pair(1, Duration::from_secs(1));

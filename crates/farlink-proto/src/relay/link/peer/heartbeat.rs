@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::relay::membership::REPORT_INTERVAL;
+use crate::relay::run::membership::REPORT_INTERVAL;
 
 #[derive(Default)]
 pub(in crate::relay::link) struct HeartbeatSchedule {

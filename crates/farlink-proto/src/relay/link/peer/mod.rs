@@ -17,7 +17,7 @@ use farlink_config::BulkTransport;
 use self::connections::PeerConnections;
 use self::dialers::{DialPlan, RELAXED_INTERVAL};
 pub(super) use self::heartbeat::HeartbeatSchedule;
-pub(in crate::relay) use self::session::Session;
+pub(crate) use self::session::Session;
 use self::streams::{Confirmation, Streams};
 use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use crate::connection::extend_quarantine;
@@ -48,14 +48,14 @@ const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(200);
 
 /// Orders the peers as next hops. The default is the best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::relay) struct PathCost {
+pub(crate) struct PathCost {
     pub is_silent: bool,
     /// Whether the path corrupts frames, may drop large packets, ends at a relay without a LAN, or is far slower than the link.
     pub is_faulty: bool,
     pub is_draining: bool,
 }
 
-pub(in crate::relay) struct Peer {
+pub(crate) struct Peer {
     /// Index into `Job::relays`.
     relay: usize,
     connections: PeerConnections,

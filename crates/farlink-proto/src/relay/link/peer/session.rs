@@ -13,7 +13,7 @@ use crate::{RankSet, Time};
 const HEARTBEAT_BURST_GAP: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
-pub(in crate::relay) struct Session {
+pub(crate) struct Session {
     incarnation: u64,
     clock: PeerClock,
     delay: DelayFilter,

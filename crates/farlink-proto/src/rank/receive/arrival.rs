@@ -1,0 +1,110 @@
+//! The chunks of a received frame, on their way from its payload to the receive buffers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use farlink_codec::compression::{ChunkFormat, Decoder};
+use farlink_codec::{ByteOrder, compute_canonical_crc};
+
+use crate::defect::Defect;
+use crate::rank::compression::{StepParts, StepPool, Steps, UNDECODABLE};
+use crate::rank::receive::sink::Sink;
+use crate::rank::resources::PairResources;
+use crate::wire::pool::PooledBuffer;
+use crate::wire::routed::{Route, Segment};
+use crate::{Frame, WireError};
+
+/// One segment of the frame.
+pub(crate) struct ArrivedSegment {
+    pub segment: Segment,
+    /// Its part of the frame's payload.
+    pub range: Range<usize>,
+    /// The steps that predict its chunk. `None` if there is nothing to verify: no chunk, or a late duplicate.
+    pub reference: Option<Result<StepParts, WireError>>,
+    /// Present if the message had a receive when the frame arrived. The verified values are then written to it.
+    pub sink: Option<Sink>,
+    /// The verified values. Without `sink`, they keep at most an eighth more memory alive than their length.
+    pub values: Bytes,
+    pub earlier_steps: Steps,
+}
+
+pub(crate) struct Arrival {
+    pub frame: Frame,
+    pub route: Route,
+    /// After verification: those that precede the first damaged one.
+    pub segments: Vec<ArrivedSegment>,
+    /// Present after verification.
+    pub result: Option<Result<(), WireError>>,
+    byte_order: ByteOrder,
+    /// Present if a chunk is compressed or retained.
+    pub codec: Option<(Decoder, StepPool)>,
+}
+
+impl Arrival {
+    pub fn new(resources: &mut PairResources, frame: Frame, route: Route, segments: Vec<ArrivedSegment>) -> Self {
+        let mut chunks = segments.iter().filter_map(|arrived| arrived.segment.chunk.as_ref());
+        let codec = chunks
+            .any(|chunk| chunk.encoded_length.is_some() || chunk.reference.is_some() || chunk.retained_step_count > 0)
+            .then(|| (resources.decoders.pop().unwrap_or_default(), resources.step_pool.clone()));
+        Self { frame, route, segments, result: None, byte_order: resources.byte_order, codec }
+    }
+
+    pub fn get_decoded_length(&self) -> u64 {
+        self.segments.iter().flat_map(|arrived| &arrived.segment.chunk).map(|chunk| u64::from(chunk.length)).sum()
+    }
+
+    /// Decodes, verifies and writes each chunk while it is in the cache.
+    pub fn verify_chunks(&mut self) {
+        if self.result.is_some() {
+            return;
+        }
+        self.result = Some(Ok(()));
+        for (index, arrived) in self.segments.iter_mut().enumerate() {
+            if let Err(error) = arrived.verify_chunk(&self.frame.payload, self.byte_order, self.codec.as_mut()) {
+                self.result = Some(Err(error));
+                return self.segments.truncate(index);
+            }
+        }
+    }
+}
+
+impl ArrivedSegment {
+    fn verify_chunk(
+        &mut self,
+        payload: &Bytes,
+        byte_order: ByteOrder,
+        codec: Option<&mut (Decoder, StepPool)>,
+    ) -> Result<(), WireError> {
+        let Some((chunk, reference)) = self.segment.chunk.as_ref().zip(self.reference.take()) else { return Ok(()) };
+        let format = ChunkFormat { layout: &self.segment.class.layout, offset: chunk.offset, byte_order };
+        let (received, length) = (&payload[self.range.clone()], chunk.length as usize);
+        let mut own_values = None;
+        if let Some((decoder, pool)) = codec {
+            self.earlier_steps = reference?.join_steps(pool, length);
+            if chunk.encoded_length.is_some() {
+                let references: Vec<_> = self.earlier_steps.iter().map(|step| &step[..]).collect();
+                let mut output = pool.allocate_step(length);
+                decoder.decode_chunk(format, received, &references, output.as_mut()).map_err(|_| UNDECODABLE)?;
+                own_values = Some(Bytes::from_owner(output));
+            } else if chunk.retained_step_count > 0 {
+                own_values = Some(pool.concatenate_parts([received], length));
+            }
+            self.earlier_steps.truncate(usize::from(chunk.retained_step_count).saturating_sub(1));
+        }
+        let values = own_values.as_deref().unwrap_or(received);
+        if chunk.crc != compute_canonical_crc(format.layout, format.offset, values, byte_order)
+            && !(Defect::SkipChecksum.is_active() || Defect::ConvertTwice.is_active())
+        {
+            return Err(WireError("a chunk fails its CRC"));
+        }
+        self.sink.iter().for_each(|sink| sink.write_range(chunk.offset, values));
+        self.values = own_values.unwrap_or_else(|| {
+            if self.sink.is_some() || length + length / 8 >= PooledBuffer::compute_capacity(payload.len()) {
+                payload.slice(self.range.clone())
+            } else {
+                Bytes::copy_from_slice(received)
+            }
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,470 @@
+//! The messages that a rank sends to one peer: what to transmit next, and what is acknowledged.
+
+mod bulk_queue;
+mod credit;
+mod encoding;
+mod frame;
+mod source;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::RangeInclusiveSet;
+
+use self::bulk_queue::BulkQueue;
+pub use self::credit::SendCredit;
+use self::frame::ChunkData;
+pub(crate) use self::frame::{Batch, PlannedFrame};
+pub(crate) use self::source::{CopyTask, EndedSend, Source};
+use crate::Time;
+use crate::defect::Defect;
+use crate::rank::api::{Error, OperationId, SendMode, SendRequest};
+use crate::rank::budgets::{CopyCharge, OutstandingSend};
+use crate::rank::compression::receiver_load::ReceiverLoad;
+use crate::rank::compression::{EncodedChunk, FramePolicy, History, Pipeline};
+use crate::rank::receive::byte_ranges::ByteRanges;
+use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
+use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
+use crate::rank::task::{MIN_TASK_LENGTH, Work};
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, MessageClass, Segment, Selector};
+
+/// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
+/// the send half a round trip before the acknowledgment could.
+const COPIED_TAIL_LENGTH: u64 = 16 << 20;
+/// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
+/// than its transmission.
+const MAX_COPYING_BACKLOG: u64 = 1 << 20;
+/// The charge against a frame's capacity for the metadata of one segment.
+pub(crate) const SEGMENT_OVERHEAD: u64 = 16;
+const MAX_SEGMENT_COUNT: usize = 512;
+/// A message is not cut into a shorter chunk than this to fill a frame.
+const MIN_CHUNK_LENGTH: u64 = 512;
+/// Keeps the values in untyped bytes whole, for the sake of compression.
+const CHUNK_ALIGNMENT: u64 = 16;
+
+struct Message {
+    /// The peer and the sequence number.
+    id: (u32, u64),
+    class: MessageClass,
+    tag: u32,
+    length: u64,
+    mode: SendMode,
+    source: Source,
+    /// The part of the send budget that it uses, from the start of its copy.
+    charge: Option<CopyCharge>,
+    _outstanding_send: OutstandingSend,
+    /// Present if the data looks compressible.
+    pipeline: Option<Box<Pipeline>>,
+    /// Whether the data travels with the envelope on the control lane.
+    is_inline: bool,
+    is_envelope_acknowledged: bool,
+    is_deferred: bool,
+    is_matched: bool,
+    /// Data that waits for the bulk lane.
+    unsent: ByteRanges,
+    unacknowledged: ByteRanges,
+    /// Data below this offset was transmitted and not deferred, so transmitting it again is a resend.
+    transmitted_end: u64,
+}
+
+impl Message {
+    fn get_backlog(&self) -> u64 {
+        let unsent = self.unsent.get_ranges().iter().filter(|_| !self.is_deferred);
+        unsent.map(|range| range.end - range.start + SEGMENT_OVERHEAD).sum()
+    }
+
+    fn queue_unacknowledged(&mut self, range: &Range<u64>) {
+        self.unacknowledged.iter_overlaps(range).for_each(|part| self.unsent.insert_range(part));
+    }
+
+    /// Completes the send by copying the unacknowledged data, if it is at most `limit` and fits the budget.
+    fn try_buffer(&mut self, resources: &mut PairResources, limit: u64) {
+        if self.charge.is_some() || self.mode == SendMode::Synchronous {
+            return;
+        }
+        let range = self.unacknowledged.get_ranges().first().map_or(self.length, |range| range.start)..self.length;
+        let retained = self
+            .pipeline
+            .as_ref()
+            .and_then(|pipeline| pipeline.collect_pieces(self.unacknowledged.get_ranges().iter()));
+        let length = if retained.is_some() { 0 } else { range.end - range.start };
+        // Deferred fields can fill the rest of the budget for as long as the receiver leaves them.
+        let may_use_reserve = self.mode == SendMode::Blocking || (length <= SMALL_MESSAGE_LENGTH && self.is_inline);
+        self.charge = (length <= limit).then(|| resources.budgets.try_charge_copy(length, may_use_reserve)).flatten();
+        if self.charge.is_none() {
+            resources.uncopied_sends.extend((self.mode == SendMode::Blocking).then_some(self.id));
+            return;
+        }
+        if let Some(pieces) = retained {
+            self.replace_source(resources, Source::Pieces(pieces.into()));
+        } else if length < MIN_TASK_LENGTH {
+            self.replace_source(resources, self.source.copy_range(&self.class.layout, range));
+        } else {
+            let (source, layout) = (self.source.clone(), self.class.layout.clone());
+            let copy = CopyTask { id: self.id, source, layout, range, pieces: Vec::new() };
+            resources.tasks.push_back(Work::Copy(copy).into());
+        }
+    }
+
+    fn replace_source(&mut self, resources: &mut PairResources, source: Source) {
+        release_source(std::mem::replace(&mut self.source, source), resources, Ok(()));
+    }
+
+    fn create_segment(&self, sequence: u64, chunk: Option<Chunk>) -> Segment {
+        Segment { sequence, class: self.class.clone(), tag: self.tag, message_length: self.length, chunk }
+    }
+}
+
+fn release_source(source: Source, resources: &mut PairResources, result: Result<(), Error>) {
+    match source {
+        Source::Caller(operation, buffer) => resources.end_send(EndedSend { operation, result, buffer }),
+        Source::Pieces(_) => resources.late_error = resources.late_error.take().or(result.err()),
+    }
+}
+
+/// A segment of a transmission: a sequence number and a range of data, which is empty for an envelope alone.
+pub(crate) type SegmentRange = (u64, Range<u64>);
+
+pub(crate) struct Outbound {
+    pub history: History,
+    pub receiver_load: ReceiverLoad,
+    messages: BTreeMap<u64, Message>,
+    credit: SendCredit,
+    /// Messages whose envelope waits for the control lane.
+    envelope_queue: BTreeSet<u64>,
+    /// Earlier envelopes have been queued there. Later ones belong to small messages, and travel with their data.
+    announced_end: u64,
+    bulk_queue: BulkQueue,
+    backlog: u64,
+    unacknowledged_envelope_count: usize,
+    /// The number of messages with a pipeline.
+    compressible_count: usize,
+    /// The messages that the peer has rejected. A rejection may arrive more than once.
+    rejected: RangeInclusiveSet<u64>,
+}
+
+impl Outbound {
+    pub fn new(guaranteed_credit: u64) -> Self {
+        Self {
+            history: History::default(),
+            receiver_load: ReceiverLoad::default(),
+            messages: BTreeMap::new(),
+            credit: SendCredit::new(guaranteed_credit),
+            envelope_queue: BTreeSet::new(),
+            announced_end: 0,
+            bulk_queue: BulkQueue::default(),
+            backlog: 0,
+            unacknowledged_envelope_count: 0,
+            compressible_count: 0,
+            rejected: RangeInclusiveSet::new(),
+        }
+    }
+
+    pub fn get_backlog(&self) -> u64 {
+        self.backlog
+    }
+
+    pub fn has_queued_envelopes(&self) -> bool {
+        !self.envelope_queue.is_empty()
+    }
+
+    pub fn get_queued_envelope_count(&self) -> usize {
+        self.envelope_queue.len()
+    }
+
+    pub fn has_unacknowledged_envelopes(&self) -> bool {
+        self.unacknowledged_envelope_count > 0
+    }
+
+    pub fn add_message(
+        &mut self,
+        now: Time,
+        resources: &mut PairResources,
+        operation: OperationId,
+        request: SendRequest,
+        is_inline: bool,
+    ) {
+        let is_candidate = resources.encoder.is_enabled && !is_inline && !self.receiver_load.is_slow(now);
+        let sequence = self.credit.get_next_sequence();
+        let pipeline = is_candidate.then(|| self.history.add_message(now, resources, sequence, &request)).flatten();
+        self.compressible_count += usize::from(pipeline.is_some());
+        let SendRequest { destination, context, tag, layout, mode, buffer } = request;
+        let (length, is_buffered) = (buffer.get_length(), buffer.is_buffered());
+        let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
+        let message = Message {
+            id: (destination, sequence),
+            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous, is_buffered },
+            pipeline,
+            tag,
+            length,
+            mode,
+            source: Source::new(operation, buffer),
+            charge: None,
+            _outstanding_send: resources.budgets.add_send(),
+            is_inline,
+            is_envelope_acknowledged: false,
+            is_deferred: false,
+            is_matched: false,
+            unsent: ByteRanges::default(),
+            unacknowledged: ByteRanges::from_length(length),
+            transmitted_end: 0,
+        };
+        self.messages.insert(sequence, message);
+        self.unacknowledged_envelope_count += 1;
+        resources.outstanding_send_count += 1;
+        resources.statistics.sent_messages += 1;
+        let admitted = self.credit.add_message((context, tag));
+        resources.statistics.credit_waits += u64::from(admitted.is_empty());
+        if admitted.is_empty() && mode == SendMode::Blocking {
+            self.update_message(resources, sequence, |message, resources| message.try_buffer(resources, u64::MAX));
+        }
+        admitted.for_each(|sequence| self.admit_message(resources, sequence));
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.credit.get_next_sequence()
+    }
+
+    /// Repeats the attempt to copy the blocking send `sequence`, unless its receiver has begun to acknowledge the payload.
+    pub fn retry_copy(&mut self, resources: &mut PairResources, sequence: u64) {
+        self.update_message(resources, sequence, |message, resources| {
+            if message.unacknowledged.get_ranges().first().is_none_or(|range| range.start == 0) {
+                message.try_buffer(resources, u64::MAX);
+            }
+        });
+    }
+
+    pub fn raise_credit(&mut self, resources: &mut PairResources, credit: u64) {
+        self.credit.raise_credit(credit).for_each(|sequence| self.admit_message(resources, sequence));
+    }
+
+    pub fn handle_demand(&mut self, resources: &mut PairResources, selector: Selector, received_end: u64) {
+        let admitted = match resources.is_finalizing {
+            true => self.credit.handle_demand_in_finalize(selector, received_end),
+            false => self.credit.handle_demand(selector, received_end),
+        };
+        admitted.for_each(|sequence| self.admit_message(resources, sequence));
+    }
+
+    fn admit_message(&mut self, resources: &mut PairResources, sequence: u64) {
+        // Matching is in send order, so an envelope on the control lane takes its predecessors along.
+        if self
+            .messages
+            .get(&sequence)
+            .is_some_and(|message| message.is_inline || message.length > SMALL_MESSAGE_LENGTH)
+        {
+            let earlier = self.messages.range(self.announced_end..=sequence);
+            let missing = earlier.filter(|(_, message)| !message.is_envelope_acknowledged);
+            self.envelope_queue.extend(missing.map(|(sequence, _)| *sequence));
+            self.announced_end = sequence + 1;
+        }
+        let is_backlogged = self.backlog > MAX_COPYING_BACKLOG;
+        self.update_message(resources, sequence, |message, resources| {
+            if !message.is_inline {
+                message.unsent = message.unacknowledged.clone();
+            }
+            if message.mode == SendMode::Blocking {
+                message.try_buffer(resources, u64::MAX);
+            } else if message.is_inline || !is_backlogged {
+                message.try_buffer(resources, SMALL_MESSAGE_LENGTH);
+            }
+        });
+    }
+
+    /// Applies `update` to a message, if it still exists, and maintains the queues and totals.
+    fn update_message(
+        &mut self,
+        resources: &mut PairResources,
+        sequence: u64,
+        update: impl FnOnce(&mut Message, &mut PairResources),
+    ) {
+        let Some(message) = self.messages.get_mut(&sequence) else { return };
+        let (old_backlog, was_acknowledged) = (message.get_backlog(), message.is_envelope_acknowledged);
+        update(message, resources);
+        let backlog = message.get_backlog();
+        self.backlog = self.backlog - old_backlog + backlog;
+        match (old_backlog, backlog) {
+            (0, 1..) => self.bulk_queue.add_message(sequence, message.length),
+            (1.., 0) => self.bulk_queue.remove_message(sequence),
+            _ => {}
+        }
+        if message.is_envelope_acknowledged && !was_acknowledged {
+            self.unacknowledged_envelope_count -= 1;
+            self.envelope_queue.remove(&sequence);
+        }
+        if message.is_envelope_acknowledged
+            && message.unacknowledged.is_empty()
+            && (message.is_matched || !message.class.is_synchronous)
+        {
+            self.remove_message(resources, sequence, Ok(()));
+        }
+    }
+
+    pub fn remove_message(&mut self, resources: &mut PairResources, sequence: u64, result: Result<(), Error>) {
+        let Some(message) = self.messages.remove(&sequence) else { return };
+        self.backlog -= message.get_backlog();
+        self.bulk_queue.remove_message(sequence);
+        self.envelope_queue.remove(&sequence);
+        self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
+        resources.outstanding_send_count -= 1;
+        if let Some(pipeline) = message.pipeline {
+            self.compressible_count -= 1;
+            self.history.finish_message(sequence, *pipeline);
+        }
+        release_source(message.source, resources, result);
+    }
+
+    /// Fails a message that `peer` has finalized without receiving. It may have been stored and acknowledged before.
+    pub fn handle_rejection(&mut self, resources: &mut PairResources, peer: u32, sequence: u64) {
+        let error = Error::PeerFinalized { rank: peer };
+        if self.messages.contains_key(&sequence) {
+            self.remove_message(resources, sequence, Err(error));
+        } else if !self.rejected.contains(&sequence) {
+            resources.late_error.get_or_insert(error);
+        }
+        self.rejected.insert(sequence..=sequence);
+    }
+
+    pub fn finish_copy(&mut self, resources: &mut PairResources, copy: CopyTask) {
+        if let Some(message) = self.messages.get_mut(&copy.id.1) {
+            message.replace_source(resources, copy.source);
+        }
+    }
+
+    pub fn fail_messages(&mut self, resources: &mut PairResources, error: &Error) {
+        while let Some(&sequence) = self.messages.keys().next() {
+            self.remove_message(resources, sequence, Err(error.clone()));
+        }
+    }
+
+    pub fn acknowledge_segment(
+        &mut self,
+        resources: &mut PairResources,
+        (sequence, range): SegmentRange,
+        is_deferred: bool,
+    ) {
+        self.update_message(resources, sequence, |message, resources| {
+            message.is_envelope_acknowledged = true;
+            if is_deferred {
+                // The notice of the match can overtake this acknowledgment.
+                message.is_deferred = !message.is_matched;
+                message.is_inline = false;
+                message.transmitted_end = 0;
+                if let Some(pipeline) = message.pipeline.as_mut().filter(|_| message.is_deferred) {
+                    pipeline.discard_chunks();
+                }
+                message.queue_unacknowledged(&range);
+                if message.length <= SMALL_MESSAGE_LENGTH {
+                    message.try_buffer(resources, SMALL_MESSAGE_LENGTH);
+                }
+            } else if !range.is_empty() {
+                message.unacknowledged.remove_range(&range);
+                message.unsent.remove_range(&range);
+            }
+        });
+    }
+
+    /// Acknowledges the messages below `end`. One that awaits only its match ends the pass, so none is visited repeatedly.
+    pub fn acknowledge_messages(&mut self, resources: &mut PairResources, end: u64) {
+        while let Some(&sequence) = self.messages.keys().next().filter(|sequence| **sequence < end) {
+            self.acknowledge_segment(resources, (sequence, 0..u64::MAX), false);
+            if self.messages.contains_key(&sequence) {
+                return;
+            }
+        }
+    }
+
+    pub fn handle_match(&mut self, resources: &mut PairResources, sequence: u64) {
+        self.update_message(resources, sequence, |message, _| {
+            (message.is_matched, message.is_deferred) = (true, false)
+        });
+    }
+
+    /// Queues a segment of a lost transmission again, as far as it is not acknowledged.
+    pub fn requeue_segment(&mut self, resources: &mut PairResources, (sequence, range): &SegmentRange) {
+        let Some(message) = self.messages.get_mut(sequence).filter(|_| !Defect::SkipResend.is_active()) else { return };
+        // The control lane is not paced, so resent payload there would prolong the congestion that delayed it.
+        message.is_inline &= message.length <= ALWAYS_INLINE_LENGTH;
+        if !message.is_inline && !range.is_empty() {
+            self.update_message(resources, *sequence, |message, _| message.queue_unacknowledged(range));
+        } else if !message.is_envelope_acknowledged {
+            self.envelope_queue.insert(*sequence);
+        }
+    }
+
+    /// Removes envelopes, with their inline data, from the queue until they fill `capacity`.
+    pub fn take_envelopes(&mut self, resources: &mut PairResources, capacity: u64) -> Batch {
+        let mut batch = Batch::default();
+        while batch.compute_length() < capacity
+            && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
+            && let Some(sequence) = self.envelope_queue.pop_first()
+        {
+            let message = &self.messages[&sequence];
+            let length = if message.is_inline { message.length } else { 0 };
+            self.append_segment(resources, &mut batch, (sequence, 0..length), None);
+        }
+        batch
+    }
+
+    /// Removes data from the backlog until it fills most of `capacity`. A first chunk that is already encoded may exceed
+    /// the remainder of a grant, but not a whole one.
+    pub fn take_chunks(&mut self, resources: &mut PairResources, capacity: u64, policy: FramePolicy) -> Batch {
+        let mut batch = Batch::default();
+        let mut room = capacity;
+        while room >= MIN_CHUNK_LENGTH.max(capacity / 8)
+            && batch.payload_length as u64 + u64::from(batch.saved_length) + MAX_PAYLOAD_LENGTH as u64
+                <= MAX_DECODED_LENGTH
+            && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
+            && let Some(sequence) = self.bulk_queue.get_next_message()
+        {
+            let mut next = None;
+            self.update_message(resources, sequence, |message, _| {
+                next = message.take_chunk(room, batch.segment_ranges.is_empty(), policy);
+            });
+            let Some((range, encoded)) = next else { break };
+            self.bulk_queue.record_chunk(sequence, self.messages[&sequence].length, range.end - range.start);
+            self.append_segment(resources, &mut batch, (sequence, range), encoded);
+            room = capacity.saturating_sub(batch.compute_length());
+        }
+        batch
+    }
+
+    /// Appends `encoded`, or else the raw data of the segment.
+    fn append_segment(
+        &mut self,
+        resources: &mut PairResources,
+        batch: &mut Batch,
+        (sequence, range): SegmentRange,
+        encoded: Option<EncodedChunk>,
+    ) {
+        let message = self.messages.get_mut(&sequence).expect("a segment_range belongs to an outstanding message");
+        batch.segment_ranges.push((sequence, range.clone()));
+        if range.is_empty() {
+            return batch.push_segment(message.create_segment(sequence, None));
+        }
+        let length = range.end - range.start;
+        let payload_length = encoded.as_ref().map_or(length as usize, |chunk| chunk.bytes.len());
+        let chunk = if let Some(EncodedChunk { header, bytes }) = encoded {
+            batch.chunks.push(ChunkData::Encoded(bytes));
+            batch.saved_length += header.length - payload_length as u32;
+            resources.statistics.saved_bytes += length - payload_length as u64;
+            resources.statistics.predicted_bytes += header.reference.map_or(0, |_| length);
+            header
+        } else {
+            batch.chunks.push(ChunkData::Raw(message.source.clone()));
+            Chunk { offset: range.start, length: length as u32, ..Chunk::default() }
+        };
+        batch.payload_length += payload_length;
+        batch.push_segment(message.create_segment(sequence, Some(chunk)));
+
+        let resent_length = message.transmitted_end.clamp(range.start, range.end) - range.start;
+        resources.statistics.resent_bytes += resent_length;
+        resources.statistics.sent_bytes += length - resent_length;
+        message.transmitted_end = message.transmitted_end.max(range.end);
+        if range.end == message.length && (message.length > SMALL_MESSAGE_LENGTH || self.backlog <= MAX_COPYING_BACKLOG)
+        {
+            message.try_buffer(resources, COPIED_TAIL_LENGTH);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The data of an outstanding message, which the engine shares with the tasks that read it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use farlink_codec::Layout;
+use parking_lot::Mutex;
+
+use crate::rank::api::{Error, OperationId, RankEvent, SendBuffer};
+use crate::rank::receive::sink::Piece;
+use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::pool::PooledBuffer;
+
+type SharedBuffer = Arc<Mutex<Box<dyn SendBuffer>>>;
+
+#[derive(Clone)]
+pub(crate) enum Source {
+    /// The caller's buffer. The send completes when it is returned.
+    Caller(OperationId, SharedBuffer),
+    /// Ascending pieces that cover the unacknowledged data: a copy, or the blocks that compression retains.
+    Pieces(Arc<[Piece]>),
+}
+
+impl Source {
+    pub fn new(operation: OperationId, buffer: Box<dyn SendBuffer>) -> Self {
+        Self::Caller(operation, Arc::new(Mutex::new(buffer)))
+    }
+
+    pub fn read_range(&self, mut offset: u64, mut destination: &mut [u8]) {
+        let pieces = match self {
+            Self::Caller(_, buffer) => return buffer.lock().read_range(offset, destination),
+            Self::Pieces(pieces) => pieces,
+        };
+        let mut pieces = pieces[pieces.partition_point(|(start, _)| *start <= offset) - 1..].iter();
+        while !destination.is_empty() {
+            let (start, bytes) = pieces.next().expect("the pieces cover the unacknowledged data");
+            let part = &bytes[(offset - start) as usize..];
+            let length = part.len().min(destination.len());
+            destination.split_off_mut(..length).expect("length fits").copy_from_slice(&part[..length]);
+            offset += length as u64;
+        }
+    }
+
+    pub fn copy_range(&self, layout: &Layout, mut range: Range<u64>) -> Source {
+        Self::Pieces(std::iter::from_fn(|| self.copy_piece(layout, &mut range)).collect())
+    }
+
+    /// Copies and removes the start of `range`, in a size that the buffer pool recycles.
+    fn copy_piece(&self, layout: &Layout, Range { start, end }: &mut Range<u64>) -> Option<Piece> {
+        let limit = *start + MAX_PAYLOAD_LENGTH as u64;
+        let piece_end = if *end <= limit { *end } else { layout.align_down(limit) };
+        let offset = std::mem::replace(start, piece_end);
+        (offset < *end).then(|| {
+            let mut bytes = PooledBuffer::allocate((piece_end - offset) as usize);
+            self.read_range(offset, bytes.as_mut());
+            (offset, bytes.into_bytes())
+        })
+    }
+}
+
+/// A send that has ended. It completes once no task can read its buffer.
+pub(crate) struct EndedSend {
+    pub operation: OperationId,
+    pub result: Result<(), Error>,
+    pub buffer: SharedBuffer,
+}
+
+impl EndedSend {
+    pub fn try_complete(self) -> Result<RankEvent, Self> {
+        let Self { operation, result, buffer } = self;
+        match Arc::try_unwrap(buffer) {
+            Ok(buffer) => Ok(RankEvent::SendCompleted { operation, result, buffer: buffer.into_inner() }),
+            Err(buffer) => Err(Self { operation, result, buffer }),
+        }
+    }
+}
+
+/// Replaces the caller's buffer of a message with a copy.
+pub(crate) struct CopyTask {
+    /// The peer and the sequence number.
+    pub(super) id: (u32, u64),
+    pub(super) source: Source,
+    pub(super) layout: Layout,
+    /// The bytes that `pieces` still lacks.
+    pub(super) range: Range<u64>,
+    pub(super) pieces: Vec<Piece>,
+}
+
+impl CopyTask {
+    pub fn get_peer(&self) -> u32 {
+        self.id.0
+    }
+
+    /// Returns whether the copy is complete.
+    pub fn copy_next_piece(&mut self) -> bool {
+        if let Source::Caller(..) = self.source {
+            self.pieces.extend(self.source.copy_piece(&self.layout, &mut self.range));
+            if !self.range.is_empty() {
+                return false;
+            }
+            self.source = Source::Pieces(std::mem::take(&mut self.pieces).into());
+        }
+        true
+    }
+}

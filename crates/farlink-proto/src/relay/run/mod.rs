@@ -1,0 +1,12 @@
+//! A relay's state of runs and their ranks. The `link` to each site is independent of runs.
+
+pub(crate) mod launch_reports;
+pub(crate) mod launches;
+pub(crate) mod membership;
+pub(crate) mod ranks;
+pub(crate) mod runs;
+pub(crate) mod site_end;
+pub(crate) mod startup;
+#[cfg(test)]
+mod startup_tests;
+pub(crate) mod views;
