@@ -13,13 +13,13 @@ use farlink_proto::{
 };
 use parking_lot::Mutex;
 
-use crate::local::{Listeners, LocalEndpoint};
-use crate::notifier::Notifier;
-use crate::request::Path;
 use crate::run_record::{RunRecorder, RunStage};
-use crate::send_failures::SendFailures;
-use crate::wildcard::{Target, split_receive};
 use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
+use farlink_local::{Listeners, LocalEndpoint};
+use farlink_runtime_core::Notifier;
+use farlink_runtime_core::Path;
+use farlink_runtime_core::SendFailures;
+use farlink_runtime_core::{Target, split_receive};
 
 /// A message that [`Endpoint::claim_message`] removed from matching.
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 //! An [`Endpoint`] combines two independent paths, each with its own progress thread:
 //!
 //! - the [`WideAreaEndpoint`] runs a [`farlink_proto::RankEngine`] on sockets to the site's relays;
-//! - the local path reaches the ranks of the same site directly, by shared memory on one host and TCP between hosts.
+//! - the local path, in `farlink-local`, reaches the ranks of the same site directly, by shared memory on one host and TCP between hosts.
 //!
 //! ```no_run
 //! use farlink_proto::{Pattern, ReceiveRequest};
@@ -23,32 +23,15 @@ mod collective;
 mod completion_queue;
 mod encoder;
 mod endpoint;
-mod local;
-mod notifier;
-mod options;
 mod probe_cache;
-mod request;
 mod run_record;
-mod send_failures;
-#[allow(unsafe_code)]
-mod signals;
 mod source_watch;
 mod wide_area;
-mod wildcard;
-
-/// The primitives that `tests/loom.rs` replaces.
-mod sync {
-    pub(crate) use std::sync::atomic::{AtomicU64, Ordering, fence};
-    pub(crate) use std::sync::{Condvar, Mutex};
-}
 
 pub use collective::{CollectiveCall, CollectiveChannel};
 pub use completion_queue::CompletionQueue;
 pub use endpoint::{ClaimedMessage, Endpoint};
-pub use notifier::Notifier;
-pub use options::{JoinOptions, StartError};
-pub use request::{Completion, Request};
+pub use farlink_runtime_core::{Completion, JoinOptions, Notifier, Request, StartError, spawn_progress_thread};
 pub use run_record::{RunRecord, RunStage, get_record_path};
-pub use signals::spawn_progress_thread;
 pub use source_watch::SourceWatch;
 pub use wide_area::WideAreaEndpoint;

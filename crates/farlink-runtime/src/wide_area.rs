@@ -16,13 +16,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::encoder::EncoderThread;
-use crate::local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
-use crate::notifier::Notifier;
 use crate::probe_cache::ProbeCache;
-use crate::request::{Path, Request};
-use crate::signals::spawn_with_blocked_signals;
-use crate::wildcard::Target;
 use crate::{JoinOptions, StartError};
+use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
+use farlink_runtime_core::Notifier;
+use farlink_runtime_core::Target;
+use farlink_runtime_core::spawn_with_blocked_signals;
+use farlink_runtime_core::{Path, Request};
 
 /// The longest wait for a relay to confirm an abort, and for the last frames to be written.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! Endpoints and relays on real sockets. In a site of four, rank 0 reaches rank 1 by shared memory and rank 2 by TCP.
 
 mod common;
-#[path = "common/namespace.rs"]
+#[path = "../../farlink-local/tests/common/namespace.rs"]
 mod namespace;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,219 @@
+//! The records that two ranks of a site exchange. Their order on a connection is the order of processing.
+
+use std::io;
+use std::ops::Range;
+
+use farlink_proto::{Envelope, RankSet, Selector};
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// The bytes before a record's payload.
+pub(crate) const HEADER_LENGTH: usize = size_of::<Header>();
+
+const KIND_PUSHED: u32 = 1;
+const KIND_ANNOUNCED: u32 = 2;
+const KIND_SYNCHRONOUS: u32 = 3;
+const KIND_FRAGMENT: u32 = 4;
+const KIND_CONTROL: u32 = 5;
+const KIND_CONTACTS: u32 = 6;
+/// Marks the kind of an envelope whose send is buffered.
+const BUFFERED_FLAG: u32 = 1 << 8;
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct Header {
+    kind: U32,
+    tag: U32,
+    /// The context of an envelope, or the sequence number of a fragment.
+    identifier: U64,
+    length: U64,
+}
+
+/// Determines when a message's payload follows its envelope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Transfer {
+    /// At once, charged to the sender's credit.
+    Pushed,
+    /// After a [`Control::Request`], which the receiver sends once it has a matching receive or room to store it.
+    Announced,
+    /// After a [`Control::Request`], which the receiver sends once it has a matching receive.
+    Synchronous,
+}
+
+/// A decoded record. Sequence numbers are implicit: they count the envelopes from one sender.
+pub(crate) enum Record<'a> {
+    /// A new message, and the first bytes of its payload.
+    Envelope {
+        envelope: Envelope,
+        transfer: Transfer,
+        is_buffered: bool,
+        payload: &'a [u8],
+    },
+    /// The next bytes of a message's payload.
+    Fragment {
+        sequence: u64,
+        payload: &'a [u8],
+    },
+    Control(Control),
+    /// The next entries of the sender's [`ContactLog`](super::contact_log::ContactLog).
+    Contacts(&'a [u8]),
+}
+
+/// A record without payload.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Control {
+    /// Asks for the payload of a message that was not pushed.
+    Request {
+        sequence: u64,
+    },
+    /// The receiver is finalizing, and discards the message.
+    Reject {
+        sequence: u64,
+    },
+    /// Precedes the first envelope, which waits for the `Credit` that answers it.
+    RequestCredit,
+    /// Adds credit for pushed messages.
+    Credit {
+        byte_count: u64,
+    },
+    /// Asks for a `ReturnCredit`.
+    RecallCredit,
+    /// Gives up all unused credit for pushed messages.
+    ReturnCredit {
+        byte_count: u64,
+    },
+    /// Envelopes below this sequence number may be sent.
+    EnvelopeCredit {
+        sequence_end: u64,
+    },
+    /// The envelope credit is exhausted, and a receive or a probe matches none of the envelopes below `received_end`.
+    Demand {
+        selector: Selector,
+        received_end: u64,
+    },
+    /// Asks for a `FlushAcknowledgment`, which proves that all earlier records were processed.
+    Flush {
+        record_count: u64,
+    },
+    FlushAcknowledgment {
+        record_count: u64,
+    },
+    /// Subscribes both ranks to each other's notices and summaries.
+    Subscribe,
+    /// Asks for every present and future entry of the peer's contact log.
+    RequestContacts,
+    /// Asks for a `ProbeAnswer`.
+    Probe,
+    ProbeAnswer,
+    /// Follows `Padding`, and asks for the same and a `PayloadProbeAnswer`.
+    PayloadProbe,
+    PayloadProbeAnswer,
+    Padding(Box<[u8]>),
+    /// Asks the peer to probe and time these ranks too, which have not answered the sender's probes.
+    Suspect(Range<u32>),
+    Notice(Notice),
+    Summary(Box<Summary>),
+    /// A front end's token, which circulates also among ranks that are finalizing.
+    Token(Box<[u8]>),
+}
+
+/// A failure, which is forwarded to the whole site.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub ranks: Range<u32>,
+    /// The rank that got no answer within `failure_timeout`, or `None` if `ranks` have exited.
+    pub observer: Option<u32>,
+}
+
+/// A part of what the sender knows about the progress of finalize.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// Ranks that are finalizing, and all of whose envelopes have arrived.
+    pub closed: RankSet,
+    /// Ranks that have failed, or that are settled: closed, with all of their messages arrived or rejected.
+    pub settled: RankSet,
+    /// Ranks that have failed, or that are settled and need no other rank any longer.
+    pub finished: RankSet,
+}
+
+impl Summary {
+    /// The most ranges in each set.
+    pub(crate) const MAX_RANGE_COUNT: usize = 16;
+}
+
+/// The sending side of a connection.
+pub(crate) trait RecordWriter {
+    /// Returns the largest payload of one record.
+    fn get_fragment_length(&self) -> usize;
+
+    /// Appends a record of `length` bytes that `fill` writes. Returns false, without calling `fill`, if there is no room.
+    fn write_record(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> bool;
+
+    /// Appends an envelope with `length` bytes of payload, like `write_record`.
+    fn write_envelope(
+        &mut self,
+        envelope: &Envelope,
+        transfer: Transfer,
+        is_buffered: bool,
+        length: usize,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> bool {
+        let kind = match transfer {
+            Transfer::Pushed => KIND_PUSHED,
+            Transfer::Announced => KIND_ANNOUNCED,
+            Transfer::Synchronous => KIND_SYNCHRONOUS,
+        } | if is_buffered { BUFFERED_FLAG } else { 0 };
+        self.write_record(HEADER_LENGTH + length, |record| {
+            fill(encode_header(record, kind, envelope.tag, envelope.context, envelope.length));
+        })
+    }
+
+    /// Appends a fragment with `length` bytes of payload, like `write_record`.
+    fn write_fragment(&mut self, sequence: u64, length: usize, fill: impl FnOnce(&mut [u8])) -> bool {
+        self.write_record(HEADER_LENGTH + length, |record| fill(encode_header(record, KIND_FRAGMENT, 0, sequence, 0)))
+    }
+
+    /// Appends entries of the contact log, like `write_record`.
+    fn write_contacts(&mut self, entries: &[u8]) -> bool {
+        self.write_record(HEADER_LENGTH + entries.len(), |record| {
+            encode_header(record, KIND_CONTACTS, 0, 0, 0).copy_from_slice(entries);
+        })
+    }
+
+    /// Appends a control record, like `write_record`.
+    fn write_control(&mut self, control: &Control) -> bool {
+        let mut bytes = [0; 16 + 30 * Summary::MAX_RANGE_COUNT];
+        let bytes = postcard::to_slice(control, &mut bytes).expect("a range has at most 10 bytes");
+        self.write_record(HEADER_LENGTH + bytes.len(), |record| {
+            encode_header(record, KIND_CONTROL, 0, 0, 0).copy_from_slice(bytes);
+        })
+    }
+}
+
+/// Writes the header, and returns the rest of `record`.
+#[inline]
+fn encode_header(record: &mut [u8], kind: u32, tag: u32, identifier: u64, length: u64) -> &mut [u8] {
+    let header = Header { kind: kind.into(), tag: tag.into(), identifier: identifier.into(), length: length.into() };
+    let (header_bytes, payload) = record.split_at_mut(HEADER_LENGTH);
+    header_bytes.copy_from_slice(header.as_bytes());
+    payload
+}
+
+/// Decodes a record that world rank `source` sent.
+#[inline]
+pub(crate) fn decode_record(source: u32, bytes: &[u8]) -> io::Result<Record<'_>> {
+    let (header, payload) = Header::read_from_prefix(bytes).map_err(|_| io::Error::other("record has no header"))?;
+    let transfer = match header.kind.get() & !BUFFERED_FLAG {
+        KIND_PUSHED => Transfer::Pushed,
+        KIND_ANNOUNCED => Transfer::Announced,
+        KIND_SYNCHRONOUS => Transfer::Synchronous,
+        KIND_FRAGMENT => return Ok(Record::Fragment { sequence: header.identifier.get(), payload }),
+        KIND_CONTROL => return postcard::from_bytes(payload).map(Record::Control).map_err(io::Error::other),
+        KIND_CONTACTS => return Ok(Record::Contacts(payload)),
+        kind => return Err(io::Error::other(format!("record has the unknown kind {kind}"))),
+    };
+    let (context, tag, length) = (header.identifier.get(), header.tag.get(), header.length.get());
+    let is_buffered = header.kind.get() & BUFFERED_FLAG != 0;
+    Ok(Record::Envelope { envelope: Envelope { source, context, tag, length }, transfer, is_buffered, payload })
+}

@@ -1,0 +1,107 @@
+//! The socket to another rank, and what the kernel knows about it.
+//!
+//! The kernel watches a TCP socket, so that an idle connection does not wake the process. A socket ends once the kernel
+//! backs off, and at the latest after about 2 s of silence. That is no failure: the [stream](super::stream) continues on
+//! a new socket.
+
+use std::io;
+use std::net::{Shutdown, SocketAddr};
+use std::ops::Deref;
+use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
+
+use farlink_net::UninheritedSocket;
+use socket2::{SockAddr, Socket, TcpKeepalive};
+
+/// The least interval that the kernel accepts.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for which a SYN or data may stay unacknowledged. Retransmissions within it are at most 1 s apart.
+const USER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A socket whose drop ends the connection, also if a child of the application still has the descriptor.
+pub(crate) struct PeerSocket(pub UninheritedSocket<Socket>);
+
+impl Deref for PeerSocket {
+    type Target = Socket;
+
+    fn deref(&self) -> &Socket {
+        &self.0
+    }
+}
+
+impl Drop for PeerSocket {
+    fn drop(&mut self) {
+        // An error means that the socket is not connected.
+        self.0.shutdown(Shutdown::Both).ok();
+    }
+}
+
+/// Returns an IP address and port in the form that both ends see, or `None` for a Unix socket.
+pub(crate) fn to_canonical_address(address: &SockAddr) -> Option<SocketAddr> {
+    address.as_socket().map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()))
+}
+
+pub(crate) fn configure_socket(socket: &Socket) -> io::Result<()> {
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL))?;
+    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    socket.set_tcp_nodelay(true)
+}
+
+/// Returns the latest time at which the outage that ended `socket` can have begun: that of the first missing answer.
+pub(crate) fn estimate_outage_start(socket: &Socket) -> Instant {
+    let silence = read_tcp_info(socket).as_ref().map_or(Duration::ZERO, get_silence);
+    Instant::now() - silence.saturating_sub(KEEPALIVE_INTERVAL)
+}
+
+/// The kernel's view of an established TCP socket.
+pub(crate) struct SocketStatus {
+    /// The arrival of the last data. Unlike a TCP acknowledgment, data comes from the peer's process.
+    pub input_time: Instant,
+    /// The arrival of the last TCP acknowledgment.
+    pub acknowledgment_time: Instant,
+    /// Whether the kernel lacks an answer, and sends nothing for 0.8 s or more: after the second retransmission, or after a
+    /// keepalive. The socket would so miss a gap between two cuts.
+    pub is_backing_off: bool,
+    /// The number of retransmitted segments, SYNs included.
+    pub total_retransmission_count: u32,
+}
+
+pub(crate) fn read_socket_status(socket: &Socket) -> Option<SocketStatus> {
+    let info = read_tcp_info(socket)?;
+    let [_state, _congestion_state, retransmission_count, keepalive_count] = info[0].to_ne_bytes();
+    let keepalive_timeout = KEEPALIVE_INTERVAL + Duration::from_micros(info[RTO_INDEX].into());
+    Some(SocketStatus {
+        input_time: Instant::now() - Duration::from_millis(info[LAST_DATA_RECV_INDEX].into()),
+        acknowledgment_time: Instant::now() - Duration::from_millis(info[LAST_ACK_RECV_INDEX].into()),
+        is_backing_off: retransmission_count >= 2 || (keepalive_count > 0 && get_silence(&info) > keepalive_timeout),
+        total_retransmission_count: info[TOTAL_RETRANS_INDEX],
+    })
+}
+
+fn get_silence(info: &TcpInfo) -> Duration {
+    Duration::from_millis(info[LAST_DATA_RECV_INDEX].min(info[LAST_ACK_RECV_INDEX]).into())
+}
+
+/// Returns whether a refused connection attempt got a reset. A firewall's ICMP rejection has the same error code, but
+/// says nothing about the process. A Unix socket has no such ambiguity.
+pub(crate) fn has_received_reset(socket: &Socket) -> bool {
+    read_tcp_info(socket).is_none_or(|info| info[SEGS_IN_INDEX] > 0)
+}
+
+/// The start of `struct tcp_info` in `linux/tcp.h`, as of Linux 4.2. The C library's definition lacks `tcpi_segs_in`.
+type TcpInfo = [u32; SEGS_IN_INDEX + 1];
+const RTO_INDEX: usize = 2;
+const LAST_DATA_RECV_INDEX: usize = 13;
+const LAST_ACK_RECV_INDEX: usize = 14;
+const TOTAL_RETRANS_INDEX: usize = 25;
+const SEGS_IN_INDEX: usize = 35;
+
+#[allow(unsafe_code)]
+fn read_tcp_info(socket: &Socket) -> Option<TcpInfo> {
+    let (mut info, mut size) = ([0u32; SEGS_IN_INDEX + 1], size_of::<TcpInfo>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes to `info`, for which any value is valid.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    (result == 0 && size as usize == size_of::<TcpInfo>()).then_some(info)
+}
