@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use farlink_config::Address;
-use farlink_proto::{Frame, Lane, Network};
+use farlink_proto::{Frame, Lane, Network, TransportSample};
 use mio::event::Event;
 use mio::{Registry, Token};
 
@@ -68,6 +68,11 @@ pub(crate) trait Transport: Send {
 
     /// Makes the close discard unsent bytes, where it would not by itself.
     fn reset_on_close(&mut self) {}
+
+    /// Returns the statistics of the sending direction.
+    fn sample_transport(&self) -> Option<TransportSample> {
+        crate::tcp_info::sample_stream(self.get_tcp_stream()?)
+    }
 
     fn get_tcp_stream(&self) -> Option<&mio::net::TcpStream> {
         None

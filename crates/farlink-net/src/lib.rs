@@ -42,6 +42,7 @@ mod slot;
 mod socket;
 mod stream;
 mod tcp;
+mod tcp_info;
 mod thread;
 mod tls;
 mod unix;

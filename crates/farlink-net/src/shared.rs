@@ -55,6 +55,7 @@ pub(crate) enum Command {
     Classify(ConnectionId, Lane),
     Wake(ConnectionId),
     RestartCongestionControl(ConnectionId),
+    SampleTransport(ConnectionId),
     Close(ConnectionId),
     /// Continue a task that this worker has interrupted.
     ResumeTask(Task),
@@ -134,6 +135,7 @@ impl<E: Engine> State<E> {
             Action::RestartCongestionControl(connection) => {
                 self.send_command(connection, Command::RestartCongestionControl(connection))
             }
+            Action::SampleTransport(connection) => self.send_command(connection, Command::SampleTransport(connection)),
             Action::Close(connection) => {
                 self.send_command(connection, Command::Close(connection));
                 self.assignment.remove_connection(connection);

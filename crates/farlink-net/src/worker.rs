@@ -254,6 +254,12 @@ impl<E: Engine + Send + 'static> Worker<E> {
             Command::RestartCongestionControl(id) => {
                 self.update_connection(id, |connection| connection.transport.restart_congestion_control())
             }
+            Command::SampleTransport(id) => {
+                let connection = self.connections.get(&id).and_then(|slot| slot.update_connection(|_| ()));
+                if let Some(sample) = connection.and_then(|connection| connection.transport.sample_transport()) {
+                    self.access_state(|state, now| state.engine.handle_transport_sample(now, id, sample));
+                }
+            }
             Command::Close(id) => {
                 if let Some(mut connection) = self.remove_connection(id) {
                     connection.transport.reset_on_close();

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Frame, Task, Time};
+use crate::{Frame, Task, Time, TransportSample};
 
 /// Identifies a connection of one engine. The engine assigns it and never reuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -101,6 +101,8 @@ pub enum Action {
     /// The relay paces the link itself. Left alone, BBR stalls every connection for 200 ms every 10 s to measure the
     /// round trip, and settles on a rate for each that is too low to take over from a failed relay.
     RestartCongestionControl(ConnectionId),
+    /// Call `handle_transport_sample` for an established wide-area connection. A driver may ignore this.
+    SampleTransport(ConnectionId),
     /// Reset the connection or abandon the attempt, discarding unsent bytes. No `handle_closed` is expected.
     Close(ConnectionId),
 }
@@ -138,6 +140,9 @@ pub trait Engine {
     /// A client at `address` on the LAN claims to be a `farlink exec` with another secret. Nothing authenticates that claim.
     fn handle_secret_notice(&mut self, _now: Time, _address: std::net::IpAddr) {}
 
+    /// Answers [`Action::SampleTransport`].
+    fn handle_transport_sample(&mut self, _now: Time, _connection: ConnectionId, _sample: TransportSample) {}
+
     /// Reports that `byte_count` more plaintext bytes were read, and passes the frames that they completed.
     ///
     /// Call it also when no frame is complete: on a slow link, partial frames are the evidence of progress.
@@ -173,12 +178,21 @@ pub trait Engine {
     fn poll_timeout(&self) -> Option<Time>;
 }
 
-/// Implements the optional listener events of [`Engine`] for a wrapper, by passing them to the engine in its `$field`.
+/// Implements the optional events of [`Engine`], which only a relay handles, for a wrapper, by passing them to the engine in its `$field`.
 #[macro_export]
 macro_rules! forward_listener_events {
     ($field:ident) => {
         fn handle_secret_notice(&mut self, now: $crate::Time, address: std::net::IpAddr) {
             self.$field.handle_secret_notice(now, address);
+        }
+
+        fn handle_transport_sample(
+            &mut self,
+            now: $crate::Time,
+            connection: $crate::ConnectionId,
+            sample: $crate::TransportSample,
+        ) {
+            self.$field.handle_transport_sample(now, connection, sample);
         }
 
         fn handle_probe_accepted(&mut self, now: $crate::Time, size: Option<u32>) -> Option<$crate::ConnectionId> {

@@ -22,6 +22,7 @@ mod segment_limit;
 mod summary;
 mod time;
 mod totals;
+mod transport_sample;
 mod unreceived;
 mod wire;
 
@@ -46,6 +47,7 @@ pub use run_log::{Cause, Failure, RunLog, convert_abort_code, find_abort_code};
 pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use time::Time;
 pub use totals::RunTotals;
+pub use transport_sample::{CongestionControl, TcpSample, TransportSample};
 pub use unreceived::{MAX_UNRECEIVED_LENGTH, UnreceivedMessages, create_cancellation};
 pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;

@@ -121,6 +121,12 @@ pub enum LinkEffect {
     DropLargePackets(u32),
     /// Connections that exist when the fault begins lose every later packet. New connections work.
     ForgetConnections,
+    /// Every UDP packet is dropped.
+    DropUdp,
+    /// A firewall removes the window scale option from each SYN, which limits a new TCP connection to 64 KiB in flight.
+    RemoveWindowScaling,
+    /// Each TCP or UDP flow loses the packets that exceed this rate.
+    PoliceFlows(BitRate),
 }
 
 /// How a machine loses its LAN.

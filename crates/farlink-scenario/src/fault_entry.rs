@@ -36,6 +36,9 @@ pub enum Action {
     CompetingTraffic,
     DropLargePackets,
     ForgetConnections,
+    DropUdp,
+    RemoveWindowScaling,
+    PoliceFlows,
     Corrupt,
     Sensor,
     Drain,
@@ -64,7 +67,7 @@ pub struct FaultEntry {
     /// See `from`.
     pub to: Option<String>,
 
-    /// The rate of `slow` and `competing_traffic`.
+    /// The rate of `slow`, `competing_traffic` and `police_flows`.
     pub rate: Option<BitRate>,
     /// The one-way time that `delay` and `jitter` add.
     #[serde(default, with = "humantime_serde")]
@@ -190,6 +193,14 @@ impl FaultEntry {
             Action::Cut => keys.take_link_faults("cut", LinkEffect::Cut)?,
             Action::ForgetConnections => {
                 keys.take_link_faults("forget connections on", LinkEffect::ForgetConnections)?
+            }
+            Action::DropUdp => keys.take_link_faults("drop UDP on", LinkEffect::DropUdp)?,
+            Action::RemoveWindowScaling => {
+                keys.take_link_faults("remove window scaling on", LinkEffect::RemoveWindowScaling)?
+            }
+            Action::PoliceFlows => {
+                let rate = require_key("rate", keys.entry.rate.take())?;
+                keys.take_link_faults(&format!("{rate} limit for each flow on"), LinkEffect::PoliceFlows(rate))?
             }
             Action::Slow => {
                 let rate = require_key("rate", keys.entry.rate.take())?;

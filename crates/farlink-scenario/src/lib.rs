@@ -12,6 +12,7 @@ mod fault_entry;
 mod history;
 mod pair_link;
 mod parse;
+mod policer;
 mod report;
 mod scenario;
 mod schedule;
@@ -24,6 +25,7 @@ pub use fault::{Fault, LanEffect, LinkEffect, LinkScope, SensorKind, Target, com
 pub use fault_entry::{Action, FaultEntry};
 pub use history::{Event, EventKind, FailureCause, FaultRecord, History, Operation, Outcome, ProcessMemory};
 pub use pair_link::{PairExchanges, PairLink};
+pub use policer::Policer;
 pub use report::{
     CheckResult, ExchangeCost, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseResult,
     RelaySample, RelayTimeline, Report, ResendSample, Violation,

@@ -37,6 +37,24 @@ struct Path {
     jitter: Duration,
     loss: f64,
     max_packet_size: u32,
+    middlebox: Middlebox,
+}
+
+/// What the firewalls and policers of a path do to single flows.
+#[derive(Clone, Copy, Default)]
+pub struct Middlebox {
+    pub drops_udp: bool,
+    pub removes_window_scaling: bool,
+    /// In bits per second.
+    pub flow_rate: Option<u64>,
+}
+
+/// What a path has done to a burst of packets.
+#[derive(Default)]
+pub struct Transmission {
+    /// Absent if the sender must retransmit the burst.
+    pub arrival_time: Option<Duration>,
+    pub lost_packet_count: usize,
 }
 
 impl Path {
@@ -123,6 +141,7 @@ impl Links {
             jitter: link.jitter,
             loss: link.loss,
             max_packet_size: link.mtu,
+            middlebox: Middlebox::default(),
         };
         let mut competing_rate = 0;
         for fault in faults {
@@ -145,6 +164,12 @@ impl Links {
                 LinkEffect::Loss(probability) => path.loss = path.loss.max(probability),
                 LinkEffect::CompetingTraffic(rate) => competing_rate += rate.get_bits_per_second(),
                 LinkEffect::DropLargePackets(size) => path.max_packet_size = path.max_packet_size.min(size),
+                LinkEffect::DropUdp => path.middlebox.drops_udp = true,
+                LinkEffect::RemoveWindowScaling => path.middlebox.removes_window_scaling = true,
+                LinkEffect::PoliceFlows(rate) => {
+                    path.middlebox.flow_rate =
+                        Some(path.middlebox.flow_rate.unwrap_or(u64::MAX).min(rate.get_bits_per_second()));
+                }
                 LinkEffect::ForgetConnections => {}
             }
         }
@@ -160,6 +185,10 @@ impl Links {
     fn find_path(&self, source: Host, destination: Host) -> Option<&Path> {
         let (Host::Relay(source), Host::Relay(destination)) = (source, destination) else { return None };
         (self.relay_sites[source] != self.relay_sites[destination]).then(|| &self.paths[source][destination])
+    }
+
+    pub fn get_middlebox(&self, source: Host, destination: Host) -> Middlebox {
+        self.find_path(source, destination).map_or_else(Middlebox::default, |path| path.middlebox)
     }
 
     pub fn get_segment_size(&self, has_small_segments: bool) -> usize {
@@ -180,7 +209,8 @@ impl Links {
         (bytes.min(MAX_BURST_BYTES) as usize / segment_size).max(1) * segment_size
     }
 
-    /// Returns when `length` bytes of TCP payload arrive, or `None` if any of their packets is lost.
+    /// Transmits `length` bytes of payload as one burst. TCP loses the burst with any of its packets. With `uses_udp`, random
+    /// loss only delays it by the retransmissions, as long as a part of the burst arrives and so reveals the loss.
     pub fn transmit_bytes(
         &mut self,
         now: Duration,
@@ -188,33 +218,47 @@ impl Links {
         destination: Host,
         length: usize,
         segment_size: usize,
-    ) -> Option<Duration> {
+        uses_udp: bool,
+    ) -> Transmission {
+        let packet_count = length.div_ceil(segment_size).max(1);
+        let total_loss = Transmission { arrival_time: None, lost_packet_count: packet_count };
         if self.silent_hosts.contains(&source) || self.silent_hosts.contains(&destination) {
-            return None;
+            return total_loss;
         }
         let packet_size = (self.settings.mtu - self.settings.get_segment_size()) as usize + length.min(segment_size);
         let Some(path) = self.find_path(source, destination).cloned() else {
             let has_passed = self.lans.transmit_packet(now, source, destination)
                 && !self.lans.exceeds_mtu(source, destination, packet_size);
-            return has_passed.then_some(now + self.lan_delay);
+            return Transmission { arrival_time: has_passed.then_some(now + self.lan_delay), lost_packet_count: 0 };
         };
-        let packet_count = length.div_ceil(segment_size).max(1);
         let is_queue_full = path.iter_queues().any(|(index, _)| self.queue_ends[index] > now + self.settings.queue);
-        if path.is_cut || is_queue_full || packet_size > path.max_packet_size as usize {
-            return None;
+        let is_blocked = path.is_cut || (uses_udp && path.middlebox.drops_udp);
+        if is_blocked || is_queue_full || packet_size > path.max_packet_size as usize {
+            return total_loss;
         }
-        let bit_count = 8 * (length + packet_count * PACKET_OVERHEAD_BYTES as usize) as u64;
+        let mut count_losses = |count, limit| {
+            (0..count).filter(|_| path.loss > 0.0 && self.random.random_bool(path.loss)).take(limit).count()
+        };
+        let (mut lost_packet_count, mut repair_count) = (0, 0);
+        let mut missing_count = count_losses(packet_count, if uses_udp { packet_count } else { 1 });
+        while uses_udp && (1..packet_count).contains(&missing_count) {
+            (lost_packet_count, repair_count) = (lost_packet_count + missing_count, repair_count + 1);
+            missing_count = count_losses(missing_count, missing_count);
+        }
+        let wire_length = length + packet_count * PACKET_OVERHEAD_BYTES as usize;
+        let bit_count = 8 * (wire_length + lost_packet_count * wire_length / packet_count) as u64;
         let mut transmit_end = now;
         for (index, rate) in path.iter_queues() {
             self.queue_ends[index] =
                 now.max(self.queue_ends[index]) + Duration::from_nanos(bit_count * 1_000_000_000 / rate);
             transmit_end = transmit_end.max(self.queue_ends[index]);
         }
-        if path.loss > 0.0 && (0..packet_count).any(|_| self.random.random_bool(path.loss)) {
-            return None;
+        if missing_count > 0 {
+            return Transmission { arrival_time: None, lost_packet_count: missing_count };
         }
         let jitter =
             if path.jitter.is_zero() { path.jitter } else { self.random.random_range(Duration::ZERO..path.jitter) };
-        Some(transmit_end + path.delay + jitter)
+        let repair_duration = repair_count * self.get_round_trip(source, destination);
+        Transmission { arrival_time: Some(transmit_end + path.delay + jitter + repair_duration), lost_packet_count }
     }
 }

@@ -248,8 +248,8 @@ impl<E: Engine> Process<E> {
                 {
                     self.engine.handle_closed(self.read_clock(environment), connection, CloseReason::NoCarrier);
                 }
-                Action::Connect { connection, relay, lane, has_small_segments, .. } => {
-                    let kind = SocketKind { lane, is_probe: false, has_small_segments };
+                Action::Connect { connection, relay, lane, has_small_segments, uses_udp, .. } => {
+                    let kind = SocketKind { lane, is_probe: false, has_small_segments, uses_udp };
                     let socket =
                         environment.transport.open_socket(environment.now, self.host, Host::Relay(relay), kind);
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
@@ -258,19 +258,27 @@ impl<E: Engine> Process<E> {
                 Action::ConnectForwarder { connection, lane, .. } => {
                     let Host::Rank(rank) = self.host else { unreachable!("only a rank dials a forwarder") };
                     let forwarder = Host::Forwarder(environment.transport.links.rank_nodes[rank as usize]);
-                    let kind = SocketKind { lane, is_probe: false, has_small_segments: false };
+                    let kind = SocketKind::create_tcp(lane);
                     let socket = environment.transport.open_socket(environment.now, self.host, forwarder, kind);
                     environment.forwarder_requests.push(rank);
                     self.add_connection(connection, socket, None);
                 }
                 Action::ConnectProbe { connection, relay, has_small_segments, .. } => {
-                    let kind = SocketKind { lane: Lane::Control, is_probe: true, has_small_segments };
+                    let kind = SocketKind { lane: Lane::Control, is_probe: true, has_small_segments, uses_udp: false };
                     let socket =
                         environment.transport.open_socket(environment.now, self.host, Host::Relay(relay), kind);
                     debug!("{:.4?} {:?} {socket:?} probes relay {relay}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }
                 Action::RestartCongestionControl(_) => {}
+                Action::SampleTransport(id) => {
+                    let socket = self.connections.get(&id).map(|connection| connection.socket);
+                    if let Some(sample) =
+                        socket.and_then(|socket| environment.transport.sample_socket(environment.now, socket))
+                    {
+                        self.engine.handle_transport_sample(self.read_clock(environment), id, sample);
+                    }
+                }
                 Action::Wake(id) => {
                     self.connections.entry(id).and_modify(|connection| connection.may_have_frame = true);
                     self.write_frames(environment, id);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use farlink_proto::Lane;
+use farlink_scenario::Policer;
 
 use crate::link::Host;
 
@@ -13,6 +14,10 @@ const UNSENT_LIMIT: u64 = 64 << 10;
 const HANDSHAKE_LENGTHS: [u64; 5] = [1, 1, 200, 420, 250];
 /// Linux's default.
 pub const MAX_WINDOW: usize = 4 << 20;
+/// The largest window without window scaling.
+pub const MAX_UNSCALED_WINDOW: usize = 65_535;
+/// The driver's flow control window for QUIC.
+pub const UDP_WINDOW: usize = 64 << 20;
 
 /// The dialing end of a connection is even, and the accepting end is the next odd number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +46,14 @@ pub struct SocketKind {
     /// Whether it carries a probe, and so has no TLS handshake.
     pub is_probe: bool,
     pub has_small_segments: bool,
+    /// Whether it is a QUIC connection, which has no congestion window and repairs each loss in a round trip.
+    pub uses_udp: bool,
+}
+
+impl SocketKind {
+    pub fn create_tcp(lane: Lane) -> Self {
+        Self { lane, is_probe: false, has_small_segments: false, uses_udp: false }
+    }
 }
 
 pub struct Socket {
@@ -63,11 +76,16 @@ pub struct Socket {
     /// The time of that event.
     pub window_update_time: Option<Duration>,
     pub window: usize,
+    pub max_window: usize,
     slow_start_limit: usize,
     /// Losses below this offset belong to a congestion event that has already reduced the window.
     recovery_offset: u64,
     pub is_timer_armed: bool,
     pub timeout_count: u32,
+    pub send_time: Duration,
+    pub sent_packet_count: u64,
+    pub lost_packet_count: u64,
+    pub policer: Policer,
 
     pub read_offset: u64,
     /// Every byte below this offset has arrived.
@@ -100,10 +118,15 @@ impl Socket {
             acknowledgments: VecDeque::new(),
             window_update_time: None,
             window,
+            max_window: window.max(MAX_WINDOW),
             slow_start_limit: MAX_WINDOW,
             recovery_offset: 0,
             is_timer_armed: false,
             timeout_count: 0,
+            send_time: Duration::ZERO,
+            sent_packet_count: 0,
+            lost_packet_count: 0,
+            policer: Policer::default(),
             read_offset: 0,
             received_offset: 0,
             reordered: BTreeMap::new(),
@@ -156,7 +179,7 @@ impl Socket {
             while let Some(Segment { length, .. }) = self.unacknowledged.pop_front_if(|first| first.offset < offset) {
                 let is_slow_start = self.window < self.slow_start_limit;
                 let increase = if is_slow_start { length } else { (length * self.segment_size).div_ceil(self.window) };
-                self.window = (self.window + increase).min(MAX_WINDOW);
+                self.window = (self.window + increase).min(self.max_window);
                 self.timeout_count = 0;
             }
         }
@@ -175,7 +198,7 @@ impl Socket {
     /// Marks segment `index` of the unacknowledged ones as lost, and reduces the window.
     pub fn record_loss(&mut self, index: usize) {
         self.unacknowledged[index].is_lost = true;
-        if self.unacknowledged[index].offset >= self.recovery_offset {
+        if self.unacknowledged[index].offset >= self.recovery_offset && !self.kind.uses_udp {
             self.window = (self.window.min(self.count_bytes_in_flight()) * 7 / 10).max(4 * self.segment_size);
             (self.slow_start_limit, self.recovery_offset) = (self.window, self.sent_offset);
         }

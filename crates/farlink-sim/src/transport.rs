@@ -1,4 +1,4 @@
-//! TCP-like byte streams: bounded windows, congestion control, retransmission with backoff, and resets.
+//! TCP-like and QUIC-like byte streams: bounded windows, congestion control, retransmission with backoff, and resets.
 //!
 //! Two simplifications keep it small. The link says at once which packets it drops, so the retransmission timer runs
 //! only after a drop. Bytes are acknowledged when they are read, so one window bounds both the network and the
@@ -7,15 +7,15 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use farlink_proto::{Frame, Lane, WireError};
+use farlink_proto::{CongestionControl, Frame, Lane, TcpSample, TransportSample, WireError};
 use farlink_scenario::{LinkScope, Scenario};
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::trace;
 
 use crate::event_queue::EventQueue;
-use crate::link::{Host, Links};
-use crate::socket::{MAX_WINDOW, Segment, Socket, SocketId, SocketKind};
+use crate::link::{Host, Links, Transmission};
+use crate::socket::{MAX_UNSCALED_WINDOW, MAX_WINDOW, Segment, Socket, SocketId, SocketKind, UDP_WINDOW};
 use crate::{Random, RandomStream, create_random};
 
 const MAX_READ_LENGTH: u64 = 64 << 10;
@@ -79,6 +79,8 @@ pub struct Transport {
     events: EventQueue<Event>,
     /// The probability that a transmission is cut at a random length.
     split_probability: f64,
+    /// Of the wide-area connections.
+    congestion_control: CongestionControl,
     random: Random,
     pub timeout_count: u64,
     /// Segments that reached a host that no longer had their socket.
@@ -99,6 +101,7 @@ impl Transport {
             listeners: FxHashSet::default(),
             events: EventQueue::new(),
             split_probability: if scenario.operations.is_some() && random.random() { 0.1 } else { 0.0 },
+            congestion_control: CongestionControl::LossBased,
             random,
             timeout_count: 0,
             half_open_count: 0,
@@ -140,8 +143,17 @@ impl Transport {
     fn add_socket(&mut self, id: SocketId, host: Host, peer_host: Host, kind: SocketKind) {
         let is_wide_area = self.links.is_in_scope(LinkScope::All, host, peer_host);
         let segment_size = self.links.get_segment_size(kind.has_small_segments);
-        let window = if is_wide_area { INITIAL_WINDOW_SEGMENTS * segment_size } else { MAX_WINDOW };
-        self.sockets[id.0] = Some(Box::new(Socket::new(id, host, peer_host, kind, segment_size, window)));
+        let window = match (kind.uses_udp, is_wide_area) {
+            (true, _) => UDP_WINDOW,
+            (false, true) => INITIAL_WINDOW_SEGMENTS * segment_size,
+            (false, false) => MAX_WINDOW,
+        };
+        let mut socket = Box::new(Socket::new(id, host, peer_host, kind, segment_size, window));
+        let middleboxes = [self.links.get_middlebox(host, peer_host), self.links.get_middlebox(peer_host, host)];
+        if !kind.uses_udp && middleboxes.iter().any(|middlebox| middlebox.removes_window_scaling) {
+            (socket.window, socket.max_window) = (window.min(MAX_UNSCALED_WINDOW), MAX_UNSCALED_WINDOW);
+        }
+        self.sockets[id.0] = Some(socket);
         self.host_sockets.entry(host).or_default().insert(id);
     }
 
@@ -200,6 +212,19 @@ impl Transport {
         Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.kind.lane))
     }
 
+    /// Returns what the driver reads from `TCP_INFO` or from QUIC's statistics.
+    pub fn sample_socket(&mut self, now: Duration, id: SocketId) -> Option<TransportSample> {
+        let socket = self.sockets[id.0].as_mut()?;
+        socket.apply_acknowledgments(now);
+        let tcp = (!socket.kind.uses_udp).then_some(TcpSample {
+            congestion_window: socket.window as u64,
+            has_window_scaling: socket.max_window > MAX_UNSCALED_WINDOW,
+            congestion_control: self.congestion_control,
+        });
+        let Socket { sent_packet_count, lost_packet_count, .. } = **socket;
+        Some(TransportSample { sent_packet_count, lost_packet_count, tcp })
+    }
+
     pub fn is_writable(&self, id: SocketId) -> bool {
         self.sockets[id.0].as_ref().is_some_and(|socket| socket.is_writable())
     }
@@ -225,12 +250,24 @@ impl Transport {
         while let Some(socket) = self.sockets[id.0].as_mut().filter(|socket| socket.sent_offset < socket.written_offset)
         {
             socket.apply_acknowledgments(now);
+            if self.congestion_control == CongestionControl::LossBasedWithIdleRestart
+                && !socket.kind.uses_udp
+                && socket.unacknowledged.is_empty()
+                && self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host)
+                && now - socket.send_time
+                    > self.links.get_round_trip(socket.host, socket.peer_host) + MIN_RETRANSMISSION_TIMEOUT
+            {
+                socket.window = socket.window.min(INITIAL_WINDOW_SEGMENTS * socket.segment_size);
+            }
             if socket.count_bytes_in_flight() >= socket.window {
                 return self.schedule_window_update(id);
             }
             let mut length = (socket.written_offset - socket.sent_offset) as usize;
             if length > socket.segment_size {
                 length = length.min(self.links.get_burst_size(socket.host, socket.peer_host, socket.segment_size));
+            }
+            if socket.max_window == MAX_UNSCALED_WINDOW {
+                length = length.min(socket.window - socket.count_bytes_in_flight());
             }
             // The padding of a probe fills one segment, which TCP does not divide.
             if self.split_probability > 0.0 && !socket.kind.is_probe && self.random.random_bool(self.split_probability)
@@ -266,7 +303,8 @@ impl Transport {
                 let arrival = if socket.is_forgotten {
                     None
                 } else {
-                    self.links.transmit_bytes(now, socket.host, socket.peer_host, 0, socket.segment_size)
+                    let Socket { host, peer_host, segment_size, kind, .. } = **socket;
+                    self.links.transmit_bytes(now, host, peer_host, 0, segment_size, kind.uses_udp).arrival_time
                 };
                 let offset = socket.read_offset;
                 match (arrival, &mut self.sockets[id.get_peer().0]) {
@@ -341,8 +379,7 @@ impl Transport {
             let Packet::Data { offset, .. } = packet else { return false };
             if offset == 0 && id.is_accepted() && self.listeners.contains(&host) {
                 let dialer = self.sockets[id.get_peer().0].as_ref();
-                let default_kind = SocketKind { lane: Lane::Control, is_probe: false, has_small_segments: false };
-                let kind = dialer.map_or(default_kind, |dialer| dialer.kind);
+                let kind = dialer.map_or(SocketKind::create_tcp(Lane::Control), |dialer| dialer.kind);
                 self.add_socket(id, host, source, kind);
                 self.send_handshake(now, id, 1);
             } else {
@@ -378,9 +415,25 @@ impl Transport {
         packet: Packet,
     ) -> bool {
         let length = if let Packet::Data { length, .. } = packet { length } else { 0 };
-        let sender = self.sockets[socket.get_peer().0].as_ref();
-        let segment_size = sender.map_or(self.links.get_segment_size(false), |sender| sender.segment_size);
-        let arrival = self.links.transmit_bytes(now, source, destination, length, segment_size);
+        let mut ends = [socket, socket.get_peer()].into_iter().filter_map(|id| self.sockets[id.0].as_ref());
+        let uses_udp = ends.any(|end| end.kind.uses_udp);
+        let mut sender = self.sockets[socket.get_peer().0].as_mut();
+        let segment_size = sender.as_ref().map_or(self.links.get_segment_size(false), |sender| sender.segment_size);
+        let (packet_count, flow_rate) =
+            (length.div_ceil(segment_size).max(1), self.links.get_middlebox(source, destination).flow_rate);
+        let Transmission { arrival_time: arrival, lost_packet_count } = match sender
+            .as_mut()
+            .zip(flow_rate)
+            .is_none_or(|(sender, rate)| sender.policer.admit_bytes(now, length, rate))
+        {
+            true => self.links.transmit_bytes(now, source, destination, length, segment_size, uses_udp),
+            false => Transmission { arrival_time: None, lost_packet_count: packet_count },
+        };
+        if let Some(sender) = sender {
+            sender.send_time = now;
+            sender.sent_packet_count += packet_count as u64;
+            sender.lost_packet_count += lost_packet_count as u64;
+        }
         if let Some(time) = arrival {
             self.events.push_event(time, Event::Arrival { source, destination, socket, packet });
         } else if let Some(time) = self.links.lans.find_request_time(now, source, destination) {
@@ -417,6 +470,7 @@ impl Transport {
             _ if socket.read_offset == 0 => (SYN_TIMEOUT, socket.timeout_count),
             // Later segments, or a tail loss probe, reveal the first loss.
             _ if socket.timeout_count == 0 => (round_trip * 2, 0),
+            _ if socket.kind.uses_udp => (round_trip * 2, socket.timeout_count - 1),
             Lane::Bulk => (round_trip + MIN_RETRANSMISSION_TIMEOUT, socket.timeout_count - 1),
             Lane::Control => {
                 (round_trip + MIN_RETRANSMISSION_TIMEOUT, socket.timeout_count.saturating_sub(LINEAR_TIMEOUT_COUNT))
@@ -426,7 +480,8 @@ impl Transport {
         self.events.push_event(now + timeout, Event::Timeout(id));
     }
 
-    /// Retransmits the lost segments until the link drops one. If none is lost, an acknowledgment or a reset was.
+    /// Retransmits the lost segments: with TCP until the link drops one, and with QUIC until it drops the first.
+    /// If none is lost, an acknowledgment or a reset was.
     fn retransmit_segments(&mut self, now: Duration, id: SocketId) {
         let Some(socket) = &mut self.sockets[id.0] else { return };
         socket.is_timer_armed = false;
@@ -447,7 +502,7 @@ impl Transport {
         let has_loss = socket.unacknowledged.iter().any(|segment| segment.is_lost);
         let burst_size = self.links.get_burst_size(socket.host, socket.peer_host, socket.segment_size);
         let received_offset = self.sockets[id.get_peer().0].as_ref().map_or(u64::MAX, |peer| peer.received_offset);
-        let mut index = 0;
+        let (mut index, mut ignores_drops) = (0, false);
         while let Some(socket) = &mut self.sockets[id.0]
             && let Some(&Segment { offset, is_lost, .. }) = socket.unacknowledged.get(index)
         {
@@ -456,9 +511,11 @@ impl Transport {
                 if is_lost || offset < received_offset {
                     socket.split_segment(index, burst_size);
                 }
-                if !self.transmit_segment(now, id, index) || !has_loss {
+                let uses_udp = socket.kind.uses_udp;
+                if !(self.transmit_segment(now, id, index) || ignores_drops) || !has_loss {
                     break;
                 }
+                ignores_drops = uses_udp;
             }
             index += 1;
         }

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use farlink_proto::{Frame, FrameDecoder};
+use farlink_proto::{Frame, FrameDecoder, TransportSample};
 use mio::event::Event;
 use mio::net::UdpSocket;
 use mio::unix::SourceFd;
@@ -202,6 +202,11 @@ impl Transport for QuicTransport {
 
     fn get_segment_size(&self) -> Option<u32> {
         Some(u32::from(self.connection.current_mtu()) - PACKET_OVERHEAD)
+    }
+
+    fn sample_transport(&self) -> Option<TransportSample> {
+        let path = self.connection.stats().path;
+        Some(TransportSample { sent_packet_count: path.sent_packets, lost_packet_count: path.lost_packets, tcp: None })
     }
 
     fn can_transfer(&self) -> bool {

@@ -5,6 +5,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use farlink_config::BulkTransport;
+
 use super::carrier::list_resolution_delays;
 use super::intervals::{Intervals, NEVER};
 use super::outages::ERROR_SLACK;
@@ -143,7 +145,7 @@ fn list_slow_times(
         let describe_limit = |record: &FaultRecord| {
             let Fault::Link { scope, effect } = record.fault else { return None };
             let rates = match effect {
-                LinkEffect::Slow(rate) => (rate.get_bits_per_second(), 0),
+                LinkEffect::Slow(rate) | LinkEffect::PoliceFlows(rate) => (rate.get_bits_per_second(), 0),
                 LinkEffect::CompetingTraffic(rate) => (u64::MAX, rate.get_bits_per_second()),
                 _ => return None,
             };
@@ -183,6 +185,7 @@ fn classify_fault(record: &FaultRecord, scenario: &Scenario, relay_sites: &[usiz
                 _ if !is_forward && !scope.contains_path(relay_sites, path[1], path[0]) => Effect::None,
                 LinkEffect::Cut => Effect::CertainOutage,
                 LinkEffect::ForgetConnections => Effect::PossibleOutage,
+                LinkEffect::DropUdp if scenario.bulk_transport == BulkTransport::Udp => Effect::PossibleStall,
                 LinkEffect::Loss(probability) if probability > MAX_TOLERATED_PROBABILITY => Effect::PossibleOutage,
                 LinkEffect::DropLargePackets(size) if size < SMALL_PACKET_BYTES => Effect::PossibleOutage,
                 LinkEffect::DropLargePackets(size) if size < SMALL_SEGMENT_PACKET_BYTES.min(scenario.link.mtu) => {

@@ -16,7 +16,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use tun_rs::SyncDevice;
 
 use super::moderation::ReadModeration;
-use super::packet::{MAX_FRAME_SIZE, Packet};
+use super::packet::{MAX_FRAME_SIZE, Packet, TCP_OPTION_NOP};
 use super::topology::Topology;
 use crate::priority::request_link_priority;
 
@@ -126,7 +126,12 @@ impl Forwarder {
         direction_index: usize,
         position: Position,
     ) {
-        let packet = Packet::parse(&buffer[..length]).expect("the reader forwards only valid packets");
+        if let Some(range) = parse_packet(&buffer[..length]).find_window_scale_option()
+            && self.topology.directions[direction_index].bottleneck.lock().settings.removes_window_scaling
+        {
+            buffer[range].fill(TCP_OPTION_NOP);
+        }
+        let packet = parse_packet(&buffer[..length]);
         let queues = self.queues[direction_index].get_or_init(|| self.start_writers(direction_index));
         let queue = &queues[(FxBuildHasher.hash_one(packet.get_flow()) >> 32) as usize % queues.len()];
         let send_frame = |buffer, length, segment_count, delivery| {
@@ -144,7 +149,7 @@ impl Forwarder {
         let segment_count = packet.get_segment_count();
         let mut run: Option<(Range<usize>, Instant)> = None;
         for index in 0..segment_count {
-            match bottleneck.offer_packet(now, packet.get_segment_size(index)) {
+            match bottleneck.offer_segment(now, &packet, index) {
                 Some(delivery) => run = Some((run.map_or(index, |(segments, _)| segments.start)..index + 1, delivery)),
                 None => run.take().into_iter().for_each(send_run),
             }
@@ -173,6 +178,10 @@ impl Forwarder {
         thread::Builder::new().name("link-writer".into()).spawn(deliver).expect("failed to start a link writer thread");
         sender
     }
+}
+
+fn parse_packet(frame: &[u8]) -> Packet<'_> {
+    Packet::parse(frame).expect("the reader forwards only valid packets")
 }
 
 fn deliver_frames(forwarder: &Weak<Forwarder>, direction_index: usize, queue: mpsc::Receiver<ScheduledFrame>) {

@@ -3,9 +3,13 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use farlink_scenario::Policer;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+
+use super::packet::{Flow, Packet};
 
 /// Preamble, Ethernet header, frame check sequence and interpacket gap.
 const ETHERNET_OVERHEAD: usize = 38;
@@ -34,6 +38,12 @@ pub struct LinkSettings {
     pub is_cut: bool,
     /// IP packets above this size are dropped without an ICMP error.
     pub max_packet_size: Option<usize>,
+    /// Whether every UDP packet is dropped. Only the packet emulator applies this setting and the next two.
+    pub drops_udp: bool,
+    /// Whether each SYN loses its window scale option.
+    pub removes_window_scaling: bool,
+    /// Each flow loses the packets that exceed this many bits per second.
+    pub flow_rate: Option<u64>,
 }
 
 impl Default for LinkSettings {
@@ -47,6 +57,9 @@ impl Default for LinkSettings {
             loss: 0.0,
             is_cut: false,
             max_packet_size: None,
+            drops_udp: false,
+            removes_window_scaling: false,
+            flow_rate: None,
         }
     }
 }
@@ -66,7 +79,7 @@ pub struct LinkStatistics {
     pub max_lateness: Duration,
     /// Packets dropped because the queue was full.
     pub overflow_packets: u64,
-    /// Packets dropped by random loss, a cut or the size limit.
+    /// Packets dropped by random loss, a cut, a firewall, a policer or the size limit.
     pub lost_packets: u64,
 }
 
@@ -113,12 +126,15 @@ pub(super) struct Bottleneck {
     last_delivery: Instant,
     random: ChaCha8Rng,
     statistics: LinkStatistics,
+    start_time: Instant,
+    policers: FxHashMap<Flow, Policer>,
 }
 
 impl Bottleneck {
     fn new(settings: LinkSettings, seed: u64, now: Instant) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { settings, busy_until: now, last_delivery: now, random, statistics: LinkStatistics::default() }
+        let (statistics, policers) = Default::default();
+        Self { settings, busy_until: now, last_delivery: now, random, statistics, start_time: now, policers }
     }
 
     /// Returns how long a packet offered at `now` would wait before its transmission.
@@ -129,6 +145,19 @@ impl Bottleneck {
     /// Returns whether a cut or the size limit drops every IP packet of `size` bytes.
     pub fn is_blocked(&self, size: usize) -> bool {
         self.settings.is_cut || self.settings.max_packet_size.is_some_and(|limit| size > limit)
+    }
+
+    /// Like `offer_packet`, for segment `index` of `packet`, which must first pass the firewall and its flow's policer.
+    pub fn offer_segment(&mut self, now: Instant, packet: &Packet, index: usize) -> Option<Instant> {
+        let size = packet.get_segment_size(index);
+        let is_policed = self.settings.flow_rate.is_some_and(|rate| {
+            !self.policers.entry(packet.get_flow()).or_default().admit_bytes(now - self.start_time, size, rate)
+        });
+        if is_policed || (self.settings.drops_udp && packet.is_udp()) {
+            self.statistics.lost_packets += 1;
+            return None;
+        }
+        self.offer_packet(now, size)
     }
 
     /// Offers an IP packet of `size` bytes, and returns its delivery time unless it is dropped.

@@ -13,6 +13,9 @@ const UDP: u8 = 17;
 const TCP_FIN: u8 = 0x01;
 const TCP_SYN: u8 = 0x02;
 const TCP_PSH: u8 = 0x08;
+const TCP_HEADER_SIZE: usize = 20;
+pub const TCP_OPTION_NOP: u8 = 1;
+const TCP_OPTION_WINDOW_SCALE: u8 = 3;
 
 /// Source and destination address, then source and destination port.
 pub type Flow = [u8; 12];
@@ -60,6 +63,24 @@ impl<'a> Packet<'a> {
     /// Returns whether a stateful firewall admits this packet without an entry for its flow.
     pub fn is_flow_start(&self) -> bool {
         self.get_ip_header()[9] != TCP || self.frame[self.transport_offset + 13] & TCP_SYN != 0
+    }
+
+    pub fn is_udp(&self) -> bool {
+        self.get_ip_header()[9] == UDP
+    }
+
+    /// Returns the range of a SYN's window scale option in the frame. The checksum is offloaded, so it may be overwritten.
+    pub fn find_window_scale_option(&self) -> Option<Range<usize>> {
+        let headers = &self.frame[..self.payload_offset];
+        let mut offset = self.is_flow_start().then_some(self.transport_offset + TCP_HEADER_SIZE)?;
+        loop {
+            match *headers.get(offset..)? {
+                [TCP_OPTION_WINDOW_SCALE, 3, _, ..] => return Some(offset..offset + 3),
+                [TCP_OPTION_NOP, ..] => offset += 1,
+                [_, length @ 2..=u8::MAX, ..] => offset += usize::from(length),
+                _ => return None,
+            }
+        }
     }
 
     pub fn get_segment_count(&self) -> usize {
@@ -160,7 +181,7 @@ mod tests {
                 frame[VIRTIO_HEADER_SIZE + 9] = TCP;
             }
             if let Some(packet) = Packet::parse(&frame) {
-                let _ = (packet.get_flow(), packet.is_flow_start());
+                let _ = (packet.get_flow(), packet.is_flow_start(), packet.find_window_scale_option());
                 let extracted = packet.extract_segments(0..packet.get_segment_count());
                 prop_assert_eq!(extracted.len(), frame.len());
             }

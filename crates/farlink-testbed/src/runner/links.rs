@@ -7,6 +7,7 @@ use std::time::Duration;
 use farlink_scenario::{Fault, FaultStep, LanEffect, Link, LinkEffect, LinkScope, Phase, Scenario};
 
 use super::deployment::Deployment;
+use crate::network::Backend;
 use crate::{CompetingTraffic, Host, LinkSettings, NetworkOptions};
 
 /// Returns the sites, gateways and fault-free link of `scenario`.
@@ -73,6 +74,12 @@ impl<'a> Links<'a> {
             return network.set_lan_faults(host, is_active(LanEffect::Cut), is_active(LanEffect::CarrierLoss));
         }
         let Fault::Link { scope, effect } = step.fault else { return Ok(()) };
+        let is_middlebox = matches!(effect, LinkEffect::RemoveWindowScaling | LinkEffect::PoliceFlows(_))
+            || (effect == LinkEffect::DropUdp && network.get_backend() == Backend::DelayLine);
+        if is_middlebox && network.get_backend() != Backend::Emulator {
+            let actions = "`drop_udp`, `remove_window_scaling` and `police_flows`";
+            return Err(io::Error::other(format!("the actions {actions} need the packet emulator")));
+        }
         match (effect, step.phase) {
             (LinkEffect::ForgetConnections, Phase::Begin) => match scope {
                 LinkScope::Gateway(relay) => network.forget_host_connections(Host::Gateway(relay)),
@@ -148,6 +155,11 @@ fn add_effect(mut settings: LinkSettings, effect: LinkEffect) -> LinkSettings {
         LinkEffect::Loss(probability) => settings.loss = 1.0 - (1.0 - settings.loss) * (1.0 - probability),
         LinkEffect::DropLargePackets(size) => {
             settings.max_packet_size = Some(settings.max_packet_size.unwrap_or(usize::MAX).min(size as usize));
+        }
+        LinkEffect::DropUdp => settings.drops_udp = true,
+        LinkEffect::RemoveWindowScaling => settings.removes_window_scaling = true,
+        LinkEffect::PoliceFlows(rate) => {
+            settings.flow_rate = Some(settings.flow_rate.unwrap_or(u64::MAX).min(rate.get_bits_per_second()));
         }
         LinkEffect::CompetingTraffic(_) | LinkEffect::ForgetConnections => {}
     }

@@ -176,6 +176,9 @@ struct LinkArguments {
     /// Set bulk_transport = "udp" in the job file
     #[arg(long)]
     udp: bool,
+    /// Set bulk_transport = "tcp" in the job file
+    #[arg(long, conflicts_with = "udp")]
+    tcp: bool,
 }
 
 #[derive(clap::Args)]
@@ -193,6 +196,15 @@ struct FaultArguments {
     /// Other users' TCP traffic on the link, each way, for the whole run
     #[arg(long, value_name = "RATE")]
     competing_traffic: Option<BitRate>,
+    /// A firewall drops UDP, for the whole run
+    #[arg(long)]
+    drop_udp: bool,
+    /// A firewall removes TCP's window scaling, for the whole run
+    #[arg(long)]
+    remove_window_scaling: bool,
+    /// A policer limits each flow to this rate, for the whole run
+    #[arg(long, value_name = "RATE")]
+    police_flows: Option<BitRate>,
 }
 
 fn create_shape_parser() -> impl TypedValueParser<Value = Shape> {
@@ -265,6 +277,8 @@ impl Arguments {
         scenario.link = Link { rate, round_trip, queue, mtu, loss, jitter, max_rate };
         if self.link.udp {
             scenario.bulk_transport = farlink_config::BulkTransport::Udp;
+        } else if self.link.tcp {
+            scenario.bulk_transport = farlink_config::BulkTransport::Tcp;
         }
         let workload = &self.workload;
         scenario.workload = Workload {
@@ -306,12 +320,15 @@ impl FaultArguments {
         if fault_count > 0 {
             scenario.failure_timeout = scenario.failure_timeout.saturating_add(duration);
         }
-        scenario.faults.extend(self.competing_traffic.map(|rate| FaultEntry {
-            action: Action::CompetingTraffic,
-            rate: Some(rate),
-            from_launch: Some(true),
-            ..FaultEntry::default()
-        }));
+        let permanent_faults = [
+            self.competing_traffic.map(|rate| (Action::CompetingTraffic, Some(rate))),
+            self.drop_udp.then_some((Action::DropUdp, None)),
+            self.remove_window_scaling.then_some((Action::RemoveWindowScaling, None)),
+            self.police_flows.map(|rate| (Action::PoliceFlows, Some(rate))),
+        ];
+        let create_entry =
+            |(action, rate)| FaultEntry { action, rate, from_launch: Some(true), ..FaultEntry::default() };
+        scenario.faults.extend(permanent_faults.into_iter().flatten().map(create_entry));
         Ok(())
     }
 }

@@ -18,7 +18,7 @@ const ONE_PAIR: &str = "--rate 100Gbps --ranks 1 --shape one-pair --return-bytes
 const SHORT_MESSAGES: &str = "--shape equal --messages-per-pair 1 --control-messages 0 --wait waitall";
 const LOSSY: &str = "--mtu 1500 --without-bbr";
 
-const CASES: [(&str, &[&str]); 20] = [
+const CASES: [(&str, &[&str]); 24] = [
     ("25-gbps", &["--rate 25Gbps --bytes 7.5GB --ranks 24"]),
     ("40-gbps", &["--rate 40Gbps --bytes 12GB --ranks 24"]),
     ("kilometer", &[KILOMETER]),
@@ -37,6 +37,10 @@ const CASES: [(&str, &[&str]); 20] = [
     ("loss", &[LOSSY, "--loss 0.1%"]),
     ("high-loss", &[LOSSY, "--loss 1%"]),
     ("long-loss", &[LOSSY, "--loss 0.1% --round-trip 150ms"]),
+    ("loss-without-udp", &[LOSSY, "--loss 0.1% --drop-udp"]),
+    ("firewall", &[LOSSY, "--remove-window-scaling --drop-udp"]),
+    ("policer", &[LOSSY, "--police-flows 100Mbps"]),
+    ("idle-message", &[LOSSY, ONE_PAIR, "--rate 10Gbps --bytes 1MiB --messages-per-pair 1 --idle 5s"]),
     ("idle", &[LOSSY, "--idle 17s"]),
     ("shared-link", &[LOSSY, "--competing-traffic 2.5Gbps"]),
 ];
