@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::Path;
 use std::{env, fs};
 
-/// The collectives with array arguments, each with the parameters of its blocking form. See `src/fortran/collective.rs`.
+/// The collectives with array arguments, each with the parameters of its blocking form. See `src/handlers/fortran.rs`.
 const FORTRAN_PARAMETERS: [(&str, &str); 9] = [
     ("distribution::gather_varying", "Buffer Integer Type Buffer Array Array Type Integer Comm"),
     ("distribution::scatter_varying", "Buffer Array Array Type Buffer Integer Type Integer Comm"),
@@ -75,7 +75,7 @@ impl Function<'_> {
         }
     }
 
-    /// Returns the call of the function's tracker in `src/call_activity.rs` with `body`, or `body` if it has none.
+    /// Returns the call of the function's tracker in `src/failure/call_activity.rs` with `body`, or `body` if it has none.
     fn format_tracked_body(&self, body: String) -> String {
         let comm_index = || self.argument_count - self.list_form_parameters().len() - 1;
         let tracker = match self.action {
@@ -161,7 +161,7 @@ fn main() {
     // That function takes the dynamic linker's lock, which the program holds in a constructor that may wait for one of
     // Farlink's threads. The renamed weak reference stays null, so thread-local destructors use a pthread key instead.
     println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=__cxa_thread_atexit_impl");
-    // These processors have no `_init` functions, whose calls precede the constructors. See `src/abi/load_hook.rs`.
+    // These processors have no `_init` functions, whose calls precede the constructors. See `src/loader/load_hook.rs`.
     if matches!(env::var("CARGO_CFG_TARGET_ARCH").as_deref(), Ok("riscv64" | "loongarch64")) {
         println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
     }

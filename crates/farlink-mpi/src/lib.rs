@@ -4,10 +4,18 @@
 //! is a native communicator, and its calls are forwarded. The handle of a communicator that spans sites is a native
 //! communicator of its local members, which carries only its attributes, hints and error handler.
 //!
-//! - `functions.txt` maps each exported function to its handler; `call` decodes the arguments and reports errors.
-//! - `shortcut` forwards the common calls on site-local communicators before that.
-//! - `abi` and `native` are the only modules that know the native library's binary interface.
-//! - `progress` has the one loop that waits for native operations and those of the endpoint together.
+//! Each directory imports only from those above it in this table. `tests/layers.rs` checks that.
+//!
+//! | Layer | Job |
+//! | --- | --- |
+//! | `loader` | Finds the native library, and redirects its symbols |
+//! | `abi` | The native library's constants, memory layouts and functions |
+//! | `state` | The session, and the tables of handles |
+//! | `objects` | Datatypes, groups, communicators, topologies and reduction operations |
+//! | `failure` | Error handlers, and the end of a site |
+//! | `transfer` | Operations in progress, and the one loop that waits for them and for native operations |
+//! | `lifecycle` | Joins and leaves the job |
+//! | `handlers` | The exported functions of `functions.txt`. `call` decodes their arguments, after `shortcut` has forwarded common site-local calls |
 //!
 //! The native library calls some of these exports itself (MPI-IO does), and so do the program's callbacks, which need
 //! the full layer. So nested calls are served like any other, and a native function that makes such calls must never
@@ -19,32 +27,10 @@
 compile_error!("farlink-mpi passes each MPI argument as one 64-bit word");
 
 mod abi;
-mod abort;
-mod background_finalize;
-mod call;
-mod call_activity;
-mod collective;
-mod collective_log;
-mod communicator;
-mod datatype;
-mod deadlock;
-mod environment;
-mod error;
-mod error_handler;
-mod exports;
-mod fortran;
-mod group;
-mod handle_table;
-mod launcher;
-mod native;
-mod point_to_point;
-mod process;
-mod progress;
-mod request;
-mod retention;
-mod session;
-mod shortcut;
-mod stream_flush;
-mod submission;
-mod thread_activity;
-mod world_attributes;
+mod failure;
+mod handlers;
+mod lifecycle;
+mod loader;
+mod objects;
+mod state;
+mod transfer;

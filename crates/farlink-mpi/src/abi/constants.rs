@@ -1,34 +1,15 @@
 //! The constants of `mpi.h` in the three ABIs.
+#![allow(unsafe_code)]
 
 use std::ffi::CStr;
 use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
 
+use super::native::find_world_attribute;
 use super::predefined::{Predefined, list_type_indexes};
-use super::{Address, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request, get_abi};
-use crate::native::find_world_attribute;
-
-/// A binary interface.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Family {
-    OpenMpi,
-    /// Also that of Intel MPI, MVAPICH and Cray MPICH.
-    Mpich,
-    /// That of MPI 5.0.
-    Standard,
-}
-
-impl Family {
-    #[inline(always)]
-    pub fn select_value<T>(self, open_mpi: T, mpich: T, standard: T) -> T {
-        match self {
-            Self::OpenMpi => open_mpi,
-            Self::Mpich => mpich,
-            Self::Standard => standard,
-        }
-    }
-}
+use super::value::{Address, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request};
+use crate::loader::{Family, LIBRARY, find_symbol};
 
 /// The constants that Farlink uses. The field names follow `mpi.h`.
 pub struct Abi {
@@ -244,4 +225,22 @@ impl Combiner {
         let (first_code, order) = get_abi().family.select_value((0, &ORDER[..]), (1, &ORDER), (101, &STANDARD_ORDER));
         order.get(usize::try_from(code - first_code).ok()?).copied()
     }
+}
+
+static ABI: LazyLock<Abi> =
+    LazyLock::new(|| Abi::new(LIBRARY.family, find_symbol(c"opal_progress_register").is_some()));
+
+/// Returns the constants of the native library.
+#[inline]
+pub fn get_abi() -> &'static Abi {
+    &ABI
+}
+
+/// Returns `MPI_UNWEIGHTED`, which is a variable in the MPICH ABI and a constant in the others.
+pub fn get_unweighted_address() -> usize {
+    get_abi().family.select_value(Some(2), None, Some(10)).unwrap_or_else(|| {
+        let variable = find_symbol(c"MPI_UNWEIGHTED").expect("MPICH exports MPI_UNWEIGHTED");
+        // SAFETY: the variable is an `int *const`.
+        unsafe { *(variable as *const usize) }
+    })
 }

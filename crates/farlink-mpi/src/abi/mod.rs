@@ -1,31 +1,21 @@
-//! The three binary interfaces: finding the native library, its constants, and values in its memory layout.
+//! The three binary interfaces: their constants, values in their memory layout, and calls of the native library.
 
-mod build_identity;
+mod arguments;
 mod constants;
-mod hidden_exports;
-mod identity;
-mod image;
-mod library;
-mod load_hook;
-mod loader;
-mod memory_file;
-mod page_protection;
+pub mod error;
+pub mod extra_reference;
+pub mod fortran;
+pub mod native;
+pub mod open_mpi_fields;
 mod predefined;
-mod profiling;
-mod redirection;
-mod redirection_check;
-mod scopes;
 mod status;
 mod value;
+pub mod world_attributes;
 
-pub use constants::{Abi, Combiner, ErrorClass, Family};
-pub use library::{
-    Symbol, call_address, compute_library_checksum, find_next_function, find_object, find_symbol, get_abi,
-    get_unweighted_address, redirect_native_symbols,
+pub use self::arguments::{Count, Counts, Statuses};
+pub use self::constants::{Combiner, ErrorClass, get_abi, get_unweighted_address};
+pub use self::predefined::{NAMED_TYPES, Predefined, Primitive};
+pub use self::status::Status;
+pub use self::value::{
+    Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request, Slot, Value,
 };
-pub use load_hook::check_fortran_library;
-pub use loader::{find_next_definition, list_definitions};
-pub use predefined::{NAMED_TYPES, Predefined, Primitive};
-pub use profiling::ToolHook;
-pub use status::Status;
-pub use value::{Address, Array, Comm, Datatype, ErrorHandler, GroupHandle, Info, Message, Op, Request, Slot, Value};

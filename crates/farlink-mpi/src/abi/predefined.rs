@@ -5,7 +5,8 @@ use std::ffi::CStr;
 use rustc_hash::FxHashMap;
 
 use self::Primitive::*;
-use super::{Datatype, Family, find_object};
+use super::value::Datatype;
+use crate::loader::{Family, find_object};
 
 /// A predefined handle: the name of its object in Open MPI, and its values in MPICH and in the standard ABI. The
 /// value 0 marks a handle that the standard ABI lacks.

@@ -1,9 +1,11 @@
 //! `MPI_Status`.
 #![allow(unsafe_code)]
 
-use super::{Datatype, Family, Value, get_abi};
-use crate::error::Result;
-use crate::native::{Variable, declare_functions};
+use super::constants::get_abi;
+use super::error::Result;
+use super::native::{Variable, declare_functions};
+use super::value::{Datatype, Value};
+use crate::loader::Family;
 
 declare_functions! {
     fn set_element_count = Status_set_elements_x(status: &mut Variable<Status>, datatype: Datatype, count: i64);

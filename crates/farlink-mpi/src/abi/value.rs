@@ -4,8 +4,8 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 
-use super::{ErrorClass, get_abi};
-use crate::error::{Error, Result};
+use super::constants::{ErrorClass, get_abi};
+use super::error::{Error, Result};
 
 /// A value that is stored in the program's memory or passed as an argument.
 pub trait Value: Copy {
@@ -35,9 +35,13 @@ pub trait Value: Copy {
 }
 
 impl Value for u8 {}
+
 impl Value for i32 {}
+
 impl Value for i64 {}
+
 impl Value for isize {}
+
 impl Value for Address {}
 
 /// The address of a message buffer in the program. It may be `MPI_BOTTOM`, so only sums with it are pointers.
@@ -109,14 +113,7 @@ macro_rules! define_handles {
             }
         }
 
-        impl crate::call::Argument<'_> for $name {
-            #[inline]
-            unsafe fn decode(word: usize, _call: &crate::call::Call) -> Option<Self> {
-                Some(Self::from_word(word))
-            }
-        }
-
-        impl crate::native::Word for $name {
+        impl super::native::Word for $name {
             #[inline]
             fn into_word(self) -> usize {
                 // Big-endian calling conventions require an `int` to be sign-extended.
@@ -263,7 +260,7 @@ impl<T: Value> Array<T> {
     }
 }
 
-impl<T: Value> crate::native::Word for &mut Array<T> {
+impl<T: Value> super::native::Word for &mut Array<T> {
     fn into_word(self) -> usize {
         self.storage.as_mut_ptr() as usize
     }

@@ -1,0 +1,369 @@
+//! Creates communicators from one that spans sites.
+//!
+//! The members first agree across sites, which fails if one of them has died. Only then do the members of each site
+//! create the native communicator, as `native_creation` describes. Last, all agree on the outcome.
+
+use std::sync::Arc;
+
+use farlink_collective::Group;
+use farlink_proto::Pattern;
+
+use super::creation_tag::CreationTag;
+use crate::abi::error::{Error, Result};
+use crate::abi::native::{self, Variable};
+use crate::abi::{Comm, ErrorClass, GroupHandle, Info, Request, Slot, get_abi};
+use crate::failure::native_creation::run_creation;
+use crate::handlers::call::Call;
+use crate::objects::communicator::{self, AnyCommunicator, Communicator, Spanning, combine_groups};
+use crate::objects::group;
+use crate::objects::retention::Retained;
+use crate::state::session::get_session;
+use crate::transfer::collective::{self, PendingBytes};
+use crate::transfer::point_to_point::check_tag;
+use crate::transfer::point_to_point::operations::{receive_bytes, send_bytes};
+use crate::transfer::progress;
+use crate::transfer::request::{self, Completion, NativeOperation, Operation};
+
+/// Marks the context in which the members of `MPI_Comm_create_group` agree. No allocated context has this bit.
+const CREATE_GROUP_BIT: u64 = 1 << 62;
+
+/// Converts an error that the native library has returned on a private communicator, so that the call reports it.
+fn convert_private_error(error: Error) -> Error {
+    let Error::Reported(code) = error else { return error };
+    let text = native::get_error_string(code).unwrap_or_else(|_| format!("error code {code}"));
+    // The last line of MPICH's error stack has the cause.
+    let cause = text.lines().last().unwrap_or_default();
+    Error::new(ErrorClass::Other, format!("the native library cannot create the communicator: {cause}"))
+}
+
+/// Creates a native communicator of the world ranks `members`, whose errors return.
+pub fn create_native_comm(members: &[u32], context: u64) -> Result<Comm> {
+    let tag = CreationTag::reserve_tag(members, context)?;
+    let comm = create_native_subset(get_session().creation_world, members, tag.0).map_err(convert_private_error)?;
+    native::set_error_handler(comm, get_abi().get_errors_return()).map(|()| comm)
+}
+
+fn create_native_subset(parent: Comm, members: &[u32], tag: i32) -> Result<Comm> {
+    let group = group::create_native_group(members)?;
+    let comm = run_creation(members, || native::create_comm(parent, group, tag));
+    group::free_native_group(group).and(comm)
+}
+
+/// Creates the communicator of groups on which all their members agree. If they are all at this site, it is native.
+pub fn create_communicator(parent: Comm, context: u64, group: Group, remote_group: Option<Group>) -> Result<Comm> {
+    let (session, all_members) = (get_session(), combine_groups(&group, remote_group.as_ref()));
+    let handle = match &remote_group {
+        Some(remote_group) if !all_members.spans_sites() => {
+            crate::abi::open_mpi_fields::check_flag_access()?;
+            // The libraries' leaders exchange messages with a fixed tag, so concurrent creations cannot share a peer.
+            let peer = create_native_comm(all_members.get_members(), context)?;
+            let remote_leader = all_members.find_index(remote_group.get_members()[0]).expect("it is a member") as i32;
+            let members = all_members.get_members();
+            // Open MPI orders concurrent creations by the id of `local`, which a split makes the same in both groups.
+            let created = run_creation(members, || {
+                let local = native::split_comm(peer, remote_leader, 0)?;
+                let created = native::create_intercomm(local, 0, peer, remote_leader, 0);
+                native::free_comm(&mut Variable::new(local)).and(created)
+            });
+            native::free_comm(&mut Variable::new(peer)).and(created).map_err(convert_private_error)?
+        }
+        _ => create_native_comm(all_members.get_site_members(session.site), context)?,
+    };
+    adopt_handle(parent, Communicator::new(handle, context, group, remote_group))
+}
+
+/// Returns the handle of a new communicator, which stays purely native unless it spans sites.
+fn adopt_handle(parent: Comm, communicator: Communicator) -> Result<Comm> {
+    let handle = communicator.handle;
+    communicator::inherit_handler(parent, handle)?;
+    if communicator.all_members.spans_sites() {
+        communicator.register_communicator();
+    }
+    Ok(handle)
+}
+
+/// Returns `created` if the native creation has succeeded at every member of `parent`, and otherwise frees it and fails.
+/// A site's library can fail alone, as when it has no context id left, and the members' next calls would then differ.
+fn confirm_creation(parent: &Communicator, created: Result<Comm>) -> Result<Comm> {
+    let votes = collective::start_allgather_bytes(parent, &[created.is_ok().into()]).wait_for_bytes();
+    let (votes, handle) = (collective::confirm_within_site(parent, votes), created?);
+    let error = match votes.map(|votes| votes.iter().position(|vote| *vote == 0)) {
+        Ok(None) => return Ok(handle),
+        Ok(Some(index)) => {
+            let member = parent.all_members.get_members()[index];
+            Error::new(ErrorClass::Other, format!("world rank {member} cannot create the communicator"))
+        }
+        Err(error) => error,
+    };
+    if handle != get_abi().comm_null {
+        crate::objects::communicator::free_handle(handle)?;
+    }
+    Err(error)
+}
+
+/// Like `create_communicator`, for a call of all members of `parent`. `groups` is `None` if this one gets no communicator.
+pub(super) fn create_child(parent: &Communicator, groups: Option<(u64, Group, Option<Group>)>) -> Result<Comm> {
+    let create = |(context, group, remote_group)| create_communicator(parent.handle, context, group, remote_group);
+    confirm_creation(parent, groups.map_or(Ok(get_abi().comm_null), create))
+}
+
+/// Returns this member's part in an allgather, from whose result `read_context` takes a new context id.
+fn propose_context() -> [u8; 8] {
+    get_session().contexts.allocate_context().to_le_bytes()
+}
+
+pub(super) fn read_context(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*bytes.first_chunk().expect("a context id has 8 bytes"))
+}
+
+fn register_duplicate(parent: &Communicator, handle: Comm, context: u64) {
+    let duplicate = Communicator::new(handle, context, parent.group.clone(), parent.remote_group.clone());
+    duplicate.collectives.inherit_topology(&parent.collectives);
+    duplicate.register_communicator();
+}
+
+/// Returns the handle that the native call writes to `output`.
+fn forward_creation(call: &Call, parent: &Communicator, output: Slot<Comm>) -> Result<Comm> {
+    run_creation(parent.all_members.get_site_members(get_session().site), || {
+        // Open MPI runs each step of a creation as a collective on the parent. The agreement across sites has advanced a
+        // pending `MPI_Comm_idup` by a different number of steps at each member, so this call's steps would not match.
+        if get_abi().is_open_mpi {
+            progress::wait_until(true, || (Arc::strong_count(&parent.duplication_token) == 1).then_some(()));
+        }
+        call.forward_natively()
+    })?;
+    output.read()
+}
+
+/// Applies `confirm_creation` to a handle that is already in `output`.
+fn confirm_output(parent: &Communicator, created: Result<Comm>, output: Slot<Comm>) -> Result<()> {
+    confirm_creation(parent, created).map(drop).or_else(|error| output.write(get_abi().comm_null).and(Err(error)))
+}
+
+/// The native call copies the attributes, the hints and the error handler.
+pub fn duplicate_communicator(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()> {
+    let proposals = collective::start_allgather_bytes(&parent, &propose_context()).wait_for_bytes();
+    let context = read_context(&collective::confirm_within_site(&parent, proposals)?);
+    let created = forward_creation(call, &parent, output);
+    confirm_output(&parent, created.inspect(|handle| register_duplicate(&parent, *handle, context)), output)
+}
+
+pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Info, output: Slot<Comm>) -> Result<()> {
+    duplicate_communicator(call, parent, output)
+}
+
+struct Duplication {
+    parent: Spanning,
+    /// If the parent is freed meanwhile, MPICH deletes its attributes after it has been unregistered, and Open MPI crashes.
+    _parent_handle: Retained<Comm>,
+    handle: Comm,
+    native: NativeOperation,
+    native_result: Option<Result<()>>,
+    parent_token: Option<Arc<()>>,
+    agreement: PendingBytes,
+    context: Option<Result<u64>>,
+}
+
+impl Operation for Duplication {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        self.native_result = self.native_result.take().or_else(|| Some(self.native.poll_completion()?.result));
+        self.parent_token.take_if(|_| self.native_result.is_some());
+        self.context =
+            self.context.take().or_else(|| Some(self.agreement.poll_bytes()?.map(|bytes| read_context(&bytes))));
+        let context = match self.context.clone()? {
+            Ok(context) => self.native_result.clone()?.map(|()| context),
+            error => error,
+        };
+        if self.native_result.is_none() {
+            let native = std::mem::replace(&mut self.native, NativeOperation::new(crate::abi::get_abi().request_null));
+            super::failed_duplications::add_duplication(native, [self.parent.handle, self.handle]);
+        }
+        Some(context.map(|context| register_duplicate(&self.parent, self.handle, context)).into())
+    }
+
+    fn needs_polling(&self) -> bool {
+        true
+    }
+
+    fn has_native_part(&self) -> bool {
+        self.native_result.is_none()
+    }
+}
+
+pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, request: Slot<Request>) -> Result<()> {
+    call.forward_natively()?;
+    let operation = Duplication {
+        parent: parent.clone(),
+        _parent_handle: Retained::new(parent.handle),
+        handle: output.read()?,
+        native: NativeOperation::new(request.read()?),
+        native_result: None,
+        parent_token: Some(parent.duplication_token.clone()),
+        agreement: collective::start_duplication_allgather(&parent, &propose_context()),
+        context: None,
+    };
+    request::create_request(parent, Box::new(operation), request)
+}
+
+pub fn start_duplicate_with_info(
+    call: &Call,
+    parent: Spanning,
+    _info: Info,
+    output: Slot<Comm>,
+    request: Slot<Request>,
+) -> Result<()> {
+    start_duplicate(call, parent, output, request)
+}
+
+/// One member's arguments of a split.
+#[derive(Clone, Copy)]
+pub(super) struct Choice {
+    pub member: u32,
+    pub color: i32,
+    pub key: i32,
+    /// The id that the member offers for its new communicator.
+    pub context: u64,
+}
+
+/// Returns the choices of `parent.all_members`.
+pub(super) fn gather_choices(parent: &Communicator, color: i32, key: i32) -> Result<Vec<Choice>> {
+    let context = get_session().contexts.allocate_context();
+    let record = [context.to_le_bytes(), (u64::from(color as u32) << 32 | u64::from(key as u32)).to_le_bytes()];
+    let records = collective::start_allgather_bytes(parent, record.as_flattened()).wait_for_bytes();
+    let records = collective::confirm_within_site(parent, records)?;
+    let read_choice = |(record, &member): (&[u8; 16], &u32)| {
+        let (context, arguments) = (read_context(record), read_context(&record[8..]));
+        Choice { member, color: (arguments >> 32) as i32, key: arguments as i32, context }
+    };
+    Ok(records.as_chunks().0.iter().zip(parent.all_members.get_members()).map(read_choice).collect())
+}
+
+/// Does the work of `MPI_Comm_split`. The result may be null, native or spanning.
+pub fn create_split(parent: &Communicator, color: i32, key: i32) -> Result<Comm> {
+    let mut choices = gather_choices(parent, color, key)?;
+    choices.retain(|choice| choice.color == color && color != get_abi().undefined);
+    choices.sort_by_key(|choice| choice.key);
+    let select_members = |group: &Group| {
+        let members = choices.iter().map(|choice| choice.member).filter(|member| group.find_index(*member).is_some());
+        get_session().create_group(members.collect())
+    };
+    let (group, remote_group) = (select_members(&parent.group), parent.remote_group.as_ref().map(select_members));
+    let is_member = group.get_size() > 0 && remote_group.as_ref().is_none_or(|group| group.get_size() > 0);
+    create_child(parent, is_member.then(|| (choices[0].context, group, remote_group)))
+}
+
+pub fn split_by_color(_call: &Call, parent: Spanning, color: i32, key: i32, output: Slot<Comm>) -> Result<()> {
+    if color < 0 && color != get_abi().undefined {
+        return Err(Error::new(ErrorClass::Argument, format!("color is negative: {color}")));
+    }
+    output.write(create_split(&parent, color, key)?)
+}
+
+/// A hardware resource lies within a site, so the native result is that of an intracommunicator.
+pub fn split_by_type(
+    call: &Call,
+    parent: Spanning,
+    kind: i32,
+    key: i32,
+    _info: Info,
+    output: Slot<Comm>,
+) -> Result<()> {
+    collective::wait_for_members(&parent)?;
+    if kind > get_abi().last_hardware_split_type {
+        let cause = format!("not supported with split_type {kind} on a communicator that spans sites");
+        return Err(Error::new(ErrorClass::Unsupported, cause));
+    }
+    confirm_output(&parent, forward_creation(call, &parent, output), output)?;
+    if parent.remote_group.is_none() {
+        return Ok(());
+    }
+    let (mut color, handle) = (get_abi().undefined, output.read()?);
+    if handle != get_abi().comm_null {
+        color = super::find_groups(&AnyCommunicator { handle, spanning: None })?
+            .map_or(color, |(group, _)| group.get_members()[0] as i32);
+        native::free_comm(&mut Variable::new(handle))?;
+    }
+    output.write(create_split(&parent, color, key)?)
+}
+
+/// Returns the members of `handle`, which must all be in the group of `parent`.
+fn get_subgroup(parent: &Communicator, handle: GroupHandle) -> Result<Group> {
+    let group = group::get_members(handle)?;
+    match group.get_members().iter().find(|member| parent.group.find_index(**member).is_none()) {
+        Some(member) => Err(Error::new(ErrorClass::Group, format!("world rank {member} is in group but not in comm"))),
+        None => Ok(group),
+    }
+}
+
+/// Returns the parent if it spans sites. A native one cannot contain a group that does.
+fn find_parent(comm: AnyCommunicator, group: GroupHandle) -> Result<Option<Spanning>> {
+    if comm.spanning.is_none() && group::has_remote_member(group) {
+        return Err(Error::new(ErrorClass::Group, "group has members at another site, but comm has none"));
+    }
+    Ok(comm.spanning)
+}
+
+pub fn create_from_group(call: &Call, comm: AnyCommunicator, group: GroupHandle, output: Slot<Comm>) -> Result<()> {
+    let Some(parent) = find_parent(comm, group)? else { return call.forward_natively() };
+    let group = get_subgroup(&parent, group)?;
+    let (color, key) = match group.find_index(get_session().rank) {
+        None => (get_abi().undefined, 0),
+        Some(index) if parent.remote_group.is_some() => (0, index as i32),
+        // The members of an intracommunicator may pass different, disjoint groups.
+        Some(index) => (group.get_members()[0] as i32, index as i32),
+    };
+    output.write(create_split(&parent, color, key)?)
+}
+
+pub fn create_among_group(
+    call: &Call,
+    comm: AnyCommunicator,
+    group: GroupHandle,
+    tag: i32,
+    output: Slot<Comm>,
+) -> Result<()> {
+    let Some(parent) = find_parent(comm, group)? else { return call.forward_natively() };
+    check_tag(tag)?;
+    let (session, group) = (get_session(), get_subgroup(&parent, group)?);
+    if group.find_index(session.rank).is_none() {
+        return output.write(get_abi().comm_null);
+    }
+    let (leader, others) = group.get_members().split_first().expect("the group contains this process");
+    // A call that fails may leave its message behind, which a later call with another group must not take.
+    let agreement_tag = farlink_codec::compute_crc(&Vec::from_iter(
+        group.get_members().iter().chain([&(tag as u32)]).flat_map(|word| word.to_le_bytes()),
+    ));
+    let agreement_context = parent.context | CREATE_GROUP_BIT;
+    let context = if *leader == session.rank {
+        let context = session.contexts.allocate_context();
+        others.iter().try_for_each(|member| {
+            send_bytes(*member, agreement_context, agreement_tag, context.to_le_bytes().into())
+        })?;
+        context
+    } else {
+        let pattern = Pattern { source: Some(*leader), context: agreement_context, tag: Some(agreement_tag) };
+        read_context(&receive_bytes(pattern, group.get_members())?)
+    };
+    output.write(create_among_members(context, &group, None, || {
+        // Open MPI creates communicators in the order of their parents. With the private parent, this call would deadlock
+        // against an MPI_Comm_idup that only some members have started. MPICH 4.0 needs the parent's group to exist.
+        group::free_native_group(native::get_comm_group(parent.handle)?)?;
+        let handle = create_native_subset(parent.handle, group.get_site_members(session.site), tag)?;
+        adopt_handle(parent.handle, Communicator::new(handle, context, group.clone(), None))
+    })?)
+}
+
+/// Runs `create` once the members of a new communicator have all heard from each other, and confirms its outcome.
+pub(super) fn create_among_members(
+    context: u64,
+    group: &Group,
+    remote_group: Option<&Group>,
+    create: impl FnOnce() -> Result<Comm>,
+) -> Result<Comm> {
+    let provisional = Communicator::new(get_abi().comm_null, context, group.clone(), remote_group.cloned());
+    if !provisional.all_members.spans_sites() {
+        return create();
+    }
+    collective::wait_for_members(&provisional)?;
+    confirm_creation(&provisional, create())
+}

@@ -1,0 +1,21 @@
+//! The native parts of failed `MPI_Comm_idup` calls. Each cannot be cancelled, may never complete, and uses two handles.
+
+use parking_lot::Mutex;
+
+use crate::abi::Comm;
+use crate::objects::retention::Retained;
+use crate::transfer::request::{NativeOperation, Operation};
+
+static DUPLICATIONS: Mutex<Vec<(NativeOperation, [Retained<Comm>; 2])>> = Mutex::new(Vec::new());
+
+/// Retains the parent and the duplicate in `handles` until `native` is known to have completed.
+pub(super) fn add_duplication(native: NativeOperation, handles: [Comm; 2]) {
+    DUPLICATIONS.lock().push((native, handles.map(Retained::new)));
+}
+
+pub(super) fn release_completed_duplications() {
+    // A poll or a release may call back into the program, so the list is not locked meanwhile.
+    let mut duplications = std::mem::take(&mut *DUPLICATIONS.lock());
+    duplications.retain_mut(|(native, _)| native.poll_completion().is_none());
+    DUPLICATIONS.lock().append(&mut duplications);
+}

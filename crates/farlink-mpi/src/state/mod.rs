@@ -1,0 +1,6 @@
+//! What a process knows about its job, and the tables that map handles to objects.
+
+pub mod formats;
+pub mod handle_table;
+pub mod session;
+pub mod thread_activity;

@@ -1,0 +1,242 @@
+//! Sends and receives on Farlink's endpoint.
+
+use std::sync::{Arc, Once};
+use std::task::Waker;
+
+use farlink_codec::Layout;
+use farlink_proto::{Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest, describe_truncation};
+use farlink_runtime::{ClaimedMessage, Request};
+
+use super::source::Source;
+use super::{BUFFERED, SYNCHRONOUS, create_pattern};
+use crate::abi::error::{Error, Result};
+use crate::abi::{ErrorClass, Status};
+use crate::objects::communicator::Spanning;
+use crate::objects::copy_budget::CopyBudget;
+use crate::objects::datatype::Buffer;
+use crate::state::session::get_session;
+use crate::transfer::progress::wait_until;
+use crate::transfer::request::{Completion, LongSend, Operation};
+
+pub struct Send {
+    request: Request,
+    mode: SendMode,
+    /// World rank.
+    destination: u32,
+    /// Absent for a blocking send that is not buffered.
+    source: Option<Source>,
+    /// Present for a buffered send. It is a standard one until its copy fits an attached buffer.
+    budget: Option<Arc<CopyBudget>>,
+}
+
+impl Send {
+    /// Sends to the world rank `destination`.
+    pub fn post_send(
+        mode: usize,
+        buffer: Buffer,
+        destination: u32,
+        tag: i32,
+        communicator: &Spanning,
+        is_blocking: bool,
+    ) -> Result<Box<dyn Operation>> {
+        let session = get_session();
+        let layout =
+            if session.get_agreement().byte_orders_differ { Layout::BYTES } else { buffer.get_layout().clone() };
+        let copy = session.converts_messages().then(|| buffer.pack_portable());
+        let (source, buffer): (_, Box<dyn SendBuffer>) = if is_blocking && mode != BUFFERED && copy.is_none() {
+            (None, Box::new(buffer))
+        } else {
+            let source = Source::new(buffer, copy, mode == BUFFERED);
+            (Some(source.clone()), Box::new(source))
+        };
+        let budget = (mode == BUFFERED).then(|| communicator.copy_budget.clone());
+        let mode = match mode {
+            SYNCHRONOUS => SendMode::Synchronous,
+            _ if is_blocking => SendMode::Blocking,
+            _ => SendMode::Standard,
+        };
+        if destination == session.rank {
+            connect_to_self();
+        }
+        let (context, tag) = (communicator.context, tag as u32);
+        let request =
+            session.endpoint.post_checked_send(SendRequest { destination, context, tag, layout, mode, buffer })?;
+        Ok(Box::new(Self { request, mode, destination, source, budget }))
+    }
+}
+
+impl Operation for Send {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        let Some(completion) = self.request.take_completion() else {
+            // A copied send continues without an owner. The next operation with the peer reports a later failure.
+            return self.source.as_ref()?.try_copy(self.budget.as_ref()?).then(|| Ok(()).into());
+        };
+        if self.destination == get_session().rank {
+            // Natively, a posted receive is complete once the rank's send to itself is.
+            get_session().endpoint.drain_local_input();
+        }
+        let result = match completion.result {
+            // The receiver counts the message, and fails finalize if it is long, unless the program still cancels it.
+            Err(farlink_proto::Error::PeerFinalized { .. }) if self.mode != SendMode::Synchronous => Ok(()),
+            result => result.map(drop).map_err(Error::from),
+        };
+        Some(result.into())
+    }
+
+    fn find_long_send(&self) -> Option<LongSend> {
+        self.request.get_send_sequence().map(|sequence| LongSend { destination: self.destination, sequence })
+    }
+
+    fn set_waker(&self, waker: Waker) {
+        if self.budget.is_none() { self.request.set_waker(waker) } else { waker.wake() }
+    }
+
+    fn detach_operation(&mut self) {
+        self.source.take().inspect(|source| source.detach_source(&self.request, self.budget.is_some()));
+    }
+
+    fn continue_from_copy(&mut self) -> bool {
+        self.source.take().inspect(|source| source.detach_source(&self.request, true)).is_some()
+    }
+}
+
+pub struct Receive {
+    request: Request,
+    buffer: Buffer,
+    communicator: Spanning,
+    /// The error of a receive that has completed because its senders have all finalized.
+    stall: Option<Error>,
+    is_cancelled: bool,
+}
+
+impl Receive {
+    /// Receives from the world rank `source`, or from any member.
+    pub fn post_receive(buffer: Buffer, source: Option<u32>, tag: i32, communicator: &Spanning) -> Self {
+        let (pattern, group) =
+            (create_pattern(communicator, source, tag), source.is_none().then(|| communicator.member_set.clone()));
+        Self::start_request(buffer, communicator, |buffer| {
+            get_session().endpoint.post_receive(ReceiveRequest { pattern, group, gate: None, buffer })
+        })
+    }
+
+    pub fn post_claimed(buffer: Buffer, message: &ClaimedMessage, communicator: &Spanning) -> Self {
+        Self::start_request(buffer, communicator, |buffer| get_session().endpoint.post_claimed_receive(message, buffer))
+    }
+
+    pub(super) fn start_request(
+        buffer: Buffer,
+        communicator: &Spanning,
+        post: impl FnOnce(Box<dyn ReceiveBuffer>) -> Request,
+    ) -> Self {
+        // The sender's chunks may end inside a value of the receiver's type, so conversion needs the whole message.
+        let request =
+            post(if get_session().converts_messages() { Box::new(Vec::new()) } else { Box::new(buffer.clone()) });
+        Self { request, buffer, communicator: communicator.clone(), stall: None, is_cancelled: false }
+    }
+}
+
+impl Operation for Receive {
+    fn poll_completion(&mut self) -> Option<Completion> {
+        let create_cancelled = || Completion { status: Status::create_cancelled(), result: Ok(()) };
+        if self.stall.is_some() {
+            return self.is_cancelled.then(create_cancelled);
+        }
+        let completion = self.request.is_complete().then(|| self.request.take_completion())??;
+        let envelope = match completion.result {
+            Ok(envelope) => envelope,
+            Err(farlink_proto::Error::Cancelled) => return Some(create_cancelled()),
+            Err(error @ farlink_proto::Error::PeerFinalized { .. }) => {
+                self.stall = Some(error.into());
+                return self.is_cancelled.then(create_cancelled);
+            }
+            Err(error) => return Some(Err(error.into()).into()),
+        };
+        if let Ok(bytes) = completion.buffer.downcast::<Vec<u8>>() {
+            self.buffer.begin_message(&envelope);
+            self.buffer.unpack_portable(*bytes);
+        }
+        let (source, capacity) = (self.communicator.get_peer_rank(envelope.source), self.buffer.get_size());
+        // The source of a wildcard receive is known only now.
+        let result = self.buffer.check_peer(envelope.source).and_then(|()| {
+            let (tag, length) = (envelope.tag, envelope.length);
+            if length > capacity {
+                Err(Error::new(ErrorClass::Truncate, describe_truncation(source as u32, tag, length, capacity)))
+            } else if length < capacity && self.buffer.get_layout().align_down(length) != length {
+                let cause = format!("the message from rank {source} with tag {tag} has {length} bytes, and ends inside a value of datatype");
+                Err(Error::new(ErrorClass::Type, cause))
+            } else {
+                Ok(())
+            }
+        });
+        Some(Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result })
+    }
+
+    fn request_cancellation(&mut self) {
+        self.is_cancelled = true;
+        get_session().endpoint.cancel_receive(&self.request);
+    }
+
+    fn find_stall(&self) -> Option<Error> {
+        // Another thread may yet send to this rank.
+        let find_wildcard_stall = || get_session().endpoint.find_stall(&self.request).map(Error::from);
+        self.stall.clone().or_else(|| (!get_session().has_concurrent_calls).then(find_wildcard_stall)?)
+    }
+
+    fn set_waker(&self, waker: Waker) {
+        self.request.set_stall_waker(waker);
+    }
+
+    fn has_deferred_store(&self) -> bool {
+        get_session().converts_messages()
+    }
+}
+
+impl Drop for Receive {
+    /// A wildcard that a wait has reported as stalled is still posted, and its buffer returns to the program.
+    fn drop(&mut self) {
+        if self.request.is_exhausted() {
+            get_session().endpoint.cancel_receive(&self.request);
+        }
+    }
+}
+
+/// Waits until both ends of this rank's connection to itself exist. Before that, a send can complete although nothing can
+/// read its message.
+fn connect_to_self() {
+    static CONNECTED: Once = Once::new();
+    CONNECTED.call_once(|| {
+        let (rank, context) = (get_session().rank, get_session().contexts.allocate_context());
+        // The program's send reports a failure.
+        let _ = send_bytes(rank, context, 0, Vec::new())
+            .and_then(|()| receive_bytes(Pattern { source: Some(rank), context, tag: None }, &[]));
+    });
+}
+
+/// Sends an internal message to any world rank, without waiting.
+pub fn send_bytes(destination: u32, context: u64, tag: u32, bytes: Vec<u8>) -> Result<()> {
+    let request = SendRequest {
+        destination,
+        context,
+        tag,
+        layout: Layout::BYTES,
+        mode: SendMode::Standard,
+        buffer: Box::new(bytes),
+    };
+    Ok(get_session().endpoint.post_checked_send(request).map(drop)?)
+}
+
+/// Waits for an internal message. A failure among `members` ends the wait, because the sender may know of it.
+pub fn receive_bytes(pattern: Pattern, members: &[u32]) -> Result<Vec<u8>> {
+    let request = get_session().endpoint.post_receive(ReceiveRequest {
+        pattern,
+        group: None,
+        gate: None,
+        buffer: Box::new(Vec::new()),
+    });
+    let (endpoint, members) = (&get_session().endpoint, crate::objects::group::create_rank_set(members));
+    let find_failure = || endpoint.check_group(&members).err().map(Err);
+    let completion = wait_until(false, || request.take_completion().map(Ok).or_else(find_failure))
+        .inspect_err(|_| endpoint.cancel_receive(&request))?;
+    completion.result?;
+    Ok(*completion.buffer.downcast().expect("the endpoint returns the posted buffer"))
+}

@@ -1,0 +1,146 @@
+//! The loop in which a thread of the program waits, and the progress that only such threads can make.
+
+mod native_library;
+mod schedule;
+mod spin;
+mod timer_role;
+
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use farlink_net::read_clock;
+use farlink_proto::Time;
+use farlink_runtime::Notifier;
+
+use self::native_library::advance_library;
+pub use self::native_library::run_without_yield;
+use self::schedule::Schedule;
+use self::spin::{Pause, SpinPolicy};
+use self::timer_role::TimerRole;
+use super::request::{Completion, Operation, background};
+use crate::state::session::get_session;
+
+static SCHEDULE: Schedule = Schedule::new();
+static WATCHERS: LazyLock<Notifier> = LazyLock::new(Notifier::default);
+
+/// Records that the native library has got work from the program, which makes waits and polls serve it often.
+#[inline(always)]
+pub fn record_native_use() {
+    SCHEDULE.record_use();
+}
+
+#[inline]
+fn advance_if_due(now: Time) {
+    if SCHEDULE.take_turn(now, get_session().endpoint.get_ranks_per_processor()) {
+        run_without_yield(advance_library);
+    }
+}
+
+/// Makes progress until `poll` returns a value. `has_native_part` says whether the native library may cause that.
+pub fn wait_until<T>(has_native_part: bool, poll: impl FnMut() -> Option<T>) -> T {
+    run_wait(has_native_part, poll, Wakeup::AnyEvent)
+}
+
+/// Makes progress while `is_pending` holds. The thread wakes for the requests that `is_pending` has watched, and
+/// otherwise only to serve the native library.
+pub fn wait_for_last_request(mut is_pending: impl FnMut() -> bool) {
+    run_wait(false, || (!is_pending()).then_some(()), Wakeup::LastRequest);
+}
+
+/// Makes progress while `is_pending` holds. `watch` must watch every request whose completion can end that.
+pub fn wait_for_any_request(mut is_pending: impl FnMut() -> bool, watch: impl Fn()) {
+    run_wait(false, || (!is_pending()).then_some(()), Wakeup::AnyRequest(&watch));
+}
+
+pub fn notify_watchers() {
+    WATCHERS.notify_all();
+}
+
+/// What ends a sleep before its timeout.
+enum Wakeup<'a> {
+    AnyEvent,
+    LastRequest,
+    AnyRequest(&'a dyn Fn()),
+}
+
+/// Sleeps until the native library is due or `poll` returns a value.
+fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: impl FnMut() -> Option<T>) -> Option<T> {
+    let endpoint = &get_session().endpoint;
+    let mut duration = SCHEDULE.compute_sleep(now, endpoint.get_ranks_per_processor());
+    // Any other wait may end for a reason that does not wake it, such as a declared failure.
+    let is_relieved = !role.try_take() && matches!(wakeup, Wakeup::AnyRequest(_));
+    if is_relieved {
+        duration = duration.max(SCHEDULE.compute_unlimited_interval(now));
+    }
+    let (deadline, mut value, mut has_slept) = (Some(Instant::now() + duration), None, false);
+    let condition = || {
+        if let Wakeup::AnyRequest(watch) = wakeup {
+            watch();
+        }
+        value = poll();
+        // Another thread may have started a native operation, which this one must advance.
+        let has_native_work = std::mem::replace(&mut has_slept, true) && SCHEDULE.has_new_use();
+        value.is_some() || has_native_work || (is_relieved && TimerRole::is_vacant())
+    };
+    match wakeup {
+        Wakeup::AnyEvent => endpoint.sleep_until(deadline, condition),
+        Wakeup::LastRequest | Wakeup::AnyRequest(_) => endpoint.sleep_on_notifier(&WATCHERS, deadline, condition),
+    };
+    value
+}
+
+fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeup: Wakeup) -> T {
+    let mut poll = || {
+        background::poll_requests();
+        poll().inspect(|_| background::poll_preceding_requests())
+    };
+    if let Some(value) = poll() {
+        return value;
+    }
+    let (endpoint, mut now) = (&get_session().endpoint, read_clock());
+    let mut policy = SpinPolicy::new(now, has_native_part, endpoint.get_ranks_per_processor());
+    let mut role = TimerRole::default();
+    loop {
+        let pause = policy.select_pause(now, SCHEDULE.measure_idle_time(now));
+        if pause == Pause::Yield {
+            std::thread::yield_now();
+            policy.record_yield(now, read_clock());
+        }
+        if pause == Pause::Sleep {
+            advance_if_due(now)
+        } else {
+            run_without_yield(advance_library)
+        }
+        let may_sleep = !endpoint.poll_progress() && pause == Pause::Sleep;
+        let value = if may_sleep { sleep_once(now, &wakeup, &mut role, &mut poll) } else { poll() };
+        if let Some(value) = value {
+            return value;
+        }
+        now = read_clock();
+    }
+}
+
+/// Returns the result of `poll`, and makes the progress that is due.
+#[inline]
+pub fn test_once<T>(poll: impl FnOnce() -> Option<T>) -> Option<T> {
+    let (endpoint, now) = (&get_session().endpoint, read_clock());
+    let (is_spinning, ranks_per_processor) = (spin::record_poll(now), endpoint.get_ranks_per_processor());
+    if !is_spinning && (ranks_per_processor == 1 || SCHEDULE.take_turn(now, ranks_per_processor)) {
+        run_without_yield(advance_library);
+        endpoint.poll_progress();
+    }
+    background::poll_requests();
+    let value = poll().inspect(|_| background::poll_preceding_requests());
+    // As natively, a loop of polls yields if the library is configured to. That must not delay a call that succeeds.
+    if is_spinning && value.is_none() {
+        advance_library();
+        endpoint.poll_progress();
+    }
+    value
+}
+
+pub fn wait_operation(operation: &mut dyn Operation) -> Completion {
+    wait_until(operation.has_native_part(), || {
+        operation.poll_completion().or_else(|| Some(Err(operation.find_stall()?).into()))
+    })
+}
