@@ -19,8 +19,9 @@ pub struct Job {
     pub failure_timeout: Duration,
     /// How long a rank waits for all other ranks to start.
     pub join_timeout: Duration,
-    /// The bytes that one relay may use for queues and socket buffers.
-    pub relay_memory: u64,
+    /// The bytes that one relay may use for queues and socket buffers. Without a value, a relay uses
+    /// [`Job::BASE_RELAY_MEMORY`], or what its links need beyond that, up to [`Job::MAX_DEFAULT_RELAY_MEMORY`].
+    pub relay_memory: Option<u64>,
     /// The bytes of unacknowledged messages that one rank may copy so that their sends complete at once.
     pub send_buffer: u64,
     /// The bytes of unmatched messages that one rank may store.
@@ -147,6 +148,10 @@ pub struct Link {
 }
 
 impl Job {
+    /// The memory of a relay without a `relay_memory`, on links of up to 10 Gbps and 45 ms.
+    pub const BASE_RELAY_MEMORY: u64 = 256 << 20;
+    /// The most memory of a relay without a `relay_memory`. A relay's machine can lower this limit.
+    pub const MAX_DEFAULT_RELAY_MEMORY: u64 = 4 << 30;
     /// The most ranks in one job.
     pub const MAX_WORLD_SIZE: u32 = 1 << 20;
     /// The most relays in one job.
@@ -174,6 +179,11 @@ impl Job {
         self.compression_history.unwrap_or(share.clamp(8 << 20, 1 << 30))
     }
 
+    /// Returns the memory that a relay may use on any link.
+    pub fn get_base_relay_memory(&self) -> u64 {
+        self.relay_memory.unwrap_or(Self::BASE_RELAY_MEMORY)
+    }
+
     /// Creates a job with default settings and no sites.
     pub fn new(name: impl Into<String>, secret_file: impl Into<PathBuf>) -> Self {
         Self {
@@ -181,7 +191,7 @@ impl Job {
             secret_file: secret_file.into(),
             failure_timeout: Duration::from_mins(10),
             join_timeout: Duration::from_hours(12),
-            relay_memory: 256 << 20,
+            relay_memory: None,
             send_buffer: 64 << 20,
             receive_buffer: 128 << 20,
             compression: true,
@@ -231,7 +241,7 @@ impl Job {
         job_file::parse_job(text, directory.as_ref())
     }
 
-    /// Returns the normalized job file, with every default written out.
+    /// Returns the normalized job file, with every constant default written out.
     pub fn to_toml(&self) -> String {
         job_file::format_job(self)
     }

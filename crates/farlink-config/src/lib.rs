@@ -23,6 +23,7 @@ mod job;
 mod job_file;
 mod label;
 pub mod limits;
+pub mod machine_memory;
 pub mod preload;
 mod secret;
 mod sensor;
@@ -39,5 +40,6 @@ pub use secret::Secret;
 pub use sensor::{Alarm, AlarmLevel, Sensor, SensorSource, Thresholds};
 pub use trusted_path::check_ancestors;
 pub use values::{
-    BitRate, ValueError, duration, format_duration, format_past_time, format_size, parse_duration, parse_size, size,
+    BitRate, ValueError, duration, format_duration, format_past_time, format_size, optional_size, parse_duration,
+    parse_size, size,
 };

@@ -151,6 +151,26 @@ pub mod size {
     }
 }
 
+/// Like [`size`], for a size that may be absent.
+pub mod optional_size {
+    use serde::Serialize;
+
+    use super::{Deserialize, Deserializer, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Size(#[serde(with = "super::size")] u64);
+
+    /// Writes a present size as text.
+    pub fn serialize<S: Serializer>(value: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        value.map(Size).serialize(serializer)
+    }
+
+    /// Reads a present size from text or an integer.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+        Ok(Option::<Size>::deserialize(deserializer)?.map(|size| size.0))
+    }
+}
+
 /// Passes a string or a bare number to `parse`, so that a number without a unit gets that parser's message.
 pub(crate) fn deserialize_text<'de, D: Deserializer<'de>, T>(
     deserializer: D,

@@ -4,6 +4,8 @@
 use std::os::fd::RawFd;
 use std::{fs, io};
 
+use farlink_config::{Job, limits, machine_memory};
+
 /// The resident memory of a relay without traffic, with a margin. Most of it is the pages of the executable.
 const PROCESS_BYTES: u64 = 20 << 20;
 /// From this `relay_memory` on, the part that the engine's budgets leave free covers `PROCESS_BYTES`.
@@ -12,6 +14,17 @@ const AMPLE_RELAY_MEMORY: u64 = 256 << 20;
 const MIN_ENGINE_MEMORY: u64 = 4 << 20;
 /// Idle frame buffers may take one part in this many of the engine's memory.
 pub(crate) const IDLE_BUFFER_DIVISOR: u64 = 16;
+
+/// Returns the most bytes that a relay without a `relay_memory` uses on this machine.
+pub(crate) fn find_default_cap() -> u64 {
+    let process_limits = [machine_memory::read_control_group_limit(), limits::measure_available_memory()];
+    compute_default_cap(machine_memory::read_physical_memory(), process_limits.into_iter().flatten().min())
+}
+
+/// A gateway may have other users, and a control group other processes, such as a second relay or ranks.
+fn compute_default_cap(physical_memory: u64, process_limit: Option<u64>) -> u64 {
+    Job::MAX_DEFAULT_RELAY_MEMORY.min(physical_memory / 4).min(process_limit.unwrap_or(u64::MAX) / 2)
+}
 
 /// Returns the bytes that the engine divides among its budgets. They are proportional to what the process itself leaves
 /// of `relay_memory`.
@@ -74,6 +87,13 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn default_cap_leaves_room_on_the_machine_and_in_the_control_group() {
+        assert_eq!(compute_default_cap(256 << 30, None), Job::MAX_DEFAULT_RELAY_MEMORY);
+        assert_eq!(compute_default_cap(8 << 30, Some(16 << 30)), 2 << 30);
+        assert_eq!(compute_default_cap(256 << 30, Some(256 << 20)), 128 << 20);
+    }
 
     #[test]
     fn unread_bytes_count_as_socket_memory() {

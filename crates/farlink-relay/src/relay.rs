@@ -285,13 +285,17 @@ impl Relay {
 
 fn start_driver(index: usize, options: DriverOptions) -> io::Result<Driver<CorruptibleEngine>> {
     let job = options.job.clone();
-    let relay_memory = memory::compute_engine_memory(job.relay_memory);
-    PooledBuffer::limit_idle_bytes(relay_memory / memory::IDLE_BUFFER_DIVISOR);
-    let engine_job = Arc::new(Job { relay_memory, ..Job::clone(&job) });
-    let engine = Demultiplexer::new(RelayEngine::new(farlink_net::read_clock(), engine_job, index, rand::random()));
+    let mut engine =
+        Demultiplexer::new(RelayEngine::new(farlink_net::read_clock(), job.clone(), index, rand::random()));
+    engine.set_memory_cap(memory::compute_engine_memory(job.relay_memory.unwrap_or_else(memory::find_default_cap)));
+    let mut applied_budget = 0;
     let (sender, receiver) = mpsc::sync_channel(EVENT_QUEUE_LENGTH);
     std::thread::Builder::new().name("farlink-log".into()).spawn(move || log_events(&job, receiver))?;
     Driver::start(CorruptibleEngine { engine, corruption_count: 0 }, options, move |inner, _| {
+        let budget = inner.engine.get_memory_budget();
+        if std::mem::replace(&mut applied_budget, budget) != budget {
+            PooledBuffer::limit_idle_bytes(budget / memory::IDLE_BUFFER_DIVISOR);
+        }
         while let Some(event) = inner.engine.poll_event() {
             if sender.try_send(event).is_err() {
                 SUPPRESSED_LINE_COUNT.fetch_add(1, Ordering::Relaxed);

@@ -101,7 +101,7 @@ impl Scenario {
         check_range("failure_timeout", self.failure_timeout, Duration::from_millis(1), MAX_TIME)?;
         check_range("join_timeout", self.join_timeout, Duration::from_millis(1), MAX_TIME)?;
         let sizes = [
-            ("relay_memory", Some(ByteSize(self.relay_memory))),
+            ("relay_memory", self.relay_memory.map(ByteSize)),
             ("send_buffer", Some(ByteSize(self.send_buffer))),
             ("receive_buffer", Some(ByteSize(self.receive_buffer))),
             ("compression_history", self.compression_history),

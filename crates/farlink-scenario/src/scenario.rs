@@ -46,8 +46,8 @@ pub struct Scenario {
     #[serde(with = "humantime_serde")]
     pub join_timeout: Duration,
     /// The job's `relay_memory` in bytes.
-    #[serde(with = "farlink_config::size")]
-    pub relay_memory: u64,
+    #[serde(with = "farlink_config::optional_size")]
+    pub relay_memory: Option<u64>,
     /// The job's `send_buffer` in bytes.
     #[serde(with = "farlink_config::size")]
     pub send_buffer: u64,
@@ -331,7 +331,7 @@ impl Default for Scenario {
             expect: ExpectedOutcome::default(),
             failure_timeout: Duration::from_secs(10),
             join_timeout: Duration::from_secs(120),
-            relay_memory: 256 << 20,
+            relay_memory: None,
             send_buffer: 64 << 20,
             receive_buffer: 128 << 20,
             compression: true,

@@ -83,7 +83,7 @@ pub fn generate_job(seed: u64) -> Scenario {
         seed: seed & i64::MAX as u64,
         expect: ExpectedOutcome::Either,
         join_timeout: Duration::from_secs(15),
-        relay_memory: generator.choose(&[4 << 20, 16 << 20, 256 << 20]),
+        relay_memory: generator.choose(&[Some(4 << 20), Some(16 << 20), None]),
         send_buffer: generator.choose(&[64 << 10, 1 << 20, 64 << 20]),
         receive_buffer: generator.choose(&[64 << 10, 1 << 20, 128 << 20]),
         sites: SITE_NAMES[..site_count].iter().map(|name| generator.generate_site(name, site_count)).collect(),

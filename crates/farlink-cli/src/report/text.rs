@@ -180,7 +180,10 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
         add_figure("Competing traffic", format!("{:.0} Mbps", rate / 1e6), "each way, during the exchanges".into());
     }
     if let Some(bytes) = summary.peak_relay_memory_bytes {
-        let detail = format!("relay_memory is {}", ByteSize::b(report.scenario.relay_memory).display().iec());
+        let detail = match report.scenario.relay_memory {
+            Some(size) => format!("relay_memory is {}", ByteSize::b(size).display().iec()),
+            None => "relay_memory follows the link".to_owned(),
+        };
         add_figure("Peak relay memory", ByteSize::b(bytes).display().iec().to_string(), detail);
     }
     if let Some(count) = summary.verified_message_count.filter(|&count| count > 0 || summary.control.is_some()) {

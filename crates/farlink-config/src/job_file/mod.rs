@@ -106,7 +106,6 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         }
     }
     for (key, value, range, setting) in [
-        ("relay_memory", &table.relay_memory, RELAY_MEMORY_RANGE, &mut job.relay_memory),
         ("send_buffer", &table.send_buffer, RANK_BUFFER_RANGE, &mut job.send_buffer),
         ("receive_buffer", &table.receive_buffer, RANK_BUFFER_RANGE, &mut job.receive_buffer),
     ] {
@@ -115,10 +114,13 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         }
     }
     job.compression = table.compression.unwrap_or(job.compression);
-    if let Some(value) = &table.compression_history {
-        let size =
-            validator.check_range("compression_history", value, value.get_ref().0, RANK_BUFFER_RANGE, format_size)?;
-        job.compression_history = Some(size);
+    for (key, value, range, setting) in [
+        ("relay_memory", &table.relay_memory, RELAY_MEMORY_RANGE, &mut job.relay_memory),
+        ("compression_history", &table.compression_history, RANK_BUFFER_RANGE, &mut job.compression_history),
+    ] {
+        if let Some(value) = value {
+            *setting = Some(validator.check_range(key, value, value.get_ref().0, range, format_size)?);
+        }
     }
     job.bulk_transport = table.bulk_transport.unwrap_or(job.bulk_transport);
     job.attachment = table.attachment;
@@ -282,7 +284,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         secret_file: add_span(job.secret_file.to_string_lossy().into_owned()),
         failure_timeout: Some(add_span(Timeout(job.failure_timeout))),
         join_timeout: Some(add_span(Timeout(job.join_timeout))),
-        relay_memory: Some(add_span(Size(job.relay_memory))),
+        relay_memory: job.relay_memory.map(|size| add_span(Size(size))),
         send_buffer: Some(add_span(Size(job.send_buffer))),
         receive_buffer: Some(add_span(Size(job.receive_buffer))),
         compression: Some(job.compression),

@@ -119,6 +119,16 @@ impl RelayEngine {
         }
     }
 
+    /// Replaces the most bytes that the budgets may grow to, for a relay whose machine has little memory.
+    pub fn set_memory_cap(&mut self, byte_count: u64) {
+        self.context.budget.set_cap(byte_count);
+    }
+
+    /// Returns the bytes that the budgets divide at present.
+    pub fn get_memory_budget(&self) -> u64 {
+        self.context.budget.get_memory()
+    }
+
     fn find_link_index(&self, site: usize) -> usize {
         assert_ne!(site, self.context.site, "a relay has no link to its own site");
         site - usize::from(site > self.context.site)
@@ -356,6 +366,8 @@ impl RelayEngine {
                     link.run_timers(now, context, &mut self.prober, is_any_overloaded);
                     link.update_rate_limit(context, &self.siblings, self.drain.is_requested());
                 }
+                let bytes_in_flight = self.links.iter().map(|link| link.estimate_bytes_in_flight(context)).max();
+                context.budget.follow_links(now, bytes_in_flight.unwrap_or(0));
                 self.update_drain(now);
                 self.send_peer_messages(now, false);
                 self.context.timers.schedule_timer(Timer::Pacer, now);

@@ -339,6 +339,8 @@ pub(crate) struct PeerHeartbeat {
     pub heartbeat_period: Duration,
     /// The sender's capacity estimate toward the receiver's site in bytes per second, or 0.
     pub capacity: u64,
+    /// Like `capacity`, but during the startup the rate that the sender's site has reached. The receiver's memory follows it.
+    pub estimated_capacity: u64,
     /// The sender's view of each relay of the receiver's site, through which these relays share the link.
     pub sources: Vec<SourceReport>,
 }

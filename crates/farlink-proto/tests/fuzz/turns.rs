@@ -145,7 +145,7 @@ fn known_issue_paused_peers_delay_a_batch_to_a_running_rank() {
 
 /// Each of the ranks 0 to 95 sends 2 MiB. Returns how long 16 MiB then take from rank 96 to another receiver.
 fn measure_transfer_duration(relay_memory: u64, is_dropped: FrameFilter) -> Duration {
-    let job = Job { relay_memory, ..Job::new("turns", "unused") };
+    let job = Job { relay_memory: Some(relay_memory), ..Job::new("turns", "unused") };
     let mut cluster = join_job(job, Duration::from_secs(3), "10 Gbps", [97, 2]);
     cluster.is_dropped = is_dropped;
     (0..96).for_each(|source| post_message(&mut cluster, source, 97, 2 << 20));

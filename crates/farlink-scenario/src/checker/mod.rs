@@ -12,6 +12,8 @@ mod stalls;
 
 use std::time::Duration;
 
+use farlink_config::Job;
+
 pub use self::links::compute_min_rate;
 use self::operations::{Record, Records};
 use self::outages::Outages;
@@ -19,17 +21,32 @@ pub use self::stalls::compute_stall_deadline;
 use crate::fault::Fault;
 use crate::history::{FaultRecord, History, Operation, Outcome};
 use crate::report::{CheckResult, Promise, PromiseResult, Violation};
-use crate::scenario::{ExpectedOutcome, Scenario};
+use crate::scenario::{ExpectedOutcome, Link, Scenario};
 
 /// How many violations of one promise are described. All are counted.
 const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10;
 /// A relay may exceed `relay_memory` by this many bytes for each rank of the job.
 const RELAY_BYTES_PER_RANK: u64 = 32 << 10;
+/// Without a `relay_memory`, a relay may exceed `Job::BASE_RELAY_MEMORY` by this multiple of the bytes that its links hold
+/// beyond `BASE_BYTES_IN_FLIGHT`.
+const MEMORY_GROWTH_FACTOR: f64 = 8.0;
+const BASE_BYTES_IN_FLIGHT: f64 = 60e6;
 
 impl Scenario {
     /// Returns the most bytes that a relay may use.
     pub fn compute_relay_memory_limit(&self) -> u64 {
-        self.relay_memory.saturating_add(RELAY_BYTES_PER_RANK * u64::from(self.get_world_size()))
+        self.compute_relay_memory().saturating_add(RELAY_BYTES_PER_RANK * u64::from(self.get_world_size()))
+    }
+
+    /// Returns `relay_memory`, or the most that its default may be on the scenario's links.
+    pub fn compute_relay_memory(&self) -> u64 {
+        let added_delay: Duration = self.faults.iter().filter_map(|fault| fault.delay).sum();
+        let compute_bytes = |link: Link| {
+            link.rate.get_bits_per_second() as f64 / 8.0 * (link.round_trip + 2 * added_delay).as_secs_f64()
+        };
+        let bytes_in_flight = self.list_links().map(compute_bytes).fold(0.0, f64::max) * (self.sites.len() - 1) as f64;
+        let growth = (MEMORY_GROWTH_FACTOR * (bytes_in_flight - BASE_BYTES_IN_FLIGHT)) as u64;
+        self.relay_memory.unwrap_or(Job::BASE_RELAY_MEMORY.saturating_add(growth).min(Job::MAX_DEFAULT_RELAY_MEMORY))
     }
 }
 

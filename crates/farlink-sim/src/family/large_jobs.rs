@@ -16,7 +16,7 @@ fn set_link_and_budgets(builder: &mut Builder) {
     let rate = BitRate::from_bits_per_second(1_000_000 * builder.choose_value(&[100, 1000, 10_000]));
     let scenario = &mut builder.scenario;
     (scenario.link.rate, scenario.link.max_rate) = (rate, scenario.link.max_rate.and(Some(rate)));
-    scenario.relay_memory = scenario.relay_memory.max(16 << 20);
+    scenario.relay_memory = scenario.relay_memory.map(|size| size.max(16 << 20));
     scenario.send_buffer = scenario.send_buffer.max(1 << 20);
     scenario.receive_buffer = scenario.receive_buffer.max(1 << 20);
 }

@@ -114,7 +114,7 @@ impl ControlWindow {
         Self {
             rank,
             rank_count,
-            max_share: (job.relay_memory / RELAY_MEMORY_DIVISOR / divisor).max(MIN_RELAY_SHARE),
+            max_share: (job.get_base_relay_memory() / RELAY_MEMORY_DIVISOR / divisor).max(MIN_RELAY_SHARE),
             max_frame_count: (RELAY_FRAME_COUNT * relay_count / divisor).max(MIN_FRAME_COUNT),
             max_resend_interval: compute_max_attempt_interval(job.failure_timeout).min(MAX_RESEND_INTERVAL),
             share: 1,

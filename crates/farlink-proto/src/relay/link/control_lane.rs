@@ -231,7 +231,7 @@ mod tests {
             }
             let entry_count: usize = lane.queues.iter().map(VecDeque::capacity).sum();
             let memory = lane.queued_bytes.iter().sum::<u64>() + (entry_count * size_of::<QueuedFrame>()) as u64;
-            assert!(memory <= context.job.relay_memory / 32, "the queues use {memory} bytes");
+            assert!(memory <= context.job.get_base_relay_memory() / 32, "the queues use {memory} bytes");
             assert!(lane.compute_wait(&estimate) < 3 * MAX_WAIT);
         }
     }

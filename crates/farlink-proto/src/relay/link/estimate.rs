@@ -52,8 +52,10 @@ const MIN_HEARTBEAT_SPACING: f64 = 6e3;
 /// The limits of their interval on a slow link, where each frame gets a heartbeat of its own.
 pub(super) const MIN_SLOW_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_SLOW_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-/// The mean time between any two heartbeats of a site. They then take under 0.1% of 10 Gbps.
+/// The mean time between any two heartbeats of a site, up to `SITE_HEARTBEAT_CAPACITY`, of which they take under 0.1%.
+/// On a faster link they keep that part.
 const MIN_SITE_HEARTBEAT_SPACING: Duration = Duration::from_micros(625);
+const SITE_HEARTBEAT_CAPACITY: f64 = 1.25e9;
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A link is idle this long after its last frame.
 const ACTIVITY_DURATION: Duration = Duration::from_millis(250);
@@ -347,7 +349,10 @@ impl LinkEstimate {
 
     /// Every pair of relays has its own heartbeats, so many relays send them less often.
     fn get_min_heartbeat_interval(&self) -> Duration {
-        (MIN_SITE_HEARTBEAT_SPACING * self.pair_count as u32).clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+        let speedup = (self.estimate_capacity() / SITE_HEARTBEAT_CAPACITY).max(1.0);
+        (MIN_SITE_HEARTBEAT_SPACING * self.pair_count as u32)
+            .div_f64(speedup)
+            .clamp(MIN_HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
     }
 
     /// Returns by how much a slow link or many relays lengthen the interval of the heartbeats.

@@ -14,6 +14,7 @@ mod rate;
 mod reporting;
 mod route_test;
 mod sender;
+mod sizing;
 mod state;
 mod status;
 mod stream_count;

@@ -114,6 +114,7 @@ impl Reporter<'_> {
             stream_count: self.stream_count,
             heartbeat_period: period,
             capacity: if estimate.is_slow() { 0 } else { estimate.get_controller().get_capacity() as u64 },
+            estimated_capacity: estimate.estimate_capacity() as u64,
             sources: sources.to_vec(),
         };
         self.control.send_frame(self.context, peer, encode_hop_message(&PeerMessage::Heartbeat(heartbeat)), true);
