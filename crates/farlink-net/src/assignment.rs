@@ -1,5 +1,6 @@
 //! Which worker owns each connection.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use farlink_proto::{ConnectionId, Lane, Network};
@@ -17,22 +18,22 @@ pub(crate) struct Assignment {
     slots: FxHashMap<ConnectionId, (Lane, Arc<Slot>)>,
     /// For each running bulk worker, its number of connections on each network. The networks are balanced
     /// separately, because a relay has few busy wide-area streams and many mostly idle ranks.
-    loads: Vec<[usize; 2]>,
+    loads: BTreeMap<usize, [usize; 2]>,
 }
 
 impl Assignment {
-    pub fn add_bulk_worker(&mut self) {
-        self.loads.push([0; 2]);
+    pub fn add_bulk_worker(&mut self, worker: usize) {
+        self.loads.insert(worker, [0; 2]);
     }
 
     /// Gives a bulk connection to the least loaded bulk worker, if one runs, and any other to the control worker.
     pub fn assign_worker(&mut self, connection: ConnectionId, network: Network, lane: Option<Lane>) {
         self.remove_connection(connection);
-        let candidates = self.loads.iter_mut().map(|load| &mut load[network as usize]).enumerate();
+        let candidates = self.loads.iter_mut().map(|(index, load)| (*index, &mut load[network as usize]));
         let mut worker = CONTROL_WORKER;
         if let Some((index, load)) = candidates.filter(|_| lane == Some(Lane::Bulk)).min_by_key(|(_, load)| **load) {
             *load += 1;
-            worker = 1 + index;
+            worker = index;
         }
         self.owners.insert(connection, (worker, network));
     }
@@ -57,8 +58,8 @@ impl Assignment {
     pub fn remove_connection(&mut self, connection: ConnectionId) -> bool {
         let Some((worker, network)) = self.owners.remove(&connection) else { return false };
         self.slots.remove(&connection);
-        if worker != CONTROL_WORKER {
-            self.loads[worker - 1][network as usize] -= 1;
+        if let Some(load) = self.loads.get_mut(&worker) {
+            load[network as usize] -= 1;
         }
         true
     }
@@ -76,7 +77,7 @@ mod tests {
             assignment.get_owner(ConnectionId(id)).unwrap()
         };
         assert_eq!(assign_worker(&mut assignment, 0, Network::Wan, Lane::Bulk), CONTROL_WORKER);
-        (0..2).for_each(|_| assignment.add_bulk_worker());
+        (1..=2).for_each(|worker| assignment.add_bulk_worker(worker));
         assert_eq!([0, 1].map(|id| assign_worker(&mut assignment, id, Network::Wan, Lane::Bulk)), [1, 2]);
         assert_eq!(assign_worker(&mut assignment, 2, Network::Wan, Lane::Control), CONTROL_WORKER);
         assert!(assignment.remove_connection(ConnectionId(1)));

@@ -17,8 +17,12 @@ use crate::worker::Worker;
 use crate::write_through::Caller;
 use crate::{AcceptStatistics, Credentials, Listener, spawn_thread};
 
-/// A rank has one bulk connection for each relay, and a site usually has two relays.
-const RANK_BULK_WORKER_COUNT: usize = 2;
+/// A rank has one bulk connection for each relay. This many threads carry more than 100 Gbps.
+const MAX_RANK_BULK_WORKER_COUNT: usize = 8;
+/// The bulk workers that the control worker starts. Each of them starts further ones.
+const FIRST_BULK_WORKER_COUNT: usize = 2;
+/// A bulk worker starts further ones at this multiple of `bulk_start_rate`.
+const BULK_SPLIT_FACTOR: u64 = 2;
 /// About a quarter of what one thread can carry, so that one which shares its core still reaches it.
 /// Below it, more threads only add wake-ups (journal/relay-cpu.md).
 const RANK_BULK_START_RATE: u64 = 400_000_000;
@@ -33,7 +37,8 @@ pub struct DriverOptions {
     /// The number of threads for bulk connections, at most [`MAX_BULK_WORKER_COUNT`](Self::MAX_BULK_WORKER_COUNT).
     /// Until they start, the control thread serves those connections too, one chunk at a time.
     pub bulk_worker_count: usize,
-    /// The bulk threads start once this many bulk bytes per second are read and written. With 0 they start at once.
+    /// Two bulk threads start once this many bulk bytes per second are read and written, and a thread that carries twice
+    /// as many starts another. With 0 all start at once.
     pub bulk_start_rate: u64,
     /// The sockets to accept connections on. If there are any, one more thread runs their handshakes.
     pub listeners: Vec<Listener>,
@@ -46,8 +51,10 @@ impl DriverOptions {
     /// Returns the settings for a rank: no listener, and one thread unless the rank carries much of a fast link.
     pub fn new(job: Arc<Job>, secret: &Secret) -> Self {
         let credentials = Credentials::derive_from_secret(secret.as_bytes());
-        let has_spare_core = std::thread::available_parallelism().is_ok_and(|count| count.get() > 1);
-        let bulk_worker_count = if has_spare_core { RANK_BULK_WORKER_COUNT } else { 0 };
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
+        let relay_count = job.sites.iter().map(|site| site.relays.len()).max().unwrap_or(0);
+        let bulk_worker_count =
+            if core_count > 1 { relay_count.min(core_count).min(MAX_RANK_BULK_WORKER_COUNT) } else { 0 };
         Self { job, credentials, bulk_worker_count, bulk_start_rate: RANK_BULK_START_RATE, listeners: Vec::new() }
     }
 }
@@ -86,7 +93,8 @@ impl<E: Engine + Send + 'static> Driver<E> {
         if options.bulk_start_rate == 0 {
             workers.try_for_each(|worker| worker.start_thread().map(|thread| driver.threads.get_mut().push(thread)))?;
         } else {
-            control_worker.set_standby_workers(workers.collect(), options.bulk_start_rate);
+            let workers = chain_standby_workers(workers.collect(), BULK_SPLIT_FACTOR * options.bulk_start_rate);
+            control_worker.set_standby_workers(workers, options.bulk_start_rate);
         }
         driver.threads.get_mut().push(control_worker.start_thread()?);
         if !options.listeners.is_empty() {
@@ -97,6 +105,16 @@ impl<E: Engine + Send + 'static> Driver<E> {
         driver.with_engine(|_, _| ());
         Ok(driver)
     }
+}
+
+/// Returns the first of `workers`, among which the others are divided as standby workers that start at `rate`.
+fn chain_standby_workers<E: Engine + Send + 'static>(mut workers: Vec<Worker<E>>, rate: u64) -> Vec<Worker<E>> {
+    while workers.len() > FIRST_BULK_WORKER_COUNT {
+        let standby_worker = workers.pop().expect("workers is not empty");
+        let parent_index = workers.len() - FIRST_BULK_WORKER_COUNT;
+        workers[parent_index].set_standby_workers(vec![standby_worker], rate);
+    }
+    workers
 }
 
 impl<E: Engine> Driver<E> {

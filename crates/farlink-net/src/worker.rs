@@ -44,7 +44,7 @@ enum Priority {
     Bulk,
 }
 
-/// Bulk workers whose threads start once the control worker is busy with bulk traffic.
+/// Bulk workers whose threads start once the worker that holds them is busy with bulk traffic.
 struct Standby<E> {
     workers: Vec<Worker<E>>,
     /// The bytes that remain until the threshold in this window, which ends at `window_end`.
@@ -112,7 +112,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
             return spawn_thread("farlink-control".into(), move || self.run_event_loop());
         }
         let thread = spawn_thread(format!("farlink-bulk-{index}"), move || self.run_event_loop())?;
-        shared.access_state(None, |state, _| state.assignment.add_bulk_worker());
+        shared.access_state(None, |state, _| state.assignment.add_bulk_worker(index));
         Ok(thread)
     }
 

@@ -231,11 +231,11 @@ fn caller_writes_control_frames_itself_and_never_bulk_frames() {
     assert!(!(0..20).any(|_| is_written_by_caller(&clients[1])));
 }
 
-#[test]
-fn bulk_connections_move_to_standby_threads_in_mid_transfer() {
+/// Transfers frames on `count` bulk connections, and checks that as many bulk threads start meanwhile.
+fn check_standby_threads(count: usize) {
     let (_server, address) = start_server(true);
     let options =
-        DriverOptions { bulk_worker_count: 2, bulk_start_rate: 1_000_000, ..create_options(address.into(), 1) };
+        DriverOptions { bulk_worker_count: count, bulk_start_rate: 1_000_000, ..create_options(address.into(), 1) };
     let (sender, thread_names) = mpsc::channel();
     let record_thread =
         move |_: &mut ScriptedEngine, _| drop(sender.send(std::thread::current().name().map(String::from)));
@@ -244,15 +244,25 @@ fn bulk_connections_move_to_standby_threads_in_mid_transfer() {
         let names = thread_names.try_iter().flatten().filter(|name| name.starts_with("farlink-bulk"));
         names.collect::<std::collections::BTreeSet<_>>().len()
     };
-    client.with_engine(|engine, _| (0..2).for_each(|id| engine.dial_relay(ConnectionId(id), Lane::Bulk)));
-    wait_for_engine(&client, |engine| engine.established.len() == 2);
+    client.with_engine(|engine, _| (0..count as u64).for_each(|id| engine.dial_relay(ConnectionId(id), Lane::Bulk)));
+    wait_for_engine(&client, |engine| engine.established.len() == count);
     assert_eq!(count_bulk_threads(), 0);
 
-    let expected: BTreeMap<_, _> = (0..2).map(|id| (ConnectionId(id), create_frames(id as usize, 200))).collect();
+    let expected: BTreeMap<_, _> = (0..count as u64).map(|id| (ConnectionId(id), create_frames(id as usize, 200))).collect();
     client.with_engine(|engine, _| expected.iter().for_each(|(id, frames)| engine.send_frames(*id, frames.clone())));
-    wait_for_engine(&client, |engine| engine.count_received_frames() == 400);
+    wait_for_engine(&client, |engine| engine.count_received_frames() == 200 * count);
     assert!(client.with_engine(|engine, _| engine.received == expected));
-    assert_eq!(count_bulk_threads(), 2);
+    assert_eq!(count_bulk_threads(), count);
+}
+
+#[test]
+fn bulk_connections_move_to_standby_threads_in_mid_transfer() {
+    check_standby_threads(2);
+}
+
+#[test]
+fn busy_bulk_threads_start_further_ones() {
+    check_standby_threads(4);
 }
 
 #[test]
