@@ -42,11 +42,11 @@
 
 /* What each rank measures in each exchange. */
 enum cost {
-    MPI_CALL_CPU_NS, LIBRARY_THREAD_CPU_NS, SLEEP_CPU_NS, PAGE_FAULTS,
+    MPI_CALL_CPU_NS, LIBRARY_THREAD_CPU_NS, SLEEP_CPU_NS, IDLE_POLL_CPU_NS, PAGE_FAULTS,
     COMPUTATION_CPU_NS, POSTING_NS, PREEMPTION_NS, WAITING_NS, COST_COUNT
 };
 static const char *const COST_NAMES[COST_COUNT] = {
-    "mpi_call_cpu_ns", "library_thread_cpu_ns", "sleep_cpu_ns", "page_faults",
+    "mpi_call_cpu_ns", "library_thread_cpu_ns", "sleep_cpu_ns", "idle_poll_cpu_ns", "page_faults",
     "computation_cpu_ns", "posting_ns", "preemption_ns", "waiting_ns",
 };
 
@@ -91,7 +91,7 @@ static void add_process_costs(int64_t *costs, int sign) {
 
 /* Runs an exchange and the barrier after it. The library's threads count until all ranks have finished. */
 static int64_t measure_exchange(int64_t *costs) {
-    current.thread_cpu_ns = current.sleep_cpu_ns = 0;
+    current.thread_cpu_ns = current.sleep_cpu_ns = current.idle_poll_cpu_ns = 0;
     current.computation_end_ns = current.computation_cpu_ns = 0;
     add_process_costs(costs, -1);
     int64_t main_cpu_ns = -read_nanoseconds(CLOCK_THREAD_CPUTIME_ID), main_sleep_cpu_ns = -sleep_cpu_ns;
@@ -99,6 +99,7 @@ static int64_t measure_exchange(int64_t *costs) {
     main_cpu_ns += read_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
     costs[SLEEP_CPU_NS] = main_sleep_cpu_ns + sleep_cpu_ns + current.sleep_cpu_ns;
     costs[MPI_CALL_CPU_NS] = main_cpu_ns + current.thread_cpu_ns - costs[SLEEP_CPU_NS] - current.computation_cpu_ns;
+    costs[IDLE_POLL_CPU_NS] = current.idle_poll_cpu_ns;
     if (current.computation_end_ns > 0) {
         costs[COMPUTATION_CPU_NS] = current.computation_cpu_ns;
         costs[POSTING_NS] = current.computation_start_ns - current.start_ns;

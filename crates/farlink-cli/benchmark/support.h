@@ -71,13 +71,16 @@ static int64_t read_clock(void) { return read_nanoseconds(CLOCK_REALTIME); }
 
 /* The processor time that this thread has spent going to sleep and waking up: the program's cost, not MPI's. */
 static _Thread_local int64_t sleep_cpu_ns;
+/* The thread's processor time at the end of its last sleep. */
+static _Thread_local int64_t wake_cpu_ns;
 
 static void sleep_until(int64_t time_ns) {
     if (read_clock() >= time_ns) return;
     struct timespec time = {time_ns / 1000000000, time_ns % 1000000000};
     sleep_cpu_ns -= read_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
     while (read_clock() < time_ns) clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &time, NULL);
-    sleep_cpu_ns += read_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
+    wake_cpu_ns = read_nanoseconds(CLOCK_THREAD_CPUTIME_ID);
+    sleep_cpu_ns += wake_cpu_ns;
 }
 
 static _Atomic int is_waiting_for_launcher = 1;

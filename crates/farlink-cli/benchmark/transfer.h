@@ -9,6 +9,7 @@ static communicator_handle communicators[MATCHING_COUNT];
 /* The running exchange. The arrays have an element for each control message of the plan. */
 static struct {
     int64_t start_ns, computation_start_ns, computation_end_ns, computation_cpu_ns, *latencies_ns, *send_delays_ns;
+    int64_t idle_poll_cpu_ns; /* of the passes that neither post nor complete an operation */
     _Atomic int64_t thread_cpu_ns, sleep_cpu_ns; /* of the threads for small messages */
 } current;
 
@@ -136,12 +137,18 @@ static void run_computation(void) {
     current.computation_end_ns = read_clock();
 }
 
+static int64_t count_posts_and_completions(void) {
+    int64_t count = 0;
+    for (int index = 0; index < LIST_COUNT; index++) count += plan.lists[index].posted_count + plan.lists[index].complete_count;
+    return count;
+}
+
 /* Returns the time of the last bulk completion. */
 static int64_t run_polling_exchange(void) {
     struct operation_list *bulk = &plan.lists[BULK_LIST];
     struct operation_list *sends = &plan.lists[SMALL_SEND_LIST], *receives = &plan.lists[SMALL_RECEIVE_LIST];
     for (int64_t end_ns = current.start_ns;;) {
-        int64_t next_due_ns = INT64_MAX;
+        int64_t next_due_ns = INT64_MAX, previous_count = count_posts_and_completions();
         for (int index = LIST_COUNT - 1; index >= 0; index--) {
             int64_t due_ns = post_due_operations(&plan.lists[index]);
             if (due_ns < next_due_ns) next_due_ns = due_ns;
@@ -157,7 +164,10 @@ static int64_t run_polling_exchange(void) {
         complete_some(sends, 0);
         if (is_list_complete(bulk) && is_list_complete(sends) && is_list_complete(receives)) return end_ns;
         int64_t next_poll_ns = read_clock() + options.poll_interval_ns;
+        int64_t previous_awake_cpu_ns = wake_cpu_ns - sleep_cpu_ns;
         sleep_until(next_poll_ns < next_due_ns ? next_poll_ns : next_due_ns);
+        if (count_posts_and_completions() == previous_count)
+            current.idle_poll_cpu_ns += wake_cpu_ns - sleep_cpu_ns - previous_awake_cpu_ns;
     }
 }
 

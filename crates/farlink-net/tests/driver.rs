@@ -248,7 +248,8 @@ fn check_standby_threads(count: usize) {
     wait_for_engine(&client, |engine| engine.established.len() == count);
     assert_eq!(count_bulk_threads(), 0);
 
-    let expected: BTreeMap<_, _> = (0..count as u64).map(|id| (ConnectionId(id), create_frames(id as usize, 200))).collect();
+    let expected: BTreeMap<_, _> =
+        (0..count as u64).map(|id| (ConnectionId(id), create_frames(id as usize, 200))).collect();
     client.with_engine(|engine, _| expected.iter().for_each(|(id, frames)| engine.send_frames(*id, frames.clone())));
     wait_for_engine(&client, |engine| engine.count_received_frames() == 200 * count);
     assert!(client.with_engine(|engine, _| engine.received == expected));

@@ -7,6 +7,7 @@ use serde::Serialize;
 pub mod counters {
     pub const MPI_CALL_CPU: &str = "rank_mpi_call_cpu_nanoseconds";
     pub const LIBRARY_THREAD_CPU: &str = "rank_library_thread_cpu_nanoseconds";
+    pub const IDLE_POLL_CPU: &str = "rank_idle_poll_cpu_nanoseconds";
     pub const SLEEP_CPU: &str = "rank_sleep_cpu_nanoseconds";
     pub const FIRST_PAGE_FAULTS: &str = "rank_first_exchange_page_faults";
     pub const LATER_PAGE_FAULTS: &str = "rank_later_exchange_page_faults";
@@ -20,6 +21,8 @@ pub struct CpuCost {
     pub ranks: f64,
     /// The part of `ranks` within the program's MPI calls.
     pub main_threads: f64,
+    /// The part of `main_threads` in polls that neither post nor complete an operation.
+    pub idle_polls: f64,
     /// What the program's sleeps between its polls cost, in addition to `ranks`.
     pub program_sleeps: f64,
     /// For each GB that a relay forwards.
@@ -38,6 +41,7 @@ impl CpuCost {
         Some(Self {
             ranks: main_threads + get_cost(counters::LIBRARY_THREAD_CPU)? / 2.0,
             main_threads,
+            idle_polls: get_cost(counters::IDLE_POLL_CPU)? / 2.0,
             program_sleeps: get_cost(counters::SLEEP_CPU)? / 2.0,
             relays: report.measurements.relay_cpu_seconds_per_gigabyte,
             emulator: get_cost(counters::EMULATOR_CPU)?,

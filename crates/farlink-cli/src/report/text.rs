@@ -166,8 +166,10 @@ pub fn list_figures(report: &Report, summary: &Summary) -> Vec<Figure> {
         add_figure("Relay CPU", format!("{cost:.2} s/GB"), "for each GB that a relay forwarded".into());
     }
     if let Some(cost) = summary.cpu_seconds_per_gigabyte {
-        let (calls, sleeps) = (cost.main_threads, cost.program_sleeps);
-        let detail = format!("sent or received, {calls:.2} of it in MPI calls; the program's sleeps add {sleeps:.2}");
+        let (calls, polls, sleeps) = (cost.main_threads, cost.idle_polls, cost.program_sleeps);
+        let detail = format!(
+            "sent or received, {calls:.2} of it in MPI calls ({polls:.2} in idle polls); the program's sleeps add {sleeps:.2}"
+        );
         add_figure("Rank CPU", format!("{:.2} s/GB", cost.ranks), detail);
         add_figure("Emulator CPU", format!("{:.2} s/GB", cost.emulator), "sent to the other site".into());
     }

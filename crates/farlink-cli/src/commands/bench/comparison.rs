@@ -16,7 +16,7 @@ use crate::report::{
 };
 
 fn format_cpu_cost(cost: &CpuCost) -> String {
-    let CpuCost { ranks, main_threads, program_sleeps, relays, emulator } = cost;
+    let CpuCost { ranks, main_threads, program_sleeps, relays, emulator, .. } = cost;
     format!(
         "    CPU s/GB: ranks {ranks:.2} ({main_threads:.2} in MPI calls; the program's sleeps add {program_sleeps:.2}), \
          relays {}, emulator {emulator:.2}",

@@ -25,6 +25,7 @@ struct Exchange {
     mpi_call_cpu_ns: i64,
     library_thread_cpu_ns: i64,
     sleep_cpu_ns: i64,
+    idle_poll_cpu_ns: i64,
     page_faults: i64,
     ranks: Vec<RankCost>,
 }
@@ -80,6 +81,7 @@ impl ProgramResult {
             for (name, value) in [
                 (counters::MPI_CALL_CPU, exchange.mpi_call_cpu_ns),
                 (counters::LIBRARY_THREAD_CPU, exchange.library_thread_cpu_ns),
+                (counters::IDLE_POLL_CPU, exchange.idle_poll_cpu_ns),
                 (counters::SLEEP_CPU, exchange.sleep_cpu_ns),
                 (
                     if index == 0 { counters::FIRST_PAGE_FAULTS } else { counters::LATER_PAGE_FAULTS },
