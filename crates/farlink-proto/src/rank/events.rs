@@ -221,6 +221,7 @@ impl RankEngine {
                 self.select_relays(now);
             }
             Timer::ControlWindow => self.connections.wake_lane(Lane::Control),
+            Timer::Batch => self.transmitter.run_batch_timer(now, &mut self.connections, &mut self.timers),
             Timer::Credit => {
                 self.receiver.run_credit_timer(&mut self.pairs);
                 self.timers.schedule_timer(

@@ -40,6 +40,7 @@ use self::pair_table::PairTable;
 pub use self::receive::receive_budget::{PayloadCharge, ReceiveBudget};
 use self::receive::receiver::Receiver;
 use self::resources::PairResources;
+use self::send::batching::Output;
 pub use self::send::outbound::SendCredit;
 use self::send::transmitter::Transmitter;
 pub use self::task::Task;
@@ -100,6 +101,11 @@ impl RankEngine {
         }
     }
 
+    /// Wakes the connections for the output of a posting call or a frame, unless that output waits for more.
+    fn batch_output(&mut self, now: Time) {
+        self.transmitter.batch_output(now, &mut self.pairs, &mut self.connections, &mut self.timers);
+    }
+
     fn push_event(&mut self, event: RankEvent) {
         self.pairs.resources.events.push_back(event);
     }
@@ -126,6 +132,7 @@ impl Engine for RankEngine {
             self.handle_frame(now, connection, frame);
             self.handle_connection_losses(now);
         }
+        self.batch_output(now);
         self.advance_finalize(now);
     }
 
@@ -177,8 +184,8 @@ impl Engine for RankEngine {
         while let Some(task) = self.poll_task() {
             self.apply_task(task);
         }
-        for lane in [Lane::Control, Lane::Bulk].into_iter().filter(|lane| self.pairs.take_wake(*lane)) {
-            self.connections.wake_lane(lane);
+        for output in Output::ALL.into_iter().filter(|output| self.pairs.take_new_output(*output)) {
+            self.connections.wake_lane(output.get_lane());
         }
         self.connections.poll_action()
     }

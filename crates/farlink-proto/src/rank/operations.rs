@@ -42,6 +42,7 @@ impl RankEngine {
             Ok(()) => self.transmitter.add_message(now, &mut self.pairs, &self.connections, operation, request),
             Err(_) => self.push_event(RankEvent::SendCompleted { operation, result, buffer: request.buffer }),
         }
+        self.batch_output(now);
         operation
     }
 
@@ -62,6 +63,7 @@ impl RankEngine {
                 self.push_event(RankEvent::ReceiveCompleted { operation, result: Err(error), buffer: request.buffer })
             }
         }
+        self.batch_output(now);
         operation
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct TransmitContext {
     pub is_disrupted: bool,
     /// Whether the link is so slow that its queue drops many packets.
     pub is_link_slow: bool,
+    /// Whether the rank posts a long series of messages without a pause.
+    pub is_flood: bool,
     /// The number of relays of this site that have a path to the peer.
     pub path_count: usize,
 }
@@ -111,10 +113,9 @@ impl Pair {
         (self.has_reliable_output() && self.in_flight.get_allowance(Lane::Control) > 0).then_some(attempt)
     }
 
-    /// Returns whether the pair has acknowledgments, or needs a turn for which it does not wait yet.
-    pub fn has_new_control_output(&self) -> bool {
-        self.has_acknowledgments()
-            || self.find_control_attempt().is_some_and(|attempt| Some(attempt) != self.awaited_attempt)
+    /// Returns whether the pair needs a turn for which it does not wait yet.
+    pub fn needs_new_turn(&self) -> bool {
+        self.find_control_attempt().is_some_and(|attempt| Some(attempt) != self.awaited_attempt)
     }
 
     /// Enters the pair into its window's rotation, if it needs a turn.
@@ -358,7 +359,9 @@ impl Pair {
             || transfer.acknowledgments.iter().any(|acknowledgment| !acknowledgment.held.is_empty());
         // After repeated timeouts only one frame is in flight, so copies of it are cheap.
         let (is_searching, peer) = (context.route.failure_count >= PROBING_FAILURE_COUNT, context.route.destination);
-        context.route.is_redundant = is_searching || (is_urgent && envelope_count <= MAX_REDUNDANT_SEGMENT_COUNT);
+        let is_flood = envelope_count > MAX_REDUNDANT_SEGMENT_COUNT
+            || (context.is_flood && envelope_count > 0 && context.route.failure_count == 0);
+        context.route.is_redundant = is_searching || (is_urgent && !is_flood);
         let copy_count = if is_searching { context.path_count } else { 1 + usize::from(context.route.is_redundant) };
         let charge = turn.map(|turn| {
             let (window, length) = (&mut resources.control_windows[self.site], compute_length(&transfer, &batch));
@@ -452,6 +455,7 @@ mod tests {
             load_allowance: Duration::ZERO,
             is_disrupted: false,
             is_link_slow: true,
+            is_flood: false,
             path_count: 1,
         }
     }

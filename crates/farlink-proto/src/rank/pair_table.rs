@@ -11,8 +11,9 @@ use super::api::Error;
 use super::pair::{Pair, Turn};
 use super::receive::storage::{Area, Storage};
 use super::resources::PairResources;
+use super::send::batching::Output;
 use super::send::outbound::Outbound;
-use crate::{Lane, RankSet, Time};
+use crate::{RankSet, Time};
 
 /// The paths stop leaving room for each other after a whole period without the receive of a stored payload. Both have
 /// retried their deferred payloads by then.
@@ -45,13 +46,13 @@ pub(crate) struct PairTable {
     release_period_end: Option<Time>,
     /// The peer that was last served on the bulk lane.
     bulk_cursor: u32,
-    /// By lane, whether its connections have new output.
-    needs_wake: [bool; 2],
+    /// By [`Output`], whether a pair has had new output.
+    has_new_output: [bool; Output::ALL.len()],
 }
 
 impl PairTable {
     pub fn new(job: Arc<Job>, resources: PairResources) -> Self {
-        let (pairs, active_peers, transmitting_peers, control_queue, bulk_queue, bulk_cursor, needs_wake) =
+        let (pairs, active_peers, transmitting_peers, control_queue, bulk_queue, bulk_cursor, has_new_output) =
             Default::default();
         Self {
             resources,
@@ -64,7 +65,7 @@ impl PairTable {
             deferred_queue: BTreeSet::new(),
             release_period_end: None,
             bulk_cursor,
-            needs_wake,
+            has_new_output,
         }
     }
 
@@ -115,13 +116,18 @@ impl PairTable {
         if pair.is_transmitting() {
             self.transmitting_peers.insert(peer);
         }
-        if pair.has_new_control_output() && self.control_queue.insert(peer) {
-            self.needs_wake[Lane::Control as usize] = true;
+        if let Some(output) = pair
+            .needs_new_turn()
+            .then_some(Output::Control)
+            .or(pair.has_acknowledgments().then_some(Output::Acknowledgments))
+        {
+            self.control_queue.insert(peer);
+            self.has_new_output[output as usize] = true;
         }
         if pair.get_bulk_demand() > 0 {
             self.bulk_queue.insert(peer);
             self.resources.encoder.request_job(self.job.find_site_of_rank(peer));
-            self.needs_wake[Lane::Bulk as usize] = true;
+            self.has_new_output[Output::Demand as usize] = true;
         } else if self.bulk_queue.remove(&peer) && self.bulk_queue.is_empty() {
             self.resources.encoder.handle_empty_backlog();
         }
@@ -263,14 +269,14 @@ impl PairTable {
 
     /// Lets the grants that wait for the encoder try again.
     pub fn resume_grants(&mut self) {
-        self.needs_wake[Lane::Bulk as usize] |= self.resources.encoder.take_awaited();
+        self.has_new_output[Output::Demand as usize] |= self.resources.encoder.take_awaited();
     }
 
-    /// Returns whether the connections of `lane` have had new output since the last call.
-    pub fn take_wake(&mut self, lane: Lane) -> bool {
-        let windows = self.resources.control_windows.iter_mut().filter(|_| lane == Lane::Control);
-        windows.fold(std::mem::take(&mut self.needs_wake[lane as usize]), |needs_wake, window| {
-            window.take_wake() | needs_wake
+    /// Returns whether a pair has had new `output` since the last call.
+    pub fn take_new_output(&mut self, output: Output) -> bool {
+        let windows = self.resources.control_windows.iter_mut().filter(|_| output == Output::Control);
+        windows.fold(std::mem::take(&mut self.has_new_output[output as usize]), |is_new, window| {
+            window.take_wake() | is_new
         })
     }
 }

@@ -62,7 +62,10 @@ impl RankEngine {
             Work::Copy(copy) => {
                 self.pairs.update_pair(copy.get_peer(), |pair, resources| pair.outbound.finish_copy(resources, copy));
             }
-            Work::Verify(connection, time, arrival) => self.accept_arrival(time, connection, arrival),
+            Work::Verify(connection, time, arrival) => {
+                self.accept_arrival(time, connection, arrival);
+                self.batch_output(time);
+            }
             Work::Store(StoreTask { peer, sequence, .. }) => {
                 self.pairs.update_pair(peer, |pair, resources| pair.inbound.finish_store(resources, sequence));
             }

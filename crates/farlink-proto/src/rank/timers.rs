@@ -13,6 +13,8 @@ pub(crate) enum Timer {
     Resend,
     /// The rate limit permits the next resend on the control lane.
     ControlWindow,
+    /// Output that has waited for more is due.
+    Batch,
     /// Credit and demands for the peers that have used all their credit.
     Credit,
     /// The eviction of compression history that no message has used.
@@ -26,11 +28,12 @@ pub(crate) enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Connections,
         Self::Join,
         Self::Resend,
         Self::ControlWindow,
+        Self::Batch,
         Self::Credit,
         Self::History,
         Self::Encoder,

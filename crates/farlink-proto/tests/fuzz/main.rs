@@ -1,6 +1,7 @@
 //! Runs a small job whose engines receive mutated frames. `FARLINK_FUZZ_SEEDS=1000..9000` selects other seeds.
 
 mod backlog;
+mod batching;
 mod cluster;
 mod compression;
 mod contacts;

@@ -1,5 +1,6 @@
 //! The sending side of a rank: queues, frames, windows and resends.
 
+pub(crate) mod batching;
 pub(crate) mod control_window;
 pub(crate) mod in_flight;
 pub(crate) mod inline_budget;

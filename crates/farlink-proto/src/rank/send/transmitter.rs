@@ -14,6 +14,7 @@ use crate::rank::membership::stall_watchdog::{
 use crate::rank::pair::{Pair, TransmitContext};
 use crate::rank::pair_table::{PairTable, Selection};
 use crate::rank::resources::PairResources;
+use crate::rank::send::batching::{Batcher, Output};
 use crate::rank::send::inline_budget::InlineBudget;
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
 use crate::rank::timers::{Timer, Timers};
@@ -35,6 +36,7 @@ const MIN_FAST_CAPACITY: u64 = 200_000;
 pub(crate) struct Transmitter {
     identity: Identity,
     inline_budget: InlineBudget,
+    batcher: Batcher,
     /// Until this time, transmissions get their early deadline.
     disruption_end: Time,
     /// When the resend timer last checked every active pair.
@@ -69,6 +71,7 @@ impl Transmitter {
         Self {
             identity,
             inline_budget: InlineBudget::default(),
+            batcher: Batcher::default(),
             disruption_end: Time(0),
             check_time: Time(0),
             acknowledgment_waits: AcknowledgmentWaits::default(),
@@ -87,10 +90,38 @@ impl Transmitter {
         let rank_capacity =
             connections.get_link_report(peer).capacity / self.identity.get_own_site().ranks.len() as u64;
         let is_inline = self.inline_budget.try_consume(now, channel, request.buffer.get_length(), rank_capacity);
+        if pairs.resources.outstanding_send_count == 0 {
+            self.batcher.end_control_flood();
+        }
         pairs.open_pair(peer);
         pairs.update_pair(peer, |pair, resources| {
             pair.outbound.add_message(now, resources, operation, request, is_inline)
         });
+    }
+
+    /// Wakes the connections for the pairs' new output, or leaves that to `Timer::Batch`.
+    pub fn batch_output(
+        &mut self,
+        now: Time,
+        pairs: &mut PairTable,
+        connections: &mut RelayConnections,
+        timers: &mut Timers,
+    ) {
+        // A finalizing rank may stop its driver before a timer expires.
+        let may_wait = !pairs.resources.is_finalizing;
+        for output in Output::ALL.into_iter().filter(|output| may_wait && pairs.take_new_output(*output)) {
+            match self.batcher.add_output(now, output) {
+                Some(deadline) => timers.schedule_timer(Timer::Batch, deadline),
+                None => connections.wake_lane(output.get_lane()),
+            }
+        }
+    }
+
+    pub fn run_batch_timer(&mut self, now: Time, connections: &mut RelayConnections, timers: &mut Timers) {
+        for output in Output::ALL.into_iter().filter(|output| self.batcher.take_expired(now, *output)) {
+            connections.wake_lane(output.get_lane());
+        }
+        timers.schedule_timer(Timer::Batch, self.batcher.get_next_deadline());
     }
 
     fn create_context(
@@ -119,12 +150,13 @@ impl Transmitter {
             expected_delay: expected_delay.min(compute_max_attempt_interval(job.failure_timeout)),
             load_allowance: compute_resend_allowance(job, [*site, job.find_site_of_rank(peer)], route.failure_count),
             is_disrupted: now < self.disruption_end,
+            is_flood: self.batcher.has_long_flood(now),
             path_count: count_paths(now, connections, lane, peer),
             is_link_slow: (1..MAX_SLOW_CAPACITY).contains(&connections.get_link_report(peer).capacity),
         }
     }
 
-    /// Builds the control frames that the windows permit. It runs when the driver polls, so consecutive posts share a frame.
+    /// Builds the control frames that the windows permit. It runs when the driver polls, so a batch of posts shares a frame.
     pub fn flush_control_queue(
         &self,
         now: Time,
