@@ -30,6 +30,8 @@ const MIN_ALLOWANCE: u64 = 1 << 10;
 /// At least this many pairs may have a frame in flight, so that one silent peer delays no other.
 const MIN_PAIR_COUNT: u64 = 2;
 const MAX_EXTENSION: u64 = 1 << 20;
+/// A window doubles in each round trip up to this length, and then grows by half. Shares on a slow link are below one frame.
+const MAX_DOUBLING_WINDOW: u64 = 8 << 10;
 /// An acknowledgment is timely within one and a half round trips and this margin.
 const ACKNOWLEDGMENT_MARGIN: Duration = Duration::from_millis(30);
 /// Resends that get no acknowledgment may use one share in this time, which is about the interval of one pair's resends.
@@ -246,7 +248,9 @@ impl ControlWindow {
         } else if self.round_trip_time.is_none_or(|time| delay > time * 3 / 2 + ACKNOWLEDGMENT_MARGIN) {
             self.extension = self.extension.saturating_sub(charge.bytes);
         } else if !self.rotations[Attempt::First as usize].entries.is_empty() {
-            self.extension = (self.extension + charge.bytes / 2).min(MAX_EXTENSION);
+            let growth =
+                if self.share + self.extension < MAX_DOUBLING_WINDOW { charge.bytes } else { charge.bytes / 2 };
+            self.extension = (self.extension + growth).min(MAX_EXTENSION);
         }
         self.release_charge(charge);
     }
