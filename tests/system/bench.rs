@@ -180,6 +180,12 @@ fn blocking_sends_verify_in_c_and_fortran() {
 }
 
 #[test]
+fn broadcasts_verify_at_every_rank() {
+    let report = run_small_job(Path::new("."), "--broadcasts --wait testsome");
+    assert_eq!(report["summary"]["verified_message_count"], SMALL_JOB_MESSAGE_COUNT);
+}
+
+#[test]
 fn the_default_is_a_full_report_of_the_mpi_program() {
     let directory = tempfile::tempdir().unwrap();
     let report = run_small_job(directory.path(), "--html page.html");

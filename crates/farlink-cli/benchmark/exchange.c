@@ -161,7 +161,9 @@ static int64_t run_exchanges(FILE *file) {
         if (rank == 0) fprintf(stderr, "Exchange %d of %d: %.3f s\n", exchange + 1, plan.exchange_count, duration_ns * 1e-9);
         if (file && exchange > 0) fprintf(file, ", ");
         if (file) write_exchange(file, duration_ns, rank_costs, control_times_ns);
-        FOR_EACH_OPERATION(operation) verified_count += !operation->is_send && verify_payload(operation, exchange);
+        /* Every rank verifies a broadcast, which counts once, at its destination in the plan. */
+        FOR_EACH_OPERATION(operation)
+            if (!operation->is_send) verified_count += verify_payload(operation, exchange) - (operation->destination != rank);
     }
     return verified_count;
 }

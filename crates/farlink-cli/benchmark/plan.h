@@ -27,7 +27,7 @@ struct operation {
 
 struct operation_list {
     int count, due_count, posted_count, complete_count, probed_count;
-    int sent_count;               /* blocking sends, which have no request, and which complete_some has not counted */
+    int sent_count;               /* blocking calls, which have no request, and which complete_some has not counted */
     struct operation *operations; /* in posting order */
     request_handle *requests;     /* of each operation */
     MPI_Status *statuses;
@@ -67,9 +67,12 @@ static void read_field_file(FILE *file, struct field_file *fields) {
     require_condition(fields->contents != MAP_FAILED, "cannot map a field file of the plan");
 }
 
-/* Orders by time, then receives before sends, then as in the plan. */
+static int is_broadcast(const struct operation *operation) { return operation->kind == BULK && options.has_broadcasts; }
+
+/* Orders by time, then receives before sends, then as in the plan. Broadcasts have the plan's order at every rank. */
 static int compare_operations(const void *left_pointer, const void *right_pointer) {
     const struct operation *left = left_pointer, *right = right_pointer;
+    if (is_broadcast(left)) return left->message_index - right->message_index;
     if (left->post_offset_ns != right->post_offset_ns) return left->post_offset_ns < right->post_offset_ns ? -1 : 1;
     return left->is_send != right->is_send ? left->is_send - right->is_send : left->message_index - right->message_index;
 }
@@ -138,7 +141,8 @@ static void read_plan(const char *path) {
         operation.matching = choose_matching(&operation);
         /* The tag alone then names the buffer. */
         if (operation.matching == ANY_SOURCE) operation.tag = any_source_counts[operation.destination]++;
-        if (operation.source == rank || operation.destination == rank) add_operation(operation, receive_offset_ns);
+        if (operation.source == rank || operation.destination == rank || is_broadcast(&operation))
+            add_operation(operation, receive_offset_ns);
     }
     free(any_source_counts);
     fclose(file);

@@ -3,14 +3,14 @@
 #define LAUNCHER_POLL_INTERVAL_NS 50000000
 #define USAGE \
     "usage: exchange [--wait test|testall|testsome|waitall] [--poll-interval-ns N] [--threads] [--wildcards] " \
-    "[--derived-types] [--fresh-buffers] [--blocking-sends] [--computation-ns N] [--exchange-counter FILE] " \
-    "PLAN_FILE [RESULT_FILE]"
+    "[--derived-types] [--fresh-buffers] [--blocking-sends] [--broadcasts] [--computation-ns N] " \
+    "[--exchange-counter FILE] PLAN_FILE [RESULT_FILE]"
 
 enum wait_method { TEST, TESTALL, TESTSOME, WAITALL, WAIT_METHOD_COUNT };
 
 /* docs/benchmark.md describes each. */
 static struct {
-    int wait_method, has_threads, has_wildcards, has_derived_types, has_fresh_buffers, has_blocking_sends;
+    int wait_method, has_threads, has_wildcards, has_derived_types, has_fresh_buffers, has_blocking_sends, has_broadcasts;
     int64_t poll_interval_ns, computation_ns;
     const char *plan_path, *result_path, *exchange_counter_path;
 } options = {.poll_interval_ns = 250000};
@@ -28,6 +28,7 @@ static int parse_options(int argument_count, char **arguments) {
         {"derived-types", no_argument, &options.has_derived_types, 1},
         {"fresh-buffers", no_argument, &options.has_fresh_buffers, 1},
         {"blocking-sends", no_argument, &options.has_blocking_sends, 1},
+        {"broadcasts", no_argument, &options.has_broadcasts, 1},
         {"computation-ns", required_argument, NULL, 'c'},
         {"exchange-counter", required_argument, NULL, 'e'},
         {0},

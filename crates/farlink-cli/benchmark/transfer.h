@@ -51,7 +51,10 @@ static void post_operation(struct operation_list *list, struct operation *operat
     int count = operation->is_strided ? 1 : operation->value_count;
     type_handle type = CONVERT_HANDLE(Type, operation->type);
     communicator_handle communicator = communicators[operation->kind == BULK ? operation->matching : EXACT];
-    if (operation->is_send && operation->kind == BULK && options.has_blocking_sends) {
+    if (is_broadcast(operation)) {
+        MPI_Bcast(operation->values, count, operation->type, operation->source, MPI_COMM_WORLD);
+        list->sent_count++;
+    } else if (operation->is_send && operation->kind == BULK && options.has_blocking_sends) {
         send_blocking(operation->values, count, type, peer, tag, communicator);
         list->sent_count++;
     } else {

@@ -44,6 +44,9 @@ pub struct ProgramArguments {
     /// Send the bulk messages with MPI_Send, one after the other
     #[arg(long, conflicts_with = "wildcards")]
     blocking_sends: bool,
+    /// Send each bulk message to all ranks with MPI_Bcast, one after the other
+    #[arg(long, conflicts_with_all = ["wildcards", "blocking_sends", "fortran"])]
+    broadcasts: bool,
     /// Compute for this much processor time between posting and waiting, and report the time taken from the ranks
     #[arg(long, value_name = "DURATION", value_parser = |text: &str| parse_bounded_duration(text, MAX_COMPUTATION_TIME))]
     pub compute: Option<Duration>,
@@ -117,6 +120,7 @@ impl ProgramArguments {
             ("--derived-types", self.derived_types),
             ("--fresh-buffers", self.fresh_buffers),
             ("--blocking-sends", self.blocking_sends),
+            ("--broadcasts", self.broadcasts),
         ];
         flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag))
     }
