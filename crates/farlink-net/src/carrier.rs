@@ -13,25 +13,30 @@ use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
+use libc::{BPF_ABS, BPF_B, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use nix::errno::Errno;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::InterfaceFlags;
 use nix::sys::socket::{self, AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
 use crate::interface_flags::read_interface_flags;
 use crate::route::find_output_interface;
+
+/// The offset in a notification of the byte of `ifi_flags` that has `IFF_RUNNING`, behind the netlink header.
+const RUNNING_FLAG_OFFSET: u32 = if cfg!(target_endian = "little") { 24 } else { 27 };
 
 /// The kernel's notifications about this host's interfaces.
 pub struct CarrierMonitor(OwnedFd);
 
 impl CarrierMonitor {
-    /// Makes each change of an interface an event with `token`.
+    /// Makes each change of an interface without a carrier an event with `token`.
     pub fn register_monitor(registry: &Registry, token: Token) -> io::Result<Self> {
         let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
         let descriptor = socket::socket(AddressFamily::Netlink, SockType::Raw, flags, SockProtocol::NetlinkRoute)?;
+        SockRef::from(&descriptor).attach_filter(&create_notification_filter())?;
         socket::bind(descriptor.as_raw_fd(), &NetlinkAddr::new(0, libc::RTMGRP_LINK as u32))?;
         registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self(descriptor))
@@ -47,6 +52,17 @@ impl CarrierMonitor {
         });
         move |address| addresses.contains(&address)
     }
+}
+
+/// Returns a socket filter that drops the notifications about interfaces with a carrier. Each would make all ranks of a host
+/// look up their routes at once, through netlink sockets whose creation takes one lock of the kernel.
+fn create_notification_filter() -> [SockFilter; 4] {
+    [
+        SockFilter::new((BPF_LD | BPF_B | BPF_ABS) as u16, 0, 0, RUNNING_FLAG_OFFSET),
+        SockFilter::new((BPF_JMP | BPF_JSET | BPF_K) as u16, 0, 1, libc::IFF_RUNNING as u32),
+        SockFilter::new((BPF_RET | BPF_K) as u16, 0, 0, 0),
+        SockFilter::new((BPF_RET | BPF_K) as u16, 0, 0, u32::MAX),
+    ]
 }
 
 /// If `socket` leaves this host from an address that `lacks_carrier`, and its route has no carrier either, ends it

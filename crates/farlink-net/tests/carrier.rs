@@ -4,7 +4,8 @@ use std::net::{IpAddr, UdpSocket};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use farlink_net::{check_carrier, silence_socket};
+use farlink_net::{CarrierMonitor, check_carrier, silence_socket};
+use mio::{Events, Poll, Token};
 
 const NAMESPACE_VARIABLE: &str = "FARLINK_TEST_HAS_NAMESPACE";
 const CREATE_UPLINKS: &str = "
@@ -30,13 +31,38 @@ fn set_carrier(index: u32, state: &str) {
     }
 }
 
+/// Runs the test `name` again in a new namespace, unless this process has one. Returns whether it has done so.
+fn rerun_in_namespace(name: &str) -> bool {
+    let is_outside = std::env::var_os(NAMESPACE_VARIABLE).is_none();
+    if is_outside {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap()).arg(name);
+        command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap()));
+        let output = command.env(NAMESPACE_VARIABLE, "1").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+    is_outside
+}
+
+#[test]
+fn only_an_interface_without_a_carrier_wakes_the_monitor() {
+    if rerun_in_namespace("only_an_interface_without_a_carrier_wakes_the_monitor") {
+        return;
+    }
+    run_script("ip link set lo up");
+    let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+    let _monitor = CarrierMonitor::register_monitor(poll.registry(), Token(0)).unwrap();
+    for (change, is_event_expected) in [("mtu 9000", false), ("down", true)] {
+        run_script(&format!("ip link set lo {change}"));
+        poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        assert_eq!(!events.is_empty(), is_event_expected, "{change}");
+    }
+}
+
 #[test]
 fn carrier_is_that_of_the_route_and_not_of_the_address() {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_none() {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap()).env(NAMESPACE_VARIABLE, "1");
-        command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap()));
-        return assert!(command.status().unwrap().success());
+    if rerun_in_namespace("carrier_is_that_of_the_route_and_not_of_the_address") {
+        return;
     }
     let (own, peer): (IpAddr, _) = ("192.0.2.2".parse().unwrap(), "192.0.2.1:7400".parse().unwrap());
     run_script(CREATE_UPLINKS);
