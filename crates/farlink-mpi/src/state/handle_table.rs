@@ -1,20 +1,21 @@
 //! Farlink's state for native handles.
 
-use std::hash::Hash;
+use std::collections::HashMap;
+use std::hash::{BuildHasherDefault, Hash, Hasher};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHasher;
 
 /// A map that is shared between threads. A look-up in an empty table takes no lock.
-pub struct HandleTable<K, V> {
-    entries: Mutex<FxHashMap<K, V>>,
+pub struct HandleTable<K, V, H = FxHasher> {
+    entries: Mutex<HashMap<K, V, BuildHasherDefault<H>>>,
     count: AtomicUsize,
 }
 
-impl<K: Eq + Hash, V: Clone> HandleTable<K, V> {
+impl<K: Eq + Hash, V: Clone, H: Hasher + Default> HandleTable<K, V, H> {
     pub const fn new() -> Self {
-        Self { entries: Mutex::new(FxHashMap::with_hasher(FxBuildHasher)), count: AtomicUsize::new(0) }
+        Self { entries: Mutex::new(HashMap::with_hasher(BuildHasherDefault::new())), count: AtomicUsize::new(0) }
     }
 
     /// A handle reaches another thread only through the program's own synchronization, so relaxed order suffices.
@@ -43,7 +44,7 @@ impl<K: Eq + Hash, V: Clone> HandleTable<K, V> {
         if self.is_empty() { None } else { self.update(|entries| entries.remove(&handle)) }
     }
 
-    pub fn update<T>(&self, change: impl FnOnce(&mut FxHashMap<K, V>) -> T) -> T {
+    pub fn update<T>(&self, change: impl FnOnce(&mut HashMap<K, V, BuildHasherDefault<H>>) -> T) -> T {
         let mut entries = self.entries.lock();
         let result = change(&mut entries);
         self.count.store(entries.len(), Ordering::Relaxed);

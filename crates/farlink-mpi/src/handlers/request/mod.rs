@@ -32,7 +32,7 @@ fn find_own_request(handle: Request) -> Option<Arc<OwnRequest>> {
 /// Returns whether the native library can serve a call with this array by itself, or report that it is invalid.
 #[inline]
 fn is_array_native(count: i32, handles: Slot<Request>) -> bool {
-    let find_own = |table: &mut rustc_hash::FxHashMap<_, _>| {
+    let find_own = |table: &mut std::collections::HashMap<_, _, _>| {
         handles.find_index(0..count as usize, |handle| table.contains_key(&handle))
     };
     count <= 0 || REQUESTS.is_empty() || !matches!(REQUESTS.update(find_own), Ok(Some(_)))

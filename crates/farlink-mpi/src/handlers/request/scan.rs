@@ -10,7 +10,7 @@ use crate::abi::{Request, Slot, Status, get_abi};
 use crate::handlers::call::Call;
 use crate::transfer::progress;
 use crate::transfer::request::pending::PendingSet;
-use crate::transfer::request::{Completion, REQUESTS, handle_pool};
+use crate::transfer::request::{Completion, REQUESTS, handle_pool, has_many_requests};
 
 declare_functions! {
     fn test_native_any = Testany(count: i32, requests: Slot<Request>, index: &mut Variable<i32>, flag: &mut Variable<i32>, status: &mut Variable<Status>);
@@ -74,9 +74,12 @@ pub enum Search {
 /// Completes the first ready request, as programs expect.
 #[inline]
 pub fn take_ready_request(call: &Call, handles: Slot<Request>, count: i32) -> Result<Search> {
-    // A single native request is forwarded without a look-up.
-    let is_single_native =
-        || count == 1 && !handles.read().is_ok_and(|handle| PendingSet::get_set().had_handle(handle));
+    // A single native request is forwarded without a look-up, unless there are so many that they collide in the set.
+    let is_single_native = || {
+        count == 1
+            && !has_many_requests()
+            && !handles.read().is_ok_and(|handle| PendingSet::get_set().had_handle(handle))
+    };
     if count <= 0 || is_single_native() || REQUESTS.is_empty() {
         return Ok(if is_array_pending(handles, count) { Search::Pending } else { Search::Unknown });
     }

@@ -2,6 +2,7 @@
 //! which serves only as a handle that the native library can convert to Fortran.
 
 pub mod background;
+mod handle_hasher;
 pub mod handle_pool;
 mod native_operation;
 pub mod pending;
@@ -11,6 +12,7 @@ use std::task::Waker;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use self::handle_hasher::HandleHasher;
 pub use self::native_operation::NativeOperation;
 use self::pending::PendingSet;
 use super::progress;
@@ -121,7 +123,7 @@ pub struct OwnRequest {
     pub long_send: Mutex<Option<LongSend>>,
 }
 
-pub static REQUESTS: HandleTable<Request, Arc<OwnRequest>> = HandleTable::new();
+pub static REQUESTS: HandleTable<Request, Arc<OwnRequest>, HandleHasher> = HandleTable::new();
 /// The requests that were pending when the program freed them.
 pub static FREED_REQUESTS: Mutex<Vec<Arc<OwnRequest>>> = Mutex::new(Vec::new());
 

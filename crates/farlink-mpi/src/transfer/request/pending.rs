@@ -43,9 +43,15 @@ impl PendingSet {
         Self { shift: if get_abi().is_open_mpi { POINTER_SHIFT } else { 0 } }
     }
 
+    /// Returns a number that differs by little between handles that were created together.
+    #[inline(always)]
+    pub(super) fn compute_key(self, handle: Request) -> usize {
+        handle.0 >> self.shift
+    }
+
     #[inline(always)]
     fn get_slot(self, handle: Request) -> &'static AtomicUsize {
-        let key = handle.0 >> self.shift;
+        let key = self.compute_key(handle);
         // MPICH's preallocated and other requests differ only in bit 30. This moves it to a bit that neither uses.
         &SLOTS[(key ^ key >> 19) % SLOT_COUNT]
     }
