@@ -53,6 +53,9 @@ fn describe_lan_interface(name: &str, address: Ipv4Addr, extra: LinkAttribute) -
 pub fn create_bridge(name: &str, address: Ipv4Addr) -> io::Result<()> {
     let bridge = describe_lan_interface(name, address, LinkAttribute::LinkInfo(vec![LinkInfo::Kind(InfoKind::Bridge)]));
     send_request(RouteNetlinkMessage::NewLink(bridge), NLM_F_CREATE)?;
+    // A switch has no firewall, whose time would be charged to the sender. The setting belongs to the namespace, and
+    // exists only with the module `br_netfilter`.
+    let _ = std::fs::write("/proc/sys/net/bridge/bridge-nf-call-iptables", "0");
     let [port_name, peer_name] = ["carrier", "carrier-peer"];
     create_veth_port(name, port_name, describe_link(peer_name, []))?;
     set_link_up(port_name, true)?;
