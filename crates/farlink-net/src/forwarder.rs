@@ -18,6 +18,10 @@ use crate::socket::ListenSocket;
 use crate::unix::UnixTransport;
 use crate::{ConnectionError, Credentials, Driver, DriverOptions, Listener};
 
+/// The ranks of a machine share a forwarder only if they have the same value of this environment variable. It is unset
+/// by default, which gives the relays the fewest connections. Set it to divide a machine whose traffic exceeds what one
+/// forwarder carries (journal/forwarding-cost.md).
+const NODE_VARIABLE: &str = "FARLINK_NODE";
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Holds the forwarder if this process runs it.
@@ -34,7 +38,8 @@ impl ForwarderHost {
         // The digest omits the addresses, in which alone the job files of an ensemble may differ.
         let addresses =
             Vec::from_iter(job.relays[job.sites[site].relays.clone()].iter().map(|relay| &relay.lan_address));
-        let identity = (credentials.fingerprint, job.compute_digest(), site, addresses, geteuid().as_raw());
+        let node = std::env::var_os(NODE_VARIABLE);
+        let identity = (credentials.fingerprint, job.compute_digest(), site, addresses, geteuid().as_raw(), node);
         let address =
             SockAddr::unix(format!("\0farlink-forwarder-{:016x}", rustc_hash::FxBuildHasher.hash_one(identity)))?;
         let create_socket = || Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None);

@@ -24,7 +24,7 @@ const CASES: [(&str, &[&str]); 26] = [
     ("40-gbps", &["--rate 40Gbps --bytes 12GB --ranks 24"]),
     ("kilometer", &[KILOMETER]),
     ("kilometer-faults", &[KILOMETER, "--exchanges 6 --faults kill,gateway-loss,drain"]),
-    ("kilometer-shared", &[KILOMETER, "--attachment shared --without-bbr"]),
+    ("kilometer-shared", &[KILOMETER, "--attachment shared --ranks-per-node 4 --without-bbr"]),
     ("kilometer-lagged", &[KILOMETER, "--ranks 8 --compute 4s --idle 0s --wait waitall --control-messages 0"]),
     ("one-relay", &["--rate 100Gbps --bytes 15GB --return-bytes 0 --relays 1 --ranks 8"]),
     ("one-pair", &[ONE_PAIR, "--relays 4 --bytes 8GB --messages-per-pair 128"]),

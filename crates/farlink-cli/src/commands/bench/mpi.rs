@@ -107,6 +107,10 @@ impl<'a> MpiProgram<'a> {
         fs::write(&counter_path, "")?;
         let mut arguments = self.list_arguments();
         arguments.insert(1, format!("--exchange-counter={}", counter_path.display()));
+        if let Some(rank_count) = self.arguments.ranks_per_node {
+            let script = format!(r#"FARLINK_NODE=$((FARLINK_RANK / {rank_count})) exec "$@""#);
+            arguments.splice(..0, ["sh".into(), "-c".into(), script, "sh".into()]);
+        }
         let exchange_counter = Some(counter_path);
         let program = Program { arguments, launcher, redirects_output: true, exchange_counter, ..Program::default() };
         let options =

@@ -1,6 +1,7 @@
 //! The options of the benchmark's MPI program, and its compilation.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -53,6 +54,9 @@ pub struct ProgramArguments {
     /// Make the MPI calls of the exchange from Fortran
     #[arg(long)]
     fortran: bool,
+    /// With shared attachment, give this many consecutive ranks a forwarder of their own, like the ranks of a node [default: all of a site]
+    #[arg(long, value_name = "N")]
+    pub ranks_per_node: Option<NonZeroU32>,
     /// The MPI launcher, such as mpirun.mpich; the compilers have mpicc and mpifort in their names instead [default: mpirun]
     #[arg(long, value_name = "COMMAND", value_parser = parse_launcher)]
     mpirun: Option<PathBuf>,
