@@ -1,4 +1,4 @@
-//! Asks the kernel for the interface through which a packet would leave (`RTM_GETROUTE`, rtnetlink(7)).
+//! Asks the kernel for the interface through which a packet would leave (rtnetlink(7)).
 
 use std::net::IpAddr;
 
@@ -14,16 +14,20 @@ pub(crate) fn find_output_interface(source: IpAddr, destination: IpAddr) -> Opti
     route.header.address_family = family;
     (route.header.source_prefix_length, route.header.destination_prefix_length) = (prefix_length, prefix_length);
     route.attributes = vec![RouteAttribute::Source(source.into()), RouteAttribute::Destination(destination.into())];
-    let mut message = NetlinkMessage::from(RouteNetlinkMessage::GetRoute(route));
+    let RouteNetlinkMessage::NewRoute(route) = send_query(RouteNetlinkMessage::GetRoute(route))? else { return None };
+    route
+        .attributes
+        .iter()
+        .find_map(|attribute| if let RouteAttribute::Oif(index) = attribute { Some(*index) } else { None })
+}
+
+pub(crate) fn send_query(query: RouteNetlinkMessage) -> Option<RouteNetlinkMessage> {
+    let mut message = NetlinkMessage::from(query);
     message.header.flags = NLM_F_REQUEST;
     let mut buffer = Vec::new();
     message.emit(&mut buffer).ok()?;
     let socket = netlink_sys::Socket::new(libc::NETLINK_ROUTE).ok()?;
     socket.send(&buffer, 0).ok()?;
     let reply = NetlinkMessage::deserialize(&socket.recv_from_full().ok()?.0).ok()?;
-    let NetlinkPayload::InnerMessage(RouteNetlinkMessage::NewRoute(route)) = reply.payload else { return None };
-    route
-        .attributes
-        .iter()
-        .find_map(|attribute| if let RouteAttribute::Oif(index) = attribute { Some(*index) } else { None })
+    if let NetlinkPayload::InnerMessage(reply) = reply.payload { Some(reply) } else { None }
 }

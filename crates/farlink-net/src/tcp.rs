@@ -9,7 +9,7 @@ use mio::{Interest, Registry, Token};
 use crate::connection::Transport;
 use crate::sealed::SectionSocket;
 use crate::stream::{FrameStream, Input, Scratch};
-use crate::{ConnectionError, socket};
+use crate::{ConnectionError, offload, socket};
 
 /// A shorter rest of a frame arrives in one or two packets, so a low-water mark would save nothing.
 const MIN_LOW_WATER_MARK: usize = 16 << 10;
@@ -17,6 +17,7 @@ const MIN_LOW_WATER_MARK: usize = 16 << 10;
 pub(crate) struct TcpTransport {
     stream: FrameStream<SectionSocket>,
     is_bulk: bool,
+    is_wide_area: bool,
     is_readable: bool,
     is_writable: bool,
     /// Whether the end of the stream is pending. It raises no further event, so a short read must not stop reading.
@@ -27,7 +28,15 @@ pub(crate) struct TcpTransport {
 
 impl TcpTransport {
     pub fn new(stream: FrameStream<SectionSocket>) -> Self {
-        Self { stream, is_bulk: false, is_readable: false, is_writable: false, is_ending: false, low_water_mark: 1 }
+        Self {
+            stream,
+            is_bulk: false,
+            is_wide_area: false,
+            is_readable: false,
+            is_writable: false,
+            is_ending: false,
+            low_water_mark: 1,
+        }
     }
 
     /// Makes the rest of a long frame cause one wake-up, instead of one for every few packets.
@@ -45,10 +54,7 @@ impl TcpTransport {
         let first_index = input.frames.len();
         let result = self.stream.read_frames(scratch, input);
         let socket = &mut self.stream.socket;
-        for index in first_index..input.frames.len() {
-            socket.attach_section(&mut input.frames[index]).inspect_err(|_| input.frames.truncate(index))?;
-        }
-        input.byte_count += socket.take_byte_count();
+        socket.attach_sections(input, first_index)?;
         Ok(result? || socket.has_more_input())
     }
 
@@ -88,7 +94,7 @@ impl Transport for TcpTransport {
     }
 
     fn tune_for_lane(&mut self, network: Network, lane: Lane) {
-        self.is_bulk = lane == Lane::Bulk;
+        (self.is_bulk, self.is_wide_area) = (lane == Lane::Bulk, network == Network::Wan);
         socket::tune_for_lane(&self.stream.socket.socket, network, lane);
     }
 
@@ -145,6 +151,9 @@ impl Transport for TcpTransport {
 
     fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
         assert!(!self.stream.has_unsent_records(), "a section would split a record");
+        if self.is_bulk && self.is_wide_area {
+            self.stream.socket.copies_output = offload::has_large_packets(&self.stream.socket.socket);
+        }
         let mut frames = frames.to_vec();
         // Control frames are sent in several copies, and a ciphertext can be sent only once.
         frames

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use self::pipe::Pipe;
 pub use self::pipe::{get_piped_bytes, get_spliced_bytes};
-pub(crate) use self::socket::SectionSocket;
+pub(crate) use self::socket::{SectionSocket, encode_plain_records};
 
 /// A shorter payload does not repay a key schedule and three more system calls.
 pub(crate) const MIN_SEALED_LENGTH: usize = 32 << 10;

@@ -1,21 +1,36 @@
 //! A pipe that holds the pages of one ciphertext between two sockets, so that the relay never copies it.
 //!
-//! Pipes are not recycled: idle ones would use up their user's quota, `fs.pipe-user-pages-soft`.
+//! A pipe has one slot for each page of its size, and a slot holds one fragment of a packet. The kernel charges the
+//! slots, used or not, to the user's quota, `fs.pipe-user-pages-soft`. So a pipe grows only when it is full, and few
+//! are kept for reuse.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::pipe::{PipeFlags, SpliceFlags};
+use rustix::process::{Resource, getrlimit};
 
-/// The most pipes of a process, each with two descriptors. The default quota of a user is 64 of the largest size.
-const MAX_PIPE_COUNT: usize = 48;
-/// A pipe has one slot for each page of its size, and a slot holds one fragment of a packet. With this multiple of
-/// the ciphertext's length, it is full only if the fragments use less than half of the pages that they keep allocated.
+/// The total size of a process's pipes: three quarters of the default quota.
+const MAX_TOTAL_SIZE: usize = 48 << 20;
+/// The part of `MAX_TOTAL_SIZE` that empty pipes may keep.
+const MAX_IDLE_SIZE: usize = 8 << 20;
+/// The kernel's default size, with pages of 4 KiB.
+const INITIAL_SIZE: usize = 64 << 10;
+/// A pipe grows to this multiple of the ciphertext's length. It is then full only if the fragments use less than half
+/// of the pages that they keep allocated.
 const SIZE_FACTOR: usize = 2;
+/// A process has at most one pipe for this many descriptors of its limit, which leaves the others to its connections.
+const DESCRIPTORS_PER_PIPE: u64 = 16;
 
+static MAX_PIPE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_PER_PIPE) as usize);
 static PIPE_COUNT: AtomicUsize = AtomicUsize::new(0);
+static TOTAL_SIZE: AtomicUsize = AtomicUsize::new(0);
+static IDLE_PIPES: Mutex<Vec<KernelPipe>> = Mutex::new(Vec::new());
 static PIPED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static SPLICED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -29,38 +44,80 @@ pub fn get_spliced_bytes() -> u64 {
     SPLICED_BYTES.load(Ordering::Relaxed)
 }
 
-/// One unit of `PIPE_COUNT`.
+/// An `amount` that is added to `counter` until the reservation is dropped.
 #[derive(Debug)]
-struct Permit;
+struct Reservation {
+    counter: &'static AtomicUsize,
+    amount: usize,
+}
 
-impl Permit {
-    fn acquire_permit() -> Option<Self> {
-        let increment = |count| (count < MAX_PIPE_COUNT).then_some(count + 1);
-        PIPE_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).ok().map(|_| Self)
+impl Reservation {
+    /// Fails if `counter` would exceed `limit`.
+    fn reserve_amount(counter: &'static AtomicUsize, amount: usize, limit: usize) -> Option<Self> {
+        let add_amount = |total| Some(total + amount).filter(|total| *total <= limit);
+        counter.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_amount).ok().map(|_| Self { counter, amount })
     }
 }
 
-impl Drop for Permit {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        PIPE_COUNT.fetch_sub(1, Ordering::Relaxed);
+        self.counter.fetch_sub(self.amount, Ordering::Relaxed);
+    }
+}
+
+#[derive(Debug)]
+struct KernelPipe {
+    read_end: OwnedFd,
+    write_end: OwnedFd,
+    size: Reservation,
+    _count: Reservation,
+}
+
+impl KernelPipe {
+    fn create_pipe() -> Option<Self> {
+        let count = Reservation::reserve_amount(&PIPE_COUNT, 1, *MAX_PIPE_COUNT)?;
+        let size = Reservation::reserve_amount(&TOTAL_SIZE, INITIAL_SIZE, MAX_TOTAL_SIZE)?;
+        let (read_end, write_end) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
+        Some(Self { read_end, write_end, size, _count: count })
+    }
+
+    /// Fails if `size` exceeds a limit of this module or of the kernel.
+    fn set_size(&mut self, size: usize) -> Option<()> {
+        let reservation = Reservation::reserve_amount(&TOTAL_SIZE, size, MAX_TOTAL_SIZE + self.size.amount)?;
+        rustix::pipe::fcntl_setpipe_size(&self.write_end, size).ok()?;
+        self.size = reservation;
+        Some(())
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Pipe {
-    read_end: OwnedFd,
-    write_end: OwnedFd,
+    /// Absent only during the drop.
+    kernel_pipe: Option<KernelPipe>,
+    max_size: usize,
     length: usize,
-    _permit: Permit,
 }
 
 impl Pipe {
-    /// Returns a pipe for `length` bytes, unless `MAX_PIPE_COUNT` or a limit on descriptors or pipe sizes is reached.
-    pub fn create_pipe(length: usize) -> Option<Self> {
-        let permit = Permit::acquire_permit()?;
-        let (read_end, write_end) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
-        rustix::pipe::fcntl_setpipe_size(&write_end, SIZE_FACTOR * length).ok()?;
-        Some(Self { read_end, write_end, length: 0, _permit: permit })
+    /// Returns a pipe for `length` bytes, unless a limit on descriptors or pipe sizes is reached.
+    pub fn acquire_pipe(length: usize) -> Option<Self> {
+        let idle_pipe = IDLE_PIPES.lock().pop();
+        let mut kernel_pipe = idle_pipe.or_else(KernelPipe::create_pipe)?;
+        let max_size = (SIZE_FACTOR * length).next_power_of_two();
+        if kernel_pipe.size.amount > max_size {
+            kernel_pipe.set_size(max_size)?;
+        }
+        Some(Self { kernel_pipe: Some(kernel_pipe), max_size, length: 0 })
+    }
+
+    fn get_kernel_pipe(&self) -> &KernelPipe {
+        self.kernel_pipe.as_ref().expect("only the drop takes kernel_pipe")
+    }
+
+    /// Doubles the size, and returns whether that was permitted.
+    pub fn double_size(&mut self) -> bool {
+        let kernel_pipe = self.kernel_pipe.as_mut().filter(|kernel_pipe| kernel_pipe.size.amount < self.max_size);
+        kernel_pipe.and_then(|kernel_pipe| kernel_pipe.set_size(2 * kernel_pipe.size.amount)).is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -68,13 +125,14 @@ impl Pipe {
     }
 
     pub fn is_full(&self) -> bool {
-        let mut descriptors = [PollFd::new(&self.write_end, PollFlags::OUT)];
+        let mut descriptors = [PollFd::new(&self.get_kernel_pipe().write_end, PollFlags::OUT)];
         rustix::event::poll(&mut descriptors, Some(&Timespec::default())) != Ok(1)
     }
 
     /// Moves at most `limit` bytes from `socket`. It fails with `WouldBlock` also if the pipe is full.
     pub fn splice_from_socket(&mut self, socket: impl AsFd, limit: usize) -> io::Result<usize> {
-        let size = rustix::pipe::splice(socket, None, &self.write_end, None, limit, SpliceFlags::NONBLOCK)?;
+        let size =
+            rustix::pipe::splice(socket, None, &self.get_kernel_pipe().write_end, None, limit, SpliceFlags::NONBLOCK)?;
         self.length += size;
         PIPED_BYTES.fetch_add(size, Ordering::Relaxed);
         Ok(size)
@@ -83,7 +141,7 @@ impl Pipe {
     /// A closed socket raises `SIGPIPE`.
     pub fn splice_to_socket(&mut self, socket: impl AsFd) -> io::Result<()> {
         let flags = SpliceFlags::NONBLOCK | SpliceFlags::MORE;
-        let size = rustix::pipe::splice(&self.read_end, None, socket, None, self.length, flags)?;
+        let size = rustix::pipe::splice(&self.get_kernel_pipe().read_end, None, socket, None, self.length, flags)?;
         self.record_removal(size);
         SPLICED_BYTES.fetch_add(size as u64, Ordering::Relaxed);
         Ok(())
@@ -92,7 +150,8 @@ impl Pipe {
     /// Copies the content to the start of `destination`.
     pub fn read_content(mut self, mut destination: &mut [u8]) {
         while !self.is_empty() {
-            let size = rustix::io::read(&self.read_end, &mut *destination).expect("the pipe is not empty");
+            let size =
+                rustix::io::read(&self.get_kernel_pipe().read_end, &mut *destination).expect("the pipe is not empty");
             destination = &mut destination[size..];
             self.record_removal(size);
         }
@@ -106,6 +165,13 @@ impl Pipe {
 
 impl Drop for Pipe {
     fn drop(&mut self) {
+        // The bytes of an abandoned ciphertext must not precede the next one.
+        let empty_pipe = self.kernel_pipe.take().filter(|_| self.is_empty());
         self.record_removal(self.length);
+        let Some(kernel_pipe) = empty_pipe else { return };
+        let mut idle_pipes = IDLE_PIPES.lock();
+        if idle_pipes.iter().chain([&kernel_pipe]).map(|pipe| pipe.size.amount).sum::<usize>() <= MAX_IDLE_SIZE {
+            idle_pipes.push(kernel_pipe);
+        }
     }
 }

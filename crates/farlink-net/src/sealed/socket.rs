@@ -1,22 +1,23 @@
-//! A TCP socket that carries sections of ciphertext between the TLS records. TLS sees only its own records.
+//! A socket that carries sections of ciphertext between the TLS records. TLS sees only its own records.
 //!
 //! A section has a header of the size of a record's, and precedes the record with its frame. Sections and their
 //! frames alternate, so one that is inserted or removed ends the connection, and cannot displace the later ones.
 
-use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::replace;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use farlink_proto::{Frame, MAX_PAYLOAD_LENGTH, PooledBuffer};
 use mio::net::TcpStream;
-use rustix::net::SendFlags;
+use rustix::net::{RecvFlags, SendFlags};
 
 use super::pipe::Pipe;
 use super::{
     KEY_LENGTH, MIN_SEALED_LENGTH, SEAL_LENGTH, Storage, StoredCiphertext, TAG_LENGTH, detach_ciphertext, encode_length,
 };
+use crate::stream::Input;
 use crate::{ConnectionError, UninheritedSocket};
 
 /// The first byte of a section's header, which is no TLS content type. A big-endian length of four bytes follows.
@@ -42,41 +43,65 @@ impl Section {
         self.missing_length -= bytes.len();
     }
 
-    fn read_socket(&mut self, mut socket: &TcpStream) -> io::Result<usize> {
+    fn read_socket(&mut self, socket: BorrowedFd) -> io::Result<usize> {
         let pipe = match &mut self.storage {
-            Storage::Memory(buffer) => return socket.read(&mut buffer.as_mut()[self.length - self.missing_length..]),
+            Storage::Memory(buffer) => {
+                return receive_bytes(socket, &mut buffer.as_mut()[self.length - self.missing_length..]);
+            }
             Storage::Pipe(_, pipe) => pipe,
         };
         let result = pipe.splice_from_socket(socket, self.missing_length);
-        let needs_copy = |error: &io::Error| match error.kind() {
-            // The copy frees pages that are mostly empty, which the next socket would hold for a round trip.
-            ErrorKind::WouldBlock => pipe.is_full(),
-            // A seccomp filter refuses `splice` with `EPERM` or `ENOSYS`.
-            kind => matches!(kind, ErrorKind::PermissionDenied | ErrorKind::Unsupported),
-        };
-        match result {
-            Err(error) if needs_copy(&error) => {
-                let storage = replace(&mut self.storage, Storage::Memory(PooledBuffer::default()));
-                self.storage = Storage::Memory(storage.into_buffer(self.length));
-                self.read_socket(socket)
+        match result.as_ref().map_err(io::Error::kind) {
+            Err(ErrorKind::WouldBlock) if pipe.is_full() => {
+                // The copy frees pages that are mostly empty, which the next socket would hold for a round trip.
+                if !pipe.double_size() {
+                    self.move_to_memory();
+                }
             }
-            result => result,
+            // A seccomp filter refuses `splice` with `EPERM` or `ENOSYS`.
+            Err(ErrorKind::PermissionDenied | ErrorKind::Unsupported) => self.move_to_memory(),
+            _ => return result,
         }
+        self.read_socket(socket)
+    }
+
+    fn move_to_memory(&mut self) {
+        let storage = replace(&mut self.storage, Storage::Memory(PooledBuffer::default()));
+        self.storage = Storage::Memory(storage.into_buffer(self.length));
     }
 }
 
-/// Consecutive bytes of a section that is being written.
-enum Piece {
-    Memory(Bytes),
-    Pipe(Pipe),
+fn receive_bytes(socket: impl AsFd, buffer: &mut [u8]) -> io::Result<usize> {
+    Ok(rustix::net::recv(socket, buffer, RecvFlags::empty())?.0)
 }
 
-pub(crate) struct SectionSocket {
-    pub socket: UninheritedSocket<TcpStream>,
+/// Wraps `plaintext` in records without encryption, for a socket that [`strips_headers`](SectionSocket::strips_headers).
+pub(crate) fn encode_plain_records(plaintext: &[u8]) -> Vec<u8> {
+    let mut records = Vec::new();
+    for content in plaintext.chunks(u16::MAX.into()) {
+        records.extend([0; HEADER_LENGTH - size_of::<u16>()].into_iter().chain((content.len() as u16).to_be_bytes()));
+        records.extend_from_slice(content);
+    }
+    records
+}
+
+/// The bytes of a section that the socket has not accepted: `head`, and then either `body` or the content of `pipe`.
+struct UnsentSection {
+    head: Bytes,
+    body: Bytes,
+    pipe: Option<Pipe>,
+}
+
+pub(crate) struct SectionSocket<S: AsFd + AsRawFd = TcpStream> {
+    pub socket: UninheritedSocket<S>,
+    /// Whether a read returns only the content of the records.
+    pub strips_headers: bool,
     /// Whether the peer may send sections. Until then they go to TLS, which refuses them.
     pub is_authenticated: bool,
     /// Whether frames keep their ciphertext, as in a relay. Otherwise they are opened.
     pub keeps_ciphertext: bool,
+    /// Whether a ciphertext in a pipe is copied just before its write, instead of being spliced.
+    pub copies_output: bool,
     /// Whether the last read may have left bytes in the socket.
     has_more_input: bool,
     /// The bytes from the start of a section on, until TLS has processed the records that were read with them.
@@ -88,15 +113,17 @@ pub(crate) struct SectionSocket {
     /// The section whose frame has not arrived.
     section: Option<Section>,
     uncounted_length: usize,
-    unsent_pieces: VecDeque<Piece>,
+    unsent_section: Option<UnsentSection>,
 }
 
-impl SectionSocket {
-    pub fn new(socket: TcpStream) -> Self {
+impl<S: AsFd + AsRawFd> SectionSocket<S> {
+    pub fn new(socket: S) -> Self {
         Self {
             socket: socket.into(),
+            strips_headers: false,
             is_authenticated: false,
             keeps_ciphertext: false,
+            copies_output: false,
             has_more_input: false,
             deferred: Vec::new(),
             header: [0; HEADER_LENGTH],
@@ -105,7 +132,7 @@ impl SectionSocket {
             expects_section: false,
             section: None,
             uncounted_length: 0,
-            unsent_pieces: VecDeque::new(),
+            unsent_section: None,
         }
     }
 
@@ -124,6 +151,15 @@ impl SectionSocket {
         let byte_count = self.uncounted_length.saturating_sub(reserved_length);
         self.uncounted_length -= byte_count;
         byte_count
+    }
+
+    /// Completes the frames of `input` from `first_index` on, and counts the ciphertext that has arrived.
+    pub fn attach_sections(&mut self, input: &mut Input, first_index: usize) -> Result<(), ConnectionError> {
+        for index in first_index..input.frames.len() {
+            self.attach_section(&mut input.frames[index]).inspect_err(|_| input.frames.truncate(index))?;
+        }
+        input.byte_count += self.take_byte_count();
+        Ok(())
     }
 
     /// Gives a sealed `frame` its ciphertext, or its payload.
@@ -148,13 +184,13 @@ impl SectionSocket {
     /// Queues the ciphertext of `frame`, which then precedes the next write. That write must start a record.
     pub fn queue_section(&mut self, frame: &mut Frame) {
         let Some((length, storage)) = detach_ciphertext(frame) else { return };
-        assert!(self.unsent_pieces.is_empty(), "a write has two sections");
-        let (head, body) = match storage {
-            Storage::Memory(buffer) => (Vec::new(), Piece::Memory(buffer.into_bytes())),
-            Storage::Pipe(head, pipe) => (head, Piece::Pipe(pipe)),
+        assert!(self.unsent_section.is_none(), "a write has two sections");
+        let (head, body, pipe) = match storage {
+            Storage::Pipe(head, pipe) if !self.copies_output => (head, Bytes::new(), Some(pipe)),
+            storage => (Vec::new(), storage.into_buffer(length).into_bytes(), None),
         };
-        let start = [&[SECTION_TYPE][..], &encode_length(length), &head].concat();
-        self.unsent_pieces.extend([Piece::Memory(start.into()), body]);
+        let head = [&[SECTION_TYPE][..], &encode_length(length), &head].concat().into();
+        self.unsent_section = Some(UnsentSection { head, body, pipe });
     }
 
     fn start_section(&mut self) -> io::Result<()> {
@@ -163,7 +199,7 @@ impl SectionSocket {
             let message = format!("a section of {length} bytes has an invalid length or follows another section");
             return Err(io::Error::new(ErrorKind::InvalidData, message));
         }
-        let storage = match self.keeps_ciphertext.then(|| Pipe::create_pipe(length)).flatten() {
+        let storage = match self.keeps_ciphertext.then(|| Pipe::acquire_pipe(length)).flatten() {
             Some(pipe) => Storage::Pipe(Vec::new(), pipe),
             None => Storage::Memory(PooledBuffer::allocate(length)),
         };
@@ -202,7 +238,7 @@ impl SectionSocket {
                 if kept_length != range.start {
                     bytes.copy_within(range.clone(), kept_length);
                 }
-                kept_length += range.len();
+                kept_length += if is_in_header && self.strips_headers { 0 } else { range.len() };
                 if ends_header {
                     self.missing_record_length = u16::from_be_bytes([self.header[3], self.header[4]]).into();
                     self.expects_section &= self.missing_record_length < 8 * SHORT_READ_SIZE;
@@ -223,7 +259,7 @@ impl SectionSocket {
                 let limit =
                     if self.expects_section { self.missing_record_length + SHORT_READ_SIZE } else { usize::MAX };
                 let limit = limit.min(buffer.len());
-                self.socket.read(&mut buffer[..limit]).map(|size| (size, size == limit))?
+                receive_bytes(&*self.socket, &mut buffer[..limit]).map(|size| (size, size == limit))?
             } else {
                 let size = self.deferred.as_slice().read(buffer)?;
                 self.deferred = self.deferred.split_off(size);
@@ -240,7 +276,7 @@ impl SectionSocket {
     /// Completes the section, and returns `false` if the stream ends first.
     fn fill_section(&mut self) -> io::Result<bool> {
         while let Some(section) = self.section.as_mut().filter(|section| section.missing_length > 0) {
-            let size = section.read_socket(&self.socket)?;
+            let size = section.read_socket(self.socket.as_fd())?;
             if size == 0 {
                 return Ok(false);
             }
@@ -250,37 +286,52 @@ impl SectionSocket {
         Ok(true)
     }
 
-    fn write_section(&mut self) -> io::Result<()> {
-        while let Some(piece) = self.unsent_pieces.front_mut() {
-            match piece {
-                Piece::Memory(bytes) if !bytes.is_empty() => {
-                    bytes.advance(rustix::net::send(&*self.socket, bytes, SendFlags::NOSIGNAL | SendFlags::MORE)?)
+    /// Writes the queued section, and then as much of `records` as the socket accepts. Unless the ciphertext is in a
+    /// pipe, that takes one system call, so the header and the record share packets with the ciphertext.
+    fn write_section(&mut self, records: &[u8]) -> io::Result<usize> {
+        loop {
+            let Some(section) = &mut self.unsent_section else {
+                return Ok(rustix::net::send(&*self.socket, records, SendFlags::NOSIGNAL)?);
+            };
+            if let Some(pipe) = section.pipe.as_mut().filter(|pipe| !pipe.is_empty()) {
+                if section.head.is_empty() {
+                    pipe.splice_to_socket(&*self.socket)?;
+                } else {
+                    let flags = SendFlags::NOSIGNAL | SendFlags::MORE;
+                    section.head.advance(rustix::net::send(&*self.socket, &section.head, flags)?);
                 }
-                Piece::Pipe(pipe) if !pipe.is_empty() => pipe.splice_to_socket(&*self.socket)?,
-                _ => drop(self.unsent_pieces.pop_front()),
+                continue;
+            }
+            let slices = [&section.head[..], &section.body, records].map(IoSlice::new);
+            let mut size = rustix::net::sendmsg(&*self.socket, &slices, &mut Default::default(), SendFlags::NOSIGNAL)?;
+            for bytes in [&mut section.head, &mut section.body] {
+                let length = size.min(bytes.len());
+                bytes.advance(length);
+                size -= length;
+            }
+            self.unsent_section.take_if(|section| section.head.is_empty() && section.body.is_empty());
+            if size > 0 {
+                return Ok(size);
             }
         }
-        Ok(())
     }
 }
 
-impl Read for SectionSocket {
+impl<S: AsFd + AsRawFd> Read for SectionSocket<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.has_more_input = false;
         self.read_records(buffer)
     }
 }
 
-impl Write for SectionSocket {
+impl<S: AsFd + AsRawFd> Write for SectionSocket<S> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match self.write_section() {
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Err(error),
-            result => {
-                // After an error the caller discards its records too, and may write again while it reads to the end.
-                self.unsent_pieces = VecDeque::new();
-                result.and_then(|()| self.socket.write(bytes))
+        self.write_section(bytes).inspect_err(|error| {
+            // After an error the caller discards its records too, and may write again while it reads to the end.
+            if !matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) {
+                self.unsent_section = None;
             }
-        }
+        })
     }
 
     fn flush(&mut self) -> io::Result<()> {

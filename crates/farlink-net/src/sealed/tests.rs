@@ -153,7 +153,7 @@ fn each_write_to_a_closed_socket_is_an_error() {
         socket.queue_section(frame);
         assert_eq!(socket.write(&RECORD).unwrap_err().kind(), ErrorKind::BrokenPipe);
     }
-    let mut pipe = Pipe::create_pipe(MIN_SEALED_LENGTH).unwrap();
+    let mut pipe = Pipe::acquire_pipe(MIN_SEALED_LENGTH).unwrap();
     let (source, mut peer) = connect_sockets();
     peer.write_all(&RECORD).unwrap();
     while pipe.splice_from_socket(&*source.socket, RECORD.len()).is_err() {}
@@ -261,4 +261,28 @@ fn relay_copies_the_ciphertext_where_splice_is_refused() {
         assert!(send_frames(&mut frames) == wire);
     };
     std::thread::spawn(forward_without_splice).join().unwrap();
+}
+
+/// A Unix socket stands for the connection, because its fragments are as long as its writes.
+#[test]
+fn reused_pipe_holds_nothing_of_an_abandoned_ciphertext() {
+    let (source, mut peer) = std::os::unix::net::UnixStream::pair().unwrap();
+    for (content, is_abandoned) in [([1; 100], false), ([2; 100], true), ([3; 100], false)] {
+        let mut pipe = Pipe::acquire_pipe(MIN_SEALED_LENGTH).unwrap();
+        peer.write_all(&content).unwrap();
+        assert_eq!(pipe.splice_from_socket(&source, content.len()).unwrap(), content.len());
+        if !is_abandoned {
+            let mut actual = [0; 100];
+            pipe.read_content(&mut actual);
+            assert_eq!(actual, content);
+        }
+    }
+}
+
+/// The default quota holds 64 pipes of the size that the longest ciphertext may need.
+#[test]
+fn pipes_for_hundreds_of_long_ciphertexts_fit_the_quota_and_grow_to_a_limit() {
+    let count = 200.min(crate::raise_descriptor_limit(4096) as usize / 32);
+    let mut pipes = Vec::from_iter((0..count).map(|_| Pipe::acquire_pipe(512 << 10).unwrap()));
+    assert_eq!((0..10).take_while(|_| pipes[count - 1].double_size()).count(), 4);
 }

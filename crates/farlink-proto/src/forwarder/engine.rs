@@ -285,6 +285,10 @@ impl ForwarderEngine {
 }
 
 impl Engine for ForwarderEngine {
+    fn accepts_ciphertext() -> bool {
+        true
+    }
+
     fn handle_handshake_started(&mut self, now: Time, connection: ConnectionId) {
         self.table.record_handshake_start(now, connection);
     }

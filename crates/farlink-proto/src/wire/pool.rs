@@ -13,7 +13,7 @@ use super::frame::MAX_PAYLOAD_LENGTH;
 /// Shorter buffers are allocated exactly. Longer ones have a power of two, so a buffer is never twice its content.
 const MIN_POOLED_LENGTH: usize = 16 << 10;
 const CLASS_COUNT: usize = 1 + (MAX_PAYLOAD_LENGTH / MIN_POOLED_LENGTH).ilog2() as usize;
-const MAX_IDLE_BYTES: usize = 16 << 20;
+const DEFAULT_IDLE_BYTES: usize = 16 << 20;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
@@ -36,7 +36,7 @@ impl Pool {
         Self {
             classes: [const { VecDeque::new() }; CLASS_COUNT],
             idle_bytes: 0,
-            idle_limit: MAX_IDLE_BYTES,
+            idle_limit: DEFAULT_IDLE_BYTES,
             release_count: 0,
         }
     }
@@ -80,9 +80,9 @@ impl PooledBuffer {
         Self { storage: recycled.unwrap_or_else(|| vec![0; MIN_POOLED_LENGTH << class]), length }
     }
 
-    /// Lowers the memory that this process keeps in idle buffers to `byte_count`, if that is less than the default.
+    /// Sets the most memory that this process keeps in idle buffers.
     pub fn limit_idle_bytes(byte_count: u64) {
-        POOL.lock().idle_limit = byte_count.min(MAX_IDLE_BYTES as u64) as usize;
+        POOL.lock().idle_limit = byte_count as usize;
     }
 
     /// Returns the memory that a buffer of `length` bytes takes.
@@ -142,8 +142,8 @@ mod tests {
         let mut pool = Pool::new();
         for class in [CLASS_COUNT - 1, 0] {
             let length = MIN_POOLED_LENGTH << class;
-            (0..2 * MAX_IDLE_BYTES / length).for_each(|_| drop(pool.release_buffer(class, vec![0; length])));
-            assert_eq!((pool.idle_bytes, pool.classes[class].len()), (MAX_IDLE_BYTES, MAX_IDLE_BYTES / length));
+            (0..2 * DEFAULT_IDLE_BYTES / length).for_each(|_| drop(pool.release_buffer(class, vec![0; length])));
+            assert_eq!((pool.idle_bytes, pool.classes[class].len()), (DEFAULT_IDLE_BYTES, DEFAULT_IDLE_BYTES / length));
         }
         assert_eq!(pool.take_buffer(CLASS_COUNT - 1), None);
     }

@@ -15,7 +15,9 @@ use crate::{ConnectionId, Frame, Time};
 
 /// The pacer makes up for a late timer by at most this much.
 const BURST_DURATION: Duration = Duration::from_millis(2);
-/// The same for `max_rate`. It is longer, so that the cap delays no bulk frame while the control lane is idle.
+/// After a write, the pacer's timer waits at least this long, so that the frames of a fast link share a wake-up.
+const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
+/// Like `BURST_DURATION`, for `max_rate`. It is longer, so that the cap delays no bulk frame while the control lane is idle.
 const CAP_BURST_DURATION: Duration = Duration::from_millis(50);
 /// A peer may use this multiple of its relative weight, as a fraction of the window that it advertises.
 const WINDOW_WEIGHT_GAIN: f64 = 1.5;
@@ -44,6 +46,8 @@ pub(super) struct BulkSender {
     cap_pacer: Pacer,
     pub padding: PaddingSchedule,
     keepalive_time: Time,
+    /// When a frame last passed the pacer.
+    write_time: Time,
 }
 
 impl BulkSender {
@@ -102,7 +106,7 @@ impl BulkSender {
             let cap_time = estimate.get_rate_cap().map_or(now, |cap| self.cap_pacer.compute_send_time(cap));
             let send_time = self.pacer.compute_send_time(estimate.get_rate()).max(cap_time);
             if send_time > now {
-                context.timers.schedule_timer(Timer::Pacer, send_time);
+                context.timers.schedule_timer(Timer::Pacer, send_time.max(self.write_time + MIN_TIMER_INTERVAL));
                 return estimate.get_controller_mut().record_backlog(true);
             }
             let route = self.queue.front().map(|(route, _)| *route);
@@ -133,6 +137,7 @@ impl BulkSender {
                 estimate.get_rate(),
                 BURST_DURATION + 2 * context.get_scheduling_delay(),
             );
+            self.write_time = now;
             self.charge_rate_cap(now, estimate, write_length);
             self.padding.record_frame(now, estimate, route.is_some());
             estimate.record_activity(now);
