@@ -35,6 +35,7 @@ pub use diagnostic::print_diagnostic;
 pub use environment::{RankEnvironment, parse_variable};
 pub use error::{ConfigError, parse_toml, read_text};
 pub use job::{Attachment, BulkTransport, Job, Link, Relay, Site, UnsupportedCalls};
+pub use job_file::parse_signal;
 pub use label::{LABEL_VARIABLE, RunLabel, describe_label};
 pub use secret::Secret;
 pub use sensor::{Alarm, AlarmLevel, Sensor, SensorSource, Thresholds};

@@ -42,15 +42,17 @@ pub use rank::{
 pub use rank_set::RankSet;
 pub use relay::RelayEngine;
 pub use relay::api::*;
+pub use relay::campaigns::NoticeTable;
 pub use relay::run::launches::{LAUNCH_LIFETIME, LAUNCH_REPORT_INTERVAL};
 pub use relay::run::startup::{Startup, compute_initialization_report_interval};
-pub use run_log::{Cause, Failure, RunLog, convert_abort_code, find_abort_code};
+pub use run_log::{Cause, Failure, RunLog, SignalRequest, convert_abort_code, find_abort_code};
 pub use segment_limit::{SMALL_SEGMENT_SIZE, SegmentLimiter, is_small_segment_size};
 pub use sequence_map::SequenceMap;
 pub use time::Time;
 pub use totals::RunTotals;
 pub use transport_sample::{CongestionControl, TcpSample, TransportSample};
 pub use unreceived::{MAX_UNRECEIVED_LENGTH, UnreceivedMessages, create_cancellation};
+pub use wire::campaign::{CampaignRequest, CampaignView, Notice};
 pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;
 pub use wire::{

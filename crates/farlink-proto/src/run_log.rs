@@ -137,6 +137,17 @@ pub fn convert_abort_code(code: i32) -> u8 {
     (code as u8).max(1)
 }
 
+/// A signal that each rank of a site raises once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignalRequest {
+    /// Tells a new request from a repeated one.
+    pub id: u64,
+    /// Index into `Job::sites`.
+    pub site: usize,
+    /// The number of the signal.
+    pub number: i32,
+}
+
 /// The permanent facts of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunLog {
@@ -153,6 +164,9 @@ pub struct RunLog {
     /// Settled ranks that know that every rank that they can reach is settled. They may exit at any time.
     /// A settled rank that has died is entered by another rank of its site.
     pub confirmed: RankSet,
+    /// Requested signals, in the order in which the holder learned them.
+    #[serde(default)]
+    pub signals: Vec<SignalRequest>,
 }
 
 impl RunLog {
@@ -191,9 +205,20 @@ impl RunLog {
         has_changed
     }
 
+    /// Adds `signals`, and returns whether any is new.
+    pub(crate) fn merge_signals(&mut self, signals: &[SignalRequest]) -> bool {
+        let known_count = self.signals.len();
+        for signal in signals {
+            if !self.signals.contains(signal) {
+                self.signals.push(*signal);
+            }
+        }
+        self.signals.len() > known_count
+    }
+
     /// Adds the facts of `other`, and returns whether any is new.
     pub(crate) fn merge_run_log(&mut self, other: &RunLog) -> bool {
-        let has_new_ranks = self.merge_sets(other);
-        other.failures.iter().fold(has_new_ranks, |has_changed, failure| self.add_failure(failure) | has_changed)
+        let has_changed = self.merge_sets(other) | self.merge_signals(&other.signals);
+        other.failures.iter().fold(has_changed, |has_changed, failure| self.add_failure(failure) | has_changed)
     }
 }

@@ -162,6 +162,11 @@ impl Relay {
         is_drained
     }
 
+    /// Records that the relay's batch job ends after `time_left`, which `farlink launch` compares with its deadline.
+    pub fn set_time_left(&self, time_left: Duration) {
+        self.driver.with_engine(|inner, now| inner.engine.set_time_left(now, time_left));
+    }
+
     /// Flips one payload bit of the next chunk that this relay forwards, for fault tests.
     pub fn corrupt_next_chunk(&self) {
         self.driver.with_engine(|inner, _| inner.corruption_count += 1);

@@ -25,6 +25,7 @@ mod encoder;
 mod endpoint;
 mod probe_cache;
 mod run_record;
+mod signals;
 mod source_watch;
 mod wide_area;
 

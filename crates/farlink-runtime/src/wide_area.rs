@@ -88,6 +88,7 @@ impl Shared {
         if engine.is_job_closed() && !self.is_job_closed.swap(true, Ordering::Relaxed) {
             self.needs_notification.store(true, Ordering::Release);
         }
+        crate::signals::raise_signals(engine);
         let mut events = std::iter::from_fn(|| engine.poll_event()).peekable();
         if events.peek().is_none() {
             return;

@@ -2,11 +2,13 @@
 //!
 //! An error exits with status 2 if a `ConfigError` is among its causes, and otherwise with status 1.
 
+mod allocation;
 mod bench;
 mod completions;
 mod demo;
 mod exec;
 mod init;
+mod launch;
 mod operator;
 mod rank;
 mod relay;
@@ -27,6 +29,8 @@ pub enum Command {
     Status(operator::status::Arguments),
     Drain(operator::drain::Arguments),
     Exec(exec::Arguments),
+    Launch(launch::Arguments),
+    Signal(operator::signal::Arguments),
     Sim(sim::Arguments),
     Run(run::Arguments),
     Bench(Box<bench::Arguments>),
@@ -50,6 +54,8 @@ impl Command {
             Self::Status(arguments) => operator::status::run_command(arguments),
             Self::Drain(arguments) => operator::drain::run_command(arguments),
             Self::Exec(arguments) => exec::run_command(arguments),
+            Self::Launch(arguments) => launch::run_command(arguments),
+            Self::Signal(arguments) => operator::signal::run_command(arguments),
             Self::Sim(arguments) => sim::run_command(arguments),
             Self::Run(arguments) => run::run_command(arguments),
             Self::Bench(arguments) => bench::run_command(*arguments),

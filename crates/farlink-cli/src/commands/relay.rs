@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use farlink_config::{Job, Secret, parse_duration};
 use farlink_net::DriverOptions;
@@ -15,6 +15,8 @@ use nix::sys::signal::SigSet;
 use rustix::process::{Pid, Signal};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM, SIGUSR1, SIGXFSZ};
 use signal_hook::iterator::Signals;
+
+use super::allocation::{find_time_left, parse_deadline};
 
 const SUPERVISED_VARIABLE: &str = "FARLINK_RELAY_SUPERVISED";
 /// The value of that variable once the relay has crashed.
@@ -48,6 +50,9 @@ pub struct Arguments {
     /// The longest drain after SIGTERM or SIGINT; senders resend whatever the relay still holds then
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_interval)]
     drain_timeout: Duration,
+    /// When this relay's job ends, for the warning of `farlink launch` [default: the end of the Slurm job]
+    #[arg(long, value_name = "TIME", value_parser = parse_deadline, overrides_with = "deadline")]
+    deadline: Option<SystemTime>,
     /// Threads for bulk connections [default: the number of cores, at most 4]
     #[arg(long, value_name = "COUNT", value_parser = 1..=DriverOptions::MAX_BULK_WORKER_COUNT as i64)]
     threads: Option<i64>,
@@ -116,6 +121,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     } else {
         Relay::start(Arc::new(job), index, &secret, options)?
     };
+    // A query of Slurm may take a minute.
+    let (weak_relay, deadline) = (Arc::downgrade(&relay), arguments.deadline);
+    farlink_net::spawn_thread("farlink-deadline".into(), move || {
+        if let Some((time_left, relay)) = find_time_left(deadline).zip(weak_relay.upgrade()) {
+            relay.set_time_left(time_left);
+        }
+    })?;
     signals.forever().take_while(|signal| *signal == SIGUSR1).for_each(|_| relay.corrupt_next_chunk());
     tracing::info!(timeout = ?arguments.drain_timeout, "draining before exit");
     if relay.drain_and_stop("the relay is stopping", arguments.drain_timeout) {
@@ -173,6 +185,10 @@ fn supervise_relay(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0(std::env::current_exe()?).stdin(Stdio::piped());
     command.args(std::env::args_os().skip(1).filter(|word| word != "--supervise")).env(SUPERVISED_VARIABLE, "1");
+    if let Some(deadline) = arguments.deadline {
+        // A duration would begin anew with each restart.
+        command.arg(format!("--deadline=@{}", deadline.duration_since(SystemTime::UNIX_EPOCH)?.as_secs()));
+    }
     let mut is_restart = false;
     loop {
         let (mut child, start_time, mut is_stopping) = match command.spawn() {

@@ -17,7 +17,7 @@ const MAX_NAME_LENGTH: usize = 63;
 const TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(30 * 24);
 const RELAY_MEMORY_RANGE: RangeInclusive<u64> = 16 << 20..=1 << 40;
 const RANK_BUFFER_RANGE: RangeInclusive<u64> = 1 << 20..=1 << 40;
-const ABORT_SIGNALS: [(&str, i32); 6] = [
+const RANK_SIGNALS: [(&str, i32); 6] = [
     ("SIGUSR1", libc::SIGUSR1),
     ("SIGUSR2", libc::SIGUSR2),
     ("SIGTERM", libc::SIGTERM),
@@ -25,6 +25,18 @@ const ABORT_SIGNALS: [(&str, i32); 6] = [
     ("SIGHUP", libc::SIGHUP),
     ("SIGXCPU", libc::SIGXCPU),
 ];
+
+/// Returns the number of a signal that ranks may get, from its name in either case, with or without `SIG`.
+pub fn parse_signal(name: &str) -> Result<i32, ConfigError> {
+    let name = name.to_ascii_uppercase();
+    let signal = RANK_SIGNALS.iter().find(|(known, _)| *known == name || known["SIG".len()..] == name);
+    signal.map(|(_, number)| *number).ok_or_else(|| {
+        ConfigError::new(format!(
+            "unknown signal {name:?}; expected {}",
+            RANK_SIGNALS.map(|(known, _)| known).join(", ")
+        ))
+    })
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -177,14 +189,7 @@ impl Validator<'_> {
     }
 
     fn find_signal(&self, location: &Spanned<String>) -> Result<i32, ConfigError> {
-        let name = location.get_ref().to_ascii_uppercase();
-        match ABORT_SIGNALS.iter().find(|(known, _)| *known == name || known["SIG".len()..] == name) {
-            Some((_, number)) => Ok(*number),
-            None => self.reject_value(
-                location,
-                format!("unknown signal {name:?}; expected {}", ABORT_SIGNALS.map(|(known, _)| known).join(", ")),
-            ),
-        }
+        parse_signal(location.get_ref()).or_else(|error| self.reject_value(location, error.message))
     }
 
     fn add_site(&self, job: &mut Job, site: &SiteTable) -> Result<(), ConfigError> {
@@ -278,7 +283,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         sites: add_span(link.sites.iter().map(|site| job.sites[*site].name.clone()).collect()),
         max_rate: link.max_rate,
     });
-    let abort_signal = ABORT_SIGNALS.iter().find(|(_, number)| job.abort_signal == Some(*number));
+    let abort_signal = RANK_SIGNALS.iter().find(|(_, number)| job.abort_signal == Some(*number));
     let table = JobTable {
         name: add_span(job.name.clone()),
         secret_file: add_span(job.secret_file.to_string_lossy().into_owned()),

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 pub use super::link::{LinkReason, LinkState};
 pub use super::routes::row::{PathState, RouteReport, RouteRow};
 pub use super::run::site_end::SiteEnd;
-use crate::{CloseReason, Launch, RankSet, RunLog, RunTotals, Startup, WireError};
+use crate::{
+    CampaignRequest, CampaignView, CloseReason, Launch, RankSet, RunLog, RunTotals, SignalRequest, Startup, WireError,
+};
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +117,7 @@ impl ConnectError {
     }
 }
 
-/// A request from `farlink status`, `check`, `drain` or `exec`. The relay answers each with its [`RelayStatus`].
+/// A request from `farlink status`, `check`, `drain`, `signal`, `launch` or `exec`. The relay answers each with its [`RelayStatus`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
     /// Changes nothing.
@@ -189,6 +191,15 @@ pub enum OperatorRequest {
     GetRankTotals {
         /// The value of [`RunStatus::run_id`].
         run_id: u64,
+    },
+    /// Stores a notice of `farlink launch`, and asks for [`RelayStatus::campaign`].
+    ExchangeNotices(Box<CampaignRequest>),
+    /// Adds signals to the log of a run.
+    SendSignals {
+        /// The value of [`RunStatus::run_id`].
+        run_id: u64,
+        /// One for each site whose ranks get a signal.
+        signals: Vec<SignalRequest>,
     },
 }
 
@@ -369,6 +380,8 @@ pub struct RelayStatus {
     pub runs: Vec<RunStatus>,
     /// Absent unless the request was [`OperatorRequest::AwaitSiteEnd`].
     pub site_end: Option<SiteEnd>,
+    /// Absent unless the request was [`OperatorRequest::ExchangeNotices`].
+    pub campaign: Option<CampaignView>,
     /// The relays of the other sites.
     pub peers: Vec<PeerStatus>,
     /// The links to the other sites.

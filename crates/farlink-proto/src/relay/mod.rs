@@ -9,12 +9,14 @@
 //! | `Membership`, `Siblings` | The reports on ranks and runs, and their exchange within the site |
 //! | `Views` | The statuses that ranks get |
 //! | `RouteTable` | The tests of the paths for operators, and the results of all relays |
+//! | `Campaigns` | The notices of `farlink launch` |
 //! | `Drain` | Leaving service |
 //!
 //! The parts share only a `Context`, and never call the engine.
 
 pub(crate) mod api;
 mod budget;
+pub(crate) mod campaigns;
 mod clock;
 mod context;
 mod drain;
@@ -91,6 +93,7 @@ pub struct RelayEngine {
     drain: Drain,
     release: RankRelease,
     routes: RouteTable,
+    campaigns: campaigns::Campaigns,
     annotations: Vec<String>,
 }
 
@@ -114,6 +117,7 @@ impl RelayEngine {
             drain: Drain::default(),
             release: RankRelease::default(),
             routes: RouteTable::default(),
+            campaigns: Default::default(),
             annotations: Vec::new(),
             context,
         }

@@ -121,6 +121,7 @@ impl RelayEngine {
             last_mismatch: self.listener.get_last_mismatch(now),
             runs: Vec::new(),
             site_end: None,
+            campaign: None,
             peers: peers
                 .map(|(link, peer)| {
                     let loss_duration =
@@ -178,6 +179,11 @@ impl RelayEngine {
             OperatorRequest::ReportScriptFailure { rank, status, launch } => {
                 self.report_script_failure(now, rank, status, launch);
                 return self.describe_relay(now);
+            }
+            OperatorRequest::SendSignals { run_id, signals } => self.request_signals(run_id, &signals),
+            OperatorRequest::ExchangeNotices(request) => {
+                let campaign = Some(self.handle_campaign_request(now, *request));
+                return RelayStatus { campaign, ..self.describe_relay(now) };
             }
             OperatorRequest::Echo(text) => {
                 return RelayStatus { annotations: vec![text], peers: Vec::new(), ..self.describe_relay(now) };

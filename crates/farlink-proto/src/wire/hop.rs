@@ -266,11 +266,12 @@ pub(crate) enum PeerMessage {
     PaddingRequest(Duration),
 }
 
-/// Between peers and between siblings. See `relay::routes`.
+/// Between peers and between siblings. See `relay::routes` and `relay::campaigns`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RouteMessage {
     Request { test_id: u32 },
     Row { version: RowVersion, row: Box<RouteRow> },
+    Notice(Box<crate::Notice>),
 }
 
 /// Orders the rows of one relay, which may arrive on several paths.

@@ -1,5 +1,6 @@
 //! The wire format: frames, and the messages that they carry.
 
+pub(crate) mod campaign;
 mod conversion;
 mod describe;
 pub(crate) mod frame;

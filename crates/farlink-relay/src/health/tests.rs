@@ -55,6 +55,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         last_wait: None,
         last_mismatch: None,
         site_end: None,
+        campaign: None,
         runs: vec![RunStatus {
             run_id: 1,
             label: None,

@@ -15,7 +15,7 @@ mod submission;
 mod supervisor;
 
 use std::collections::BTreeMap;
-use std::ffi::{CString, OsString};
+use std::ffi::{CString, OsStr, OsString};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{self, PathBuf};
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
@@ -27,7 +27,7 @@ use farlink_config::preload::{
     JOIN_MARKER_VARIABLE, JoinStage, LAUNCH_TIME_VARIABLE, find_finalized_process, get_lock_path,
     list_guarded_variables, read_join_marker,
 };
-use farlink_config::{Job, LABEL_VARIABLE, RankEnvironment, RunLabel, Secret, print_diagnostic};
+use farlink_config::{ConfigError, Job, LABEL_VARIABLE, RankEnvironment, RunLabel, Secret, print_diagnostic};
 use farlink_proto::OperatorRequest;
 use tempfile::TempPath;
 
@@ -99,6 +99,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let label = arguments.label.as_deref().map(RunLabel::parse_argument).transpose();
     let launch = label.and_then(|label| {
         identity.label = label;
+        check_attempt_label(arguments.label.as_deref())?;
         launcher::plan_launch(&job.sites[site], arguments.rank_count)
     });
     let launch = launch.inspect_err(|error| {
@@ -234,6 +235,16 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         }
         Ok((outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher), fatal_signal))
     })
+}
+
+/// Refuses a `label` that replaces the one of `farlink launch`, which alone keeps the ranks of two attempts apart.
+fn check_attempt_label(label: Option<&OsStr>) -> Result<(), ConfigError> {
+    match env::var_os("FARLINK_ATTEMPT").and(env::var_os(LABEL_VARIABLE)) {
+        Some(expected) if label != Some(&expected) => {
+            Err(ConfigError::new(format!("`farlink launch` has chosen the label {expected:?}; omit --label")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Returns the limits that can end a program with `signal`.

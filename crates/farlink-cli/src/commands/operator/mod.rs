@@ -4,6 +4,7 @@ pub mod check;
 pub mod drain;
 mod host;
 pub mod program;
+pub mod signal;
 pub mod status;
 mod throughput;
 mod totals;
@@ -44,7 +45,7 @@ impl ConnectionArguments {
 }
 
 /// Makes text from other processes safe for a terminal.
-fn escape_controls(text: &str) -> String {
+pub fn escape_controls(text: &str) -> String {
     let escape = |character: char| {
         if character.is_control() { character.escape_default().collect() } else { character.to_string() }
     };

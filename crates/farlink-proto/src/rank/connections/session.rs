@@ -259,6 +259,7 @@ impl RelaySession {
             run_log.list_sets().map(|set| if are_sets_known { Default::default() } else { set.clone() });
         RunLog {
             failures: run_log.failures[self.published_failure_count..].to_vec(),
+            signals: run_log.signals.clone(),
             closed,
             prepared,
             settled,

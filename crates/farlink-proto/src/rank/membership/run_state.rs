@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::rank::api::{Error, ReceiveRequest};
 use crate::rank::identity::Identity;
-use crate::{Failure, Pattern, RankSet, RunLog};
+use crate::{Failure, Pattern, RankEngine, RankSet, RunLog};
 
 pub(crate) struct RunState {
     identity: Identity,
@@ -12,11 +12,19 @@ pub(crate) struct RunState {
     /// The ranks, this one included, that none of the first `applied_failure_count` declared failures separates from this one.
     peers: RankSet,
     applied_failure_count: usize,
+    /// The number of the run log's signals that `poll_signal` has passed.
+    polled_signal_count: usize,
 }
 
 impl RunState {
     pub fn new(identity: Identity) -> Self {
-        Self { peers: identity.get_world(), identity, run_log: RunLog::default(), applied_failure_count: 0 }
+        Self {
+            peers: identity.get_world(),
+            identity,
+            run_log: RunLog::default(),
+            applied_failure_count: 0,
+            polled_signal_count: 0,
+        }
     }
 
     pub fn get_run_log(&self) -> &RunLog {
@@ -84,6 +92,15 @@ impl RunState {
         let mut remote = RankSet::clone(request.group.as_ref().filter(|_| !closed.is_empty())?);
         remote.remove_all(&self.identity.get_own_ranks());
         remote.iter_ranks().next().filter(|_| closed.contains_all(&remote))
+    }
+}
+
+impl RankEngine {
+    /// Returns the number of the next signal that this process must raise.
+    pub fn poll_signal(&mut self) -> Option<i32> {
+        let RunState { run_log, polled_signal_count, identity, .. } = &mut self.run_state;
+        let mut new_signals = run_log.signals[*polled_signal_count..].iter().inspect(|_| *polled_signal_count += 1);
+        new_signals.find(|signal| signal.site == identity.site).map(|signal| signal.number)
     }
 }
 

@@ -130,12 +130,12 @@ impl RelayEngine {
         }
     }
 
-    fn list_neighbors(&self, now: Time) -> Vec<usize> {
+    pub(super) fn list_neighbors(&self, now: Time) -> Vec<usize> {
         let peers = self.links.iter().flat_map(|link| link.iter_recent_peers(now));
         peers.chain(self.siblings.iter_connections().map(|(relay, _)| relay)).collect()
     }
 
-    fn send_route_message(&mut self, relay: usize, message: RouteMessage) {
+    pub(super) fn send_route_message(&mut self, relay: usize, message: RouteMessage) {
         if self.context.job.relays[relay].site == self.context.site {
             self.siblings.send_route_message(&mut self.context, relay, message);
         } else {
@@ -183,6 +183,7 @@ impl RelayEngine {
                 let rows = self.routes.iter_rows(now).filter(|(_, row)| row.test_ids.contains(&test_id));
                 Vec::from_iter(rows).iter().for_each(|(version, row)| self.send_row(sender, *version, row));
             }
+            RouteMessage::Notice(notice) => self.handle_notice(now, sender, &notice),
             RouteMessage::Row { version, row } => {
                 self.check_row(&row)?;
                 let is_known = self.routes.rows.get(&row.relay).is_some_and(|(_, known, _)| {

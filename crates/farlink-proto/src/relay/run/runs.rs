@@ -12,7 +12,7 @@ use crate::relay::run::startup::LAUNCHER_DELAY;
 use crate::run_clock::RelayRunClock;
 use crate::summary::HeardTimes;
 use crate::wire::hop::{MemberState, RunReport};
-use crate::{Cause, Failure, RankSet, RunLog, RunTotals, Time};
+use crate::{Cause, Failure, RankSet, RunLog, RunTotals, SignalRequest, Time};
 
 /// The run logs of this many runs are retained, for ranks that return late from a pause or a cut.
 pub(crate) const RETAINED_RUN_COUNT: usize = 4;
@@ -102,7 +102,7 @@ impl Runs {
         let run = self.runs.entry(run_id).or_default();
         run.active_time = now;
         let failure_count = run.run_log.failures.len();
-        let mut has_changed = run.run_log.merge_sets(run_log);
+        let mut has_changed = run.run_log.merge_sets(run_log) | run.run_log.merge_signals(&run_log.signals);
         for failure in &run_log.failures {
             if run.implies_failure(failure) {
                 continue;
@@ -166,6 +166,11 @@ impl Runs {
         if let Some(run) = self.runs.get_mut(&run_id).filter(|run| run.label.is_none()) {
             run.label = label.cloned();
         }
+    }
+
+    /// Returns whether the run is known, and one of `signals` is new. A request does not mark the run as active.
+    pub fn add_signals(&mut self, run_id: u64, signals: &[SignalRequest]) -> bool {
+        self.runs.get_mut(&run_id).is_some_and(|run| run.run_log.merge_signals(signals))
     }
 
     pub fn mark_superseded(&mut self, run_id: u64) {

@@ -46,7 +46,7 @@ impl View {
             [&self.routes.reachable, &self.routes.preferred].map(|set| summarizer.compute_superset(set));
         let [closed, prepared, settled, confirmed] = self.run_log.list_sets().map(|set| summarizer.compute_subset(set));
         let failures = self.run_log.failures[first_failure_index..].to_vec();
-        let run_log = RunLog { failures, closed, prepared, settled, confirmed };
+        let run_log = RunLog { failures, closed, prepared, settled, confirmed, signals: self.run_log.signals.clone() };
         Self { routes: Routes { reachable, preferred }, run_log, join_report: self.join_report.clone(), ..*self }
     }
 }

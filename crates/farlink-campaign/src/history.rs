@@ -1,0 +1,85 @@
+//! A site's durable record of which attempt wrote which checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use farlink_config::RunLabel;
+use serde::{Deserialize, Serialize};
+
+/// One start of every site's command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Counts from 1, across allocations.
+    pub number: u64,
+    /// The digest of the sites' offers.
+    pub id: u64,
+    /// The checkpoint from which every site starts.
+    pub checkpoint: u64,
+}
+
+impl Attempt {
+    /// Returns the label of the attempt's ranks.
+    pub fn create_label(&self) -> RunLabel {
+        let Self { number, id, checkpoint } = self;
+        format!("attempt-{number}-checkpoint-{checkpoint}-{id:016x}").parse().expect("the label is short and printable")
+    }
+}
+
+/// What wrote a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Origin {
+    /// No attempt: the user has supplied the checkpoint.
+    Supplied,
+    Attempt {
+        number: u64,
+        id: u64,
+    },
+    /// An attempt started from an earlier checkpoint, and may have overwritten all, a part or none of this one.
+    Ambiguous,
+}
+
+/// The origins of a site's checkpoints. The default value is that of a new campaign.
+///
+/// It is saved before each attempt, and needs no update after it: an attempt writes only checkpoints after its own, so each
+/// such checkpoint without an entry is from `last_attempt`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    last_attempt: Option<Attempt>,
+    /// The greatest checkpoint that the user has supplied, or from which an attempt has started.
+    protected_checkpoint: u64,
+    origins: BTreeMap<u64, Origin>,
+}
+
+impl History {
+    /// Returns the attempt that this site has started last.
+    pub fn get_last_attempt(&self) -> Option<Attempt> {
+        self.last_attempt
+    }
+
+    pub(crate) fn find_origin(&self, checkpoint: u64) -> Origin {
+        let writer = self.last_attempt.filter(|attempt| checkpoint > attempt.checkpoint);
+        let default = writer.map_or(Origin::Supplied, |Attempt { number, id, .. }| Origin::Attempt { number, id });
+        self.origins.get(&checkpoint).copied().unwrap_or(default)
+    }
+
+    /// Returns the checkpoint up to which none of `listing` may be discarded. A wrong listing of one site must not
+    /// cost the other sites their data.
+    pub(crate) fn find_protected_checkpoint(&self, listing: &BTreeSet<u64>) -> u64 {
+        let supplied = listing.iter().rfind(|checkpoint| self.find_origin(**checkpoint) == Origin::Supplied);
+        self.protected_checkpoint.max(supplied.copied().unwrap_or(0))
+    }
+
+    /// Records that `attempt` starts while the site has the checkpoints of `listing`.
+    pub(crate) fn begin_attempt(&mut self, attempt: Attempt, listing: &BTreeSet<u64>) {
+        self.protected_checkpoint = self.find_protected_checkpoint(listing).max(attempt.checkpoint);
+        let find_origin = |checkpoint: &u64| match *checkpoint > attempt.checkpoint {
+            true => (*checkpoint, Origin::Ambiguous),
+            false => (*checkpoint, self.find_origin(*checkpoint)),
+        };
+        let listed_origins = Vec::from_iter(listing.iter().map(find_origin));
+        // An earlier checkpoint that is no longer listed may return from an archive.
+        self.origins.retain(|checkpoint, _| *checkpoint <= attempt.checkpoint);
+        self.origins.extend(listed_origins);
+        self.last_attempt = Some(attempt);
+    }
+}

@@ -1,0 +1,211 @@
+//! From the start of a site's command to the decision on what follows the attempt.
+
+use std::time::Duration;
+
+use farlink_config::{Job, RunLabel};
+use farlink_proto::{RunLog, Time};
+
+use super::agreement::Agreement;
+use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, Phase};
+use crate::peers::Peer;
+use crate::status::Report;
+use crate::{Attempt, Outcome, OutcomeKind};
+
+/// After the command's exit, the longest wait for a relay's answer, whose run log has the cause.
+const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct AttemptState {
+    pub attempt: Attempt,
+    has_joined: bool,
+    /// The first declared failure of the run.
+    run_failure: Option<Outcome>,
+    /// The first signal or cancellation, after which no attempt follows.
+    stop_request: Option<Outcome>,
+    /// Whether the run log has the signal before a deadline.
+    has_deadline_signal: bool,
+    /// Why the attempt cannot succeed, and since when the running command has had that fault.
+    fault: Option<(Time, Outcome)>,
+    cancellation: Option<Outcome>,
+    is_terminated: bool,
+    /// The command's exit with its time, and the sequence number of the last notice before it, until the report.
+    exit: Option<(CommandExit, Time, u64)>,
+}
+
+impl AttemptState {
+    pub fn new(attempt: Attempt) -> Self {
+        Self {
+            attempt,
+            has_joined: false,
+            run_failure: None,
+            stop_request: None,
+            has_deadline_signal: false,
+            fault: None,
+            cancellation: None,
+            is_terminated: false,
+            exit: None,
+        }
+    }
+
+    pub fn is_healthy_run(&self) -> bool {
+        self.has_joined && self.fault.is_none() && self.stop_request.is_none()
+    }
+
+    pub fn record_run_log(&mut self, job: &Job, label: &RunLabel, run_log: &RunLog) {
+        if *label != self.attempt.create_label() {
+            return;
+        }
+        self.has_joined = true;
+        if self.run_failure.is_none() {
+            self.run_failure = run_log.failures.first().map(|failure| Outcome::from_failure(job, failure));
+        }
+        for signal in &run_log.signals {
+            if signal.id == DEADLINE_SIGNAL_ID {
+                self.has_deadline_signal = true;
+            } else if self.stop_request.is_none() {
+                let message = format!("`farlink signal` has sent signal {} to the ranks", signal.number);
+                self.stop_request = Some(Outcome::new(OutcomeKind::Signaled, message));
+            }
+        }
+    }
+
+    pub fn cancel_attempt(&mut self, outcome: Outcome) {
+        self.stop_request.get_or_insert(outcome.clone());
+        self.cancellation = Some(outcome);
+    }
+}
+
+impl Launcher {
+    /// Handles the end of the command of [`Action::StartAttempt`], or the failure to start it.
+    pub fn handle_exit(&mut self, now: Time, exit: CommandExit) {
+        let sequence = self.get_sequence();
+        if let Phase::Attempting(state) = &mut self.phase {
+            (state.exit, self.status.is_running, self.wait_start_time) = (Some((exit, now, sequence)), false, now);
+        }
+    }
+
+    /// Returns whether the ranks of the current attempt are known to have joined.
+    pub fn has_joined(&self) -> bool {
+        matches!(&self.phase, Phase::Attempting(state) if state.has_joined)
+    }
+
+    pub(super) fn advance_attempt(&mut self, now: Time) {
+        let Phase::Attempting(state) = &self.phase else { return };
+        match &state.exit {
+            _ if self.status.is_running => self.supervise_command(now),
+            Some((exit, exit_time, sequence)) => {
+                if self.stored_sequence > *sequence || now - *exit_time > CAUSE_TIMEOUT {
+                    self.status.report = Some(self.create_report(now, state, exit));
+                    let Phase::Attempting(state) = &mut self.phase else { return };
+                    state.exit = None;
+                }
+            }
+            None => self.conclude_attempt(now, state.attempt, state.has_joined),
+        }
+    }
+
+    /// Ends the command after the grace period of a failed attempt, at the deadline, or after a cancellation.
+    fn supervise_command(&mut self, now: Time) {
+        let Phase::Attempting(state) = &self.phase else { return };
+        let find_fault = |peer| self.find_member_fault(now, peer, state.attempt, state.has_joined, true);
+        let fault = state.run_failure.clone().or_else(|| self.iter_members().find_map(find_fault));
+        let deadline_stop = self.is_deadline_near(now).then(|| self.describe_deadline());
+        let is_overdue = self.find_deadline().is_some_and(|deadline| now >= deadline);
+        let Phase::Attempting(state) = &mut self.phase else { return };
+        state.fault = state.fault.take().or(fault.map(|fault| (now, fault)));
+        state.stop_request = state.stop_request.take().or(deadline_stop.clone());
+        let job = &self.settings.job;
+        let abort_grace_period = job.abort_signal.filter(|_| state.has_joined).map(|_| job.abort_grace_period);
+        let grace_period = self.settings.grace_period + abort_grace_period.unwrap_or_default();
+        let expired_fault = state.fault.clone().filter(|(time, _)| now - *time >= grace_period);
+        let reason = state.cancellation.clone().or(expired_fault.map(|(_, fault)| fault));
+        if let Some(reason) = reason.or(deadline_stop.filter(|_| is_overdue)).filter(|_| !state.is_terminated) {
+            state.is_terminated = true;
+            self.actions.push_back(Action::TerminateAttempt(reason));
+        }
+    }
+
+    /// Returns why `attempt` cannot finish the campaign at the site of the member `peer`. While this site's command
+    /// `is_running`, a fault after a success of `peer` does not count: the ranks may be writing their last checkpoint.
+    fn find_member_fault(
+        &self,
+        now: Time,
+        peer: &Peer,
+        attempt: Attempt,
+        has_joined: bool,
+        is_running: bool,
+    ) -> Option<Outcome> {
+        let blame_site = |event: &str| {
+            let message = format!("the `farlink launch` of site {:?} {event}", self.get_site_name(peer.site));
+            Outcome::new(OutcomeKind::SiteFailed { site: peer.site }, message)
+        };
+        if let Some(report) = peer.status.find_report(attempt.id) {
+            report.fault.clone().filter(|_| !(is_running && report.has_succeeded))
+        } else if !peer.status.takes_part(attempt.id) {
+            let stop = peer.status.stop.as_ref().filter(|(_, ids)| *ids == self.member_ids);
+            Some(stop.map_or_else(|| blame_site("has not started the attempt"), |(outcome, _)| outcome.clone()))
+        } else {
+            // Ranks that have joined notice by themselves when those of a killed launcher end.
+            let is_replaced = !peer.is_live(now) && self.peers.find_current(now, peer.site).is_some();
+            (is_replaced && !(is_running && has_joined)).then(|| blame_site("has ended, and another has started"))
+        }
+    }
+
+    fn create_report(&self, now: Time, state: &AttemptState, exit: &CommandExit) -> Report {
+        let (site, site_name) = (self.settings.site, self.get_site_name(self.settings.site));
+        let describe_exit =
+            |kind, description: &str| Outcome::new(kind, format!("the command of site {site_name:?} {description}"));
+        let earlier_fault = state.fault.as_ref().map(|(_, fault)| fault.clone());
+        let failure = match exit {
+            CommandExit::Success => None,
+            CommandExit::TooFewNodes(description) => {
+                Some(describe_exit(OutcomeKind::TooFewNodes { site }, description))
+            }
+            CommandExit::Failure(description) => {
+                // Ranks that have not joined are unaffected by other sites, unless this launcher has ended them.
+                let earlier_fault = earlier_fault.filter(|_| state.has_joined || state.is_terminated);
+                state.run_failure.clone().or(earlier_fault).or_else(|| match self.is_linked(now, site) {
+                    true => Some(describe_exit(OutcomeKind::SiteFailed { site }, description)),
+                    false => {
+                        Some(describe_exit(OutcomeKind::LinkFailed, &format!("{description}, and no relay answers")))
+                    }
+                })
+            }
+        };
+        let stop_request = state.stop_request.clone().or(state.has_deadline_signal.then(|| self.describe_deadline()));
+        Report { attempt_id: state.attempt.id, has_succeeded: failure.is_none(), fault: stop_request.or(failure) }
+    }
+
+    /// Decides from the reports on `attempt` whether to stop, to restart or to wait.
+    fn conclude_attempt(&mut self, now: Time, attempt: Attempt, has_joined: bool) {
+        let own_fault = self.status.report.as_ref().and_then(|report| report.fault.clone());
+        let member_faults =
+            self.iter_members().flat_map(|peer| self.find_member_fault(now, peer, attempt, has_joined, false));
+        let fault = own_fault.into_iter().chain(member_faults).min_by_key(Outcome::permits_restart);
+        let outcome = match fault {
+            Some(fault) if !fault.permits_restart() => Some(fault),
+            Some(fault) if self.started_count >= self.settings.max_attempts => {
+                Some(fault.add_reason(&format!("--max-attempts ({}) is reached", self.settings.max_attempts)))
+            }
+            Some(fault) => self.find_shared_stop().or_else(|| {
+                let earlier =
+                    self.repeated_failures.take().filter(|(checkpoint, ..)| attempt.checkpoint <= *checkpoint);
+                let count = earlier.map_or(0, |(_, count, _)| count) + 1;
+                self.repeated_failures = Some((attempt.checkpoint, count, fault.clone()));
+                self.phase = Phase::Agreeing(Agreement::default());
+                self.actions.push_back(Action::ReportRestart(fault));
+                None
+            }),
+            None if self.iter_members().all(|peer| peer.status.find_report(attempt.id).is_some()) => {
+                let message = format!("the command of every site has succeeded in attempt {}", attempt.number);
+                Some(Outcome::new(OutcomeKind::Finished, message))
+            }
+            // Another site may yet report success, so only the deadline itself ends this wait.
+            None => {
+                let is_overdue = self.settings.deadline.is_some_and(|deadline| now >= deadline);
+                let deadline_stop = is_overdue.then(|| self.describe_deadline());
+                self.find_shared_stop().or(deadline_stop).or_else(|| self.find_timeout(now))
+            }
+        };
+        outcome.into_iter().for_each(|outcome| self.stop_launch(now, outcome));
+    }
+}

@@ -1,0 +1,122 @@
+//! What a site offers for the next attempt, and the decision that follows from the offers of all sites.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use farlink_config::Job;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::history::Origin;
+use crate::{Attempt, History, Listing, Outcome, OutcomeKind};
+
+/// An offer has the initial state and this many of the newest checkpoints, which bounds its notice.
+const MAX_CHECKPOINT_COUNT: usize = 1000;
+/// A message shows this many of each site's newest checkpoints.
+const SHOWN_CHECKPOINT_COUNT: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    /// The id of the launcher, and the number of attempts that it has started. No later attempt has the same pair.
+    pub launcher_id: u64,
+    pub started_count: u32,
+    /// The number of the last attempt in the site's history, or 0.
+    pub last_attempt_number: u64,
+    pub checkpoints: Result<BTreeMap<Origin, Vec<u64>>, Outcome>,
+    /// The outcome if the common checkpoint is not after this one, from which too many attempts have failed.
+    pub exhausted_checkpoint: Option<(u64, Outcome)>,
+}
+
+/// Groups the checkpoints of `listing` at the site named `site_name` by their origin.
+pub(crate) fn group_checkpoints(
+    site_name: &str,
+    history: &History,
+    listing: &Listing,
+) -> Result<BTreeMap<Origin, Vec<u64>>, Outcome> {
+    let listing = listing.as_ref().map_err(|error| describe_listing_error(site_name, error))?;
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for checkpoint in listing.range(1..).rev().take(MAX_CHECKPOINT_COUNT).chain(listing.get(&0)) {
+        groups.entry(history.find_origin(*checkpoint)).or_default().push(*checkpoint);
+    }
+    Ok(groups)
+}
+
+pub(crate) fn describe_listing_error(site_name: &str, error: &str) -> Outcome {
+    Outcome::new(OutcomeKind::NoCheckpoint, format!("site {site_name:?}: {error}"))
+}
+
+/// The consequence of one offer of each site.
+#[derive(Clone)]
+pub(crate) struct Proposal {
+    /// The digest of the offers.
+    pub id: u64,
+    /// The launcher of each site.
+    pub launcher_ids: Vec<u64>,
+    pub decision: Result<Attempt, Outcome>,
+}
+
+impl Proposal {
+    /// `offers` is indexed like `job.sites`. The decision's attempt is independent of `own_site`.
+    pub fn from_offers(job: &Job, own_site: usize, offers: &[&Offer]) -> Self {
+        let digest = Sha256::digest(postcard::to_allocvec(offers).expect("serialization is infallible"));
+        let id = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
+        let last_number = offers.iter().map(|offer| offer.last_attempt_number).max().unwrap_or(0);
+        let decision = select_checkpoint(job, offers).and_then(|checkpoint| {
+            let mut limits =
+                [&offers[own_site]].into_iter().chain(offers).flat_map(|offer| &offer.exhausted_checkpoint);
+            match limits.find(|(exhausted, _)| checkpoint <= *exhausted) {
+                Some((_, outcome)) => Err(outcome.clone()),
+                None => Ok(Attempt { number: last_number.saturating_add(1), id, checkpoint }),
+            }
+        });
+        Self { id, launcher_ids: offers.iter().map(|offer| offer.launcher_id).collect(), decision }
+    }
+}
+
+/// Returns the greatest checkpoint that has the same origin in all `offers`.
+fn select_checkpoint(job: &Job, offers: &[&Offer]) -> Result<u64, Outcome> {
+    let list_origins = |offer: &&Offer| {
+        let groups = offer.checkpoints.as_ref().map_err(Outcome::clone)?.iter();
+        Ok(groups
+            .flat_map(|(origin, checkpoints)| checkpoints.iter().map(|checkpoint| (*checkpoint, *origin)))
+            .collect())
+    };
+    let origins: Vec<BTreeSet<(u64, Origin)>> = offers.iter().map(list_origins).collect::<Result<_, _>>()?;
+    // An attempt writes a checkpoint only after its ranks have joined, and so after every site has saved its history.
+    for (offer, site) in offers.iter().zip(&job.sites) {
+        for (checkpoint, origin) in origins.iter().flatten() {
+            if let Origin::Attempt { number, .. } = origin
+                && *number > offer.last_attempt_number
+            {
+                let message = format!(
+                    "the campaign record of site {:?} is missing or outdated: it lacks attempt {number}, which wrote \
+                     checkpoint {checkpoint} at another site. Restore the record; or remove the checkpoints that do not \
+                     belong together and the records of all sites, which starts a new campaign",
+                    site.name
+                );
+                return Err(Outcome::new(OutcomeKind::NoCheckpoint, message));
+            }
+        }
+    }
+    let is_common =
+        |entry: &&(u64, Origin)| entry.1 != Origin::Ambiguous && origins.iter().all(|set| set.contains(entry));
+    origins[0].iter().rfind(is_common).map(|(checkpoint, _)| *checkpoint).ok_or_else(|| {
+        let sites = job.sites.iter().zip(&origins);
+        let lists = sites.map(|(site, origins)| format!("site {:?} has {}", site.name, describe_checkpoints(origins)));
+        let message = format!("the sites have no common checkpoint: {}", Vec::from_iter(lists).join("; "));
+        Outcome::new(OutcomeKind::NoCheckpoint, message)
+    })
+}
+
+fn describe_checkpoints(origins: &BTreeSet<(u64, Origin)>) -> String {
+    let describe_checkpoint = |(checkpoint, origin): &(u64, Origin)| match origin {
+        Origin::Supplied => checkpoint.to_string(),
+        Origin::Attempt { number, .. } => format!("{checkpoint} (from attempt {number})"),
+        Origin::Ambiguous => format!("{checkpoint} (unusable: a later attempt may have overwritten it)"),
+    };
+    let shown = Vec::from_iter(origins.iter().rev().take(SHOWN_CHECKPOINT_COUNT).map(describe_checkpoint)).join(", ");
+    match origins.len() {
+        0 => "none".to_owned(),
+        1..=SHOWN_CHECKPOINT_COUNT => shown,
+        count => format!("{shown} and {} earlier ones", count - SHOWN_CHECKPOINT_COUNT),
+    }
+}

@@ -1,0 +1,251 @@
+//! Campaigns in virtual time. The tests of this file have one scripted cause each.
+
+mod model;
+mod network;
+mod random_faults;
+mod world;
+
+use std::time::Duration;
+
+use farlink_campaign::OutcomeKind::{self, *};
+use farlink_campaign::{CommandExit, History};
+use farlink_proto::{Cause, SignalRequest, Time};
+
+use crate::model::Content;
+use crate::world::{FAILURE_TIMEOUT, World};
+
+const SITE_COUNT: usize = 3;
+
+impl World {
+    fn submit_all_sites(&mut self) {
+        (0..self.sites.len()).for_each(|site| self.submit_site(site));
+    }
+
+    /// Submits all sites, and runs until the first run has reached `step`.
+    fn start_campaign(step: u64, configure: impl FnOnce(&mut Self)) -> Self {
+        let mut world = Self::new(1, SITE_COUNT);
+        configure(&mut world);
+        world.submit_all_sites();
+        world.run_until(|world| world.runs.first().is_some_and(|run| run.step == step));
+        world
+    }
+
+    /// Runs until all launches have ended. The last one of each site must have `kind`, and `text` in its message.
+    #[track_caller]
+    fn expect_outcome(&mut self, kind: OutcomeKind, text: &str) {
+        self.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+        for site in 0..self.sites.len() {
+            let mut processes = self.processes.iter().filter(|process| process.site == site);
+            let outcome = processes.next_back().unwrap().outcome.as_ref().unwrap();
+            assert!(outcome.kind == kind && outcome.message.contains(text), "site {site}: {outcome:?}");
+        }
+    }
+
+    fn list_start_checkpoints(&self) -> Vec<u64> {
+        self.runs.iter().map(|run| run.attempt.checkpoint).collect()
+    }
+
+    /// Kills the ranks of `process` in the run `run`, once only that site lacks the new checkpoint `step`.
+    fn kill_during_checkpoint(&mut self, run: usize, process: usize, step: u64) {
+        self.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+        for (index, other) in self.processes.iter_mut().enumerate() {
+            let end_time = if index == process { Time(u64::MAX) } else { self.now };
+            other.command.as_mut().unwrap().pending_checkpoint = Some((step, end_time));
+        }
+        self.kill_ranks(process);
+    }
+}
+
+#[test]
+fn restart_begins_within_five_seconds_although_no_other_command_ends_by_itself() {
+    let mut world = World::start_campaign(14, |_| {});
+    world.kill_ranks(1);
+    world.runs[0].add_failure(Cause::Exited { rank: 1, site: String::new(), status: String::new() });
+    let failure_time = world.now;
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 10]);
+    for process in &world.processes {
+        assert!(process.attempts[1].0 - failure_time <= Duration::from_secs(5));
+    }
+}
+
+#[test]
+fn leftover_checkpoint_never_matches_a_later_one_unless_it_is_discarded() {
+    for (can_discard, expected) in [(false, [0, 5, 5]), (true, [0, 5, 10])] {
+        let mut world = World::start_campaign(1, |world| {
+            world.sites.iter_mut().for_each(|site| site.settings.can_discard = can_discard)
+        });
+        world.kill_during_checkpoint(0, 0, 10);
+        world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 14));
+        world.kill_ranks(1);
+        world.expect_outcome(Finished, "attempt 3");
+        assert_eq!(world.list_start_checkpoints(), expected);
+    }
+}
+
+#[test]
+fn leftover_checkpoint_is_remembered_across_allocations() {
+    let mut world = World::start_campaign(1, |world| world.sites[2].settings.max_attempts = 2);
+    world.kill_during_checkpoint(0, 0, 10);
+    world.kill_during_checkpoint(1, 1, 10);
+    world.expect_outcome(SiteFailed { site: 1 }, "--max-attempts (2)");
+    assert!(world.sites.iter().all(|site| site.disk.contains_key(&10)));
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 5]);
+}
+
+#[test]
+fn finalize_that_fails_at_one_site_restarts_all() {
+    let mut world = World::start_campaign(1, |world| world.failing_finalize = Some(2));
+    world.expect_outcome(Finished, "attempt 2");
+}
+
+#[test]
+fn abort_ends_the_campaign_unless_it_follows_another_failure() {
+    let abort = Cause::Aborted { rank: 1, site: "atmosphere".to_owned(), code: 9 };
+    let mut world = World::start_campaign(3, |_| {});
+    world.fail_run(0, Cause::LinkDown { sites: Default::default(), timeout: FAILURE_TIMEOUT });
+    world.fail_run(0, abort.clone());
+    world.run_until(|world| world.runs.len() == 2);
+    world.fail_run(1, abort);
+    world.expect_outcome(Aborted { site: 1 }, "code 9");
+    assert_eq!(world.runs.len(), 2);
+}
+
+#[test]
+fn only_failures_without_a_newer_checkpoint_end_the_campaign() {
+    let mut world = World::start_campaign(1, |_| {});
+    for (run, step) in [2, 2, 9, 7, 7, 7].into_iter().enumerate() {
+        world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
+        world.kill_ranks(2);
+    }
+    world.expect_outcome(
+        SiteFailed { site: 2 },
+        "--max-repeated-failures (3) is reached without a common checkpoint after 5",
+    );
+    assert_eq!(world.list_start_checkpoints(), [0, 0, 0, 5, 5, 5]);
+}
+
+#[test]
+fn every_site_gets_its_signal_before_the_earliest_deadline_and_resumes_from_that_step() {
+    let mut world = World::start_campaign(1, |world| {
+        world.sites[0].settings.deadline = Some(world.now + Duration::from_hours(1));
+        world.sites[1].settings.deadline = Some(world.now + Duration::from_secs(20));
+        world.sites[2].settings.deadline_margin = Duration::from_secs(8);
+    });
+    // The other launchers request the signal for a paused one.
+    world.processes[1].resume_time = world.now + Duration::from_secs(14);
+    world.expect_outcome(Deadline, "site \"atmosphere\"");
+    let margin = world.sites[1].settings.deadline.take().unwrap() - world.runs[0].signal_time.unwrap();
+    assert!((7.5..=8.0).contains(&margin.as_secs_f64()), "{margin:?}");
+    let mut signals = Vec::from_iter(world.runs[0].run_log.signals.iter().map(|signal| (signal.site, signal.number)));
+    signals.sort_unstable();
+    assert_eq!(signals, [(0, 10), (1, 11), (2, 12)]);
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, world.runs[0].step]);
+}
+
+#[test]
+fn requested_signal_is_no_finish() {
+    let mut world = World::start_campaign(3, |_| {});
+    world.runs[0].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
+    world.expect_outcome(Signaled, "signal 12");
+}
+
+#[test]
+fn site_with_too_few_nodes_ends_every_launch() {
+    let mut world = World::start_campaign(3, |_| {});
+    world.kill_ranks(0);
+    world.run_until(|world| world.processes[0].attempts.len() == 2);
+    world.processes[0].command.as_mut().unwrap().exit =
+        Some((world.now, CommandExit::TooFewNodes("lacks a node".into())));
+    world.expect_outcome(TooFewNodes { site: 0 }, "lacks a node");
+}
+
+#[test]
+fn cut_delays_the_restart_and_fails_it_only_after_the_restart_timeout() {
+    for (seconds, kind, text) in [(60, Finished, "attempt 2"), (90, LinkFailed, "")] {
+        let mut world = World::start_campaign(3, |_| {});
+        world.network.cut_ends[0] = world.now + Duration::from_secs(seconds);
+        world.expect_outcome(kind, text);
+    }
+}
+
+#[test]
+fn killed_launcher_is_replaced_or_blamed() {
+    let mut world = World::start_campaign(3, |_| {});
+    world.kill_launcher(1);
+    world.run_until(|world| !world.processes[1].is_active());
+    world.submit_site(1);
+    world.run_until(|world| world.runs.len() == 2);
+    world.kill_launcher(3);
+    world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+    for process in [0, 2] {
+        assert_eq!(world.processes[process].outcome.as_ref().unwrap().kind, SiteFailed { site: 1 });
+    }
+}
+
+#[test]
+fn duplicate_and_a_long_pause_leave_the_run_alone() {
+    let mut world = World::start_campaign(3, |_| {});
+    world.processes[0].resume_time = world.now + Duration::from_secs(50);
+    world.submit_site(1);
+    world.run_until(|world| !world.processes[3].is_active());
+    assert_eq!(world.processes[3].outcome.as_ref().unwrap().kind, Duplicate);
+    world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+    for process in &world.processes[..SITE_COUNT] {
+        assert_eq!((process.outcome.as_ref().unwrap().kind, process.attempts.len()), (Finished, 1));
+    }
+}
+
+#[test]
+fn every_site_shows_why_there_is_no_checkpoint() {
+    let mut world = World::new(1, SITE_COUNT);
+    world.sites[1].listing_error = Some("no such directory".to_owned());
+    world.submit_all_sites();
+    world.expect_outcome(NoCheckpoint, "site \"atmosphere\": no such directory");
+    (world.sites[1].listing_error, world.sites[1].disk) =
+        (None, [(20, Content::Initial), (40, Content::Initial)].into());
+    world.submit_all_sites();
+    world.expect_outcome(NoCheckpoint, r#"site "ocean" has 0; site "atmosphere" has 40, 20; site "ice" has 0"#);
+    assert!(world.runs.is_empty());
+}
+
+#[test]
+fn lost_record_stops_every_site_until_all_start_a_new_campaign() {
+    let mut world = World::start_campaign(14, |world| world.sites[0].settings.max_attempts = 1);
+    world.kill_ranks(0);
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (1)");
+    world.sites[2].record = History::default();
+    world.submit_all_sites();
+    world.expect_outcome(NoCheckpoint, "the campaign record of site \"ice\" is missing");
+    world.sites.iter_mut().for_each(|site| site.record = History::default());
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 1");
+    assert_eq!(world.list_start_checkpoints(), [0, 10]);
+}
+
+#[test]
+fn supplied_checkpoint_is_never_discarded() {
+    let mut world = World::start_campaign(1, |world| {
+        world.sites[0].settings.can_discard = true;
+        world.sites[0].disk.insert(1000, Content::Initial);
+    });
+    world.kill_ranks(0);
+    world.expect_outcome(Finished, "attempt 2");
+    assert!(world.sites[0].disk.contains_key(&1000));
+}
+
+#[test]
+fn listing_is_repeated_after_a_long_wait_for_another_site() {
+    let mut world = World::new(1, 2);
+    world.submit_site(0);
+    let end_time = world.now + Duration::from_mins(1);
+    world.run_until(|world| world.now >= end_time);
+    world.sites.iter_mut().for_each(|site| site.disk.extend([(50, Content::Initial)]));
+    world.submit_site(1);
+    world.expect_outcome(Finished, "attempt 1");
+    assert_eq!(world.list_start_checkpoints(), [50]);
+}

@@ -1,0 +1,121 @@
+//! Seeded campaigns under every fault. `World` checks safety; these tests add that each campaign finishes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use farlink_campaign::{History, OutcomeKind};
+use farlink_proto::NoticeTable;
+use rand::Rng;
+
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    KillRanks,
+    KillLauncher,
+    PauseLauncher,
+    CancelLauncher,
+    CutLink,
+    RestartRelays,
+    FailFinalize,
+    /// The file system has no locks between nodes.
+    SubmitDuplicate,
+    LoseRecord,
+}
+
+/// After these faults the campaign must finish.
+const RECOVERABLE_FAULTS: [Fault; 7] = [
+    Fault::KillRanks,
+    Fault::KillLauncher,
+    Fault::PauseLauncher,
+    Fault::CancelLauncher,
+    Fault::CutLink,
+    Fault::RestartRelays,
+    Fault::FailFinalize,
+];
+
+fn inject_fault(world: &mut World, fault: Fault) {
+    let (site, end_time) = (world.random.random_range(0..world.sites.len()), world.draw_time(20.0));
+    let process = world.processes.iter().rposition(|process| process.site == site && process.launcher.is_some());
+    match (fault, process) {
+        (Fault::KillRanks, Some(process)) => world.kill_ranks(process),
+        (Fault::KillLauncher, Some(process)) => world.kill_launcher(process),
+        (Fault::PauseLauncher, Some(process)) => world.processes[process].resume_time = end_time,
+        (Fault::CancelLauncher, Some(process)) => {
+            world.processes[process].launcher.as_mut().unwrap().handle_cancellation(world.now, "a test");
+        }
+        (Fault::CutLink, _) => world.network.cut_ends[site] = end_time,
+        (Fault::RestartRelays, _) => {
+            for relay in (0..world.network.tables.len()).filter(|_| world.random.random()) {
+                (world.network.tables[relay], world.network.restart_times[relay]) = (NoticeTable::default(), end_time);
+            }
+        }
+        (Fault::FailFinalize, _) => world.failing_finalize = Some(site),
+        (Fault::SubmitDuplicate, _) => world.submit_site(site),
+        // The loss of every site's record starts a new campaign.
+        (Fault::LoseRecord, _) => world.sites[0].record = History::default(),
+        (_, None) => {}
+    }
+}
+
+/// Runs a chain of allocations under a subset of `faults`, until a site finishes or finds no checkpoint. Returns the
+/// outcomes of all launches.
+fn run_campaign(seed: u64, faults: &[Fault]) -> Vec<OutcomeKind> {
+    // The harness prints the output of a failed test.
+    println!("seed {seed}");
+    let mut world = World::new(seed, 2 + seed as usize % 2);
+    let faults = Vec::from_iter(faults.iter().copied().filter(|_| world.random.random_bool(0.7)));
+    let (fault_end_time, has_deadlines) = (world.draw_time(200.0), world.random.random());
+    let fault_probability = [0.005, 0.02, 0.05][world.random.random_range(0..3)];
+    world.network.fault_probability = [0.0, 0.1, 0.4][world.random.random_range(0..3)];
+    world.sites.iter_mut().for_each(|site| site.settings.can_discard = world.random.random());
+    let list_outcomes =
+        |world: &World| Vec::from_iter(world.processes.iter().flat_map(|process| Some(process.outcome.as_ref()?.kind)));
+    world.run_until(|world| {
+        let is_over =
+            list_outcomes(world).iter().any(|kind| matches!(kind, OutcomeKind::Finished | OutcomeKind::NoCheckpoint));
+        if world.now > fault_end_time {
+            world.network.fault_probability = 0.0;
+        } else if !faults.is_empty() && world.random.random_bool(fault_probability) {
+            let fault = faults[world.random.random_range(0..faults.len())];
+            inject_fault(world, fault);
+        }
+        for site in (0..world.sites.len()).filter(|_| !is_over) {
+            let is_active = world.processes.iter().any(|process| process.site == site && process.is_active());
+            if !is_active && world.random.random_bool(0.1) {
+                let deadline = world.draw_time(60.0) + Duration::from_secs(10);
+                world.sites[site].settings.deadline = Some(deadline).filter(|_| has_deadlines);
+                world.submit_site(site);
+            }
+        }
+        is_over && !world.processes.iter().any(|process| process.is_active())
+    });
+    list_outcomes(&world)
+}
+
+fn list_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("FARLINK_CAMPAIGN_SEEDS").map_or(300, |count| count.parse().unwrap())
+}
+
+#[test]
+fn campaign_finishes_from_matching_checkpoints_under_every_fault() {
+    let mut kind_names = BTreeSet::new();
+    for seed in list_seeds() {
+        let outcomes = run_campaign(seed, &RECOVERABLE_FAULTS);
+        assert!(
+            !outcomes.iter().any(|kind| matches!(kind, OutcomeKind::NoCheckpoint | OutcomeKind::Duplicate)),
+            "{outcomes:?}"
+        );
+        kind_names.extend(outcomes.iter().map(|kind| format!("{kind:?}").split(' ').next().unwrap().to_owned()));
+    }
+    assert!(kind_names.iter().eq(["Cancelled", "Deadline", "Finished", "LinkFailed", "SiteFailed"]), "{kind_names:?}");
+}
+
+#[test]
+fn duplicates_and_a_lost_record_never_combine_checkpoints() {
+    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::SubmitDuplicate, Fault::LoseRecord]].concat();
+    let outcomes = Vec::from_iter(list_seeds().flat_map(|seed| run_campaign(seed, &faults)));
+    for kind in [OutcomeKind::Finished, OutcomeKind::Duplicate, OutcomeKind::NoCheckpoint] {
+        assert!(outcomes.contains(&kind), "no launch has ended with {kind:?}");
+    }
+}

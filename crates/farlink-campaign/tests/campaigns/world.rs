@@ -1,0 +1,317 @@
+//! Launchers, relays, disks and the model in virtual time. Each step checks the promises on safety.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use farlink_campaign::{Action, Attempt, CommandExit, History, Launcher, Outcome, OutcomeKind, Settings};
+use farlink_config::Job;
+use farlink_proto::{CampaignRequest, CampaignView, Cause, Time};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::{CHECKPOINT_INTERVAL, Command, Content, Disk, LAST_STEP, Run, STEP_DURATION};
+use crate::network::{Message, Network, RELAYS_PER_SITE};
+
+const TICK: Duration = Duration::from_millis(100);
+pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Site {
+    pub settings: Settings,
+    pub disk: Disk,
+    pub record: History,
+    pub listing_error: Option<String>,
+}
+
+/// One `farlink launch`.
+pub struct Process {
+    pub site: usize,
+    /// Absent after its exit or its kill.
+    pub launcher: Option<Launcher>,
+    pub outcome: Option<Outcome>,
+    pub command: Option<Command>,
+    pub resume_time: Time,
+    /// Each attempt with its start time.
+    pub attempts: Vec<(Time, Attempt)>,
+    listing_time: Option<Time>,
+    views: Vec<CampaignView>,
+}
+
+impl Process {
+    /// Returns whether the process or its command holds the lock of the site's record.
+    pub fn is_active(&self) -> bool {
+        self.launcher.is_some() || self.command.is_some()
+    }
+}
+
+pub struct World {
+    pub now: Time,
+    pub random: ChaCha8Rng,
+    pub sites: Vec<Site>,
+    pub processes: Vec<Process>,
+    pub network: Network,
+    pub runs: Vec<Run>,
+    /// The site at which the next finalize fails, although it succeeds at the others.
+    pub failing_finalize: Option<usize>,
+    attempts_by_id: BTreeMap<u64, Attempt>,
+}
+
+impl World {
+    pub fn new(seed: u64, site_count: usize) -> Self {
+        let mut job = Job::new("campaign", "unused");
+        (job.failure_timeout, job.join_timeout) = (FAILURE_TIMEOUT, Duration::from_mins(5));
+        ["ocean", "atmosphere", "ice"][..site_count].iter().for_each(|name| job.add_site(*name, 1));
+        let job = Arc::new(job);
+        let create_site = |site| Site {
+            settings: Settings {
+                job: job.clone(),
+                site,
+                launcher_id: 0,
+                max_attempts: 20,
+                max_repeated_failures: 3,
+                can_discard: false,
+                deadline: None,
+                deadline_margin: Duration::from_secs(5),
+                deadline_signal: 10 + site as i32,
+                grace_period: Duration::from_secs(3),
+                restart_timeout: Duration::from_mins(1),
+            },
+            disk: [(0, Content::Initial)].into(),
+            record: History::default(),
+            listing_error: None,
+        };
+        Self {
+            now: Time(0) + Duration::from_hours(1),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            sites: (0..site_count).map(create_site).collect(),
+            processes: Vec::new(),
+            network: Network::new(site_count),
+            runs: Vec::new(),
+            failing_finalize: None,
+            attempts_by_id: BTreeMap::new(),
+        }
+    }
+
+    pub fn draw_time(&mut self, max_seconds: f64) -> Time {
+        self.now + Duration::from_secs_f64(self.random.random_range(0.0..max_seconds))
+    }
+
+    /// Starts a launcher of `site`. Its id is random, as after a step of the clock.
+    pub fn submit_site(&mut self, site: usize) {
+        let settings = Settings { launcher_id: self.random.random(), ..self.sites[site].settings.clone() };
+        self.processes.push(Process {
+            site,
+            launcher: Some(Launcher::new(self.now, settings, self.sites[site].record.clone())),
+            outcome: None,
+            command: None,
+            resume_time: self.now,
+            attempts: Vec::new(),
+            listing_time: None,
+            views: Vec::new(),
+        });
+    }
+
+    pub fn kill_launcher(&mut self, process: usize) {
+        let end_time = self.draw_time(10.0);
+        self.processes[process].launcher = None;
+        self.processes[process].command.iter_mut().for_each(|command| command.schedule_failure(end_time));
+    }
+
+    pub fn kill_ranks(&mut self, process: usize) {
+        self.processes[process].command.iter_mut().for_each(|command| command.schedule_failure(self.now));
+    }
+
+    /// Runs until `is_done` holds, which it must within 20 minutes.
+    pub fn run_until(&mut self, mut is_done: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + Duration::from_mins(20);
+        while !is_done(self) {
+            assert!(self.now < deadline, "the campaign hangs");
+            self.now = self.now + TICK;
+            self.deliver_messages();
+            self.join_commands();
+            (0..self.runs.len()).for_each(|run| self.advance_run(run));
+            (0..self.processes.len()).for_each(|process| self.advance_process(process));
+        }
+    }
+
+    fn deliver_messages(&mut self) {
+        while let Some(message) = self.network.receive_message(self.now) {
+            match message {
+                Message::Request { relay, .. } if self.network.restart_times[relay] > self.now => {}
+                Message::Request { relay, process, request } => {
+                    let view = self.answer_request(relay, request);
+                    self.network.send_message(self.now, &mut self.random, Message::Answer { process, view });
+                }
+                Message::Answer { process, view } => self.processes[process].views.push(view),
+                Message::Forward { sender, relay, notice } => {
+                    self.network.handle_notice(self.now, &mut self.random, sender, relay, &notice);
+                }
+            }
+        }
+    }
+
+    fn answer_request(&mut self, relay: usize, request: CampaignRequest) -> CampaignView {
+        self.network.handle_notice(self.now, &mut self.random, relay, relay, &request.notice);
+        let run = self.runs.iter_mut().find(|run| Some(run.attempt.create_label()) == request.label).map(|run| {
+            let new_signals = request.signals.iter().filter(|signal| !run.run_log.signals.contains(signal));
+            run.run_log.signals.extend(Vec::from_iter(new_signals));
+            (run.attempt.create_label(), run.run_log.clone())
+        });
+        let is_linked = |site: &usize| self.network.is_linked(self.now, *site, relay / RELAYS_PER_SITE);
+        CampaignView {
+            notices: self.network.tables[relay].list_notices(self.now),
+            linked_sites: (0..self.sites.len()).filter(is_linked).collect(),
+            run,
+            relay_time_left: None,
+        }
+    }
+
+    /// Forms a run of commands with equal labels, and checks that their checkpoints belong together.
+    fn join_commands(&mut self) {
+        let find_waiting = |process: &Process| {
+            let attempt = process.command.as_ref().filter(|command| command.exit.is_none())?.attempt;
+            let is_new = self.runs.iter().all(|run| run.attempt.id != attempt.id);
+            Some(attempt).filter(|_| is_new && self.network.cut_ends[process.site] <= self.now)
+        };
+        let waiting = Vec::from_iter(self.processes.iter().map(find_waiting));
+        for attempt in waiting.iter().flatten().copied() {
+            let find_process = |site| {
+                (0..waiting.len()).find(|index| waiting[*index] == Some(attempt) && self.processes[*index].site == site)
+            };
+            let Some(processes) = (0..self.sites.len()).map(find_process).collect() else { continue };
+            let contents = Vec::from_iter(self.sites.iter().map(|site| site.disk.get(&attempt.checkpoint)));
+            let is_match = |content: &Option<&Content>| *content == contents[0] && *content != Some(&Content::Mixed);
+            assert!(contents[0].is_some() && contents.iter().all(is_match), "{attempt:?} combines {contents:?}");
+            return self.runs.push(Run {
+                attempt,
+                processes,
+                step: attempt.checkpoint,
+                step_time: self.now,
+                run_log: Default::default(),
+                has_ended: false,
+                success_count: 0,
+                signal_time: None,
+            });
+        }
+    }
+
+    /// Declares a failure of the run `index`. Its commands end by themselves, or only when their launchers end them.
+    pub fn fail_run(&mut self, index: usize, cause: Cause) {
+        self.runs[index].add_failure(cause);
+        for process in self.runs[index].processes.clone() {
+            let (end_time, attempt) = (self.draw_time(8.0), self.runs[index].attempt);
+            let command = self.processes[process].command.as_mut().filter(|command| command.attempt == attempt);
+            command.into_iter().for_each(|command| command.schedule_failure(end_time));
+        }
+    }
+
+    fn advance_run(&mut self, index: usize) {
+        let (run, now) = (&mut self.runs[index], self.now);
+        if run.has_ended {
+            return;
+        }
+        let is_lost = |process: &usize| {
+            let command = self.processes[*process].command.as_ref().filter(|command| command.attempt == run.attempt);
+            command.is_none_or(|command| command.exit.as_ref().is_some_and(|(time, _)| *time <= now))
+        };
+        if let Some(rank) = run.processes.iter().position(is_lost) {
+            let cause = Cause::Exited { rank: rank as u32, site: String::new(), status: "signal: 9".to_owned() };
+            return self.fail_run(index, cause);
+        }
+        if self.network.cut_ends.iter().any(|time| *time > now) {
+            if now - run.step_time > FAILURE_TIMEOUT {
+                self.fail_run(index, Cause::LinkDown { sites: Default::default(), timeout: FAILURE_TIMEOUT });
+            }
+            return;
+        }
+        if run.run_log.signals.len() >= self.sites.len() {
+            run.signal_time.get_or_insert(now);
+        }
+        if now - run.step_time < STEP_DURATION {
+            return;
+        }
+        let is_new_step = run.step < LAST_STEP;
+        (run.step, run.step_time) = (run.step + u64::from(is_new_step), now);
+        run.has_ended = run.step == LAST_STEP || run.signal_time.is_some();
+        let (step, has_ended) = (run.step, run.has_ended);
+        let failing_site = self.failing_finalize.take_if(|_| has_ended);
+        for (site, process) in run.processes.clone().into_iter().enumerate() {
+            let end_time = self.draw_time(2.0);
+            let command = self.processes[process].command.as_mut().expect("no command is lost");
+            if is_new_step && (has_ended || step % CHECKPOINT_INTERVAL == 0) {
+                command.begin_checkpoint(&mut self.sites[site].disk, step, end_time);
+            }
+            if has_ended && failing_site == Some(site) {
+                command.schedule_failure(end_time);
+            } else if has_ended {
+                command.exit.get_or_insert((end_time, CommandExit::Success));
+            }
+        }
+    }
+
+    fn advance_process(&mut self, index: usize) {
+        let (process, now) = (&mut self.processes[index], self.now);
+        let site = &mut self.sites[process.site];
+        if let Some(command) = &mut process.command {
+            let exit_time = command.exit.as_ref().map(|(time, _)| *time);
+            command.advance_checkpoint(exit_time.unwrap_or(now).min(now), &mut site.disk);
+        }
+        if process.launcher.is_some() && process.resume_time > now {
+            return;
+        }
+        let ended = process.command.take_if(|command| command.exit.as_ref().is_some_and(|(time, _)| *time <= now));
+        let views = std::mem::take(&mut process.views);
+        let Some(launcher) = &mut process.launcher else { return };
+        views.iter().for_each(|view| launcher.handle_view(now, view));
+        if let Some(Command { attempt, exit: Some((_, exit)), .. }) = ended {
+            let run = self.runs.iter_mut().find(|run| run.attempt == attempt);
+            run.into_iter().for_each(|run| run.success_count += usize::from(exit == CommandExit::Success));
+            launcher.handle_exit(now, exit);
+        }
+        if process.listing_time.take_if(|time| *time <= now).is_some() {
+            launcher
+                .handle_listing(now, site.listing_error.clone().map_or(Ok(site.disk.keys().copied().collect()), Err));
+        }
+        while let Some(action) = self.processes[index].launcher.as_mut().and_then(|launcher| launcher.poll_action(now))
+        {
+            self.apply_action(index, action);
+        }
+        let process = &mut self.processes[index];
+        if let Some(request) = process.launcher.as_mut().map(|launcher| launcher.create_request(now)) {
+            for relay in process.site * RELAYS_PER_SITE..(process.site + 1) * RELAYS_PER_SITE {
+                let message = Message::Request { relay, process: index, request: request.clone() };
+                self.network.send_message(now, &mut self.random, message);
+            }
+        }
+    }
+
+    fn apply_action(&mut self, index: usize, action: Action) {
+        let (end_time, site_count) = (self.draw_time(0.2), self.sites.len());
+        let process = &mut self.processes[index];
+        let site = &mut self.sites[process.site];
+        assert!(
+            process.command.is_none() || matches!(action, Action::TerminateAttempt(_)),
+            "{action:?} beside a command"
+        );
+        match action {
+            Action::ListCheckpoints => process.listing_time = Some(end_time),
+            Action::DiscardCheckpoints(attempt) => {
+                site.disk.retain(|step, _| *step <= attempt.checkpoint);
+                process.listing_time = Some(end_time);
+            }
+            Action::StartAttempt(attempt, history) => {
+                assert_eq!(*self.attempts_by_id.entry(attempt.id).or_insert(attempt), attempt);
+                assert!(process.attempts.iter().all(|(_, earlier)| earlier.number < attempt.number));
+                (site.record, process.command) = (history, Some(Command::new(attempt)));
+                process.attempts.push((self.now, attempt));
+            }
+            Action::TerminateAttempt(_) => process.command.as_mut().expect("a command runs").schedule_failure(end_time),
+            Action::ReportRestart(_) => {}
+            Action::Exit(outcome) => {
+                let has_finished = |run: &Run| run.step == LAST_STEP && run.success_count == site_count;
+                assert!(outcome.kind != OutcomeKind::Finished || self.runs.iter().any(has_finished), "an early finish");
+                (process.launcher, process.outcome) = (None, Some(outcome));
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The batch job of this process: when it ends, and how many nodes it has.
+
+use std::env;
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use farlink_config::parse_duration;
+
+/// Parses the value of `--deadline`.
+pub fn parse_deadline(text: &str) -> anyhow::Result<SystemTime> {
+    let time = match text.strip_prefix('@') {
+        Some(seconds) => convert_unix_time(seconds),
+        None => {
+            humantime::parse_rfc3339(text).ok().or_else(|| SystemTime::now().checked_add(parse_duration(text).ok()?))
+        }
+    };
+    time.context("expected a duration such as 8h, a UTC time such as 2027-01-31T18:00:00Z, or @ and seconds since 1970")
+}
+
+fn convert_unix_time(seconds: &str) -> Option<SystemTime> {
+    UNIX_EPOCH.checked_add(Duration::from_secs(seconds.parse().ok()?))
+}
+
+/// Returns the time until `deadline`, or without it, until the end of this process's Slurm job.
+pub fn find_time_left(deadline: Option<SystemTime>) -> Option<Duration> {
+    // Slurm has set the variable since release 23.02.
+    let find_job_end = || convert_unix_time(&env::var("SLURM_JOB_END_TIME").ok().or_else(|| query_job("%e"))?);
+    deadline.or_else(find_job_end).map(|time| time.duration_since(SystemTime::now()).unwrap_or_default())
+}
+
+/// Returns the node count of this process's Slurm job. With `--no-kill`, Slurm removes a failed node from the job.
+pub fn count_nodes() -> Option<u32> {
+    query_job("%D")?.parse().ok()
+}
+
+/// Returns the `field` of `squeue --format` for this process's Slurm job, if there is one.
+fn query_job(field: &str) -> Option<String> {
+    let job_id = env::var("SLURM_JOB_ID").ok()?;
+    let run_query = || {
+        let mut command = Command::new("squeue");
+        command.args(["--noheader", &format!("--jobs={job_id}"), &format!("--format=%A {field}")]);
+        let output = command.env("SLURM_TIME_FORMAT", "%s").stdin(Stdio::null()).output()?;
+        ensure!(output.status.success(), "{:?}", String::from_utf8_lossy(&output.stderr).trim());
+        // The id of an array's last job selects all of its jobs.
+        let text = String::from_utf8(output.stdout)?;
+        let value = text.lines().find_map(|line| line.strip_prefix(&job_id)?.strip_prefix(' '));
+        value.map(str::to_owned).context("the job is not listed")
+    };
+    run_query().inspect_err(|error| tracing::warn!("squeue cannot describe Slurm job {job_id:?}: {error}")).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadline_is_a_duration_or_a_time_with_its_zone() {
+        let expected = UNIX_EPOCH + Duration::from_secs(1_801_418_400);
+        assert_eq!(["@1801418400", "2027-01-31T18:00:00Z"].map(|text| parse_deadline(text).unwrap()), [expected; 2]);
+        let time_left = find_time_left(parse_deadline("8h").ok()).unwrap();
+        assert!((Duration::from_hours(7)..=Duration::from_hours(8)).contains(&time_left));
+        assert_eq!(find_time_left(Some(UNIX_EPOCH)), Some(Duration::ZERO));
+        for text in ["60", "2027-01-31T18:00:00", "@-1", "@18446744073709551615", ""] {
+            assert!(parse_deadline(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Carries out the actions of a `Launcher`, and passes it the results.
+
+use std::ffi::OsStr;
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use farlink_campaign::{Action, Attempt, CommandExit, History, Launcher, Outcome, Settings};
+use farlink_config::{Job, LABEL_VARIABLE, Secret};
+use farlink_net::read_clock;
+use farlink_proto::Time;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::Arguments;
+use super::checkpoints::{CheckpointCommand, parse_listing};
+use super::process_group::ProcessGroup;
+use super::record::CampaignRecord;
+use super::relays::RelayClients;
+use super::summary::AttemptSummary;
+use crate::commands::allocation::count_nodes;
+use crate::commands::operator::escape_controls;
+
+/// The longest delay until the exit of a child or a signal is noticed.
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// A shorter wait for other sites is not logged.
+const WAIT_LOG_DELAY: Duration = Duration::from_secs(2);
+/// `EX_TEMPFAIL` of sysexits.h, with which a command reports that its allocation has too few nodes.
+const TEMPORARY_FAILURE_CODE: i32 = 75;
+
+#[derive(Clone, Copy, PartialEq)]
+enum CheckpointStep {
+    Discard,
+    List,
+}
+
+pub struct Driver<'a> {
+    arguments: &'a Arguments,
+    job: Arc<Job>,
+    record: &'a CampaignRecord,
+    /// Why the record is unusable. The other sites get that error in place of a listing.
+    record_error: Option<String>,
+    launcher: Launcher,
+    pub relays: RelayClients,
+    pub attempts: Vec<AttemptSummary>,
+    checkpoint_command: Option<(CheckpointStep, CheckpointCommand)>,
+    attempt_command: Option<ProcessGroup>,
+    /// Whether the launcher has ended `attempt_command`.
+    is_terminated: bool,
+    initial_node_count: Option<u32>,
+    /// The number of a signal that cancels the launch, or 0.
+    cancellation_signal: Arc<AtomicUsize>,
+    /// The sites without a launch, and when to log them.
+    awaited_sites: (Vec<usize>, Option<Time>),
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(
+        arguments: &'a Arguments,
+        settings: Settings,
+        secret: &Secret,
+        record: &'a CampaignRecord,
+    ) -> anyhow::Result<Self> {
+        nix::sys::prctl::set_child_subreaper(true)?;
+        let cancellation_signal = Arc::<AtomicUsize>::default();
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::flag::register_usize(signal, cancellation_signal.clone(), signal as usize)?;
+        }
+        let (history, initial_node_count) = (record.load_history(), count_nodes());
+        Ok(Self {
+            arguments,
+            job: settings.job.clone(),
+            record,
+            record_error: history.as_ref().err().map(|error| format!("{error:#}")),
+            relays: RelayClients::start_threads(&settings.job, secret, settings.site)?,
+            launcher: Launcher::new(read_clock(), settings, history.unwrap_or_default()),
+            attempts: Vec::new(),
+            checkpoint_command: None,
+            attempt_command: None,
+            is_terminated: false,
+            initial_node_count,
+            cancellation_signal,
+            awaited_sites: Default::default(),
+        })
+    }
+
+    pub fn run_campaign(&mut self) -> anyhow::Result<Outcome> {
+        loop {
+            while let Some(action) = self.launcher.poll_action(read_clock()) {
+                match action {
+                    Action::ListCheckpoints => self.start_checkpoint_step(CheckpointStep::List, None),
+                    Action::DiscardCheckpoints(attempt) => {
+                        self.start_checkpoint_step(CheckpointStep::Discard, Some(attempt))
+                    }
+                    Action::StartAttempt(attempt, history) => self.start_attempt(attempt, history),
+                    Action::TerminateAttempt(reason) => {
+                        tracing::warn!("ending the command: {}", escape_controls(&reason.message));
+                        self.attempt_command.iter_mut().for_each(ProcessGroup::terminate_group);
+                        self.is_terminated = true;
+                    }
+                    Action::ReportRestart(failure) => {
+                        let summary = self.attempts.last_mut().expect("a restart follows an attempt");
+                        tracing::warn!("attempt {} has failed: {}", summary.attempt, escape_controls(&failure.message));
+                        summary.failure = Some(failure.message);
+                    }
+                    Action::Exit(outcome) => return Ok(outcome),
+                }
+            }
+            self.exchange_notices()?;
+            self.poll_checkpoint_command();
+            if let Some(status) = self.attempt_command.as_mut().map(ProcessGroup::poll_exit).transpose()?.flatten() {
+                let exit = self.classify_exit(status);
+                self.attempt_command = None;
+                self.launcher.handle_exit(read_clock(), exit);
+            }
+            if let signal @ 1.. = self.cancellation_signal.swap(0, Ordering::Relaxed) {
+                self.launcher.handle_cancellation(read_clock(), &format!("signal {signal}"));
+            }
+        }
+    }
+
+    fn exchange_notices(&mut self) -> anyhow::Result<()> {
+        self.relays.set_request(self.launcher.create_request(read_clock()), self.launcher.is_steady());
+        let (views, now) = (self.relays.receive_views(TICK_INTERVAL), read_clock());
+        for (relay, view) in views {
+            self.launcher.handle_view(now, &view);
+            let run_time_left = self.launcher.find_deadline().map(|deadline| deadline - now);
+            view.relay_time_left.inspect(|time_left| self.relays.check_relay_end(relay, *time_left, run_time_left));
+        }
+        let awaited_sites = self.launcher.list_awaited_sites(now);
+        if awaited_sites != self.awaited_sites.0 {
+            self.awaited_sites = (awaited_sites, Some(now + WAIT_LOG_DELAY));
+        } else if self.awaited_sites.1.take_if(|time| now >= *time).is_some() {
+            for site in awaited_sites {
+                tracing::info!("waiting for the `farlink launch` of site {}", self.job.sites[site].name);
+            }
+        }
+        // Later, a relay with other settings may be replaced while the ranks keep running.
+        if self.attempts.is_empty() { self.relays.check_configuration() } else { Ok(()) }
+    }
+
+    fn create_command(&self, program: impl AsRef<OsStr>, attempt: Option<Attempt>) -> Command {
+        let mut command = Command::new(program);
+        command.env("FARLINK_CONFIG", &self.arguments.config).env("FARLINK_SITE", &self.arguments.site);
+        if let Some(attempt) = attempt {
+            command.env("FARLINK_ATTEMPT", attempt.number.to_string());
+            command.env("FARLINK_CHECKPOINT", attempt.checkpoint.to_string());
+            command.env(LABEL_VARIABLE, attempt.create_label().as_str());
+        }
+        command
+    }
+
+    fn start_checkpoint_step(&mut self, step: CheckpointStep, attempt: Option<Attempt>) {
+        if let Some(error) = self.record_error.clone() {
+            return self.report_listing_error(error);
+        }
+        let script = self.arguments.discard_checkpoints.as_ref().filter(|_| step == CheckpointStep::Discard);
+        let mut command = self.create_command("/bin/sh", attempt);
+        command.arg("-c").arg(script.unwrap_or(&self.arguments.list_checkpoints));
+        match CheckpointCommand::spawn_command(command) {
+            Ok(command) => self.checkpoint_command = Some((step, command)),
+            Err(error) => self.report_step_error(step, &error),
+        }
+    }
+
+    fn poll_checkpoint_command(&mut self) {
+        let Some((step, mut command)) = self.checkpoint_command.take() else { return };
+        match command.poll_output() {
+            Ok(None) => self.checkpoint_command = Some((step, command)),
+            Ok(Some(_)) if step == CheckpointStep::Discard => self.start_checkpoint_step(CheckpointStep::List, None),
+            Ok(Some(output)) => match parse_listing(&output) {
+                Ok(listing) => self.launcher.handle_listing(read_clock(), Ok(listing)),
+                Err(error) => self.report_listing_error(error),
+            },
+            Err(error) => self.report_step_error(step, &error),
+        }
+    }
+
+    fn report_step_error(&mut self, step: CheckpointStep, error: &anyhow::Error) {
+        let option = if step == CheckpointStep::Discard { "--discard-checkpoints" } else { "--list-checkpoints" };
+        self.report_listing_error(format!("{option} has failed: {error:#}"));
+    }
+
+    /// The log has `error` at once, although the launch stops only when the other sites know it too.
+    fn report_listing_error(&mut self, error: String) {
+        tracing::error!("{}", escape_controls(&error));
+        self.launcher.handle_listing(read_clock(), Err(error));
+    }
+
+    fn start_attempt(&mut self, attempt: Attempt, history: History) {
+        if attempt.number == 1 && attempt.checkpoint > 0 {
+            tracing::warn!(
+                "no site has a campaign record such as {:?}, so a new campaign adopts the listed checkpoints as matching",
+                self.record.get_path()
+            );
+        }
+        tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
+        self.attempts.push(attempt.into());
+        let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");
+        let result = self.record.save_history(history).and_then(|()| {
+            let result =
+                ProcessGroup::spawn_command(self.create_command(program, Some(attempt)).args(program_arguments));
+            result.with_context(|| format!("cannot run {program:?}"))
+        });
+        match result {
+            Ok(group) => (self.attempt_command, self.is_terminated) = (Some(group), false),
+            Err(error) => {
+                self.launcher.handle_exit(read_clock(), CommandExit::Failure(format!("has not started: {error:#}")))
+            }
+        }
+    }
+
+    fn classify_exit(&self, status: ExitStatus) -> CommandExit {
+        let description = format!("ended with {status}");
+        // A command that handles SIGTERM may exit with 0, although its work is incomplete.
+        if status.success() && !self.is_terminated {
+            return CommandExit::Success;
+        }
+        if self.is_terminated || self.launcher.has_joined() {
+            return CommandExit::Failure(description);
+        }
+        match self.initial_node_count.and_then(|initial_count| Some((initial_count, count_nodes()?))) {
+            Some((initial_count, count)) if count < initial_count => CommandExit::TooFewNodes(format!(
+                "{description} before its ranks joined, and its allocation has {count} of {initial_count} nodes left"
+            )),
+            _ if status.code() == Some(TEMPORARY_FAILURE_CODE) => CommandExit::TooFewNodes(description),
+            _ => CommandExit::Failure(description),
+        }
+    }
+}

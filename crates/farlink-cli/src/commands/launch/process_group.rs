@@ -1,0 +1,83 @@
+//! A command in a process group of its own, which does not outlive this process.
+
+use std::io;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpgid};
+
+/// The time between SIGTERM and SIGKILL. A launcher needs it to end its ranks on other nodes.
+const KILL_DELAY: Duration = Duration::from_secs(10);
+
+/// Ends the group `$1` when standard input closes, and kills it after `$2` seconds. A parent-death signal would reach
+/// only a script, and not the launcher that the script has started.
+const GUARD_SCRIPT: &str = r#"read -r line; seconds=$2; kill -TERM "-$1" && kill -CONT "-$1"
+while kill -0 "-$1"; do [ $((seconds -= 1)) -ge 0 ] || { kill -KILL "-$1"; exit; }; sleep 1; done"#;
+
+/// This process must be a subreaper, so that it becomes the parent of the group's orphans.
+pub struct ProcessGroup {
+    leader: Pid,
+    leader_status: Option<ExitStatus>,
+    /// Runs `GUARD_SCRIPT` until the group has ended.
+    guard: Option<Child>,
+    termination_time: Option<Instant>,
+}
+
+impl ProcessGroup {
+    /// Starts `command` without standard input, which could serve only one attempt.
+    pub fn spawn_command(command: &mut Command) -> io::Result<Self> {
+        #[allow(clippy::zombie_processes, reason = "`poll_exit` reaps the whole group")]
+        let leader = Pid::from_child(&command.stdin(Stdio::null()).process_group(0).spawn()?);
+        let mut group = Self { leader, leader_status: None, guard: None, termination_time: None };
+        let mut guard = Command::new("/bin/sh");
+        guard.args(["-c", GUARD_SCRIPT, "farlink-guard", &leader.to_string(), &KILL_DELAY.as_secs().to_string()]);
+        guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+        group.guard = Some(guard.spawn().inspect_err(|_| group.send_signal(Signal::KILL))?);
+        Ok(group)
+    }
+
+    /// Asks the group to end. `poll_exit` kills it after `KILL_DELAY`.
+    pub fn terminate_group(&mut self) {
+        if self.termination_time.is_none() {
+            self.termination_time = Some(Instant::now());
+            [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| self.send_signal(signal));
+        }
+    }
+
+    /// Returns the command's status once it has succeeded, or has failed and its whole group has ended.
+    pub fn poll_exit(&mut self) -> io::Result<Option<ExitStatus>> {
+        let is_empty = loop {
+            match waitpgid(self.leader, WaitOptions::NOHANG) {
+                Ok(Some((pid, status))) if pid == self.leader => {
+                    self.leader_status = Some(ExitStatus::from_raw(status.as_raw()));
+                }
+                Ok(Some(_)) => {}
+                Ok(None) => break false,
+                Err(Errno::CHILD) => break true,
+                Err(error) => return Err(error.into()),
+            }
+        };
+        match self.leader_status {
+            Some(status) if is_empty || (status.success() && self.termination_time.is_none()) => {
+                if let Some(mut guard) = self.guard.take() {
+                    guard.kill()?;
+                    guard.wait()?;
+                }
+                return Ok(Some(status));
+            }
+            Some(_) => self.terminate_group(),
+            None => {}
+        }
+        if self.termination_time.is_some_and(|time| time.elapsed() > KILL_DELAY) {
+            self.send_signal(Signal::KILL);
+        }
+        Ok(None)
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        // The group may have ended.
+        let _ = kill_process_group(self.leader, signal);
+    }
+}

@@ -1,0 +1,115 @@
+//! Passes on the notices of `farlink launch`, and adds requested signals to run logs. See `journal/campaigns.md`.
+
+use std::time::Duration;
+
+use super::RelayEngine;
+use crate::wire::campaign::{CampaignRequest, CampaignView, Notice};
+use crate::wire::hop::RouteMessage;
+use crate::{SignalRequest, Time};
+
+/// The most notices of one site. Each submission has its own, which stays for a reader that was paused.
+const MAX_AUTHOR_COUNT: usize = 4;
+const MAX_NOTICE_LENGTH: usize = 32 << 10;
+
+/// The latest notice of each recent author, with its time of arrival, oldest first.
+#[derive(Default)]
+pub struct NoticeTable(Vec<(Time, Notice)>);
+
+impl NoticeTable {
+    /// Returns whether `notice` is new, so that other relays need it.
+    pub fn store_notice(&mut self, now: Time, notice: &Notice) -> bool {
+        let is_same_author = |other: &Notice| (other.site, other.author) == (notice.site, notice.author);
+        if notice.body.len() > MAX_NOTICE_LENGTH
+            || self.0.iter().any(|(_, other)| is_same_author(other) && other.sequence >= notice.sequence)
+        {
+            return false;
+        }
+        self.0.retain(|(_, other)| !is_same_author(other));
+        let indices = Vec::from_iter((0..self.0.len()).filter(|index| self.0[*index].1.site == notice.site));
+        if indices.len() == MAX_AUTHOR_COUNT {
+            self.0.remove(indices[0]);
+        }
+        self.0.push((now, notice.clone()));
+        true
+    }
+
+    /// Returns the notices, each with its age.
+    pub fn list_notices(&self, now: Time) -> Vec<(Duration, Notice)> {
+        self.0.iter().map(|(time, notice)| (now - *time, notice.clone())).collect()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Campaigns {
+    notices: NoticeTable,
+    /// When this relay's batch job ends.
+    end_time: Option<Time>,
+}
+
+impl RelayEngine {
+    /// Records that the batch job of this relay ends after `time_left`.
+    pub fn set_time_left(&mut self, now: Time, time_left: Duration) {
+        self.campaigns.end_time = Some(self.context.clock.convert_reading(now) + time_left);
+    }
+
+    pub(crate) fn handle_campaign_request(&mut self, now: Time, request: CampaignRequest) -> CampaignView {
+        let CampaignRequest { notice, label, signals } = request;
+        self.handle_notice(now, self.context.relay, &notice);
+        let run = label.and_then(|label| {
+            let (run_id, _) = self.membership.runs.iter_runs().find(|(_, run)| run.label.as_ref() == Some(&label))?;
+            self.request_signals(run_id, &signals);
+            Some((label, self.membership.runs.get_run(run_id)?.run_log.clone()))
+        });
+        let linked = self.links.iter().filter(|link| link.iter_heard_peers().next().is_some());
+        CampaignView {
+            notices: self.campaigns.notices.list_notices(now),
+            linked_sites: linked.map(|link| link.get_site()).collect(),
+            run,
+            relay_time_left: self.campaigns.end_time.map(|time| time - now),
+        }
+    }
+
+    pub(crate) fn request_signals(&mut self, run_id: u64, signals: &[SignalRequest]) {
+        if self.membership.runs.add_signals(run_id, signals) {
+            self.context.invalidate_routes();
+        }
+    }
+
+    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author. The author's relay
+    /// passes a notice to its peers, and each peer to its siblings.
+    pub(crate) fn handle_notice(&mut self, now: Time, sender: usize, notice: &Notice) {
+        let job = self.context.job.clone();
+        if notice.site >= job.sites.len() || !self.campaigns.notices.store_notice(now, notice) {
+            return;
+        }
+        // The author's relay omits its siblings: they would take the author's own request for a repetition.
+        let is_recipient = |relay: &usize| match job.relays[*relay].site == self.context.site {
+            true => job.relays[sender].site != self.context.site,
+            false => sender == self.context.relay,
+        };
+        for relay in Vec::from_iter(self.list_neighbors(now).into_iter().filter(is_recipient)) {
+            self.send_route_message(relay, RouteMessage::Notice(Box::new(notice.clone())));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_notice(site: usize, author: u64, sequence: u64) -> Notice {
+        Notice { site, author, sequence, body: Vec::new() }
+    }
+
+    #[test]
+    fn table_keeps_the_latest_notice_of_the_recent_authors_of_each_site() {
+        let mut table = NoticeTable::default();
+        let are_new = [2, 2, 1, 3].map(|sequence| table.store_notice(Time(0), &create_notice(1, 9, sequence)));
+        assert_eq!(are_new, [true, false, false, true]);
+        assert_eq!(table.list_notices(Time(5)), [(Duration::from_nanos(5), create_notice(1, 9, 3))]);
+        (1..6).for_each(|author| assert!(table.store_notice(Time(0), &create_notice(0, author, 1))));
+        let long_notice = Notice { body: vec![0; MAX_NOTICE_LENGTH + 1], ..create_notice(0, 6, 1) };
+        assert!(!table.store_notice(Time(0), &long_notice));
+        assert!(table.list_notices(Time(0)).iter().map(|(_, notice)| notice.author).eq([9, 2, 3, 4, 5]));
+    }
+}

@@ -1,0 +1,45 @@
+//! What the `farlink launch` processes of a campaign exchange through the relays, which do not interpret it.
+
+use std::time::Duration;
+
+use farlink_config::RunLabel;
+use serde::{Deserialize, Serialize};
+
+use crate::{RunLog, SignalRequest};
+
+/// The complete state of one `farlink launch`. Its author repeats it, so a relay may lose it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// Index into `Job::sites`.
+    pub site: usize,
+    /// The id of the process.
+    pub author: u64,
+    /// A notice replaces those of its author with a lower number.
+    pub sequence: u64,
+    /// The encoded state.
+    pub body: Vec<u8>,
+}
+
+/// The request of a `farlink launch` to a relay of its site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignRequest {
+    /// The notice to store and to pass on.
+    pub notice: Notice,
+    /// The label of the current attempt.
+    pub label: Option<RunLabel>,
+    /// Signals for the ranks of the run with `label`.
+    pub signals: Vec<SignalRequest>,
+}
+
+/// The answer to a [`CampaignRequest`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignView {
+    /// The notices of all sites, each with the time since its arrival.
+    pub notices: Vec<(Duration, Notice)>,
+    /// The other sites of which the relay hears a relay.
+    pub linked_sites: Vec<usize>,
+    /// The request's label and the log of that run, if its ranks have joined.
+    pub run: Option<(RunLabel, RunLog)>,
+    /// The time until the relay's own batch job ends, if the relay knows it.
+    pub relay_time_left: Option<Duration>,
+}
