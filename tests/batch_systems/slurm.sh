@@ -3,7 +3,7 @@
 
 declare -A job_ids
 # A case may replace these before it starts Slurm.
-process_tracker=linuxproc mpi=openmpi process_interface=pmix kills_on_bad_exit=0
+process_tracker=linuxproc mpi=openmpi process_interface=pmix kills_on_bad_exit=0 extra_node_count=0
 model_source=$checkout/tests/system/deployment/model.c
 
 start_slurm() {
@@ -21,11 +21,11 @@ SlurmUser=user
 SlurmdUser=user
 AuthInfo=socket=$PWD/munge.socket
 StateSaveLocation=$PWD/state
-SlurmdSpoolDir=$PWD/spool
+SlurmdSpoolDir=$PWD/spool/%n
 SlurmctldPidFile=$PWD/slurmctld.pid
-SlurmdPidFile=$PWD/slurmd.pid
+SlurmdPidFile=$PWD/slurmd-%n.pid
 SlurmctldLogFile=$PWD/slurmctld.log
-SlurmdLogFile=$PWD/slurmd.log
+SlurmdLogFile=$PWD/slurmd-%n.log
 TmpFS=$PWD
 MailProg=/bin/true
 ProctrackType=proctrack/$process_tracker
@@ -35,12 +35,14 @@ SchedulerParameters=batch_sched_delay=0
 KillOnBadExit=$kills_on_bad_exit
 MpiDefault=$process_interface
 SlurmdParameters=config_overrides
+$(for index in $(seq $extra_node_count); do echo "NodeName=node$index NodeAddr=127.0.1.$index Port=$((7000 + index)) CPUs=16"; done)
 NodeName=localhost CPUs=16
-PartitionName=all Nodes=localhost Default=YES
+PartitionName=all Nodes=ALL Default=YES
 END
   mkdir spool
   slurmctld
-  slurmd
+  local node
+  for node in localhost $(seq --format node%g $extra_node_count); do slurmd -N "$node"; done
   wait_for_output '^idle$' sinfo --noheader --format %T
   "mpicc.$mpi" -O1 -o run/model "$model_source"
   # Polling ranks would otherwise starve the relays on a small machine.

@@ -1,28 +1,8 @@
 //! Runs each case of `cases.sh`: an MPI job on routed hosts with firewalls, deployed with the documented commands.
 
-use std::env;
-use std::path::Path;
-use std::process::Command;
-
-fn run_case(name: &str) {
-    let executable_directory = Path::new(env!("CARGO_BIN_EXE_farlink")).parent().unwrap();
-    let status = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/system/deployment/cases.sh"))
-        .arg(name)
-        .env("PATH", format!("{}:{}", executable_directory.display(), env::var("PATH").unwrap()))
-        .env_remove("FARLINK_LOG")
-        .status()
-        .unwrap();
-    assert!(status.success(), "case {name}: {status}");
-}
-
-macro_rules! test_cases {
-    ($($name:ident),*) => {$(
-        #[test]
-        fn $name() {
-            run_case(stringify!($name));
-        }
-    )*};
-}
+#[macro_use]
+#[path = "../common/shell_cases.rs"]
+mod shell_cases;
 
 test_cases!(
     one_way_firewall,

@@ -22,6 +22,8 @@ pub const DEADLINE_SIGNAL_ID: u64 = 0;
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same while the ranks of all sites run, so that no launcher waits for another.
 const STEADY_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+/// A link or a relay counts as lost after this time without an answer that shows it. It is below the shortest timeout.
+const LINK_THRESHOLD: Duration = Duration::from_secs(3);
 /// The longest wait until the other launchers have an outcome other than `Finished`.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// What an outage that the ranks survive may last beyond `failure_timeout`, with the time for a notice after it.
@@ -167,11 +169,22 @@ impl Launcher {
     pub fn handle_cancellation(&mut self, now: Time, cause: &str) {
         let message =
             format!("the launch of site {:?} was cancelled by {cause}", self.get_site_name(self.settings.site));
-        let outcome = Outcome::new(OutcomeKind::Cancelled { site: self.settings.site }, message);
+        if let Phase::Lingering(stop_time) = &mut self.phase {
+            *stop_time = Time(0);
+        }
+        self.cancel_launch(now, Outcome::new(OutcomeKind::Cancelled { site: self.settings.site }, message));
+    }
+
+    /// Ends the launch, at every site, because this site's allocation has lost too many nodes, as `description` says.
+    pub fn handle_node_shortage(&mut self, now: Time, description: &str) {
+        let message = format!("the allocation of site {:?} {description}", self.get_site_name(self.settings.site));
+        self.cancel_launch(now, Outcome::new(OutcomeKind::TooFewNodes { site: self.settings.site }, message));
+    }
+
+    fn cancel_launch(&mut self, now: Time, outcome: Outcome) {
         match &mut self.phase {
             Phase::Attempting(state) if self.status.is_running => state.cancel_attempt(outcome),
-            Phase::Lingering(time) => *time = Time(0),
-            Phase::Exited => {}
+            Phase::Lingering(_) | Phase::Exited => {}
             _ => self.stop_launch(now, outcome),
         }
     }
@@ -258,7 +271,7 @@ impl Launcher {
     }
 
     fn is_linked(&self, now: Time, site: usize) -> bool {
-        self.link_times[site].is_some_and(|time| now - time < SILENCE_THRESHOLD)
+        self.link_times[site].is_some_and(|time| now - time < LINK_THRESHOLD)
     }
 
     fn is_deadline_near(&self, now: Time) -> bool {

@@ -15,11 +15,11 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::Arguments;
 use super::checkpoints::{CheckpointCommand, parse_listing};
+use super::nodes::NodeMonitor;
 use super::process_group::ProcessGroup;
 use super::record::CampaignRecord;
 use super::relays::RelayClients;
 use super::summary::AttemptSummary;
-use crate::commands::allocation::count_nodes;
 use crate::commands::operator::escape_controls;
 
 /// The longest delay until the exit of a child or a signal is noticed.
@@ -48,7 +48,7 @@ pub struct Driver<'a> {
     attempt_command: Option<ProcessGroup>,
     /// Whether the launcher has ended `attempt_command`.
     is_terminated: bool,
-    initial_node_count: Option<u32>,
+    nodes: NodeMonitor,
     /// The number of a signal that cancels the launch, or 0.
     cancellation_signal: Arc<AtomicUsize>,
     /// The sites without a launch, and when to log them.
@@ -67,7 +67,7 @@ impl<'a> Driver<'a> {
         for signal in [SIGTERM, SIGINT] {
             signal_hook::flag::register_usize(signal, cancellation_signal.clone(), signal as usize)?;
         }
-        let (history, initial_node_count) = (record.load_history(), count_nodes());
+        let history = record.load_history();
         Ok(Self {
             arguments,
             job: settings.job.clone(),
@@ -79,7 +79,7 @@ impl<'a> Driver<'a> {
             checkpoint_command: None,
             attempt_command: None,
             is_terminated: false,
-            initial_node_count,
+            nodes: NodeMonitor::new(arguments.min_nodes)?,
             cancellation_signal,
             awaited_sites: Default::default(),
         })
@@ -103,6 +103,7 @@ impl<'a> Driver<'a> {
                         let summary = self.attempts.last_mut().expect("a restart follows an attempt");
                         tracing::warn!("attempt {} has failed: {}", summary.attempt, escape_controls(&failure.message));
                         summary.failure = Some(failure.message);
+                        self.nodes.request_query();
                     }
                     Action::Exit(outcome) => return Ok(outcome),
                 }
@@ -113,6 +114,11 @@ impl<'a> Driver<'a> {
                 let exit = self.classify_exit(status);
                 self.attempt_command = None;
                 self.launcher.handle_exit(read_clock(), exit);
+            }
+            if !self.launcher.has_joined()
+                && let Some(description) = self.nodes.poll_shortage()
+            {
+                self.launcher.handle_node_shortage(read_clock(), &description);
             }
             if let signal @ 1.. = self.cancellation_signal.swap(0, Ordering::Relaxed) {
                 self.launcher.handle_cancellation(read_clock(), &format!("signal {signal}"));
@@ -197,6 +203,7 @@ impl<'a> Driver<'a> {
         }
         tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
         self.attempts.push(attempt.into());
+        self.nodes.request_query();
         let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");
         let result = self.record.save_history(history).and_then(|()| {
             let result =
@@ -213,18 +220,11 @@ impl<'a> Driver<'a> {
 
     fn classify_exit(&self, status: ExitStatus) -> CommandExit {
         let description = format!("ended with {status}");
-        // A command that handles SIGTERM may exit with 0, although its work is incomplete.
-        if status.success() && !self.is_terminated {
-            return CommandExit::Success;
-        }
-        if self.is_terminated || self.launcher.has_joined() {
-            return CommandExit::Failure(description);
-        }
-        match self.initial_node_count.and_then(|initial_count| Some((initial_count, count_nodes()?))) {
-            Some((initial_count, count)) if count < initial_count => CommandExit::TooFewNodes(format!(
-                "{description} before its ranks joined, and its allocation has {count} of {initial_count} nodes left"
-            )),
-            _ if status.code() == Some(TEMPORARY_FAILURE_CODE) => CommandExit::TooFewNodes(description),
+        match status.code() {
+            // A command that handles SIGTERM may exit with 0, although its work is incomplete.
+            _ if self.is_terminated => CommandExit::Failure(description),
+            Some(0) => CommandExit::Success,
+            Some(TEMPORARY_FAILURE_CODE) if !self.launcher.has_joined() => CommandExit::TooFewNodes(description),
             _ => CommandExit::Failure(description),
         }
     }

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod driver;
+mod nodes;
 mod process_group;
 mod record;
 mod relays;
@@ -71,6 +72,9 @@ pub struct Arguments {
     /// The most consecutive failed attempts without a newer common checkpoint
     #[arg(long, value_name = "COUNT", default_value = "3", value_parser = clap::value_parser!(u32).range(1..))]
     max_repeated_failures: u32,
+    /// The nodes that the command needs; the Slurm job's other nodes are spares [default: all nodes of the job]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    min_nodes: Option<u32>,
     /// The end of this allocation: 8h, 2027-01-31T18:00:00Z or @1801418400 [default: the end of the Slurm job]
     #[arg(long, value_name = "TIME", value_parser = parse_deadline)]
     deadline: Option<SystemTime>,

@@ -1,0 +1,6 @@
+#!/bin/sh
+# Prints the initial state, and the step of each complete checkpoint of coupled_model.
+set -eu
+mkdir -p "checkpoints/$FARLINK_SITE"
+echo 0
+find "checkpoints/$FARLINK_SITE" -type f ! -name '*.part' -printf '%f\n'

@@ -1,0 +1,134 @@
+# shellcheck shell=bash disable=SC2154,SC2034
+# The cases of deploy/campaign under Slurm. Each compares the last checksum with that of an uninterrupted native run.
+
+# Arguments: the nodes of each job, and of its model. The sites share a directory and a cluster.
+prepare_campaign() {
+  sed -i -e '/^failure_timeout/d' -e '1i failure_timeout = "5s"' run/job.toml
+  start_slurm
+  cp "$examples"/campaign/* .
+  "mpicc.$mpi" -O1 -o coupled_model coupled_model.c "${script%/*}/hold_checkpoint.c" -Wl,--wrap=rename
+  sed -i -e "s/^#SBATCH --nodes=.*/#SBATCH --nodes=$1/" -e "s/^#SBATCH --ntasks-per-node=.*/#SBATCH --ntasks-per-node=$((2 / $2))/" \
+    -e "s/^node_count=.*/node_count=$2 rank_count=2/" -e '2i #SBATCH --output=../%x.log --open-mode=append' campaign.sbatch
+  # The model has no end until a case or the end of an allocation asks for one, so no fault can come too late.
+  cat > run_model <<'END'
+#!/bin/sh
+echo $$ > "$FARLINK_SITE-$FARLINK_RANK.pid"
+echo "$SLURMD_NODENAME" > "$FARLINK_SITE-$FARLINK_RANK.node"
+step_count=1000000000
+if [ -e finish ] || grep -q '"submit_again":true' "../$FARLINK_SITE.log"; then step_count=$((FARLINK_CHECKPOINT + 30)); fi
+exec ./coupled_model "$FARLINK_SITE" $step_count
+END
+  chmod +x run_model
+  local site
+  for site in ocean atmosphere; do
+    sed "s/--job-name=.*/--job-name=$site/" campaign.sbatch > $site.sbatch
+    : > ../$site.log
+  done
+}
+
+start_relays() {
+  local site
+  for site in ocean atmosphere; do
+    submit_job $site-1 --nodelist localhost --cpus-per-task 1 "$@" "$examples/relay.sbatch" $site-1
+  done
+}
+
+# The arguments are further options of sbatch.
+submit_campaign() {
+  local site
+  for site in ocean atmosphere; do job_ids[$site]=$(sbatch --parsable "$@" $site.sbatch $site ./run_model); done
+}
+
+print_log_since() {
+  sed -n "/$2/,\$p" "../$1.log"
+}
+
+# Waits until both sites have written a checkpoint in attempt $1.
+wait_for_attempt() {
+  local site
+  for site in ocean atmosphere; do
+    wait_for_output "^$site has written checkpoint" print_log_since $site "attempt $1 starts from"
+  done
+}
+
+expect_native_checksum() {
+  local site result step
+  for site in ocean atmosphere; do wait_for_output '"outcome":"finished"' cat ../$site.log; done
+  result=$(grep '^step .* has the checksum' ../ocean.log | tail -n 1)
+  step=$(cut -d ' ' -f 2 <<< "$result")
+  # The reference is not paced.
+  sed '/usleep/d' coupled_model.c > reference.c
+  mpicc.openmpi -O1 -o reference reference.c
+  expect_status 0 mpirun.openmpi --oversubscribe -n 2 ./reference ocean "$step" : -n 2 ./reference atmosphere "$step"
+  expect_output "^$result\$"
+}
+
+test_slurm_campaign_faults() {
+  prepare_campaign 1 1
+  start_relays
+  submit_campaign
+  wait_for_attempt 1
+  kill -KILL "$(< atmosphere-1.pid)"
+  wait_for_attempt 2
+  wait_for_output 'attempt 1 has failed: rank 3 of site "atmosphere" ended' cat ../ocean.log
+
+  touch hold-ocean
+  wait_for_output '^holding ' cat ../ocean.log
+  local held_step
+  held_step=$(sed -n 's|^holding .*/||p' ../ocean.log)
+  wait_for_output "^atmosphere has written checkpoint $held_step\$" cat ../atmosphere.log
+  rm hold-ocean
+  kill -KILL "$(< ocean-0.pid)"
+  wait_for_attempt 3
+  wait_for_output "attempt 3 starts from checkpoint $((held_step - 20))\$" cat ../atmosphere.log
+
+  # The processes of a node: the rank, and its `farlink exec`.
+  kill -STOP "$(< ocean-1.pid)" $(($(ps -o ppid= -p "$(< ocean-1.pid)")))
+  wait_for_attempt 4
+  wait_for_output 'attempt 3 has failed: .*rank 1 of site "ocean".* failure_timeout' cat ../atmosphere.log
+
+  set_firewall 'table inet cut { chain input { type filter hook input priority 0; tcp dport 7401 drop; }; }'
+  wait_for_output 'attempt 4 has failed: the link between' cat ../ocean.log
+  wait_for_output 'attempt 4 has failed: the link between' cat ../atmosphere.log
+  touch finish
+  set_firewall 'delete table inet cut'
+  wait_for_state ocean COMPLETED
+  wait_for_state atmosphere COMPLETED
+  expect_native_checksum
+}
+
+# Only the atmosphere's allocation is short, and its ranks have 15 s of it. Each job then submits its successor.
+test_slurm_campaign_deadline() {
+  prepare_campaign 1 1
+  sed -i -e 's/^deadline_margin=.*/deadline_margin=105s/' ocean.sbatch atmosphere.sbatch
+  start_relays --time 60
+  wait_for_output '^HEALTHY' farlink status
+  job_ids[ocean]=$(sbatch --parsable ocean.sbatch ocean ./run_model)
+  wait_for_output 'the job of relay ocean-1 ends in (59m|1h)' cat ../ocean.log
+  job_ids[atmosphere]=$(sbatch --parsable --time 2 atmosphere.sbatch atmosphere ./run_model)
+  wait_for_output '"outcome":"deadline","exit_status":75,.*atmosphere' cat ../ocean.log
+  local step
+  step=$(sed -n '/^step .* has the checksum/ { s/^step \([0-9]*\) .*/\1/p; q }' ../ocean.log)
+  wait_for_output "attempt 2 starts from checkpoint $step\$" cat ../atmosphere.log
+  expect_native_checksum
+}
+
+fail_node_of_ocean() {
+  scontrol update "NodeName=$(< ocean-1.node)" State=DOWN Reason=test
+}
+
+# The ocean's model needs two of its three nodes. Its script and its first rank have the one that does not fail.
+test_slurm_campaign_spare_node() {
+  mpi=mpich process_interface=pmi2 extra_node_count=4
+  prepare_campaign 3 2
+  sed -i 's/^#SBATCH --nodes=.*/& --nodelist=localhost/' ocean.sbatch
+  sed -i -e 's/--nodes=3/--nodes=1 --nodelist=localhost/' -e 's/-per-node=1/-per-node=2/' -e 's/^node_count=2/node_count=1/' atmosphere.sbatch
+  start_relays
+  submit_campaign
+  wait_for_attempt 1
+  fail_node_of_ocean
+  wait_for_attempt 2
+  fail_node_of_ocean
+  wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*1 of the 2 nodes' cat ../atmosphere.log
+  expect_native_checksum
+}

@@ -1,0 +1,200 @@
+#!/usr/bin/env bash
+# Runs `farlink launch` and `farlink signal` with real relays, in private namespaces. Usage: cases.sh CASE
+# shellcheck disable=SC2016
+set -euo pipefail
+script=$(realpath "$0")
+examples=${script%/tests/*}/deploy/campaign
+# shellcheck source=../deployment/output.sh
+source "${script%/*}/../deployment/output.sh"
+
+declare -A launch_pids
+
+# Every process of the case ends with the first process of the PID namespace.
+enter_namespaces() {
+  directory=$(mktemp -d)
+  trap 'rm -rf "$directory"' EXIT
+  cd "$directory"
+  TMPDIR=$directory unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc bash "$script" "$1" run_case && return
+  tail -n 25 ./*.log >&2
+  return 1
+}
+
+run_case() {
+  PATH=$PATH:/usr/sbin:/sbin ip link set lo up
+  mount -t tmpfs tmpfs /dev/shm
+  farlink init --site ocean:2:127.0.0.1,127.0.0.3 --site atmosphere:2:127.0.0.2 --max-rate 50Mbps > /dev/null
+  export FARLINK_CONFIG=job.toml
+  unset SLURM_JOB_ID SLURM_JOB_NUM_NODES SLURM_JOB_END_TIME
+  local relay
+  for relay in ocean-1 ocean-2 atmosphere-1; do farlink relay --name $relay --supervise --deadline 2h 2> $relay.log & done
+  "$1"
+}
+
+# Starts the launch of the site $1 with further arguments.
+start_launch() {
+  : > "$1.log"
+  farlink launch --site "$1" --json "${@:2}" > "$1.json" 2> "$1.log" &
+  launch_pids[$1]=$!
+}
+
+start_launches() {
+  start_launch ocean "$@"
+  start_launch atmosphere "$@"
+}
+
+# The launch of the site $1 must exit with the status $2, and its JSON object must match $3.
+expect_outcome() {
+  wait_for_output '^\{"outcome"' tail -n 1 "$1.json"
+  expect_output "\"exit_status\":$2,"
+  expect_output "$3"
+  expect_status "$2" wait "${launch_pids[$1]}"
+}
+
+expect_outcomes() {
+  expect_outcome ocean "$@"
+  expect_outcome atmosphere "$@"
+}
+
+# Starts deploy/campaign's model, without an end, behind a script that passes on no signal. The arguments go to `launch`.
+start_model() {
+  cp "$examples"/*.sh .
+  [[ -e coupled_model ]] || mpicc.mpich -O1 -o coupled_model "$examples/coupled_model.c"
+  start_launches --list-checkpoints ./list_checkpoints.sh "$@" -- sh -c \
+    'mpiexec.mpich -n 2 farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2; exit $?'
+  wait_for_output '^ocean has written checkpoint' cat ocean.log
+  wait_for_output '^atmosphere has written checkpoint' cat atmosphere.log
+}
+
+new_campaign_adopts_the_greatest_common_checkpoint() {
+  local command=(sh -c 'printf "%s" "$FARLINK_ATTEMPT $FARLINK_CHECKPOINT $FARLINK_LABEL" | tee "$FARLINK_SITE.variables"')
+  start_launch ocean --list-checkpoints 'seq 0 20 60' --deadline 3h -- "${command[@]}"
+  wait_for_output 'job of relay ocean-2 ends in (2h|1h 5).*may run for (3h|2h 5)' cat ocean.log
+  wait_for_output 'waiting for the `farlink launch` of site atmosphere' cat ocean.log
+  start_launch atmosphere --list-checkpoints 'echo 0000000040; echo 50' --deadline 1h -- "${command[@]}"
+  expect_outcome ocean 0 '"outcome":"finished".*"early_relays":\["ocean-1","ocean-2"\]'
+  expect_outcome atmosphere 0 '"attempts":\[\{"attempt":1,"checkpoint":40,.*"early_relays":\[\]'
+  wait_for_output '^1 40 attempt-1-checkpoint-40-[0-9a-f]{16}$' cat ocean.variables
+  cmp ocean.variables atmosphere.variables
+  wait_for_output 'a new campaign adopts the listed checkpoints' cat ocean.log
+}
+
+bad_listing_stops_every_site_and_is_shown() {
+  local listing expected
+  while IFS='|' read -r listing expected; do
+    start_launch ocean -- touch started
+    start_launch atmosphere --list-checkpoints "$listing" -- touch started
+    expect_outcomes 6 "$expected"
+  done <<'END'
+echo 0; echo 'disk full' >&2; exit 3|exit status: 3.*disk full
+echo 0; printf 'restart\033[2J'|line 2 of its output is .*restart..u\{1b\}
+yes 1|more than 16777216 bytes
+echo 20; echo 40|ocean.. has 0; site ..atmosphere.. has 40, 20
+END
+  start_launch ocean -- true
+  start_launch atmosphere --discard-checkpoints 'exit 9' -- touch started
+  expect_outcomes 6 '--discard-checkpoints has failed.*exit status: 9'
+  [[ ! -e started ]]
+}
+
+missing_or_damaged_record_stops_every_site() {
+  local arguments=(--list-checkpoints 'echo 0; [ ! -e written ] || echo 20' -- touch written) record
+  start_launches "${arguments[@]}"
+  expect_outcomes 0 '"checkpoint":0'
+  record=$(echo ./*.ocean.campaign)
+  mv "$record" saved
+  start_launches "${arguments[@]}"
+  expect_outcomes 6 'record of site ..ocean.. is missing'
+  sed 's/"number":1/"number":2/' saved > "$record"
+  start_launches "${arguments[@]}"
+  expect_outcomes 6 'its checksum is wrong'
+  mv saved "$record"
+  start_launches "${arguments[@]}"
+  expect_outcomes 0 '"attempt":2,"checkpoint":20'
+}
+
+# The ocean's command would run forever, and exits with 0 after SIGTERM.
+failed_start_ends_the_other_command_and_is_repeated() {
+  start_launch ocean --grace-period 100ms -- sh -c 'trap "exit 0" TERM; sleep 1000 & wait'
+  start_launch atmosphere -- ./missing
+  expect_outcome ocean 4 '"outcome":"other_site_failed".*max-repeated-failures.*cannot run.*"site":"atmosphere".*"attempt":3,'
+  expect_outcome atmosphere 3 '"outcome":"this_site_failed"'
+  expect_status 1 pgrep -x sleep
+  start_launch ocean --grace-period 100ms -- sleep 1000
+  start_launch atmosphere -- sh -c 'exit 75'
+  expect_outcomes 76 '"submit_again":true'
+}
+
+signal_reaches_every_rank_and_the_next_launch_resumes() {
+  wait_for_output 'no run is in progress' farlink signal
+  start_model
+  expect_status 0 farlink signal --site atmosphere usr1
+  expect_outcomes 7 '"outcome":"signaled"'
+  local step
+  step=$(sed -n 's/^step \([0-9]*\) has the checksum.*/\1/p' ocean.log)
+  start_model
+  wait_for_output "attempt 2 starts from checkpoint $step\$" cat atmosphere.log
+  kill -TERM "${launch_pids[ocean]}"
+  expect_outcome ocean 8 '"outcome":"cancelled"'
+  expect_outcome atmosphere 4 'cancelled by signal 15'
+  wait_for_output '^0$' pgrep --count coupled_model
+}
+
+# Restarted relays get the signals back from the ranks, which must not raise them again.
+each_rank_gets_each_signal_once() {
+  mpicc.mpich -O1 -o model "${script%/tests/*}/tests/batch_systems/local_steps.c"
+  local site
+  for site in ocean atmosphere; do mpiexec.mpich -n 2 farlink exec --site $site -- ./model stop >> ranks.log & done
+  wait_for_output '^4$' grep -c 'verified step 1$' ranks.log
+  wait_for_output '^The relays pass signal 10 to the 4 ranks' farlink signal
+  wait_for_output '^4$' grep -c 'got signal 10' ranks.log
+  for site in ocean-1 ocean-2 atmosphere-1; do kill -KILL "$(pgrep --newest --full "relay --name $site")"; done
+  wait_for_output '^HEALTHY: running' farlink status
+  expect_status 0 farlink signal SIGTERM
+  wait_for_output '^4$' grep -c 'got signal 15' ranks.log
+  wait_for_output '^4$' grep -c 'got signal 10' ranks.log
+}
+
+abort_ends_the_campaign() {
+  start_model
+  # The model aborts when it cannot write a checkpoint.
+  mv checkpoints/atmosphere moved
+  expect_outcome atmosphere 3 '"aborted":true,"attempts":\[\{[^{]*$'
+  expect_outcome ocean 4 '"aborted":true'
+}
+
+killed_launch_ends_its_ranks_and_its_successor_continues() {
+  start_model
+  local original_pid=${launch_pids[ocean]}
+  expect_status 1 farlink launch --site ocean --json -- true
+  expect_output '"outcome":"duplicate".*has locked'
+  kill -KILL "$original_pid"
+  start_launch ocean --list-checkpoints ./list_checkpoints.sh -- mpiexec.mpich -n 2 farlink exec -- ./coupled_model ocean 1000000000
+  wait_for_output '^ocean has written checkpoint' cat ocean.json
+  wait_for_output 'attempt 2 starts from checkpoint [1-9]' cat atmosphere.log
+}
+
+lost_link_is_named() {
+  start_launch ocean --restart-timeout 1s -- true
+  start_launch atmosphere -- sh -c 'touch started; exec sleep 1000'
+  wait_for_output started ls
+  wait_for_output 'attempt 1 starts' cat ocean.log
+  kill -STOP "$(pgrep --newest --full 'relay --name atmosphere-1')"
+  expect_outcome ocean 5 '"outcome":"link_failed".*hear none of that site'
+}
+
+bad_usage_is_refused() {
+  expect_status 2 farlink launch --site ocean --record missing/record -- true
+  expect_output 'choose another file with --record'
+  expect_status 2 farlink launch --site ocean --deadline-signal KILL -- true
+  expect_status 2 env FARLINK_ATTEMPT=1 FARLINK_LABEL=attempt-1 farlink exec --site ocean --label mine -n 2 -- true
+  expect_output 'omit --label'
+  expect_status 2 env SLURM_JOB_NUM_NODES=2 farlink launch --site ocean --min-nodes 3 -- true
+  expect_status 75 farlink launch --site ocean --deadline 1m -- touch started
+  mkdir other
+  farlink init --config other/job.toml --site ocean:2:127.0.0.1,127.0.0.3 --site atmosphere:2:127.0.0.2
+  expect_status 1 farlink launch --config other/job.toml --site ocean -- touch started
+  expect_output 'every relay of the site refuses this launch'
+  [[ ! -e started ]]
+}
+
+"${2:-enter_namespaces}" "${1:?the name of a case}"

@@ -1,0 +1,18 @@
+//! Runs each case of `cases.sh`: `farlink launch` and `farlink signal` with real relays. `tests/batch_systems` adds Slurm.
+
+#[macro_use]
+#[path = "../common/shell_cases.rs"]
+mod shell_cases;
+
+test_cases!(
+    new_campaign_adopts_the_greatest_common_checkpoint,
+    bad_listing_stops_every_site_and_is_shown,
+    missing_or_damaged_record_stops_every_site,
+    failed_start_ends_the_other_command_and_is_repeated,
+    signal_reaches_every_rank_and_the_next_launch_resumes,
+    each_rank_gets_each_signal_once,
+    abort_ends_the_campaign,
+    killed_launch_ends_its_ranks_and_its_successor_continues,
+    lost_link_is_named,
+    bad_usage_is_refused
+);
