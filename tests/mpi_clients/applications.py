@@ -126,7 +126,26 @@ def check_oasis(launcher: Launcher, directory: Path) -> str:
             require((run / site / output).read_bytes() == (native / output).read_bytes(), f"{name}: {output} differs")
         if faults:
             require_kill_in_traffic(outcome)
-    return "the received fields equal the native run's, also across a relay kill"
+    check_oasis_restart(launcher, template, native)
+    return "the received fields equal the native run's, also across a relay kill, and after a restart by `launch`"
+
+
+def check_oasis_restart(launcher: Launcher, template: Path, first_segment: Path) -> None:
+    """A rank dies in the second of two segments. `first_segment` has the results of a native run of `template`."""
+    second_segment = shutil.copytree(
+        first_segment, template.with_name("native-2"), ignore=shutil.ignore_patterns("FRECV*.nc", "FSEND*.nc")
+    )
+    require_success(launcher.run_natively([(2, [f"./{site}"]) for site in SITES], second_segment, 600))
+    run = template.with_name("restart")
+    for site in SITES:
+        shutil.copytree(template, run / site / "segments/0")
+    outcomes = launcher.run_campaign(Path(__file__).resolve().with_name("oasis_segments.sh"), "ls segments", run, 600)
+    for (site, output), outcome in zip(OASIS_OUTPUTS.items(), outcomes, strict=True):
+        checkpoints = [attempt["checkpoint"] for attempt in require_success(outcome).report["attempts"]]
+        require(checkpoints == [0, 1], f"restart: {site} started from the checkpoints {checkpoints}")
+        expected = (second_segment / output).read_bytes()
+        require(expected != (first_segment / output).read_bytes(), f"{output} does not depend on the restart files")
+        require((run / site / "segments/2" / output).read_bytes() == expected, f"restart: {output} differs")
 
 
 def check_yac(launcher: Launcher, directory: Path, python: Path) -> str:

@@ -10,9 +10,9 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -92,13 +92,12 @@ class Launcher:
         )
         return Outcome(status == 0, status is None, output + errors, time.monotonic() - start)
 
-    def run_on_loopback(
-        self, rank_counts: tuple[int, int], program: Sequence[str], directory: Path, timeout: float
-    ) -> Outcome:
-        """Runs two sites with one relay each and no emulator, which would take most of the time of a small message."""
+    @contextmanager
+    def start_loopback_relays(self, rank_counts: tuple[int, int]) -> Iterator[Path]:
+        """Runs one relay for each of two sites, and yields their job file."""
         # Concurrent jobs have the same ports, each at its own loopback address.
         host = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))])
-        with tempfile.TemporaryDirectory() as name, ExitStack() as relays, ThreadPoolExecutor() as executor:
+        with tempfile.TemporaryDirectory() as name, ExitStack() as relays:
             job, text = Path(name) / "job.toml", "name = 'suite'\nsecret_file = 'job.secret'\n"
             # The suites check each code, and continue with their next test.
             text += "unsupported_calls = 'return'\n"
@@ -114,12 +113,36 @@ class Launcher:
                 )
                 relays.enter_context(relay)
                 relays.callback(relay.kill)
+            yield job
+
+    def isolate_site(self, job: Path, site: str) -> Launcher:
+        """Two of Open MPI's launchers that create the same session directory at once fail, so each site gets its own."""
+        return replace(self, environment={**self.environment, "OMPI_MCA_orte_tmpdir_base": str(job.with_name(site))})
+
+    def run_campaign(self, script: Path, listing: str, directory: Path, timeout: float) -> list[Outcome]:
+        """Runs `script` for two ranks in each site's subdirectory of `directory`, under `farlink launch`."""
+        with self.start_loopback_relays((2, 2)) as job, ThreadPoolExecutor() as executor:
+
+            def run_site(site: str) -> Outcome:
+                command = ["env", f"PATH={self.farlink.parent}:{os.environ['PATH']}", "farlink", "launch", "--json"]
+                command += ["--config", str(job), "--site", site, "--list-checkpoints", listing, "--", str(script)]
+                command += [*shlex.split(LAUNCHERS[self.implementation]), "-np", "2"]
+                start = time.monotonic()
+                status, output, errors = self.isolate_site(job, site).run_process(command, directory / site, timeout)
+                report = json.loads(output.splitlines()[-1]) if status == 0 else {}
+                return Outcome(status == 0, status is None, output + errors, time.monotonic() - start, report)
+
+            return list(executor.map(run_site, SITES))
+
+    def run_on_loopback(
+        self, rank_counts: tuple[int, int], program: Sequence[str], directory: Path, timeout: float
+    ) -> Outcome:
+        """Runs two sites with one relay each and no emulator, which would take most of the time of a small message."""
+        with self.start_loopback_relays(rank_counts) as job, ThreadPoolExecutor() as executor:
 
             def run_site(site: str, rank_count: int) -> Outcome:
-                # Two of Open MPI's launchers that create the same session directory at once fail.
-                environment = {**self.environment, "OMPI_MCA_orte_tmpdir_base": f"{name}/{site}"}
                 command = [str(self.farlink), "exec", "--config", str(job), "--site", site, "--", *program]
-                return replace(self, environment=environment).run_natively([(rank_count, command)], directory, timeout)
+                return self.isolate_site(job, site).run_natively([(rank_count, command)], directory, timeout)
 
             first, second = executor.map(run_site, SITES, rank_counts)
         return Outcome(

@@ -55,6 +55,12 @@ expect_outcomes() {
   expect_outcome atmosphere "$@"
 }
 
+list_process_tree() {
+  echo "$1"
+  local child
+  for child in $(pgrep --parent "$1"); do list_process_tree "$child"; done
+}
+
 # Starts deploy/campaign's model, without an end, behind a script that passes on no signal. The arguments go to `launch`.
 start_model() {
   cp "$examples"/*.sh .
@@ -171,6 +177,26 @@ killed_launch_ends_its_ranks_and_its_successor_continues() {
   start_launch ocean --list-checkpoints ./list_checkpoints.sh -- mpiexec.mpich -n 2 farlink exec -- ./coupled_model ocean 1000000000
   wait_for_output '^ocean has written checkpoint' cat ocean.json
   wait_for_output 'attempt 2 starts from checkpoint [1-9]' cat atmosphere.log
+}
+
+# The ocean's ranks stop with open connections, and no signal of `launch` reaches them. As under Slurm, the launcher fails
+# long before failure_timeout, and the other ranks are killed with their `farlink exec`, so no failure is declared.
+unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
+  cp "$examples"/*.sh .
+  mpicc.mpich -O1 -o coupled_model "$examples/coupled_model.c"
+  start_launches --list-checkpoints ./list_checkpoints.sh --discard-checkpoints ./discard_checkpoints.sh -- sh -c \
+    'setsid mpiexec.mpich -n 2 farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2 & echo $! > "$FARLINK_SITE.pid"; wait $!'
+  wait_for_output '^ocean has written checkpoint' cat ocean.log
+  local node_pids other_pids
+  mapfile -t node_pids < <(list_process_tree "$(< ocean.pid)")
+  mapfile -t other_pids < <(list_process_tree "$(< atmosphere.pid)")
+  kill -STOP "${node_pids[@]}" "${other_pids[@]}"
+  kill -KILL "${other_pids[@]}" $(($(ps -o ppid= -p "$(< ocean.pid)")))
+  wait_for_output '^ocean has written checkpoint' sed -n '/attempt 2 starts/,$p' ocean.log
+  kill -CONT "${node_pids[@]}"
+  wait_for_output '^4$' pgrep --count --runstates R,S,D -x coupled_model
+  expect_status 0 farlink signal
+  expect_outcomes 7 '"attempt":2,[^{]*$'
 }
 
 lost_link_is_named() {

@@ -13,6 +13,7 @@ test_cases!(
     each_rank_gets_each_signal_once,
     abort_ends_the_campaign,
     killed_launch_ends_its_ranks_and_its_successor_continues,
+    unreachable_node_neither_delays_nor_disturbs_the_next_attempt,
     lost_link_is_named,
     bad_usage_is_refused
 );

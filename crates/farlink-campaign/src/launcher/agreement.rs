@@ -44,11 +44,14 @@ impl Launcher {
                 });
                 (agreement.is_listing, agreement.listing) = (false, Some((now, listing.unwrap_or_default())));
             }
-            &mut Phase::Discarding(attempt) => match listing {
+            &mut Phase::Preparing(attempt) => match listing {
                 Ok(listing) if listing.contains(&attempt.checkpoint) => self.start_attempt(attempt, &listing),
                 result => {
                     let error = result.err().unwrap_or_else(|| {
-                        format!("checkpoint {} is no longer listed after --discard-checkpoints", attempt.checkpoint)
+                        format!(
+                            "checkpoint {} was listed before the agreement, and is not listed after it",
+                            attempt.checkpoint
+                        )
                     });
                     self.stop_launch(now, describe_listing_error(site_name, &error));
                 }
@@ -113,14 +116,14 @@ impl Launcher {
         match proposal.decision {
             Err(outcome) => self.stop_launch(now, outcome),
             Ok(_) if self.is_deadline_near(now) => self.stop_launch(now, self.describe_deadline()),
-            Ok(attempt)
-                if self.settings.can_discard
-                    && attempt.checkpoint >= self.history.find_protected_checkpoint(&listing) =>
-            {
-                self.phase = Phase::Discarding(attempt);
-                self.actions.push_back(Action::DiscardCheckpoints(attempt));
+            Ok(attempt) => {
+                let is_protected = attempt.checkpoint < self.history.find_protected_checkpoint(&listing);
+                (self.phase, self.ended_attempt) = (Phase::Preparing(attempt), self.history.get_last_attempt());
+                self.actions.push_back(match self.settings.can_discard && !is_protected {
+                    true => Action::DiscardCheckpoints(attempt),
+                    false => Action::ListCheckpoints,
+                });
             }
-            Ok(attempt) => self.start_attempt(attempt, &listing),
         }
     }
 

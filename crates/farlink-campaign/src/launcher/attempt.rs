@@ -95,6 +95,7 @@ impl Launcher {
             Some((exit, exit_time, sequence)) => {
                 if self.stored_sequence > *sequence || now - *exit_time > CAUSE_TIMEOUT {
                     self.status.report = Some(self.create_report(now, state, exit));
+                    self.ended_attempt = Some(state.attempt).filter(|_| *exit != CommandExit::Success);
                     let Phase::Attempting(state) = &mut self.phase else { return };
                     state.exit = None;
                 }

@@ -89,8 +89,8 @@ pub enum CommandExit {
 
 enum Phase {
     Agreeing(Agreement),
-    /// The owner carries out `Action::DiscardCheckpoints`.
-    Discarding(Attempt),
+    /// The sites have agreed, and the owner lists the checkpoints that the attempt may overwrite.
+    Preparing(Attempt),
     /// From the start of the command until the sites' reports decide what follows.
     Attempting(AttemptState),
     /// The outcome is known since this time, and the other launchers may still need it.
@@ -112,6 +112,8 @@ pub struct Launcher {
     /// The launchers of the last agreement, this one included.
     member_ids: Vec<u64>,
     started_count: u32,
+    /// The last attempt that is known to be over at this site, also if an earlier launcher has started it.
+    ended_attempt: Option<Attempt>,
     /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
     /// The last notice, its status and when it was made.
@@ -137,6 +139,7 @@ impl Launcher {
             peers: Peers::default(),
             member_ids: Vec::new(),
             started_count: 0,
+            ended_attempt: None,
             repeated_failures: None,
             publication: None,
             stored_sequence: 0,
@@ -198,7 +201,7 @@ impl Launcher {
         if self.actions.is_empty() {
             match self.phase {
                 Phase::Agreeing(_) => self.advance_agreement(now),
-                Phase::Discarding(_) => {
+                Phase::Preparing(_) => {
                     self.find_stop_reason(now).into_iter().for_each(|end| self.stop_launch(now, end))
                 }
                 Phase::Attempting(_) => self.advance_attempt(now),
@@ -223,8 +226,9 @@ impl Launcher {
                 self.publication.insert((notice, self.status.clone(), now)).0.clone()
             }
         };
+        let ended_label = self.ended_attempt.map(|attempt| attempt.create_label());
         let Phase::Attempting(state) = &self.phase else {
-            return CampaignRequest { notice, label: None, signals: Vec::new() };
+            return CampaignRequest { notice, label: None, signals: Vec::new(), ended_label };
         };
         // A launcher requests the signal for every site, because another launcher may be paused.
         let numbers = self.iter_members().map(|peer| (peer.site, peer.status.deadline_signal));
@@ -232,7 +236,7 @@ impl Launcher {
         let signals = numbers.map(|(site, number)| SignalRequest { id: DEADLINE_SIGNAL_ID, site, number });
         let is_due = self.status.is_running && self.is_deadline_near(now);
         let signals = if is_due { signals.collect() } else { Vec::new() };
-        CampaignRequest { notice, label: Some(state.attempt.create_label()), signals }
+        CampaignRequest { notice, label: Some(state.attempt.create_label()), signals, ended_label }
     }
 
     /// Returns whether the ranks of all sites are running, so that requests may be less frequent.

@@ -304,6 +304,11 @@ impl World {
                 assert!(process.attempts.iter().all(|(_, earlier)| earlier.number < attempt.number));
                 (site.record, process.command) = (history, Some(Command::new(attempt)));
                 process.attempts.push((self.now, attempt));
+                // No listing can tell which attempt completes a checkpoint from now on, so only the lock excludes that.
+                let site = process.site;
+                let commands =
+                    self.processes.iter_mut().filter(|other| other.site == site).flat_map(|other| &mut other.command);
+                commands.for_each(|command| command.pending_checkpoint = None);
             }
             Action::TerminateAttempt(_) => process.command.as_mut().expect("a command runs").schedule_failure(end_time),
             Action::ReportRestart(_) => {}

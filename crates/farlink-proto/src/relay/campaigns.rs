@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use farlink_config::RunLabel;
+
 use super::RelayEngine;
 use crate::wire::campaign::{CampaignRequest, CampaignView, Notice};
 use crate::wire::hop::RouteMessage;
-use crate::{SignalRequest, Time};
+use crate::{Cause, Failure, RunLog, SignalRequest, Time};
 
 /// The most notices of one site. Each submission has its own, which stays for a reader that was paused.
 const MAX_AUTHOR_COUNT: usize = 4;
@@ -53,10 +55,13 @@ impl RelayEngine {
     }
 
     pub(crate) fn handle_campaign_request(&mut self, now: Time, request: CampaignRequest) -> CampaignView {
-        let CampaignRequest { notice, label, signals } = request;
+        let CampaignRequest { notice, label, signals, ended_label } = request;
         self.handle_notice(now, self.context.relay, &notice);
+        if let Some(run_id) = ended_label.and_then(|label| self.find_labelled_run(&label)) {
+            self.declare_site_ended(now, run_id);
+        }
         let run = label.and_then(|label| {
-            let (run_id, _) = self.membership.runs.iter_runs().find(|(_, run)| run.label.as_ref() == Some(&label))?;
+            let run_id = self.find_labelled_run(&label)?;
             self.request_signals(run_id, &signals);
             Some((label, self.membership.runs.get_run(run_id)?.run_log.clone()))
         });
@@ -66,6 +71,27 @@ impl RelayEngine {
             linked_sites: linked.map(|link| link.get_site()).collect(),
             run,
             relay_time_left: self.campaigns.end_time.map(|time| time - now),
+        }
+    }
+
+    /// Returns the latest run with `label`. A script may start several in one attempt.
+    fn find_labelled_run(&self, label: &RunLabel) -> Option<u64> {
+        let runs = self.membership.runs.iter_runs().filter(|(_, run)| run.label.as_ref() == Some(label));
+        runs.max_by_key(|(_, run)| run.active_time).map(|(run_id, _)| run_id)
+    }
+
+    /// Fails this site's ranks in the run `run_id`, unless they have finalized. A batch system kills ranks together with
+    /// their `farlink exec`, and the ranks of a lost node would keep their numbers for `failure_timeout`.
+    fn declare_site_ended(&mut self, now: Time, run_id: u64) {
+        let (job, runs) = (self.context.job.clone(), &mut self.membership.runs);
+        let site = &job.sites[self.context.site];
+        let status = "the command of its `farlink launch` has ended".to_owned();
+        let cause = Cause::Exited { rank: site.ranks.start, site: site.name.clone(), status };
+        let failure = Failure { first: site.ranks.clone().into(), second: (0..job.get_world_size()).into(), cause };
+        let is_new =
+            |run_log: &RunLog| !run_log.settled.contains_all(&failure.first) && !run_log.implies_failure(&failure);
+        if runs.get_run(run_id).is_some_and(|run| is_new(&run.run_log)) {
+            runs.add_failure(now, &mut self.context, run_id, failure.first, failure.cause);
         }
     }
 

@@ -29,6 +29,8 @@ pub struct CampaignRequest {
     pub label: Option<RunLabel>,
     /// Signals for the ranks of the run with `label`.
     pub signals: Vec<SignalRequest>,
+    /// The label of an attempt whose command has ended at this site. Ranks that are left of it count as failed.
+    pub ended_label: Option<RunLabel>,
 }
 
 /// The answer to a [`CampaignRequest`].
