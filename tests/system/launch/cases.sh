@@ -103,7 +103,7 @@ END
 }
 
 missing_or_damaged_record_stops_every_site() {
-  local arguments=(--list-checkpoints 'echo 0; [ ! -e written ] || echo 20' -- touch written) record
+  local arguments=(--list-checkpoints 'echo 0; [ ! -e "$FARLINK_SITE" ] || echo 20' -- sh -c 'touch "$FARLINK_SITE"') record
   start_launches "${arguments[@]}"
   expect_outcomes 0 '"checkpoint":0'
   record=$(echo ./*.ocean.campaign)
