@@ -60,12 +60,14 @@ pub struct Job {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum BulkTransport {
-    /// The kernel's TCP, with TLS.
+    /// TCP, and QUIC on the UDP port of `wan_address` wherever that port is open and TCP is limited: by packet loss, by a
+    /// firewall, or by its slow start after an idle period. See `journal/bulk-transport.md`.
     #[default]
+    Auto,
+    /// Only the kernel's TCP, with TLS. Relays bind no UDP port. Set it where a site's policy forbids UDP.
     Tcp,
-    /// QUIC on the UDP port of `wan_address`. Up to 7% faster where 0.1% or more of packets are lost at random; off by
-    /// default because it costs up to 70% more relay CPU and needs a firewall rule. Turn it on for such a link, above
-    /// all if the gateways cannot select BBR. See `journal/bulk-transport.md`.
+    /// QUIC on any link that is not slow. It costs more relay CPU, and a blocked UDP port is an error. Set it to measure
+    /// QUIC, or to be told when the port is closed.
     Udp,
 }
 

@@ -1,11 +1,12 @@
 //! The limit on open files.
 
-use farlink_config::{Attachment, BulkTransport, Job};
+use farlink_config::{Attachment, BulkTransport, Job, Relay};
+use farlink_proto::{MAX_UDP_STREAM_COUNT, compute_max_tcp_stream_count};
 
 /// A control and a bulk connection.
 const DESCRIPTORS_PER_RANK: u64 = 2;
-/// Bulk streams, control connections, and the attempts that replace them after a cut.
-const DESCRIPTORS_PER_PEER: u64 = 80;
+/// Control connections, and the attempts that replace connections after a cut.
+const DESCRIPTORS_PER_PEER: u64 = 16;
 /// Listeners, event loops, sensors, operators and standard streams.
 const FIXED_DESCRIPTOR_COUNT: u64 = 64;
 
@@ -18,14 +19,22 @@ pub fn count_required_descriptors(job: &Job, relay: usize) -> u64 {
         Attachment::Direct => site.ranks.len(),
         Attachment::Subset => site.ranks.len() + site.relays.len(),
     };
-    let peer_count = (job.relays.len() - site.relays.len()) as u64;
     // A QUIC connection has a socket and a timer, and its handshakes have a listener of their own.
-    let (peer_factor, handshake_factor) = match job.bulk_transport {
-        BulkTransport::Tcp => (1, 2),
-        BulkTransport::Udp => (2, 4),
+    let (udp_count, handshake_factor) = match job.bulk_transport {
+        BulkTransport::Tcp => (0, 2),
+        BulkTransport::Auto | BulkTransport::Udp => (2 * MAX_UDP_STREAM_COUNT, 4),
+    };
+    let count_for_peer = |peer: &Relay| {
+        let tcp_count = match job.bulk_transport {
+            BulkTransport::Udp => DESCRIPTORS_PER_PEER as usize,
+            BulkTransport::Auto | BulkTransport::Tcp => {
+                compute_max_tcp_stream_count(job, job.relays[relay].site, peer.site)
+            }
+        };
+        DESCRIPTORS_PER_PEER + (tcp_count + udp_count) as u64
     };
     DESCRIPTORS_PER_RANK * client_count as u64
-        + peer_factor * DESCRIPTORS_PER_PEER * peer_count
+        + job.relays.iter().filter(|peer| peer.site != job.relays[relay].site).map(count_for_peer).sum::<u64>()
         + handshake_factor * farlink_net::MAX_HANDSHAKE_COUNT as u64
         + FIXED_DESCRIPTOR_COUNT
 }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
-use farlink_config::{Address, Relay};
+use farlink_config::{Address, BulkTransport, Relay};
 use farlink_net::Listener;
 use farlink_proto::Network;
 
@@ -14,8 +14,13 @@ use crate::StartError;
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Binds the relay's address on `network`: every address of a host name that belongs to this machine.
-pub(crate) fn bind_listeners(relay: &Relay, network: Network, binds_udp: bool) -> Result<Vec<Listener>, StartError> {
+/// Binds the relay's address on `network`: every address of a host name that belongs to this machine. Only
+/// `BulkTransport::Udp` requires the UDP port.
+pub(crate) fn bind_listeners(
+    relay: &Relay,
+    network: Network,
+    transport: BulkTransport,
+) -> Result<Vec<Listener>, StartError> {
     let (side, name, is_explicit) = match network {
         Network::Lan => ("lan", relay.get_lan_listen_address(), relay.lan_listen.is_some()),
         Network::Wan => ("wan", relay.get_wan_listen_address(), relay.wan_listen.is_some()),
@@ -53,10 +58,15 @@ pub(crate) fn bind_listeners(relay: &Relay, network: Network, binds_udp: bool) -
             Err(error) => tracing::warn!(address = %name, %error, "wan_address has only an IPv6 listener"),
         }
     }
-    if binds_udp {
+    if transport != BulkTransport::Tcp {
         let udp_listeners: io::Result<Vec<_>> =
             listeners.iter().map(|listener| Listener::bind_udp_address(listener.get_address()?, network)).collect();
-        listeners.extend(udp_listeners.map_err(create_error)?);
+        match udp_listeners {
+            Err(error) if transport == BulkTransport::Auto => {
+                tracing::info!(address = %name, %error, "cannot bind the UDP port of wan_address; listening for TCP only");
+            }
+            result => listeners.extend(result.map_err(create_error)?),
+        }
     }
     Ok(listeners)
 }

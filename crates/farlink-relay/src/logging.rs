@@ -39,6 +39,11 @@ fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
         RelayEvent::LinkChanged { site, state, reason } => {
             tracing::info!(site = job.sites[*site].name, ?state, ?reason, "link state changed");
         }
+        RelayEvent::TransportChanged { site, status } => {
+            let (protocol, limit) = (if status.uses_udp { "UDP" } else { "TCP" }, status.stream_limit);
+            let (site, reason, loss_per_million) = (&job.sites[*site].name, status.reason, status.loss_per_million);
+            tracing::info!(site, protocol, ?reason, ?limit, loss_per_million, "bulk transport changed");
+        }
         RelayEvent::Refused(refusal) => tracing::warn!(error = refusal.to_string(), "refused a connection"),
         RelayEvent::DrainChanged(state) => tracing::info!(?state, "drain state changed"),
         RelayEvent::Failure(failure) => {

@@ -78,8 +78,8 @@ impl Relay {
         DescriptorLimit::raise_limit(&job, index)?;
         memory::configure_allocator();
         let settings = &job.relays[index];
-        let mut listeners = bind_listeners(settings, Network::Lan, false)?;
-        listeners.extend(bind_listeners(settings, Network::Wan, job.bulk_transport == BulkTransport::Udp)?);
+        let mut listeners = bind_listeners(settings, Network::Lan, BulkTransport::Tcp)?;
+        listeners.extend(bind_listeners(settings, Network::Wan, job.bulk_transport)?);
         let metrics_listener = (options.metrics_address)
             .map(|address| TcpListener::bind(address).map_err(|error| StartError::Metrics(address, error)))
             .transpose()?;

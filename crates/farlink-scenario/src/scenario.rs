@@ -61,8 +61,11 @@ pub struct Scenario {
     pub compression_history: Option<ByteSize>,
     /// The job's `unsupported_calls`, for an MPI program.
     pub unsupported_calls: farlink_config::UnsupportedCalls,
-    /// The job's `bulk_transport`. The simulator ignores it.
+    /// The job's `bulk_transport`.
     pub bulk_transport: farlink_config::BulkTransport,
+    /// Whether the simulator's TCP restarts slow start after an idle period, as Reno and CUBIC do on Linux by default.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub slow_start_after_idle: bool,
     /// The job's `attachment`.
     pub attachment: Option<farlink_config::Attachment>,
     /// Replaces [`Job::max_status_range_count`], so that a small job runs what only a large one would.
@@ -338,6 +341,7 @@ impl Default for Scenario {
             compression_history: None,
             unsupported_calls: farlink_config::UnsupportedCalls::default(),
             bulk_transport: farlink_config::BulkTransport::default(),
+            slow_start_after_idle: false,
             attachment: None,
             max_status_range_count: None,
             sites: vec![Site::new("ocean", 4, 2), Site::new("atmosphere", 4, 2)],

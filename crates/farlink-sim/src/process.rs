@@ -315,7 +315,7 @@ impl<E: Engine> Process<E> {
             return;
         };
         let Environment { transport, random, traffic, .. } = environment;
-        let Some((is_wide_area, lane)) = transport.classify_socket(connection.socket) else { return };
+        let Some((is_wide_area, kind)) = transport.classify_socket(connection.socket) else { return };
         let is_within_node =
             ![Some(self.host), connection.peer].iter().any(|host| matches!(host, Some(Host::Relay(_))));
         while connection.may_have_frame && transport.is_writable(connection.socket) {
@@ -326,7 +326,7 @@ impl<E: Engine> Process<E> {
                 };
                 frame.convert_payload();
                 if !is_within_node {
-                    traffic.add_frame(is_wide_area, lane, &frame);
+                    traffic.add_frame(is_wide_area, kind, &frame);
                 }
                 let is_corrupted = frame.is_routed()
                     && self.corruption_probability > 0.0

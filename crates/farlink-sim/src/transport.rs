@@ -101,7 +101,10 @@ impl Transport {
             listeners: FxHashSet::default(),
             events: EventQueue::new(),
             split_probability: if scenario.operations.is_some() && random.random() { 0.1 } else { 0.0 },
-            congestion_control: CongestionControl::LossBased,
+            congestion_control: match scenario.slow_start_after_idle {
+                true => CongestionControl::LossBasedWithIdleRestart,
+                false => CongestionControl::LossBased,
+            },
             random,
             timeout_count: 0,
             half_open_count: 0,
@@ -206,10 +209,10 @@ impl Transport {
         }
     }
 
-    /// Returns whether the socket is on the wide area, and its lane.
-    pub fn classify_socket(&self, id: SocketId) -> Option<(bool, Lane)> {
+    /// Returns whether the socket is on the wide area, and its kind.
+    pub fn classify_socket(&self, id: SocketId) -> Option<(bool, SocketKind)> {
         let socket = self.sockets[id.0].as_ref()?;
-        Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.kind.lane))
+        Some((self.links.is_in_scope(LinkScope::All, socket.host, socket.peer_host), socket.kind))
     }
 
     /// Returns what the driver reads from `TCP_INFO` or from QUIC's statistics.

@@ -151,7 +151,7 @@ fn low_descriptor_limit_is_refused_at_startup() {
     let deployment = Deployment::new([480, 480], [2, 2]);
     let wrapper = ["sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"];
     let error = expect_output(deployment.create_command(&wrapper, &deployment.job, &["relay", "--name", "ocean-1"]), 1);
-    assert_contains(&error, "the limit on open files is 256, and relay \"ocean-1\" requires 1696");
+    assert_contains(&error, "the limit on open files is 256, and relay \"ocean-1\" requires 2848");
 }
 
 #[test]

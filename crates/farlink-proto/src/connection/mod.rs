@@ -124,7 +124,6 @@ impl<R> ConnectionTable<R> {
     }
 
     /// Returns whether the dialer of the connection `id` has found that its path drops large packets.
-    #[allow(dead_code)]
     pub fn has_small_segments(&self, id: ConnectionId) -> bool {
         self.get_connection(id).is_some_and(|connection| connection.has_small_segments)
     }

@@ -5,7 +5,10 @@ use std::time::Duration;
 use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
-pub use super::link::{LinkReason, LinkState};
+pub use super::link::{
+    LinkReason, LinkState, MAX_UDP_STREAM_COUNT, StreamLimit, TransportReason, TransportStatus,
+    compute_max_tcp_stream_count,
+};
 pub use super::routes::row::{PathState, RouteReport, RouteRow};
 pub use super::run::site_end::SiteEnd;
 use crate::{
@@ -215,6 +218,8 @@ pub enum RelayEvent {
     PeerUnreachable { relay: usize, error: ConnectError },
     /// The link to another site has changed its state.
     LinkChanged { site: usize, state: LinkState, reason: LinkReason },
+    /// The protocol toward another site, or the reason for it, has changed.
+    TransportChanged { site: usize, status: TransportStatus },
     /// This relay refused a connection.
     Refused(Refusal),
     /// The drain state changed.
@@ -309,6 +314,8 @@ pub struct LinkStatus {
     pub progress_age: Option<Duration>,
     /// For how long a rank has waited for the acknowledgment of payload, while no rank of this relay got one.
     pub payload_wait: Option<Duration>,
+    /// The protocol of the bulk streams, and their limits.
+    pub transport: TransportStatus,
 }
 
 /// Traffic that has stopped. It only informs operators, and decides nothing.

@@ -367,6 +367,8 @@ impl RelayEngine {
             Timer::Links => {
                 let is_any_overloaded = self.links.iter().any(|link| link.has_new_overload(now));
                 for link in &mut self.links {
+                    let site = link.get_site();
+                    link.update_transport(now, context, || self.attachments.grants.sum_backlogs(site));
                     link.run_timers(now, context, &mut self.prober, is_any_overloaded);
                     link.update_rate_limit(context, &self.siblings, self.drain.is_requested());
                 }
@@ -529,6 +531,12 @@ impl Engine for RelayEngine {
     fn handle_probe_accepted(&mut self, reading: Time, _segment_size: Option<u32>) -> Option<ConnectionId> {
         let now = self.context.clock.set_reading(reading);
         Some(self.prober.accept_probe(now, &mut self.context))
+    }
+
+    fn handle_transport_sample(&mut self, _: Time, connection: ConnectionId, sample: crate::TransportSample) {
+        if let Some(Role::Peer(role)) = self.get_role(connection) {
+            self.borrow_link(role.relay).0.record_transport_sample(connection, role.relay, sample);
+        }
     }
 
     fn handle_input(&mut self, reading: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {

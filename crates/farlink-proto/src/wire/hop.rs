@@ -333,8 +333,8 @@ pub(crate) struct PeerHeartbeat {
     pub window: u64,
     /// The receiver's part of the bytes that the sender's ranks have not read, if they use subsets of their relays.
     pub delivery_bytes: u64,
-    /// The number of bulk streams that the sender needs.
-    pub stream_count: usize,
+    /// The bulk streams that the sender needs.
+    pub requested_streams: StreamCounts,
     /// The sender's next heartbeat follows within twice this time.
     #[serde(deserialize_with = "deserialize_delay")]
     pub heartbeat_period: Duration,
@@ -344,6 +344,13 @@ pub(crate) struct PeerHeartbeat {
     pub estimated_capacity: u64,
     /// The sender's view of each relay of the receiver's site, through which these relays share the link.
     pub sources: Vec<SourceReport>,
+}
+
+/// Numbers of bulk streams between two relays.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StreamCounts {
+    pub tcp: usize,
+    pub udp: usize,
 }
 
 impl PeerHeartbeat {

@@ -10,6 +10,7 @@ mod routes;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod transport;
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use route_findings::{PAYLOAD_LOSS, WAN_ADVICE};
 use routes::{RouteTable, find_attached_ranks};
 use survey::describe_dial_error;
 pub use survey::{Answer, RequestError, Surveyor};
+pub use transport::TransportHealth;
 
 /// Relays probe an idle link four times a second, so this long without progress is an outage.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
@@ -267,6 +269,7 @@ impl<'a> Evaluator<'a> {
             progress_age_seconds: progress_age.map(|age| age.as_secs_f64()),
             is_stalled,
             seconds_left,
+            transport: TransportHealth::evaluate_links(links.iter().copied()),
         })
     }
 

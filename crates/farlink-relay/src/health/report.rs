@@ -73,6 +73,8 @@ pub struct LinkHealth {
     pub is_stalled: bool,
     /// The time until the run fails, while the link is stalled.
     pub seconds_left: Option<u64>,
+    /// The protocol of the bulk streams, and their limits.
+    pub transport: super::TransportHealth,
 }
 
 /// The ranks of the current or the latest run. Each set is a list of first and last world ranks.

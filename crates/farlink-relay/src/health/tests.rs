@@ -43,6 +43,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         backlog_bytes: 7,
         progress_age: Some(Duration::ZERO),
         payload_wait: None,
+        transport: Default::default(),
     };
     RelayStatus {
         relay,

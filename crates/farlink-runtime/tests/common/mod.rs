@@ -39,7 +39,7 @@ impl Deployment {
         let start_relay = |(index, listeners): (usize, [Listener; 2])| {
             let engine = Demultiplexer::new(RelayEngine::new(read_clock(), job.clone(), index, rand::random()));
             let bind_udp = || Listener::bind_udp_address(listeners[1].get_address().unwrap(), Network::Wan).unwrap();
-            let udp_listener = (job.bulk_transport == farlink_config::BulkTransport::Udp).then(bind_udp);
+            let udp_listener = (job.bulk_transport != farlink_config::BulkTransport::Tcp).then(bind_udp);
             let options = DriverOptions {
                 listeners: listeners.into_iter().chain(udp_listener).collect(),
                 bulk_worker_count: 2,

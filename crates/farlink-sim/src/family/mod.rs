@@ -8,6 +8,7 @@ mod builder;
 mod cases;
 mod large_jobs;
 mod overlaps;
+mod transports;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use self::builder::Builder;
 use self::cases::*;
 use self::large_jobs::*;
 use self::overlaps::*;
+use self::transports::*;
 
 /// A named pattern of faults.
 pub struct Family {
@@ -110,6 +112,16 @@ pub static FAMILIES: &[Family] = &[
     define_family("black-hole", "A link or a LAN passes only small segments, for good", add_lasting_black_hole),
     define_family("black-hole-repeated", "Three such faults that begin and end", add_repeated_black_holes),
     define_family("black-hole-impaired", "One beside an impairment and an outage of almost T", add_impaired_black_hole),
+    define_family(
+        "transport-change-outage",
+        "Loss and firewalls change the transport, beside an outage of almost T",
+        add_outage_beside_transport_changes,
+    ),
+    define_family(
+        "transport-change-faults",
+        "The same with the faults of a generated seed",
+        add_faults_beside_transport_changes,
+    ),
     define_family("stopped-clock", "A machine is suspended with its clock, before an outage", add_stopped_clock),
     define_family("repeated-pauses", "A process stops repeatedly, also while the link is down", add_repeated_pauses),
     define_family("repeated-carrier-loss", "A machine loses its carrier once a second", add_repeated_carrier_loss),

@@ -4,7 +4,6 @@
 
 use farlink_scenario::{Promise, Report, Scenario};
 use farlink_sim::{Serialization, simulate_with_serialization};
-use rayon::prelude::*;
 
 use crate::seeds::{run_seeds, simulate_text};
 
@@ -176,26 +175,6 @@ fn known_issue_overlapping_outages_of_both_lans_give_a_late_error() {
             { action = "cut_lan", gateway = "atmosphere", at = "2200ms" },
         ]"#;
     expect_violation(text, Promise::ErrorsNeverHangs, &["reached no relay", "expected it to complete by 33.850 s"]);
-}
-
-/// Correct: the relays add streams until the exchange takes a few times the floor. Nine seeds in ten take over 20 times.
-#[test]
-fn known_issue_lossy_link_with_one_relay_stays_far_below_its_capacity() {
-    let compute_floor_ratio = |seed, loss: f64| {
-        let text = format!(
-            r#"site = [
-                {{ name = "ocean", ranks = 4, relays = 1, start_delay = "4s" }},
-                {{ name = "atmosphere", ranks = 4, relays = 1, start_delay = "4s" }},
-            ]
-            link = {{ rate = "1 Gbps", loss = {loss:?}, jitter = "2ms" }}
-            workload = {{ exchanges = 2, bytes = "100 MB", pairs = 8, control_messages = 0 }}"#
-        );
-        let exchange = simulate_text(seed, &text).measurements.exchanges[1];
-        exchange.duration.unwrap().div_duration_f64(exchange.floor)
-    };
-    let lossless_ratio = compute_floor_ratio(2, 0.0);
-    assert!(lossless_ratio < 2.0, "{lossless_ratio}");
-    assert!((2..22).into_par_iter().any(|seed| compute_floor_ratio(seed, 0.01) > 15.0));
 }
 
 /// For two minutes, each relay runs for 0.1 s in every second.

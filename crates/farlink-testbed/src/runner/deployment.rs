@@ -48,7 +48,7 @@ impl<'a> Deployment<'a> {
         })
         .context("cannot start the emulated network")?;
         let is_supported =
-            scenario.bulk_transport == BulkTransport::Tcp || !matches!(network.get_backend(), Backend::Proxy { .. });
+            scenario.bulk_transport != BulkTransport::Udp || !matches!(network.get_backend(), Backend::Proxy { .. });
         anyhow::ensure!(is_supported, "the proxy forwards only TCP, so bulk_transport = \"udp\" needs the emulator");
 
         if let Some(path) = &options.log_directory {

@@ -110,10 +110,10 @@ fn check_deployment(surveyor: &Surveyor, arguments: &Arguments, report: &mut Rep
     if let Some(name) = &arguments.wait_for {
         wait_for_site(surveyor, job.require_site(name)?, report);
     }
-    let health = survey_settled_relays(surveyor);
+    let mut health = survey_settled_relays(surveyor);
     check_network(job, &health, report);
     host::check_lan(surveyor, &health, report);
-    throughput::check_throughput(surveyor, &health, report);
+    throughput::check_throughput(surveyor, &mut health, report);
     if let Some(relay) = relay {
         host::check_gateway(job, relay, &health, report);
         return Ok(());

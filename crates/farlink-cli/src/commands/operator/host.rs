@@ -2,7 +2,7 @@
 
 use farlink_config::{BitRate, Job};
 use farlink_net::OperatorClient;
-use farlink_proto::{Network, OperatorRequest};
+use farlink_proto::{Network, OperatorRequest, StreamLimit, compute_max_tcp_stream_count};
 use farlink_relay::health::{JobHealth, Surveyor};
 use farlink_relay::{DescriptorLimit, count_required_descriptors, read_sensor_with_timeout};
 
@@ -10,8 +10,6 @@ use super::check::{Outcome, Report};
 use super::format_rate;
 use crate::commands::exec::library::{create_join_marker, extract_library};
 
-/// The most bulk streams between two relays.
-const MAX_STREAM_COUNT: f64 = 64.0;
 /// Longer than a jumbo packet.
 const ECHO_LENGTH: usize = 10_000;
 
@@ -52,7 +50,10 @@ pub(super) fn check_gateway(job: &Job, relay: usize, health: &JobHealth, report:
         other => {
             let advice = "ask an administrator to load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control";
             let algorithm = other.unwrap_or("reno");
-            report.add_check(Outcome::Warning, format!("streams use {algorithm}, which is slow under loss; {advice}"));
+            report.add_check(
+                Outcome::Warning,
+                format!("TCP streams use {algorithm}, which is slow under loss unless UDP passes; {advice}"),
+            );
         }
     }
     for sensor in job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&job.relays[relay].name)) {
@@ -76,13 +77,22 @@ fn check_socket_buffers(job: &Job, site: usize, health: &JobHealth, report: &mut
         };
         for link in health.links.iter().filter(|link| link.sites[0] == job.sites[site].name) {
             let Some(round_trip_seconds) = link.round_trip_seconds else { continue };
-            let max_rate = job.find_site(&link.sites[1]).and_then(|other_site| job.get_max_rate(site, other_site));
+            let other_site = job.find_site(&link.sites[1]).expect("a site of the job");
+            let max_rate = job.get_max_rate(site, other_site);
             let link_rate = max_rate.map_or(link.capacity_bits_per_second, BitRate::get_bits_per_second);
             // About half of a socket buffer is payload in flight.
-            let allowed_rate = (MAX_STREAM_COUNT * limit as f64 / 2.0 * 8.0 / round_trip_seconds) as u64;
+            let stream_count = compute_max_tcp_stream_count(job, site, other_site) as f64;
+            let allowed_rate = (stream_count * limit as f64 / 2.0 * 8.0 / round_trip_seconds) as u64;
             let message = format!("the maximum of net.ipv4.{setting}, {limit} bytes,");
-            if allowed_rate >= link_rate {
-                report.add_check(Outcome::Ok, format!("{message} suffices for the link to {}", link.sites[1]));
+            // The measured capacity is no bound if the buffers have lowered it, and more streams raise it only gradually.
+            let transport = &link.transport.status;
+            if !transport.uses_udp && transport.stream_limit == Some(StreamLimit::Window) && allowed_rate >= link_rate {
+                let remedy = format!("the relays compensate with more streams, up to {}", format_rate(allowed_rate));
+                let outcome = if transport.is_short_of_streams { Outcome::Warning } else { Outcome::Ok };
+                report.add_check(outcome, format!("{message} may limit each stream to {}; {remedy}", link.sites[1]));
+            } else if allowed_rate >= link_rate {
+                let rate = format_rate(allowed_rate);
+                report.add_check(Outcome::Ok, format!("{message} allows two relays {rate} to {}", link.sites[1]));
             } else {
                 let rate = format_rate(allowed_rate);
                 let advice = "ask an administrator to raise it, or add relays";

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farlink_config::Job;
 use farlink_proto::{OperatorRequest, RelayStatus};
-use farlink_relay::health::{Answer, JobHealth, Surveyor};
+use farlink_relay::health::{Answer, JobHealth, Surveyor, TransportHealth};
 
 use super::check::{Outcome, Report};
 use super::format_rate;
@@ -15,10 +15,23 @@ const MEASUREMENT_TIME: Duration = Duration::from_secs(2);
 /// Covers the time that the last requests take.
 const PADDING_MARGIN: Duration = Duration::from_millis(500);
 
-/// Measures every direction that has made progress and whose source has a relay that answered.
-pub(super) fn check_throughput(surveyor: &Surveyor, health: &JobHealth, report: &mut Report) {
+/// Measures every direction that has made progress and whose source has a relay that answered. Then updates and
+/// reports its transport, which shows its limits only under load.
+pub(super) fn check_throughput(surveyor: &Surveyor, health: &mut JobHealth, report: &mut Report) {
+    measure_links(surveyor, health, report);
+    for link in health.links.iter().filter(|link| !link.is_stalled) {
+        let [source, destination] = &link.sites;
+        let message = format!("the link from {source} to {destination} uses {}", link.transport.description);
+        match link.transport.find_advice() {
+            Some(advice) => report.add_check(Outcome::Warning, format!("{message} ({advice})")),
+            None => report.add_check(Outcome::Ok, message),
+        }
+    }
+}
+
+fn measure_links(surveyor: &Surveyor, health: &mut JobHealth, report: &mut Report) {
     let job = &surveyor.job;
-    let links: Vec<_> = health.links.iter().filter(|link| !link.is_stalled).collect();
+    let links: Vec<_> = health.links.iter_mut().filter(|link| !link.is_stalled).collect();
     if links.is_empty() {
         return;
     }
@@ -36,6 +49,9 @@ pub(super) fn check_throughput(surveyor: &Surveyor, health: &JobHealth, report: 
 
     for link in links {
         let [source, destination] = link.sites.each_ref().map(|name| job.find_site(name).expect("a site of the job"));
+        let statuses = last[job.sites[source].relays.clone()].iter().flatten().flatten();
+        let relay_links = statuses.flat_map(|status| &status.links).filter(|link| link.site == destination);
+        link.transport = TransportHealth::evaluate_links(relay_links);
         let rate = sum_delivery_rates(job, [source, destination], [&first, &last]);
         let message = format!("measured {} from {} to {}", format_rate(rate), link.sites[0], link.sites[1]);
         let max_rate = job.get_max_rate(source, destination).map_or(0, |rate| rate.get_bits_per_second());

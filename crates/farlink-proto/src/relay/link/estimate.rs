@@ -31,8 +31,6 @@ const MIN_SLOW_CHUNK_LENGTH: u64 = 1 << 10;
 /// Otherwise it takes this long at the pacing rate, and has at least that length.
 const CHUNK_DURATION: Duration = Duration::from_micros(2000);
 pub(super) const MIN_CHUNK_LENGTH: u64 = 8 << 10;
-/// The limit once congestion windows have limited the link. A longer chunk takes three round trips from a new window.
-const SMALL_WINDOW_CHUNK_LENGTH: u64 = 192 << 10;
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
 const GRANT_HORIZON: Duration = Duration::from_millis(40);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
@@ -94,7 +92,7 @@ pub(super) struct LinkEstimate {
     /// The number of siblings that share `max_rate`, and that the controller does not count.
     unreported_count: usize,
     segment_size: Option<u32>,
-    has_small_windows: bool,
+    max_chunk_length: u64,
     probe_round_trip_time: Duration,
     activity_time: Time,
 }
@@ -113,7 +111,7 @@ impl LinkEstimate {
             max_rate: job.get_max_rate(context.site, site).map(|rate| rate.get_bits_per_second() as f64 / 8.0),
             unreported_count: 0,
             segment_size: None,
-            has_small_windows: false,
+            max_chunk_length: MAX_PAYLOAD_LENGTH as u64,
             probe_round_trip_time: Duration::ZERO,
             activity_time: Time(0),
         }
@@ -163,8 +161,8 @@ impl LinkEstimate {
         self.slow_capacity.map_or(Duration::ZERO, |capacity| self.probe_round_trip_time + compute_duration(capacity))
     }
 
-    pub fn record_small_windows(&mut self) {
-        self.has_small_windows = true;
+    pub fn set_max_chunk_length(&mut self, length: u64) {
+        self.max_chunk_length = length;
     }
 
     pub fn record_activity(&mut self, now: Time) {
@@ -312,8 +310,7 @@ impl LinkEstimate {
             return ((capacity.max(self.peak_capacity) * SLOW_CHUNK_DURATION.as_secs_f64()) as u64)
                 .clamp(MIN_SLOW_CHUNK_LENGTH, MIN_CHUNK_LENGTH);
         }
-        let max_length = if self.has_small_windows { SMALL_WINDOW_CHUNK_LENGTH } else { MAX_PAYLOAD_LENGTH as u64 };
-        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, max_length)
+        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length)
     }
 
     /// Returns the bytes that grants and queued frames should cover.

@@ -17,7 +17,7 @@ mod sender;
 mod sizing;
 mod state;
 mod status;
-mod stream_count;
+mod transport;
 
 use std::time::Duration;
 
@@ -30,7 +30,10 @@ use self::reporting::Reporter;
 use self::sender::BulkSender;
 pub use self::state::{LinkReason, LinkState};
 use self::state::{Observation, StateMachine};
-use self::stream_count::StreamCount;
+use self::transport::LinkTransport;
+pub use self::transport::{
+    MAX_UDP_STREAM_COUNT, StreamLimit, TransportReason, TransportStatus, compute_max_tcp_stream_count,
+};
 use super::api::RelayEvent;
 use super::context::{Context, PeerRole};
 use super::prober::{ProbeResult, Prober};
@@ -41,7 +44,7 @@ use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
 use crate::wire::hop::{ContactAges, PeerHeartbeat, PeerMessage, RouteMessage, RunReport};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
-use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, WireError};
+use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
 /// The longest interval between two checks of the timeouts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -76,7 +79,7 @@ pub(crate) struct SiteLink {
     estimate: LinkEstimate,
     bulk: BulkSender,
     control: ControlLane,
-    stream_count: StreamCount,
+    transport: LinkTransport,
     /// The send time of the newest heartbeat that a peer has echoed, and of the newest confirmation of bulk bytes.
     echo_time: Time,
     progress_time: Option<Time>,
@@ -97,7 +100,7 @@ impl SiteLink {
             estimate: LinkEstimate::new(context, site),
             bulk: BulkSender::default(),
             control: ControlLane::default(),
-            stream_count: StreamCount::default(),
+            transport: LinkTransport::new(context, site),
             echo_time: Time(0),
             progress_time: None,
             is_blocked: false,
@@ -260,6 +263,20 @@ impl SiteLink {
         self.peers[index].close_connection(now, context, id, error);
     }
 
+    pub fn record_transport_sample(&mut self, id: ConnectionId, relay: usize, sample: TransportSample) {
+        let index = self.find_peer_index(relay);
+        self.peers[index].get_streams_mut().record_sample(id, sample);
+        self.transport.record_tcp_sample(sample.tcp);
+    }
+
+    /// Selects the protocol of the next frames. `sum_backlog` returns the bytes that wait in the ranks.
+    pub fn update_transport(&mut self, now: Time, context: &mut Context, sum_backlog: impl FnOnce() -> u64) {
+        let is_padded = self.bulk.padding.needs_padding(now, &self.estimate);
+        if self.transport.update_protocol(now, context, &mut self.estimate, &mut self.peers, is_padded, sum_backlog) {
+            self.estimate.get_controller_mut().repeat_probing();
+        }
+    }
+
     pub fn start_quarantine(&mut self, now: Time, relay: usize) {
         let index = self.find_peer_index(relay);
         self.peers[index].start_quarantine(now);
@@ -378,7 +395,9 @@ impl SiteLink {
         feedback::update_estimate(now, context, &mut self.estimate, &mut self.peers);
         if !self.estimate.is_slow() {
             self.bulk.padding.update_warm_up(now, &mut self.estimate);
-            self.stream_count.update_count(now, context, &mut self.estimate, &self.peers);
+            if self.transport.update_stream_counts(now, context, &self.estimate, &self.peers) {
+                self.estimate.get_controller_mut().repeat_probing();
+            }
         }
         Ok(())
     }
@@ -462,8 +481,9 @@ impl SiteLink {
 
     /// Sends the heartbeats that are due, and with `has_reports` the reports of `local`.
     pub fn send_messages(&mut self, now: Time, context: &mut Context, local: LocalState, has_reports: bool) {
-        let (estimate, control, stream_count) = (&self.estimate, &mut self.control, self.stream_count.get_count());
-        Reporter { now, context, local, estimate, control, stream_count }.send_messages(&mut self.peers, has_reports);
+        let (estimate, control, stream_counts) =
+            (&self.estimate, &mut self.control, self.transport.get_stream_counts());
+        Reporter { now, context, local, estimate, control, stream_counts }.send_messages(&mut self.peers, has_reports);
     }
 
     pub fn discount_pause(&mut self, now: Time, context: &mut Context, duration: Duration, is_long: bool) {
@@ -507,7 +527,7 @@ impl SiteLink {
             }
             match state {
                 LinkState::Fast => {
-                    peer.dial_all(now, context, &self.estimate, self.stream_count.get_count(), is_silent)
+                    peer.dial_all(now, context, &self.estimate, self.transport.get_stream_counts(), is_silent)
                 }
                 _ => peer.dial_single(now, context, dial.filter(|dial| dial.0 == index).map(|dial| dial.1)),
             }
@@ -567,7 +587,7 @@ impl SiteLink {
         }
         if self.state.is_slow() && (needs_reset || !self.estimate.is_slow()) {
             self.estimate.start_slow_state(previous_state == LinkState::Fast && !needs_reset);
-            self.stream_count = StreamCount::default();
+            self.transport.start_slow_state(context);
             self.bulk.start_slow_state(now);
             self.control.start_slow_state();
         } else if !self.state.is_slow() && self.estimate.is_slow() {

@@ -11,7 +11,7 @@ use crate::relay::lan_monitor::LanMonitor;
 use crate::relay::run::membership::REPORT_INTERVAL;
 use crate::relay::timers::Timer;
 use crate::summary::is_fragmented;
-use crate::wire::hop::{PeerHeartbeat, PeerMessage, RunReport, SourceReport, encode_hop_message};
+use crate::wire::hop::{PeerHeartbeat, PeerMessage, RunReport, SourceReport, StreamCounts, encode_hop_message};
 
 /// A relay that has just become live has a share without ranks for this long. It measures the link with padding meanwhile.
 const ATTACHMENT_PERIOD: Duration = Duration::from_secs(5);
@@ -54,7 +54,7 @@ pub(super) struct Reporter<'a> {
     pub local: LocalState<'a>,
     pub estimate: &'a LinkEstimate,
     pub control: &'a mut ControlLane,
-    pub stream_count: usize,
+    pub stream_counts: StreamCounts,
 }
 
 impl Reporter<'_> {
@@ -111,7 +111,7 @@ impl Reporter<'_> {
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
             window: window / source_count,
             delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },
-            stream_count: self.stream_count,
+            requested_streams: self.stream_counts,
             heartbeat_period: period,
             capacity: if estimate.is_slow() { 0 } else { estimate.get_controller().get_capacity() as u64 },
             estimated_capacity: estimate.estimate_capacity() as u64,

@@ -235,8 +235,8 @@ fn select_stream(
         let bytes =
             delivery_bytes.saturating_add(peer.get_streams().get_unconfirmed_bytes() + estimate.get_chunk_length());
         let load = (retry_index != Some(index), (bytes as f64 / peer.get_session().get_weight()) as u64);
-        let idle_streams = peer.get_streams().iter_streams().filter(move |(id, _)| is_idle(*id));
-        idle_streams.map(move |(id, stream)| (load, stream.get_unconfirmed_bytes(), index, id))
+        let streams = peer.get_streams().iter_usable_streams(estimate.get_chunk_length());
+        streams.filter(move |(id, _)| is_idle(*id)).map(move |(id, stream_load)| (load, stream_load, index, id))
     });
     streams.min().map(|(_, _, index, id)| (index, id)).ok_or(Blockage::NoStream)
 }

@@ -38,7 +38,7 @@ impl SiteLink {
             outbound_connections,
             inbound_connections,
             stream_count: peer.get_streams().iter_streams().len(),
-            has_udp_stream: peer.get_connections().has_udp_stream(context),
+            has_udp_stream: peer.get_connections().has_udp_stream(),
             udp_dial_duration: peer.get_connections().get_udp_dial_start().map(|time| now - time),
             delivered_bytes: own_report.map_or(0, |report| report.read_bytes),
             received_bytes: peer.describe_source(now, false).read_bytes,
@@ -58,6 +58,7 @@ impl SiteLink {
             backlog_bytes,
             progress_age: self.progress_time.map(|time| now - time),
             payload_wait,
+            transport: self.transport.get_status(now),
         }
     }
 }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use farlink_config::BulkTransport;
-
 use super::dialers::Dialers;
 use super::streams::Streams;
 use crate::connection::HANDSHAKE_TIMEOUT;
@@ -80,19 +78,22 @@ impl PeerConnections {
         self.controls.iter_mut().for_each(|control| control.input_time = now.min(control.input_time + duration));
     }
 
-    /// Returns a stream id that the peer cannot also choose. If the job uses UDP, the id is odd for a QUIC stream.
+    /// Returns a stream id that the peer cannot also choose. The id is odd for a QUIC stream.
     fn create_stream_id(&self, context: &Context, connection: ConnectionId) -> u64 {
         let id = connection.0 * 2 + u64::from(context.relay > self.relay);
-        match context.job.bulk_transport {
-            BulkTransport::Tcp => id,
-            BulkTransport::Udp => id * 2 + u64::from(context.table.is_udp_dial(connection)),
-        }
+        id * 2 + u64::from(context.table.is_udp_dial(connection))
     }
 
     /// Returns whether a QUIC stream exists, whichever side has dialed it.
-    pub fn has_udp_stream(&self, context: &Context) -> bool {
-        context.job.bulk_transport == BulkTransport::Udp
-            && self.streams.iter_streams().any(|(_, stream)| stream.id % 2 == 1)
+    pub fn has_udp_stream(&self) -> bool {
+        self.streams.count_streams(true) > 0
+    }
+
+    pub fn close_udp_streams(&mut self, now: Time, context: &mut Context) {
+        let streams = self.streams.iter_streams().filter(|(_, stream)| stream.uses_udp());
+        for id in streams.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.close_connection(now, context, id, ConnectError::Timeout);
+        }
     }
 
     /// Returns since when this relay has dialed QUIC streams, and has had none of its own.
@@ -102,7 +103,7 @@ impl PeerConnections {
 
     /// Returns the connection that an attempt with this `role` replaces.
     pub fn find_established(&mut self, role: PeerRole) -> Option<ConnectionId> {
-        self.dialers.get_dialer(role.lane, role.slot?).established
+        self.dialers.get_dialer(role.slot?).established
     }
 
     /// Greets the peer on an attempt that has authenticated. Its answer is due within `timeout`.
@@ -117,7 +118,7 @@ impl PeerConnections {
         let (stream_id, identity) = (self.create_stream_id(context, id), context.create_identity(now));
         let client = Client::Relay { relay: context.relay, identity, lane: role.lane, stream_id };
         let hello = context.encode_hello(self.relay, client);
-        let dialer = self.dialers.get_dialer(role.lane, role.slot.expect("a dialed connection has a slot"));
+        let dialer = self.dialers.get_dialer(role.slot.expect("a dialed connection has a slot"));
         dialer.handle_connected(now, &mut context.table, id, hello, timeout.min(HANDSHAKE_TIMEOUT));
     }
 
@@ -131,7 +132,7 @@ impl PeerConnections {
         stream_id: Option<u64>,
     ) {
         if let Some(slot) = role.slot {
-            self.dialers.get_dialer(role.lane, slot).handle_answer(&mut context.table, id);
+            self.dialers.get_dialer(slot).handle_answer(&mut context.table, id);
         }
         let (is_inbound, stream_id) = (role.slot.is_none(), stream_id.unwrap_or(self.create_stream_id(context, id)));
         match role.lane {
@@ -144,7 +145,7 @@ impl PeerConnections {
     pub fn close_connection(&mut self, now: Time, context: &mut Context, id: ConnectionId, error: ConnectError) {
         let Some(Role::Peer(role)) = context.table.get_connection(id).map(|connection| connection.role) else { return };
         match role.slot {
-            Some(slot) => self.dialers.get_dialer(role.lane, slot).handle_failure(now, &mut context.table, id, error),
+            Some(slot) => self.dialers.get_dialer(slot).handle_failure(now, &mut context.table, id, error),
             None => context.table.close_connection(id),
         }
         if !self.streams.remove_stream(context, id)
@@ -198,8 +199,8 @@ impl PeerConnections {
 
     /// Restarts the congestion control of the connections in rotation.
     pub fn restart_congestion_control(&mut self, now: Time, context: &mut Context) {
-        let ids =
-            || self.controls.iter().map(|control| control.id).chain(self.streams.iter_streams().map(|(id, _)| id));
+        let tcp_streams = || self.streams.iter_streams().filter(|(_, stream)| !stream.uses_udp());
+        let ids = || self.controls.iter().map(|control| control.id).chain(tcp_streams().map(|(id, _)| id));
         while self.restart_cursor.1 <= now
             && let Some(id) = ids().filter(|id| *id > self.restart_cursor.0).min().or(ids().min())
         {

@@ -8,17 +8,19 @@ mod dialers;
 mod heartbeat;
 mod measure;
 mod session;
+mod stream_policy;
 mod streams;
+mod udp;
 
 use std::time::Duration;
-
-use farlink_config::BulkTransport;
 
 use self::connections::PeerConnections;
 use self::dialers::{DialPlan, RELAXED_INTERVAL};
 pub(super) use self::heartbeat::HeartbeatSchedule;
 pub(crate) use self::session::Session;
+pub(super) use self::stream_policy::StreamPolicy;
 use self::streams::{Confirmation, Streams};
+use self::udp::UdpSuspension;
 use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use crate::connection::extend_quarantine;
 use crate::relay::api::RelayEvent;
@@ -26,7 +28,7 @@ use crate::relay::context::{Context, PeerRole};
 use crate::relay::succession::Succession;
 use crate::relay::timers::Timer;
 use crate::wire::handshake::RelayIdentity;
-use crate::wire::hop::{PeerHeartbeat, SourceReport};
+use crate::wire::hop::{PeerHeartbeat, SourceReport, StreamCounts};
 use crate::{ConnectError, ConnectionId, Lane, Refusal, Time, WireError};
 
 /// Traffic avoids a peer after this silence plus its response time.
@@ -69,6 +71,9 @@ pub(crate) struct Peer {
     /// Whether no chunk is known to have reached the peer since its connections were lost or stalled.
     is_unverified: bool,
     is_sole_dialer: bool,
+    /// Since when either side has requested QUIC streams, and none exists.
+    udp_request_time: Option<Time>,
+    udp_suspension: UdpSuspension,
     /// Whether the link had `MIN_FAST_PATH_CAPACITY` at the last heartbeat.
     has_fast_path: bool,
     round_trip_time: Option<Duration>,
@@ -91,6 +96,8 @@ impl Peer {
             quarantine_end: None,
             is_unverified: false,
             is_sole_dialer: false,
+            udp_request_time: None,
+            udp_suspension: UdpSuspension::default(),
             has_fast_path: false,
             round_trip_time: None,
             read_bytes: 0,
@@ -431,6 +438,7 @@ impl Peer {
         estimate: &LinkEstimate,
         time: Time,
     ) -> bool {
+        self.suspend_stalled_udp(now, context, estimate, time);
         let timeout = self.compute_stall_timeout(estimate);
         let mut stalled = self.connections.streams.list_stalled_streams(time, timeout);
         let streams = &mut self.connections.streams;
@@ -488,43 +496,37 @@ impl Peer {
         let allowance = if bulk_silence < timeout { CONGESTION_ALLOWANCE } else { Duration::ZERO };
         self.connections.close_silent_controls(now, context, timeout + allowance);
         self.handle_disconnection(now, context);
+        self.close_unusable_udp_streams(now, context, estimate);
         self.connections.restart_congestion_control(now, context);
         let is_silent = is_connected && silence.min(bulk_silence) > suspicion_timeout;
         [is_silent || (is_connected && silence > timeout), is_silent]
     }
 
-    /// Maintains the connections of a fast link, with at least `stream_count` streams.
+    /// Maintains the connections of a fast link, with at least the streams of `own_counts`.
     pub(super) fn dial_all(
         &mut self,
         now: Time,
         context: &mut Context,
         estimate: &LinkEstimate,
-        stream_count: usize,
+        own_counts: StreamCounts,
         is_silent: [bool; 2],
     ) {
         let live_duration = self.live_since.map(|since| now - since);
         self.is_sole_dialer = !self.connections.has_inbound_control()
             && (self.is_sole_dialer
                 || live_duration > Some(INBOUND_TIMEOUT + 3 * self.estimate_response_time(estimate)));
-        // On a slow link, the handshakes of the streams that the peer needs would overflow the queue.
-        let heartbeat = self.session.get_heartbeat().filter(|_| estimate.has_usual_heartbeats());
+        let stream_counts = self.plan_streams(now, context, estimate, own_counts);
+        let requires_udp = stream_counts.tcp == 0;
         let plan = DialPlan {
-            stream_count: match self.is_rate_low() {
-                true => super::stream_count::MIN_STREAM_COUNT,
-                false => heartbeat
-                    .map_or(0, |heartbeat| heartbeat.stream_count)
-                    .clamp(stream_count, super::stream_count::MAX_STREAM_COUNT),
-            },
-            // QUIC has no congestion window here, and on a slow link its retransmissions would displace the heartbeats.
-            uses_udp: context.job.bulk_transport == BulkTransport::Udp
-                && estimate.has_usual_heartbeats()
-                && !self.is_rate_low(),
+            stream_counts,
+            requires_udp,
             is_sole_dialer: self.is_sole_dialer,
             is_urgent: live_duration < Some(RELAXED_INTERVAL),
             has_control_connection: self.connections.is_connected(),
             needs_stream: is_silent[Lane::Control as usize]
                 || self.is_unverified()
-                || self.connections.streams.is_empty(),
+                || self.connections.streams.is_empty()
+                || (!requires_udp && self.connections.streams.count_streams(false) == 0 && stream_counts.udp > 0),
             is_silent,
         };
         let next_time = self.connections.dialers.dial_all(now, context, plan);

@@ -72,6 +72,12 @@ impl Session {
         self.min_round_trip_time
     }
 
+    /// Returns whether the peer has echoed a heartbeat that is at most `allowance` older than a round trip.
+    pub fn has_recent_echo(&self, now: Time, allowance: Duration) -> bool {
+        let echo_time = self.get_heartbeat().and_then(|heartbeat| heartbeat.echo_time);
+        echo_time.zip(self.min_round_trip_time).is_some_and(|(time, least)| now - time < least + allowance)
+    }
+
     pub fn get_queue_delay(&self) -> Duration {
         self.delay.get_queue_delay()
     }

@@ -3,16 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
+use super::stream_policy::{StreamPolicy, StreamSamples};
 use crate::relay::context::Context;
+use crate::relay::link::transport::PacketCounts;
 use crate::relay::unconfirmed::Unconfirmed;
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::hop::PeerHeartbeat;
 use crate::wire::routed::Route;
-use crate::{ConnectionId, Frame, Time};
+use crate::{Action, ConnectionId, Frame, Time, TransportSample};
 
 /// It carries frames in both directions, whichever side dialed it.
 pub(in crate::relay::link) struct Stream {
-    /// The same at both ends.
+    /// The same at both ends, and odd for a QUIC stream.
     pub id: u64,
     pub is_inbound: bool,
     pub start_time: Time,
@@ -27,9 +31,18 @@ pub(in crate::relay::link) struct Stream {
     progress_time: Time,
     /// The count of read bytes that the last heartbeat gave the peer.
     reported_bytes: u64,
+    samples: StreamSamples,
 }
 
 impl Stream {
+    pub fn uses_udp(&self) -> bool {
+        self.id % 2 == 1
+    }
+
+    fn is_stalled(&self, time: Time, timeout: Duration) -> bool {
+        self.unconfirmed.get_bytes() > 0 && time - self.progress_time > timeout
+    }
+
     pub fn get_unconfirmed_bytes(&self) -> u64 {
         self.unconfirmed.get_bytes()
     }
@@ -71,11 +84,73 @@ pub(in crate::relay::link) struct Streams {
     streams: BTreeMap<ConnectionId, Stream>,
     unconfirmed_bytes: u64,
     backlog: BacklogSample,
+    udp_count: usize,
+    /// When the peer last confirmed bytes of any QUIC stream.
+    udp_progress_time: Time,
+    policy: StreamPolicy,
+    /// What the samples since the last request have added.
+    packet_counts: PacketCounts,
 }
 
 impl Streams {
     pub fn iter_streams(&self) -> impl ExactSizeIterator<Item = (ConnectionId, &Stream)> + Clone {
         self.streams.iter().map(|(connection, stream)| (*connection, stream))
+    }
+
+    /// Iterates over the streams that the policy admits for a frame of `length` bytes. Each has its load: a QUIC stream beside
+    /// admitted TCP streams comes last.
+    pub fn iter_usable_streams(&self, length: u64) -> impl Iterator<Item = (ConnectionId, (bool, u64))> {
+        let (policy, has_one_protocol) = (self.policy, self.udp_count == 0 || self.udp_count == self.streams.len());
+        self.streams.iter().filter_map(move |(connection, stream)| {
+            let bytes = stream.unconfirmed.get_bytes();
+            let is_admitted = match stream.uses_udp() {
+                true => policy != StreamPolicy::Tcp,
+                false => policy.admits_tcp_frame(stream.samples.window, bytes, length),
+            };
+            (is_admitted || has_one_protocol).then_some((*connection, (stream.uses_udp(), bytes)))
+        })
+    }
+
+    pub fn set_policy(&mut self, policy: StreamPolicy) {
+        self.policy = policy;
+    }
+
+    /// Returns the number of QUIC streams if `uses_udp`, and otherwise that of TCP streams.
+    pub fn count_streams(&self, uses_udp: bool) -> usize {
+        if uses_udp { self.udp_count } else { self.streams.len() - self.udp_count }
+    }
+
+    /// Requests a sample of each stream that has been busy. Returns the packets that the previous samples have added.
+    pub fn request_samples(&mut self, context: &mut Context) -> PacketCounts {
+        for (connection, stream) in &mut self.streams {
+            if std::mem::replace(&mut stream.samples.is_outdated, stream.unconfirmed.get_bytes() > 0) {
+                context.table.push_action(Action::SampleTransport(*connection));
+            }
+        }
+        std::mem::take(&mut self.packet_counts)
+    }
+
+    pub fn record_sample(&mut self, connection: ConnectionId, sample: TransportSample) {
+        if let Some(stream) = self.streams.get_mut(&connection) {
+            self.packet_counts = self.packet_counts.add_counts(stream.samples.add_sample(sample));
+        }
+    }
+
+    /// Applies idle periods to the windows of the TCP streams, and returns their sum.
+    pub fn update_windows(&mut self, now: Time) -> u64 {
+        let update_window = |stream: &mut Stream| {
+            if stream.unconfirmed.get_bytes() == 0 {
+                stream.samples.record_idle_period(now, stream.progress_time);
+            }
+            stream.samples.window
+        };
+        self.streams.values_mut().filter(|stream| !stream.uses_udp()).map(update_window).sum()
+    }
+
+    /// Returns whether a QUIC stream had stalled for `timeout` at `time`, and no other had made progress meanwhile.
+    pub fn has_udp_stall(&self, time: Time, timeout: Duration) -> bool {
+        time - self.udp_progress_time > timeout
+            && self.streams.values().any(|stream| stream.uses_udp() && stream.is_stalled(time, timeout))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,13 +181,16 @@ impl Streams {
             confirmed_bytes: INITIAL_BYTE_COUNT,
             progress_time: now,
             reported_bytes: INITIAL_BYTE_COUNT,
+            samples: StreamSamples::default(),
         };
+        self.udp_count += usize::from(stream.uses_udp());
         assert!(self.streams.insert(connection, stream).is_none(), "{connection:?} is adopted twice");
     }
 
     /// Reports the stream's frames as lost, and returns whether it existed.
     pub fn remove_stream(&mut self, context: &mut Context, connection: ConnectionId) -> bool {
         let Some(stream) = self.streams.remove(&connection) else { return false };
+        self.udp_count -= usize::from(stream.uses_udp());
         self.unconfirmed_bytes -= stream.unconfirmed.get_bytes();
         assert!(!self.streams.is_empty() || self.unconfirmed_bytes == 0, "bytes are unconfirmed without a stream");
         self.backlog.start_bytes = self.backlog.start_bytes.saturating_sub(stream.unconfirmed.get_bytes());
@@ -136,6 +214,7 @@ impl Streams {
         }
         stream.unconfirmed.add_frame(context.table.send_frame(connection, frame), length, route);
         stream.last_write = (now, length + if stream.last_write.0 == now { stream.last_write.1 } else { 0 });
+        stream.samples.is_outdated = true;
         self.unconfirmed_bytes += length;
     }
 
@@ -147,8 +226,9 @@ impl Streams {
 
     pub fn confirm_bytes(&mut self, now: Time, heartbeat: &PeerHeartbeat) -> Confirmation {
         let mut confirmation = Confirmation::default();
+        let counts = FxHashMap::from_iter(heartbeat.stream_counts.iter().copied());
         for (connection, stream) in &mut self.streams {
-            let Some(&(_, count)) = heartbeat.stream_counts.iter().find(|(id, _)| *id == stream.id) else {
+            let Some(&count) = counts.get(&stream.id) else {
                 confirmation.half_open.extend((heartbeat.is_complete && stream.is_listed).then_some(*connection));
                 continue;
             };
@@ -157,6 +237,9 @@ impl Streams {
                 self.backlog.confirmed_bytes =
                     self.backlog.confirmed_bytes.saturating_add(count - stream.confirmed_bytes);
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
+                if stream.uses_udp() {
+                    self.udp_progress_time = now;
+                }
                 let released_bytes = stream.unconfirmed.confirm_frames(count);
                 self.unconfirmed_bytes -= released_bytes;
                 if released_bytes > 0 && stream.unconfirmed.get_bytes() == 0 {
@@ -179,8 +262,10 @@ impl Streams {
 
     /// Returns the streams whose bytes had made no progress for `timeout` at `time`.
     pub fn list_stalled_streams(&self, time: Time, timeout: Duration) -> Vec<ConnectionId> {
-        let is_stalled = |stream: &Stream| stream.unconfirmed.get_bytes() > 0 && time - stream.progress_time > timeout;
-        self.iter_streams().filter(|(_, stream)| is_stalled(stream)).map(|(connection, _)| connection).collect()
+        self.iter_streams()
+            .filter(|(_, stream)| stream.is_stalled(time, timeout))
+            .map(|(connection, _)| connection)
+            .collect()
     }
 
     /// Returns, once in each `period`, whether the peer has confirmed less than half of what it then had outstanding.

@@ -1,0 +1,312 @@
+//! The protocol and the number of the bulk streams toward one site.
+//!
+//! TCP costs the least processor time, and QUIC has no window that loss, an idle period or a firewall could shrink. A pair
+//! of relays keeps streams of both, and the sender selects one for each frame. A change of the protocol therefore closes
+//! nothing and loses nothing, and each direction decides for itself.
+
+mod comparison;
+mod loss;
+mod status;
+mod stream_count;
+
+use std::time::Duration;
+
+use farlink_config::{BulkTransport, Job};
+
+use self::comparison::Comparison;
+use self::loss::LossFilter;
+pub(super) use self::loss::PacketCounts;
+pub use self::status::{StreamLimit, TransportReason, TransportStatus};
+pub(super) use self::stream_count::MIN_STREAM_COUNT;
+use self::stream_count::StreamCount;
+use super::estimate::LinkEstimate;
+use super::peer::{Peer, StreamPolicy};
+use crate::relay::api::RelayEvent;
+use crate::relay::context::Context;
+use crate::wire::hop::StreamCounts;
+use crate::{CongestionControl, MAX_PAYLOAD_LENGTH, TcpSample, Time};
+
+/// The most QUIC streams between two relays.
+pub const MAX_UDP_STREAM_COUNT: usize = 64;
+const UPDATE_INTERVAL: Duration = Duration::from_millis(45);
+/// Busy streams are sampled at this interval.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
+/// The random loss from which QUIC is faster than BBR, and than Reno and CUBIC.
+const MAX_BBR_LOSS: f64 = 4e-4;
+const MAX_LOSS_BASED_LOSS: f64 = 4e-5;
+/// A link counts as lossy until this many sampling periods with traffic have stayed below that loss.
+const LOSS_HOLD_COUNT: u32 = 50;
+/// With a longer queue, the link is full, and more streams gain nothing.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(3);
+/// The loss within `QUEUE_HOLD_DURATION` of a queue of this length is that queue's overflow.
+const MIN_OVERFLOW_DELAY: Duration = Duration::from_millis(10);
+const QUEUE_HOLD_DURATION: Duration = Duration::from_millis(200);
+/// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
+const DEFAULT_STREAM_WINDOW: f64 = 2e6;
+pub(super) const MAX_UNSCALED_WINDOW: u64 = 65_535;
+/// A loss-based stream keeps this many segments in flight, divided by the square root of the loss.
+const LOSS_WINDOW_FACTOR: f64 = 1.2;
+/// Streams are short if their frames take more than this many rounds, or if that fraction of them accepts no frame.
+const MAX_TRANSIT_ROUND_COUNT: f64 = 1.5;
+const MIN_BLOCKED_FRACTION: f64 = 0.7;
+/// Below this many bytes per second, the handshakes of further streams would displace payload.
+const MIN_GROWTH_RATE: f64 = 3e5;
+/// The limit of a chunk on streams with small windows. A longer one takes three round trips from a new congestion window,
+/// and overflows the default receive buffer of a UDP socket.
+const SMALL_CHUNK_LENGTH: u64 = 192 << 10;
+/// A chunk also fits a known window, down to this length.
+const MIN_WINDOW_CHUNK_LENGTH: u64 = 48 << 10;
+/// A transfer outlasts TCP's slow start if its backlog takes this many rounds, or once it has run for that many.
+const LONG_BACKLOG_ROUND_COUNT: f64 = 10.0;
+const LONG_TRANSFER_ROUND_COUNT: u32 = 40;
+/// The delivery rate describes a transfer from this round on.
+const STEADY_ROUND_COUNT: u32 = 4;
+
+/// Returns the most TCP streams between a relay of `site` and one of `other_site`.
+pub fn compute_max_tcp_stream_count(job: &Job, site: usize, other_site: usize) -> usize {
+    let relay_count = job.sites[site].relays.len().max(job.sites[other_site].relays.len());
+    (512 / relay_count.max(1)).clamp(64, 256)
+}
+
+pub(super) struct LinkTransport {
+    site: usize,
+    tcp_count: StreamCount,
+    udp_count: StreamCount,
+    /// Whether the link has needed QUIC. Its streams then remain, for the next change.
+    needs_udp_streams: bool,
+    uses_udp: bool,
+    reason: TransportReason,
+    loss: LossFilter,
+    loss_hold_count: u32,
+    comparison: Comparison,
+    /// The newest sample of any TCP stream.
+    tcp_sample: Option<TcpSample>,
+    update_time: Time,
+    sample_time: Time,
+    /// When the link last had a queue of `MIN_OVERFLOW_DELAY` or delayed heartbeats, and when it was last idle.
+    congestion_time: Time,
+    idle_time: Time,
+}
+
+impl LinkTransport {
+    pub fn new(context: &Context, site: usize) -> Self {
+        let setting = context.job.bulk_transport;
+        Self {
+            site,
+            tcp_count: StreamCount::new(compute_max_tcp_stream_count(&context.job, context.site, site)),
+            udp_count: StreamCount::new(MAX_UDP_STREAM_COUNT),
+            needs_udp_streams: setting == BulkTransport::Udp,
+            uses_udp: setting == BulkTransport::Udp,
+            reason: if setting == BulkTransport::Auto {
+                TransportReason::TcpSuffices
+            } else {
+                TransportReason::Configured
+            },
+            loss: LossFilter::default(),
+            loss_hold_count: 0,
+            comparison: Comparison::default(),
+            tcp_sample: None,
+            update_time: Time(0),
+            sample_time: Time(0),
+            congestion_time: Time(0),
+            idle_time: Time(0),
+        }
+    }
+
+    /// Forgets the stream counts. The loss and the limits of the path remain, for the next fast state.
+    pub fn start_slow_state(&mut self, context: &Context) {
+        let Self { tcp_count, udp_count, .. } = Self::new(context, self.site);
+        (self.tcp_count, self.udp_count) = (tcp_count, udp_count);
+    }
+
+    pub fn get_stream_counts(&self) -> StreamCounts {
+        let udp = if self.needs_udp_streams { self.udp_count.get_count() } else { 0 };
+        StreamCounts { tcp: self.tcp_count.get_count(), udp }
+    }
+
+    pub fn record_tcp_sample(&mut self, sample: Option<TcpSample>) {
+        self.tcp_sample = sample.or(self.tcp_sample);
+    }
+
+    fn get_congestion_control(&self) -> Option<CongestionControl> {
+        self.tcp_sample.map(|sample| sample.congestion_control)
+    }
+
+    fn find_stream_limit(&self) -> Option<StreamLimit> {
+        let is_unscaled = self.tcp_sample.is_some_and(|sample| !sample.has_window_scaling);
+        (is_unscaled.then_some(StreamLimit::NoWindowScaling))
+            .or((self.loss_hold_count > 0).then_some(StreamLimit::Loss))
+            .or(self.tcp_count.has_doubled().then_some(StreamLimit::Window))
+    }
+
+    /// Returns the bytes that one TCP stream can keep in flight, as far as the samples tell.
+    fn estimate_tcp_window(&self, estimate: &LinkEstimate) -> f64 {
+        let Some(sample) = self.tcp_sample else { return DEFAULT_STREAM_WINDOW };
+        let limit = if sample.has_window_scaling { DEFAULT_STREAM_WINDOW } else { MAX_UNSCALED_WINDOW as f64 };
+        match estimate.get_segment_size().filter(|_| sample.congestion_control != CongestionControl::Bbr) {
+            Some(size) => limit.min(LOSS_WINDOW_FACTOR * f64::from(size) / self.loss.get_random_loss().sqrt()),
+            None => limit,
+        }
+    }
+
+    /// Adapts the stream counts of a fast link to a heartbeat. Returns whether limited streams have got reinforcement.
+    pub fn update_stream_counts(
+        &mut self,
+        now: Time,
+        context: &Context,
+        estimate: &LinkEstimate,
+        peers: &[Peer],
+    ) -> bool {
+        let pair_count = peers.len() * context.job.sites[context.site].relays.len();
+        let queue_delay = estimate.get_measurement().queue_delay;
+        let is_delayed = !iter_live_peers(peers).all(|peer| has_current_feedback(now, estimate, peer));
+        let is_congested = is_delayed || queue_delay > MAX_QUEUE_DELAY;
+        if is_delayed || queue_delay > MIN_OVERFLOW_DELAY {
+            self.congestion_time = now;
+        }
+        // A peer that QUIC does not reach gets TCP in any case.
+        let needs_tcp = !self.uses_udp || iter_live_peers(peers).any(|peer| peer.is_udp_blocked(now));
+        let window = if needs_tcp { self.estimate_tcp_window(estimate) } else { DEFAULT_STREAM_WINDOW };
+        let has_grown = self.tcp_count.cover_capacity(now, estimate, pair_count, window);
+        self.udp_count.cover_capacity(now, estimate, pair_count, DEFAULT_STREAM_WINDOW);
+
+        let is_fast = estimate.has_usual_heartbeats() && estimate.get_measurement().delivery_rate > MIN_GROWTH_RATE;
+        let open_counts = iter_live_peers(peers).map(|peer| peer.get_streams().count_streams(self.uses_udp));
+        let open_count = open_counts.max().unwrap_or(0);
+        let is_short = !is_congested && is_fast && has_shortage(context, estimate, peers, self.uses_udp);
+        let count = if self.uses_udp { &mut self.udp_count } else { &mut self.tcp_count };
+        count.record_shortage(now, estimate, is_short, open_count) || (has_grown && window < DEFAULT_STREAM_WINDOW)
+    }
+
+    /// Samples the streams, and tells each peer which of its streams to use. `sum_backlog` returns the bytes that wait in
+    /// the ranks, and with `is_padded` the link is being measured. Returns whether the protocol has changed.
+    pub fn update_protocol(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        estimate: &mut LinkEstimate,
+        peers: &mut [Peer],
+        is_padded: bool,
+        sum_backlog: impl FnOnce() -> u64,
+    ) -> bool {
+        if now - self.update_time < UPDATE_INTERVAL {
+            return false;
+        }
+        self.update_time = now;
+        if now - self.sample_time >= SAMPLE_INTERVAL && !estimate.is_slow() {
+            self.sample_streams(now, context, estimate, peers);
+        }
+        let (round_duration, rate) = (estimate.get_round_duration(), estimate.get_measurement().delivery_rate);
+        if !estimate.is_transferring(now) {
+            self.idle_time = now;
+        }
+        let has_long_backlog = sum_backlog() as f64
+            > LONG_BACKLOG_ROUND_COUNT * round_duration.as_secs_f64() * estimate.estimate_capacity();
+        if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
+            self.comparison.add_sample(now, self.uses_udp, rate);
+        }
+
+        let old_choice = (self.uses_udp, self.reason);
+        if context.job.bulk_transport == BulkTransport::Auto {
+            self.select_protocol(now, estimate, peers);
+        }
+        if (self.uses_udp, self.reason) != old_choice {
+            context.push_event(RelayEvent::TransportChanged { site: self.site, status: self.get_status(now) });
+        }
+
+        let tcp_window: u64 = peers.iter_mut().map(|peer| peer.get_streams_mut().update_windows(now)).sum();
+        let is_in_slow_start = self.reason == TransportReason::SlowStart
+            && tcp_window < estimate.convert_to_bytes(estimate.get_measurement().round_trip_time);
+        let policy = match (self.uses_udp, is_in_slow_start) {
+            (true, _) => StreamPolicy::Udp,
+            (false, false) => StreamPolicy::Tcp,
+            _ if has_long_backlog || is_padded || now - self.idle_time > LONG_TRANSFER_ROUND_COUNT * round_duration => {
+                StreamPolicy::GrowWindows
+            }
+            _ => StreamPolicy::WithinWindows,
+        };
+        peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
+        estimate.set_max_chunk_length(self.compute_max_chunk_length(estimate, policy));
+        self.uses_udp != old_choice.0
+    }
+
+    /// Ends a sampling period, and requests the samples of the next one.
+    fn sample_streams(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate, peers: &mut [Peer]) {
+        self.sample_time = now;
+        let counts = peers.iter_mut().map(|peer| {
+            // The packets toward a silent peer are lost in an outage.
+            let counts = peer.get_streams_mut().request_samples(context);
+            if peer.is_live() && has_current_feedback(now, estimate, peer) { counts } else { PacketCounts::default() }
+        });
+        let counts = counts.fold(PacketCounts::default(), PacketCounts::add_counts);
+        if now - self.congestion_time > QUEUE_HOLD_DURATION && self.loss.add_period(counts) {
+            let has_bbr = self.get_congestion_control() == Some(CongestionControl::Bbr);
+            let is_lossy = self.loss.get_random_loss() >= if has_bbr { MAX_BBR_LOSS } else { MAX_LOSS_BASED_LOSS };
+            self.loss_hold_count = if is_lossy { LOSS_HOLD_COUNT } else { self.loss_hold_count.saturating_sub(1) };
+        }
+    }
+
+    fn select_protocol(&mut self, now: Time, estimate: &LinkEstimate, peers: &[Peer]) {
+        // More streams remove a limit of the window at no cost.
+        let is_limited = self.find_stream_limit() > Some(StreamLimit::Window) || self.tcp_count.is_exhausted(now);
+        let has_idle_restart = self.get_congestion_control() == Some(CongestionControl::LossBasedWithIdleRestart);
+        let has_udp_stream = iter_live_peers(peers).any(|peer| peer.get_streams().count_streams(true) > 0);
+        self.needs_udp_streams |= is_limited || has_idle_restart;
+        self.reason = match () {
+            () if estimate.is_slow() || !estimate.has_usual_heartbeats() => TransportReason::SlowLink,
+            () if !is_limited && !has_idle_restart => TransportReason::TcpSuffices,
+            () if !has_udp_stream && iter_live_peers(peers).any(|peer| peer.is_udp_blocked(now)) => {
+                TransportReason::UdpBlocked
+            }
+            () if !is_limited => TransportReason::SlowStart,
+            () if self.comparison.is_udp_slower(now) => TransportReason::UdpSlower,
+            () => TransportReason::TcpLimited,
+        };
+        self.uses_udp = self.reason == TransportReason::TcpLimited;
+    }
+
+    fn compute_max_chunk_length(&self, estimate: &LinkEstimate, policy: StreamPolicy) -> u64 {
+        if policy != StreamPolicy::Tcp {
+            return SMALL_CHUNK_LENGTH;
+        }
+        let limit = if self.tcp_count.has_doubled() { SMALL_CHUNK_LENGTH } else { MAX_PAYLOAD_LENGTH as u64 };
+        (self.estimate_tcp_window(estimate) as u64).clamp(MIN_WINDOW_CHUNK_LENGTH, limit)
+    }
+
+    pub fn get_status(&self, now: Time) -> TransportStatus {
+        let count = if self.uses_udp { &self.udp_count } else { &self.tcp_count };
+        TransportStatus {
+            uses_udp: self.uses_udp,
+            reason: self.reason,
+            loss_per_million: (self.loss.compute_mean_loss() * 1e6).round() as u32,
+            congestion_control: self.get_congestion_control(),
+            stream_limit: self.find_stream_limit(),
+            streams_per_peer: count.get_count(),
+            is_short_of_streams: count.is_exhausted(now),
+        }
+    }
+}
+
+fn iter_live_peers(peers: &[Peer]) -> impl Iterator<Item = &Peer> + Clone {
+    peers.iter().filter(|peer| peer.is_live() && !peer.is_rate_low())
+}
+
+/// Heartbeats that a slowed link has delayed still report the earlier delivery rate and an empty queue.
+fn has_current_feedback(now: Time, estimate: &LinkEstimate, peer: &Peer) -> bool {
+    !estimate.is_transferring(now) || peer.get_session().has_recent_echo(now, estimate.get_round_duration())
+}
+
+/// Returns whether the streams of one protocol hold frames back, whatever the cause.
+fn has_shortage(context: &Context, estimate: &LinkEstimate, peers: &[Peer], uses_udp: bool) -> bool {
+    let (mut count, mut blocked_count, mut unconfirmed_bytes) = (0, 0, 0);
+    for (id, stream) in iter_live_peers(peers).flat_map(|peer| peer.get_streams().iter_streams()) {
+        if stream.uses_udp() == uses_udp {
+            count += 1;
+            blocked_count += u32::from(context.table.get_connection(id).is_some_and(|connection| !connection.is_idle));
+            unconfirmed_bytes += stream.get_unconfirmed_bytes();
+        }
+    }
+    let max_bytes = estimate.convert_to_bytes(estimate.get_round_duration().mul_f64(MAX_TRANSIT_ROUND_COUNT));
+    unconfirmed_bytes > max_bytes + 4 * estimate.get_chunk_length()
+        || f64::from(blocked_count) > MIN_BLOCKED_FRACTION * f64::from(count)
+}

@@ -1,0 +1,176 @@
+//! The choice between TCP and QUIC, and the number of streams, in virtual time.
+
+mod seeds;
+
+use farlink_config::BulkTransport;
+use farlink_scenario::{Report, Scenario};
+use farlink_sim::{FAMILIES, Family, Serialization, run_campaign};
+
+use self::seeds::{run_seeds, simulate_text};
+
+const FIREWALL: &str = r#"{ action = "remove_window_scaling", from_launch = true }"#;
+const NO_UDP: &str = r#"{ action = "drop_udp", from_launch = true }"#;
+
+/// Simulates four exchanges of 1.3 s each on a link of 400 Mbps. `settings` are top-level keys.
+fn simulate_exchanges(seed: u64, settings: &str, link: &str, faults: &str) -> Report {
+    let idle = if settings.contains("slow_start_after_idle") { "2s" } else { "0s" };
+    let text = format!(
+        r#"{settings}
+        site = [{{ name = "a", ranks = 4, start_delay = "5s" }}, {{ name = "b", ranks = 4, start_delay = "5s" }}]
+        link = {{ rate = "400 Mbps", mtu = 1500, {link} }}
+        workload = {{ exchanges = 4, bytes = "60 MB", pairs = 12, control_messages = 0, idle = "{idle}" }}
+        fault = [{faults}]"#
+    );
+    simulate_text(seed, &text)
+}
+
+fn list_floor_ratios(report: &Report) -> Vec<f64> {
+    let exchanges = report.measurements.exchanges.iter();
+    exchanges.map(|exchange| exchange.duration.unwrap().div_duration_f64(exchange.floor)).collect()
+}
+
+/// Returns the part of the bulk bytes that QUIC has carried.
+fn compute_udp_fraction(report: &Report) -> f64 {
+    let counters = &report.measurements.counters;
+    counters["traffic.wan_udp_bytes"] as f64 / counters["traffic.wan_bulk_bytes"] as f64
+}
+
+/// Requires that the exchanges after the first stay below `max_ratio`, and that nothing is resent.
+fn assert_outcome(settings: &str, link: &str, faults: &str, max_ratio: f64, udp_range: std::ops::RangeInclusive<f64>) {
+    run_seeds(3, |seed| {
+        let report = simulate_exchanges(seed, settings, link, faults);
+        let (ratios, udp_fraction) = (list_floor_ratios(&report), compute_udp_fraction(&report));
+        println!("{settings} {link} {faults}, seed {seed}: {ratios:.3?}, {udp_fraction:.3} by UDP");
+        assert!(ratios[1..].iter().all(|ratio| *ratio < max_ratio), "seed {seed}: {ratios:?}");
+        assert!(udp_range.contains(&udp_fraction), "seed {seed}: {udp_fraction}");
+    });
+}
+
+#[test]
+fn clean_link_stays_on_tcp() {
+    assert_outcome("", "", "", 1.06, 0.0..=0.0);
+}
+
+#[test]
+fn overflow_of_a_shallow_queue_is_no_reason_for_udp() {
+    assert_outcome("", r#"queue = "5ms""#, "", 2.0, 0.0..=0.0);
+}
+
+#[test]
+fn lossy_link_changes_to_udp() {
+    assert_outcome("", "loss = 0.001", "", 1.15, 0.6..=1.0);
+    assert_outcome("", "loss = 0.01", "", 1.25, 0.6..=1.0);
+}
+
+#[test]
+fn lossy_link_with_one_relay_stays_near_its_capacity() {
+    let text = r#"site = [
+            { name = "ocean", ranks = 4, relays = 1, start_delay = "4s" },
+            { name = "atmosphere", ranks = 4, relays = 1, start_delay = "4s" },
+        ]
+        link = { rate = "1 Gbps", loss = 0.01, jitter = "2ms" }
+        workload = { exchanges = 2, bytes = "100 MB", pairs = 8, control_messages = 0 }"#;
+    run_seeds(21, |seed| {
+        let ratios = list_floor_ratios(&simulate_text(seed, text));
+        assert!(ratios[1] < 2.0, "seed {seed}: {ratios:?}");
+    });
+}
+
+#[test]
+fn configured_transport_is_kept() {
+    assert_outcome(r#"bulk_transport = "tcp""#, "loss = 0.0001", "", 2.0, 0.0..=0.0);
+    assert_outcome(r#"bulk_transport = "udp""#, "", "", 1.06, 0.99..=1.0);
+}
+
+#[test]
+fn firewall_without_window_scaling_is_bypassed_by_udp() {
+    assert_outcome("", "", FIREWALL, 1.06, 0.9..=1.0);
+}
+
+#[test]
+fn firewall_without_window_scaling_and_udp_gets_more_streams() {
+    assert_outcome("", "", &format!("{FIREWALL}, {NO_UDP}"), 1.2, 0.0..=0.0);
+}
+
+#[test]
+fn lossy_link_without_udp_gets_more_streams() {
+    assert_outcome("", "loss = 0.001", NO_UDP, 1.6, 0.0..=0.0);
+}
+
+#[test]
+fn policer_of_each_flow_gets_more_streams() {
+    let policer = r#"{ action = "police_flows", rate = "10 Mbps", from_launch = true }"#;
+    assert_outcome("", "", policer, 2.0, 0.0..=1.0);
+    assert_outcome("", "", &format!("{policer}, {NO_UDP}"), 2.0, 0.0..=0.0);
+}
+
+#[test]
+fn udp_covers_only_the_slow_start_after_an_idle_period() {
+    assert_outcome("slow_start_after_idle = true", "", "", 1.06, 0.01..=0.35);
+}
+
+#[test]
+fn message_after_an_idle_period_needs_no_slow_start() {
+    let text = r#"site = [{ name = "a", ranks = 1, start_delay = "5s" }, { name = "b", ranks = 1, start_delay = "5s" }]
+        link = { rate = "1 Gbps", mtu = 1500 }
+        workload = { exchanges = 3, shape = "one-pair", bytes = "1 MiB", messages_per_pair = 1, control_messages = 0, idle = "5s" }"#;
+    run_seeds(3, |seed| {
+        let measure_ratio = |settings| list_floor_ratios(&simulate_text(seed, &format!("{settings}\n{text}")))[2];
+        let ratios = ["", "slow_start_after_idle = true", "slow_start_after_idle = true\nbulk_transport = 'tcp'"]
+            .map(measure_ratio);
+        assert!(ratios[1] < 1.1 * ratios[0] && ratios[2] > 2.0 * ratios[0], "seed {seed}: {ratios:?}");
+    });
+}
+
+#[test]
+fn link_changes_to_udp_and_back_without_a_resend() {
+    let text = r#"site = [{ name = "a", ranks = 4, start_delay = "5s" }, { name = "b", ranks = 4, start_delay = "5s" }]
+        link = { rate = "200 Mbps", mtu = 1500 }
+        workload = { exchanges = 16, bytes = "30 MB", pairs = 12, control_messages = 0 }
+        fault = [{ action = "loss", probability = 0.002, exchange = 2, progress = 0.5, until_exchange = 5 }]"#;
+    run_seeds(3, |seed| {
+        let report = simulate_text(seed, text);
+        let (ratios, udp_fraction) = (list_floor_ratios(&report), compute_udp_fraction(&report));
+        println!("{ratios:.3?} {udp_fraction}");
+        assert!((0.1..0.55).contains(&udp_fraction) && ratios[3] < 1.2, "seed {seed}: {ratios:?}, {udp_fraction}");
+        assert_eq!(report.measurements.counters["rank.resent_bytes"], 0, "seed {seed}");
+    });
+}
+
+#[test]
+fn link_falls_back_to_tcp_when_udp_stops_passing() {
+    let faults = r#"{ action = "drop_udp", exchange = 2, progress = 0.3 }"#;
+    run_seeds(3, |seed| {
+        let report = simulate_exchanges(seed, "", "", &format!("{FIREWALL}, {faults}"));
+        let ratios = list_floor_ratios(&report);
+        println!("{ratios:.3?}");
+        assert!(ratios[1] < 3.0 && ratios[3] < 1.2, "seed {seed}: {ratios:?}");
+    });
+}
+
+#[test]
+fn changes_of_the_transport_only_delay_beside_an_outage() {
+    let family = Family::find_by_name("transport-change-outage").unwrap();
+    let create_scenario = |seed| family.create_scenario(seed, None);
+    let campaign = run_campaign(0..100, Serialization::CorruptedFrames, create_scenario, |_| {}).unwrap();
+    assert_eq!((campaign.failures, campaign.error_seed_count), (Vec::new(), 0));
+}
+
+/// The other tests of the families have no reason to use QUIC, unless they lose packets.
+#[test]
+fn every_small_family_keeps_its_promises_with_udp() {
+    let families = Vec::from_iter(
+        FAMILIES
+            .iter()
+            .filter(|family| !["many-pairs", "flood", "scattered"].iter().any(|name| family.name.starts_with(name))),
+    );
+    let seed_count = std::env::var("FARLINK_SEED_COUNT").map_or(4, |text| text.parse().unwrap());
+    let create_scenario = |index: u64| {
+        let (family, seed) = (families[index as usize % families.len()], index / families.len() as u64);
+        let is_configured = seed % 2 == 1 && !family.name.starts_with("transport-change");
+        let bulk_transport = if is_configured { BulkTransport::Udp } else { BulkTransport::Auto };
+        Scenario { bulk_transport, slow_start_after_idle: true, ..family.create_scenario(seed, None) }
+    };
+    let indexes = 0..seed_count * families.len() as u64;
+    assert_eq!(run_campaign(indexes, Serialization::CorruptedFrames, create_scenario, |_| {}).unwrap().failures, []);
+}
