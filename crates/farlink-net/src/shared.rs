@@ -202,6 +202,7 @@ impl<E: Engine> Shared<E> {
     pub fn run_tasks(&self, caller: &mut Caller, mut tasks: VecDeque<Task>) {
         while let Some(mut task) = tasks.pop_front() {
             let start_time = Instant::now();
+            task.seal_payload(crate::sealed::create_payload_cipher);
             let interrupted_worker = loop {
                 if task.process_step() {
                     break None;

@@ -80,8 +80,10 @@ pub(crate) fn collect_frames(engine: &mut impl Engine, now: Time, id: Connection
     while batch_size < WRITE_BATCH_SIZE {
         let Some(frame) = engine.poll_frame(now, id) else { return false };
         // A write has at most one sealed payload.
-        batch_size +=
-            if frame.get_payload_length() < MIN_SEALED_LENGTH { frame.get_length() } else { WRITE_BATCH_SIZE };
+        batch_size = match frame.get_payload_length() {
+            ..MIN_SEALED_LENGTH => batch_size + frame.get_length(),
+            _ => WRITE_BATCH_SIZE - usize::from(frame.has_trailer()),
+        };
         frames.push(frame);
     }
     true

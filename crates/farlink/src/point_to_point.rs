@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use farlink_proto::{Envelope, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest};
 use farlink_runtime::SourceWatch;
+use parking_lot::Mutex;
 
 use crate::assembler::{Assembler, unpack_message};
 use crate::element::{pack_range, unpack_elements};
@@ -77,8 +78,8 @@ pub(crate) type StatusCheck = fn(Status) -> Result<Status>;
 
 /// A slice of elements that the endpoint owns until the operation completes.
 pub(crate) struct SliceBuffer<B> {
-    /// Absent once the program has it back.
-    slice: Option<B>,
+    /// Absent once the program has it back. Several threads read a send buffer, and `B` need not be `Sync`.
+    slice: Mutex<Option<B>>,
     assembler: Assembler,
 }
 
@@ -86,23 +87,23 @@ const HAS_SLICE: &str = "the buffer holds its slice until the operation complete
 
 impl<B> SliceBuffer<B> {
     pub fn new(slice: B) -> Self {
-        Self { slice: Some(slice), assembler: Assembler::default() }
+        Self { slice: Mutex::new(Some(slice)), assembler: Assembler::default() }
     }
 }
 
 impl<B> Drop for SliceBuffer<B> {
     fn drop(&mut self) {
-        abort_on_panic(|| drop(self.slice.take()));
+        abort_on_panic(|| drop(self.slice.get_mut().take()));
     }
 }
 
 impl<T: Element, B: Deref<Target = [T]> + Send + 'static> SendBuffer for SliceBuffer<B> {
     fn get_length(&self) -> u64 {
-        abort_on_panic(|| (self.slice.as_deref().expect(HAS_SLICE).len() * T::PACKED_SIZE) as u64)
+        abort_on_panic(|| (self.slice.lock().as_deref().expect(HAS_SLICE).len() * T::PACKED_SIZE) as u64)
     }
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
-        abort_on_panic(|| pack_range(self.slice.as_deref().expect(HAS_SLICE), offset as usize, destination));
+        abort_on_panic(|| pack_range(self.slice.lock().as_deref().expect(HAS_SLICE), offset as usize, destination));
     }
 }
 
@@ -117,13 +118,21 @@ impl<T: Element, B: DerefMut<Target = [T]> + Send + 'static> ReceiveBuffer for S
 
     fn write_range(&mut self, offset: u64, source: &[u8]) {
         let Self { slice, assembler } = self;
-        abort_on_panic(|| assembler.unpack_range(slice.as_deref_mut().expect(HAS_SLICE), offset as usize, source));
+        abort_on_panic(|| {
+            assembler.unpack_range(slice.get_mut().as_deref_mut().expect(HAS_SLICE), offset as usize, source)
+        });
     }
 }
 
 /// Returns the slice of a completed operation.
 pub(crate) fn recover_slice<B: 'static>(buffer: Box<dyn Any + Send>) -> B {
-    buffer.downcast::<SliceBuffer<B>>().expect("the endpoint returns the posted buffer").slice.take().expect(HAS_SLICE)
+    buffer
+        .downcast::<SliceBuffer<B>>()
+        .expect("the endpoint returns the posted buffer")
+        .slice
+        .get_mut()
+        .take()
+        .expect(HAS_SLICE)
 }
 
 /// Point-to-point operations.

@@ -4,6 +4,7 @@
 //! frame carries the key and the tag through TLS in place of the payload. So the key has the forward secrecy of TLS,
 //! the tag binds the ciphertext to its header, and no key is used twice, whatever is resent or restarted.
 
+mod cipher;
 mod pipe;
 mod socket;
 #[cfg(test)]
@@ -14,9 +15,10 @@ use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
-use farlink_proto::{Ciphertext, Frame, PooledBuffer};
+use farlink_proto::{Ciphertext, Frame, PayloadCipher, PooledBuffer};
 use parking_lot::Mutex;
 
+use self::cipher::Encryptor;
 use self::pipe::Pipe;
 pub use self::pipe::{get_piped_bytes, get_spliced_bytes};
 pub(crate) use self::socket::{SectionSocket, encode_plain_records};
@@ -25,6 +27,8 @@ pub(crate) use self::socket::{SectionSocket, encode_plain_records};
 pub(crate) const MIN_SEALED_LENGTH: usize = 32 << 10;
 const KEY_LENGTH: usize = 16;
 const TAG_LENGTH: usize = 16;
+/// The nonce is constant, because a key encrypts one payload.
+const NONCE: [u8; 12] = [0; 12];
 /// The length of a sealed frame's `payload`: the key, the tag, and the length of the ciphertext.
 const SEAL_LENGTH: usize = KEY_LENGTH + TAG_LENGTH + size_of::<u32>();
 
@@ -66,7 +70,8 @@ impl Ciphertext for StoredCiphertext {
     fn open_payload(&self, seal: &[u8]) -> Option<Bytes> {
         let mut buffer = self.storage.lock().take()?.into_buffer(self.length);
         let (key, tag) = seal.get(..KEY_LENGTH + TAG_LENGTH)?.split_at(KEY_LENGTH);
-        let (cipher, nonce) = create_cipher(key);
+        let cipher = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has 128 bits"));
+        let nonce = Nonce::assume_unique_for_key(NONCE);
         cipher.open_in_place_separate_tag(nonce, Aad::empty(), tag, buffer.as_mut()).ok()?;
         Some(buffer.into_bytes())
     }
@@ -76,38 +81,44 @@ fn encode_length(length: usize) -> [u8; 4] {
     (length as u32).to_be_bytes()
 }
 
-/// The nonce is constant, because a key encrypts one payload.
-fn create_cipher(key: &[u8]) -> (LessSafeKey, Nonce) {
-    let key = UnboundKey::new(&AES_128_GCM, key).expect("the key has 128 bits");
-    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+/// Encrypts one payload under a new key.
+struct Sealer {
+    key: [u8; KEY_LENGTH],
+    encryptor: Encryptor,
 }
 
-/// Returns the seal and the ciphertext of `payload`.
-fn seal_payload(payload: &[u8]) -> (Bytes, PooledBuffer) {
-    let (mut seal, mut ciphertext) = (vec![0; KEY_LENGTH + TAG_LENGTH], PooledBuffer::allocate(payload.len()));
-    let (key, tag) = seal.split_at_mut(KEY_LENGTH);
-    getrandom::fill(key).expect("the kernel's generator has served the TLS handshake");
-    let (cipher, nonce) = create_cipher(key);
-    cipher
-        .seal_out_of_place_scatter(nonce, Aad::empty(), payload, ciphertext.as_mut(), &[], tag)
-        .expect("the ciphertext has the length of the payload");
-    seal.extend(encode_length(payload.len()));
-    (seal.into(), ciphertext)
+impl PayloadCipher for Sealer {
+    fn encrypt_part(&mut self, plaintext: Option<&[u8]>, output: &mut [u8]) {
+        self.encryptor.encrypt_part(plaintext, output);
+    }
+
+    fn finish_payload(self: Box<Self>, ciphertext: PooledBuffer) -> (Bytes, Arc<dyn Ciphertext>) {
+        let length = ciphertext.as_ref().len();
+        let seal = [&self.key[..], &self.encryptor.compute_tag(), &encode_length(length)].concat();
+        (seal.into(), Arc::new(StoredCiphertext { length, storage: Some(Storage::Memory(ciphertext)).into() }))
+    }
+}
+
+/// Returns the cipher for a payload of `length` bytes, or `None` if that payload stays in TLS.
+pub(crate) fn create_payload_cipher(length: usize) -> Option<Box<dyn PayloadCipher>> {
+    (length >= MIN_SEALED_LENGTH).then(|| {
+        let mut key = [0; KEY_LENGTH];
+        getrandom::fill(&mut key).expect("the kernel's generator has served the TLS handshake");
+        Box::new(Sealer { key, encryptor: Encryptor::new(&key, &NONCE) }) as _
+    })
 }
 
 /// Leaves in `frame` what goes through TLS, and returns the length and the storage of its ciphertext, if it has one.
 fn detach_ciphertext(frame: &mut Frame) -> Option<(usize, Storage)> {
-    if let Some(ciphertext) = frame.ciphertext.take() {
-        let ciphertext = (ciphertext as Arc<dyn Any + Send + Sync>).downcast::<StoredCiphertext>();
-        let ciphertext = ciphertext.expect("only this module creates a ciphertext");
-        // A second copy of the frame has no section, so its receiver closes the connection.
-        return Some((ciphertext.length, ciphertext.storage.lock().take()?));
+    if frame.ciphertext.is_none() {
+        let mut cipher = create_payload_cipher(frame.payload.len())?;
+        let mut output = PooledBuffer::allocate(frame.payload.len());
+        cipher.encrypt_part(Some(&frame.payload), output.as_mut());
+        let (seal, ciphertext) = cipher.finish_payload(output);
+        (frame.payload, frame.ciphertext, frame.is_sealed) = (seal, Some(ciphertext), true);
     }
-    let length = frame.payload.len();
-    if length < MIN_SEALED_LENGTH {
-        return None;
-    }
-    let (seal, ciphertext) = seal_payload(&frame.payload);
-    (frame.payload, frame.is_sealed) = (seal, true);
-    Some((length, Storage::Memory(ciphertext)))
+    let ciphertext = (frame.ciphertext.take()? as Arc<dyn Any + Send + Sync>).downcast::<StoredCiphertext>();
+    let ciphertext = ciphertext.expect("only this module creates a ciphertext");
+    // A second copy of the frame has no section, so its receiver closes the connection.
+    Some((ciphertext.length, ciphertext.storage.lock().take()?))
 }

@@ -1,24 +1,32 @@
 //! The types with which a front end posts operations to a rank engine and gets their results.
 
 use std::any::Any;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 use farlink_config::RunLabel;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, Contacts, Envelope, Failure, Pattern, RankSet, Time};
+use crate::{Cause, Ciphertext, Contacts, Envelope, Failure, Pattern, PooledBuffer, RankSet, Time};
 
 /// The most sends that one rank may have outstanding.
 pub const OUTSTANDING_SEND_LIMIT: usize = 1 << 22;
 
 /// The source of a message. Offsets refer to the packed message, and ranges end on primitive boundaries.
-pub trait SendBuffer: Any + Send {
+pub trait SendBuffer: Any + Send + Sync {
     /// Returns the packed size in bytes. It never changes.
     fn get_length(&self) -> u64;
 
     /// Fills `destination` with the bytes from `offset`. Ranges are read in any order, possibly more than once.
     fn read_range(&self, offset: u64, destination: &mut [u8]);
+
+    /// Like `read_range` without the copy: passes the bytes of `range` to `visit` if they are contiguous in memory, and
+    /// returns whether they are.
+    fn visit_range(&self, _range: Range<u64>, _visit: &mut dyn FnMut(&[u8])) -> bool {
+        false
+    }
 
     /// Like `read_range`, for bytes that are not transmitted. It is called only while the send is being posted.
     fn read_sample(&self, offset: u64, destination: &mut [u8]) {
@@ -50,6 +58,11 @@ impl SendBuffer for Vec<u8> {
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
         destination.copy_from_slice(&self[offset as usize..][..destination.len()]);
+    }
+
+    fn visit_range(&self, range: Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
+        visit(&self[range.start as usize..range.end as usize]);
+        true
     }
 }
 
@@ -95,6 +108,15 @@ pub trait MatchGate: Send + Sync {
     fn report_exhausted(&self) -> bool {
         false
     }
+}
+
+/// Encrypts one payload in consecutive parts, so that the sender needs no copy of its plaintext.
+pub trait PayloadCipher {
+    /// Writes the ciphertext of the next part to `output`. Without `plaintext`, that part is in `output`.
+    fn encrypt_part(&mut self, plaintext: Option<&[u8]>, output: &mut [u8]);
+
+    /// Takes the ciphertext of all parts, and returns the `payload` and the `ciphertext` of a sealed [`Frame`](crate::Frame).
+    fn finish_payload(self: Box<Self>, ciphertext: PooledBuffer) -> (Bytes, Arc<dyn Ciphertext>);
 }
 
 /// Determines when a send completes.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, compute_crc};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
@@ -57,6 +57,25 @@ pub trait Ciphertext: Any + Debug + Send + Sync {
     fn open_payload(&self, seal: &[u8]) -> Option<Bytes>;
 }
 
+/// Returns the last bytes of the authentication tag in `seal`, which identify one encryption of a payload.
+pub(crate) fn get_seal_id(seal: &[u8]) -> Option<[u8; 4]> {
+    seal.split_last_chunk::<4>()?.0.last_chunk().copied()
+}
+
+/// Names the encryption of a payload by its sender. A receiver that opens the same seal, in the same byte order, has the
+/// sender's values, and needs no pass for their CRCs. A hop that opens a payload seals it again under another key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OriginalSeal {
+    id: [u8; 4],
+    is_big_endian: bool,
+}
+
+impl OriginalSeal {
+    pub fn describe_seal(id: Option<[u8; 4]>, byte_order: ByteOrder) -> Option<Self> {
+        id.map(|id| Self { id, is_big_endian: byte_order == ByteOrder::Big })
+    }
+}
+
 impl PartialEq for dyn Ciphertext {
     fn eq(&self, other: &Self) -> bool {
         std::ptr::addr_eq(self, other)
@@ -64,6 +83,24 @@ impl PartialEq for dyn Ciphertext {
 }
 
 impl Eq for dyn Ciphertext {}
+
+/// What a process knows of a frame beyond its bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LocalState {
+    /// The result of [`get_seal_id`] for the seal that has authenticated the payload in this process.
+    pub opened_seal_id: Option<[u8; 4]>,
+    /// See [`Frame::has_trailer`].
+    pub has_trailer: bool,
+}
+
+/// Frames with the same bytes are equal.
+impl PartialEq for LocalState {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for LocalState {}
 
 /// The unit of transmission. On the wire it is [`encode_header`](Self::encode_header), `metadata`, then `payload`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,15 +111,16 @@ pub struct Frame {
     pub(crate) byte_order: ByteOrder,
     /// The order that [`convert_payload`](Self::convert_payload) has yet to give them. It is not on the wire.
     pub(crate) requested_byte_order: Option<ByteOrder>,
+    pub(crate) local: LocalState,
     /// Identifies the copies of a control frame between two relays, and the channel between a relay and a forwarder.
     pub(crate) hop_sequence: u64,
     /// The serialized message and its CRC, both from the originator.
     pub metadata: Bytes,
     /// Message data, whose CRCs are in the metadata.
     pub payload: Bytes,
-    /// Whether `payload` is only the key and the tag of a ciphertext that travels beside the frame.
+    /// Whether `payload` is only the key, the tag and the length of a ciphertext that travels beside the frame.
     pub is_sealed: bool,
-    /// That ciphertext, while the frame is in a relay.
+    /// That ciphertext, while the frame is in its sender or in a relay.
     pub ciphertext: Option<Arc<dyn Ciphertext>>,
 }
 
@@ -112,6 +150,7 @@ impl Frame {
             is_routed,
             byte_order: ByteOrder::Little,
             requested_byte_order: None,
+            local: LocalState::default(),
             hop_sequence: 0,
             metadata,
             payload: Bytes::new(),
@@ -160,7 +199,7 @@ impl Frame {
     /// metadata. The fault may be on any earlier hop, so this connection stays open, as for other corrupt frames.
     pub fn open_payload(&mut self) {
         let Some(ciphertext) = self.ciphertext.take() else { return };
-        self.is_sealed = false;
+        (self.is_sealed, self.local.opened_seal_id) = (false, get_seal_id(&self.payload));
         self.payload = ciphertext.open_payload(&self.payload).unwrap_or_else(|| {
             let mut metadata = self.metadata.to_vec();
             if let Some((content, crc)) = metadata.split_last_chunk_mut() {
@@ -169,6 +208,16 @@ impl Frame {
             self.metadata = metadata.into();
             vec![0; ciphertext.get_length()].into()
         });
+    }
+
+    /// Returns whether `original_seal` has authenticated the payload, whose values then have `byte_order`.
+    pub(crate) fn has_original_payload(&self, original_seal: Option<OriginalSeal>, byte_order: ByteOrder) -> bool {
+        original_seal.is_some() && original_seal == OriginalSeal::describe_seal(self.local.opened_seal_id, byte_order)
+    }
+
+    /// Returns whether the next frame of its connection is short and already queued, so that one write can carry both.
+    pub fn has_trailer(&self) -> bool {
+        self.local.has_trailer
     }
 
     /// Returns whether the frame travels from rank to rank.
@@ -209,6 +258,7 @@ impl FrameDecoder {
                     ciphertext: None,
                     byte_order: if header.is_big_endian != 0 { ByteOrder::Big } else { ByteOrder::Little },
                     requested_byte_order: None,
+                    local: LocalState::default(),
                     hop_sequence: header.hop_sequence.get(),
                     metadata: complete.metadata.into(),
                     payload: complete.payload.into_bytes(),

@@ -8,6 +8,7 @@ use farlink_codec::Layout;
 use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::frame::OriginalSeal;
 use crate::wire::launch::Rejection;
 use crate::{Frame, Lane, RankSet};
 
@@ -61,6 +62,7 @@ pub(crate) struct Transfer {
     /// Beside acknowledgments: the receiver has all data of the messages below this sequence number, whatever acknowledgments were lost.
     pub held_end: Option<u64>,
     pub notices: Vec<Notice>,
+    pub original_seal: Option<OriginalSeal>,
     /// The payload is the data of these segments, in order.
     #[serde(with = "delta_encoding")]
     pub segments: Vec<Segment>,

@@ -182,6 +182,16 @@ impl SendBuffer for Buffer {
             position += runs.get_size();
         });
     }
+
+    fn visit_range(&self, range: std::ops::Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
+        let Some(address) = self.find_contiguous_address().filter(|_| range.end <= self.get_size()) else {
+            return false;
+        };
+        let (start, length) = ((address + range.start as usize) as *const u8, (range.end - range.start) as usize);
+        // SAFETY: `range` is part of the program's buffer, which nothing writes during the send.
+        visit(unsafe { std::slice::from_raw_parts(start, length) });
+        true
+    }
 }
 
 /// In MPI, a receive consumes a message that is too long, and reports the truncation. So any length is accepted here.

@@ -1,11 +1,14 @@
 //! The payload of a send that may have to outlive the program's buffer.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Wake, Waker};
 
 use farlink_proto::SendBuffer;
 use farlink_runtime::Request;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::objects::copy_budget::{Charge, CopyBudget, PROCESS_BUDGET};
 use crate::objects::datatype::Buffer;
@@ -17,7 +20,7 @@ struct State {
     buffer: Buffer,
     /// Except for samples, the endpoint has read no byte from this offset on, so the message cannot have been received
     /// before it does.
-    read_end: u64,
+    read_end: AtomicU64,
     /// The first bytes of the message, which are never again read from `buffer`. It covers `read_end`.
     copy: Option<Vec<u8>>,
     _charge: Option<Charge>,
@@ -34,19 +37,19 @@ fn extend_copy(copy: &mut Vec<u8>, buffer: &Buffer, end: u64) {
 
 /// A send buffer that the operation shares with the endpoint.
 #[derive(Clone)]
-pub struct Source(Arc<Mutex<State>>);
+pub struct Source(Arc<RwLock<State>>);
 
 /// Frees the copy when the send completes, because nothing polls a freed request then.
 impl Wake for Source {
     fn wake(self: Arc<Self>) {
-        self.0.lock().copy = None;
+        self.0.write().copy = None;
     }
 }
 
 impl Source {
     /// `copy` replaces the whole of `buffer`.
     pub fn new(buffer: Buffer, copy: Option<Vec<u8>>, is_buffered: bool) -> Self {
-        Self(Arc::new(Mutex::new(State { buffer, read_end: 0, copy, _charge: None, is_buffered })))
+        Self(Arc::new(RwLock::new(State { buffer, read_end: AtomicU64::new(0), copy, _charge: None, is_buffered })))
     }
 
     /// Reads each byte of the buffer at most once more, and none after the message may have been received. The
@@ -61,7 +64,7 @@ impl Source {
 
     /// Copies the whole message if it fits an attached buffer, and returns whether it did.
     pub fn try_copy(&self, communicator_budget: &Arc<CopyBudget>) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.0.write();
         let size = state.buffer.get_size();
         let charge =
             [communicator_budget, &PROCESS_BUDGET].iter().find_map(|budget| budget.try_charge(size + MESSAGE_OVERHEAD));
@@ -72,19 +75,26 @@ impl Source {
         true
     }
 
+    /// Lets `read` access the program's buffer below `end`, unless the message has a copy. Several threads may do so at once.
+    fn read_buffer<T>(&self, end: u64, read: impl FnOnce(&Buffer) -> T) -> Option<T> {
+        let state = self.0.read();
+        state.read_end.fetch_max(end, Relaxed);
+        state.copy.is_none().then(|| read(&state.buffer))
+    }
+
     /// Copies the message up to `min_end` and `read_end`, unless it has a copy.
     fn create_copy(&self, min_end: u64) {
-        let mut state = self.0.lock();
+        let mut state = self.0.write();
         if state.copy.is_some() {
             return;
         }
         let buffer = state.buffer.clone();
         let mut copy = Vec::with_capacity(buffer.get_size() as usize);
-        while let end = state.read_end.max(min_end)
+        while let end = state.read_end.load(Relaxed).max(min_end)
             && end > copy.len() as u64
         {
             // Packing can take seconds. A progress thread that waited for the lock in `read_range` would send no heartbeat.
-            MutexGuard::unlocked(&mut state, || extend_copy(&mut copy, &buffer, end));
+            RwLockWriteGuard::unlocked(&mut state, || extend_copy(&mut copy, &buffer, end));
         }
         state.copy = Some(copy);
     }
@@ -92,27 +102,31 @@ impl Source {
 
 impl SendBuffer for Source {
     fn get_length(&self) -> u64 {
-        self.0.lock().buffer.get_size()
+        self.0.read().buffer.get_size()
     }
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
-        let (mut state, end) = (self.0.lock(), offset + destination.len() as u64);
-        state.read_end = state.read_end.max(end);
-        if let State { buffer, copy: Some(copy), .. } = &mut *state {
-            extend_copy(copy, buffer, end);
-            destination.copy_from_slice(&copy[offset as usize..end as usize]);
-        } else {
-            state.buffer.read_range(offset, destination);
+        let end = offset + destination.len() as u64;
+        if self.read_buffer(end, |buffer| buffer.read_range(offset, destination)).is_some() {
+            return;
         }
+        let State { buffer, copy, .. } = &mut *self.0.write();
+        let copy = copy.as_mut().expect("the copy remains until the send completes");
+        extend_copy(copy, buffer, end);
+        destination.copy_from_slice(&copy[offset as usize..end as usize]);
+    }
+
+    fn visit_range(&self, range: Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
+        self.read_buffer(range.end, |buffer| buffer.visit_range(range, visit)) == Some(true)
     }
 
     fn is_buffered(&self) -> bool {
-        self.0.lock().is_buffered
+        self.0.read().is_buffered
     }
 
     /// Leaves `read_end` unchanged unless the message has a copy, because the receiver gets no byte of a sample.
     fn read_sample(&self, offset: u64, destination: &mut [u8]) {
-        if let State { buffer, copy: None, .. } = &*self.0.lock() {
+        if let State { buffer, copy: None, .. } = &*self.0.read() {
             return buffer.read_range(offset, destination);
         }
         self.read_range(offset, destination);

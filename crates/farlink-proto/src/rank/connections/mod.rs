@@ -535,10 +535,10 @@ impl RelayConnections {
     }
 
     /// Queues the frame. If its connection has closed meanwhile, it is lost like those that were queued then.
-    pub fn send_filled_frame(&mut self, connection: ConnectionId, frame: Frame) {
+    pub fn send_filled_frame(&mut self, connection: ConnectionId, mut frame: Frame) {
         let Some(ConnectionRole { relay_index, .. }) = self.get_established_role(connection) else { return };
         let grants = &mut self.sessions[relay_index].grants;
-        grants.is_filling = false;
+        (grants.is_filling, frame.local.has_trailer) = (false, grants.held_report.is_some());
         for frame in [frame].into_iter().chain(grants.held_report.take()) {
             self.table.send_frame(connection, frame);
         }

@@ -10,6 +10,7 @@ use crate::defect::Defect;
 use crate::rank::compression::{StepParts, StepPool, Steps, UNDECODABLE};
 use crate::rank::receive::sink::Sink;
 use crate::rank::resources::PairResources;
+use crate::wire::frame::OriginalSeal;
 use crate::wire::pool::PooledBuffer;
 use crate::wire::routed::{Route, Segment};
 use crate::{Frame, WireError};
@@ -36,17 +37,25 @@ pub(crate) struct Arrival {
     /// Present after verification.
     pub result: Option<Result<(), WireError>>,
     byte_order: ByteOrder,
+    /// Whether the sender's own seal has authenticated the payload.
+    is_original: bool,
     /// Present if a chunk is compressed or retained.
     pub codec: Option<(Decoder, StepPool)>,
 }
 
 impl Arrival {
-    pub fn new(resources: &mut PairResources, frame: Frame, route: Route, segments: Vec<ArrivedSegment>) -> Self {
+    pub fn new(
+        resources: &mut PairResources,
+        (frame, original_seal): (Frame, Option<OriginalSeal>),
+        route: Route,
+        segments: Vec<ArrivedSegment>,
+    ) -> Self {
         let mut chunks = segments.iter().filter_map(|arrived| arrived.segment.chunk.as_ref());
         let codec = chunks
             .any(|chunk| chunk.encoded_length.is_some() || chunk.reference.is_some() || chunk.retained_step_count > 0)
             .then(|| (resources.decoders.pop().unwrap_or_default(), resources.step_pool.clone()));
-        Self { frame, route, segments, result: None, byte_order: resources.byte_order, codec }
+        let is_original = frame.has_original_payload(original_seal, resources.byte_order);
+        Self { frame, route, segments, result: None, byte_order: resources.byte_order, is_original, codec }
     }
 
     pub fn get_decoded_length(&self) -> u64 {
@@ -60,7 +69,9 @@ impl Arrival {
         }
         self.result = Some(Ok(()));
         for (index, arrived) in self.segments.iter_mut().enumerate() {
-            if let Err(error) = arrived.verify_chunk(&self.frame.payload, self.byte_order, self.codec.as_mut()) {
+            if let Err(error) =
+                arrived.verify_chunk((&self.frame.payload, self.is_original), self.byte_order, self.codec.as_mut())
+            {
                 self.result = Some(Err(error));
                 return self.segments.truncate(index);
             }
@@ -71,7 +82,7 @@ impl Arrival {
 impl ArrivedSegment {
     fn verify_chunk(
         &mut self,
-        payload: &Bytes,
+        (payload, is_original): (&Bytes, bool),
         byte_order: ByteOrder,
         codec: Option<&mut (Decoder, StepPool)>,
     ) -> Result<(), WireError> {
@@ -92,7 +103,8 @@ impl ArrivedSegment {
             self.earlier_steps.truncate(usize::from(chunk.retained_step_count).saturating_sub(1));
         }
         let values = own_values.as_deref().unwrap_or(received);
-        if chunk.crc != compute_canonical_crc(format.layout, format.offset, values, byte_order)
+        if (!is_original || chunk.encoded_length.is_some())
+            && chunk.crc != compute_canonical_crc(format.layout, format.offset, values, byte_order)
             && !(Defect::SkipChecksum.is_active() || Defect::ConvertTwice.is_active())
         {
             return Err(WireError("a chunk fails its CRC"));

@@ -93,7 +93,8 @@ impl Receiver {
         });
         let segments = segments.expect("the pair is open");
         let has_content = !segments.is_empty() || route.transmission.is_some();
-        Ok(has_content.then(|| Arrival::new(&mut pairs.resources, frame.clone(), route, segments)))
+        Ok(has_content
+            .then(|| Arrival::new(&mut pairs.resources, (frame.clone(), transfer.original_seal), route, segments)))
     }
 
     pub fn post_receive(

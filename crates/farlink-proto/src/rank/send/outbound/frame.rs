@@ -1,14 +1,17 @@
 //! A frame whose content is decided, and whose payload is read and checksummed afterwards.
 
-use farlink_codec::{ByteOrder, Layout, fill_with_crc};
+use farlink_codec::compression::ChunkFormat;
+use farlink_codec::{ByteOrder, Layout, compute_canonical_crc, fill_with_crc};
 use postcard::experimental::serialized_size;
 
 use super::source::Source;
 use super::{SEGMENT_OVERHEAD, SegmentRange};
 use crate::rank::resources::PairResources;
+use crate::rank::task::Work;
+use crate::wire::frame::{OriginalSeal, get_seal_id};
 use crate::wire::pool::PooledBuffer;
 use crate::wire::routed::{Body, Route, Segment, Transfer, encode_routed_frame};
-use crate::{Frame, HEADER_LENGTH};
+use crate::{Frame, HEADER_LENGTH, PayloadCipher, Task};
 
 /// The data of one chunk.
 pub(super) enum ChunkData {
@@ -74,6 +77,11 @@ impl PlannedFrame {
     }
 
     pub fn fill_payload(&mut self) {
+        self.fill_frame(None);
+    }
+
+    /// With a `cipher`, the frame is sealed, and contiguous data is encrypted without a copy.
+    fn fill_frame(&mut self, mut cipher: Option<Box<dyn PayloadCipher>>) {
         if self.frame.is_some() {
             return;
         }
@@ -84,17 +92,25 @@ impl PlannedFrame {
         for ((layout, chunk), data) in chunks.zip(&self.chunks) {
             let length = chunk.encoded_length.unwrap_or(chunk.length) as usize;
             let destination = unfilled.split_off_mut(..length).expect("payload_length is the sum of the chunks");
-            match data {
-                ChunkData::Encoded(bytes) => destination.copy_from_slice(bytes),
-                ChunkData::Raw(source) => {
-                    let read_range = |offset, part: &mut [u8]| source.read_range(offset, part);
-                    chunk.crc = fill_with_crc(layout, chunk.offset, destination, self.byte_order, read_range);
+            match (data, &mut cipher) {
+                (ChunkData::Encoded(bytes), None) => destination.copy_from_slice(bytes),
+                (ChunkData::Encoded(bytes), Some(cipher)) => cipher.encrypt_part(Some(bytes), destination),
+                (ChunkData::Raw(source), cipher) => {
+                    let format = ChunkFormat { layout, offset: chunk.offset, byte_order: self.byte_order };
+                    chunk.crc = read_chunk(source, format, destination, cipher);
                 }
             }
         }
-        let body = Body::Transfer(std::mem::take(&mut self.transfer));
-        let frame = encode_routed_frame(self.route, &body, payload.into_bytes());
-        self.frame = Some(Frame { byte_order: self.byte_order, ..frame });
+        let (payload, ciphertext) = match cipher {
+            Some(cipher) => {
+                let (seal, ciphertext) = cipher.finish_payload(payload);
+                self.transfer.original_seal = OriginalSeal::describe_seal(get_seal_id(&seal), self.byte_order);
+                (seal, Some(ciphertext))
+            }
+            None => (payload.into_bytes(), None),
+        };
+        let frame = encode_routed_frame(self.route, &Body::Transfer(std::mem::take(&mut self.transfer)), payload);
+        self.frame = Some(Frame { byte_order: self.byte_order, is_sealed: ciphertext.is_some(), ciphertext, ..frame });
     }
 
     /// Fills the payload unless a task has.
@@ -106,5 +122,37 @@ impl PlannedFrame {
             }
         }
         self.frame.expect("the payload is filled")
+    }
+}
+
+/// Fills `destination` with a chunk of `source`, which `cipher` encrypts, and returns the CRC of its values.
+fn read_chunk(
+    source: &Source,
+    ChunkFormat { layout, offset, byte_order }: ChunkFormat,
+    destination: &mut [u8],
+    cipher: &mut Option<Box<dyn PayloadCipher>>,
+) -> u32 {
+    if let Some(cipher) = cipher {
+        let (range, mut crc) = (offset..offset + destination.len() as u64, 0);
+        let mut encrypt_values = |values: &[u8]| {
+            // The CRC loads the values into the cache, which the cipher alone does more slowly than both together.
+            crc = compute_canonical_crc(layout, offset, values, byte_order);
+            cipher.encrypt_part(Some(values), destination);
+        };
+        if source.visit_range(range, &mut encrypt_values) {
+            return crc;
+        }
+    }
+    let crc = fill_with_crc(layout, offset, destination, byte_order, |offset, part| source.read_range(offset, part));
+    cipher.iter_mut().for_each(|cipher| cipher.encrypt_part(None, destination));
+    crc
+}
+
+impl Task {
+    /// If the task fills a frame, does that now, with the cipher that `create_cipher` returns for the length of its payload.
+    pub fn seal_payload(&mut self, create_cipher: fn(usize) -> Option<Box<dyn PayloadCipher>>) {
+        if let Work::Fill(_, frame) = &mut *self.0 {
+            frame.fill_frame(create_cipher(frame.payload_length));
+        }
     }
 }

@@ -4,14 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use farlink_codec::Layout;
-use parking_lot::Mutex;
 
 use crate::rank::api::{Error, OperationId, RankEvent, SendBuffer};
 use crate::rank::receive::sink::Piece;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::pool::PooledBuffer;
 
-type SharedBuffer = Arc<Mutex<Box<dyn SendBuffer>>>;
+type SharedBuffer = Arc<Box<dyn SendBuffer>>;
 
 #[derive(Clone)]
 pub(crate) enum Source {
@@ -23,12 +22,12 @@ pub(crate) enum Source {
 
 impl Source {
     pub fn new(operation: OperationId, buffer: Box<dyn SendBuffer>) -> Self {
-        Self::Caller(operation, Arc::new(Mutex::new(buffer)))
+        Self::Caller(operation, Arc::new(buffer))
     }
 
     pub fn read_range(&self, mut offset: u64, mut destination: &mut [u8]) {
         let pieces = match self {
-            Self::Caller(_, buffer) => return buffer.lock().read_range(offset, destination),
+            Self::Caller(_, buffer) => return buffer.read_range(offset, destination),
             Self::Pieces(pieces) => pieces,
         };
         let mut pieces = pieces[pieces.partition_point(|(start, _)| *start <= offset) - 1..].iter();
@@ -39,6 +38,16 @@ impl Source {
             destination.split_off_mut(..length).expect("length fits").copy_from_slice(&part[..length]);
             offset += length as u64;
         }
+    }
+
+    /// See [`SendBuffer::visit_range`].
+    pub fn visit_range(&self, range: Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
+        let pieces = match self {
+            Self::Caller(_, buffer) => return buffer.visit_range(range, visit),
+            Self::Pieces(pieces) => pieces,
+        };
+        let (start, bytes) = &pieces[pieces.partition_point(|(start, _)| *start <= range.start) - 1];
+        bytes.get((range.start - start) as usize..(range.end - start) as usize).map(visit).is_some()
     }
 
     pub fn copy_range(&self, layout: &Layout, mut range: Range<u64>) -> Source {
@@ -69,7 +78,7 @@ impl EndedSend {
     pub fn try_complete(self) -> Result<RankEvent, Self> {
         let Self { operation, result, buffer } = self;
         match Arc::try_unwrap(buffer) {
-            Ok(buffer) => Ok(RankEvent::SendCompleted { operation, result, buffer: buffer.into_inner() }),
+            Ok(buffer) => Ok(RankEvent::SendCompleted { operation, result, buffer }),
             Err(buffer) => Err(Self { operation, result, buffer }),
         }
     }
