@@ -61,7 +61,9 @@ impl RankEnvironment {
             let site = job.find_site_of_rank(self.find_world_rank(&job)?);
             let size_limit = (available_size / BUFFER_DIVISOR).max(MIN_BUFFER_SIZE);
             job.compression_history = Some(job.get_compression_history(site).min(size_limit));
-            job.send_buffer = job.send_buffer.min(size_limit);
+            if size_limit < job.get_max_send_buffer(site) {
+                job.send_buffer = Some(job.get_base_send_buffer().min(size_limit));
+            }
             job.receive_buffer = job.receive_buffer.min(size_limit);
         }
         Ok(job)

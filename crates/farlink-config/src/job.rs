@@ -22,8 +22,9 @@ pub struct Job {
     /// The bytes that one relay may use for queues and socket buffers. Without a value, a relay uses
     /// [`Job::BASE_RELAY_MEMORY`], or what its links need beyond that, up to [`Job::MAX_DEFAULT_RELAY_MEMORY`].
     pub relay_memory: Option<u64>,
-    /// The bytes of unacknowledged messages that one rank may copy so that their sends complete at once.
-    pub send_buffer: u64,
+    /// The bytes of unacknowledged messages that one rank may copy so that their sends complete at once. Without a value,
+    /// [`Job::BASE_SEND_BUFFER`], and for blocking sends in flight on a faster link up to [`Job::get_max_send_buffer`].
+    pub send_buffer: Option<u64>,
     /// The bytes of unmatched messages that one rank may store.
     pub receive_buffer: u64,
     /// Whether ranks compress large wide-area messages.
@@ -150,6 +151,10 @@ pub struct Link {
 }
 
 impl Job {
+    /// The `send_buffer` of a rank without that setting, on links of up to 10 Gbps and 45 ms.
+    pub const BASE_SEND_BUFFER: u64 = 64 << 20;
+    /// The most that a rank copies without a `send_buffer`.
+    pub const MAX_DEFAULT_SEND_BUFFER: u64 = 1 << 30;
     /// The memory of a relay without a `relay_memory`, on links of up to 10 Gbps and 45 ms.
     pub const BASE_RELAY_MEMORY: u64 = 256 << 20;
     /// The most memory of a relay without a `relay_memory`. A relay's machine can lower this limit.
@@ -186,6 +191,16 @@ impl Job {
         self.relay_memory.unwrap_or(Self::BASE_RELAY_MEMORY)
     }
 
+    /// Returns the bytes that a rank may copy on any link.
+    pub fn get_base_send_buffer(&self) -> u64 {
+        self.send_buffer.unwrap_or(Self::BASE_SEND_BUFFER)
+    }
+
+    /// Returns the most that a rank of `site` may copy on a fast link. It is at least the base `send_buffer`.
+    pub fn get_max_send_buffer(&self, _site: usize) -> u64 {
+        self.send_buffer.unwrap_or(Self::MAX_DEFAULT_SEND_BUFFER)
+    }
+
     /// Creates a job with default settings and no sites.
     pub fn new(name: impl Into<String>, secret_file: impl Into<PathBuf>) -> Self {
         Self {
@@ -194,7 +209,7 @@ impl Job {
             failure_timeout: Duration::from_mins(10),
             join_timeout: Duration::from_hours(12),
             relay_memory: None,
-            send_buffer: 64 << 20,
+            send_buffer: None,
             receive_buffer: 128 << 20,
             compression: true,
             compression_history: None,

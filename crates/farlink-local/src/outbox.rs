@@ -519,7 +519,7 @@ mod tests {
     #[test]
     fn copy_timer_finds_each_requested_message_in_about_the_same_time() {
         const MESSAGE_COUNT: u64 = 20_000;
-        let budgets = MessageBudgets::new(&Job { send_buffer: 0, ..Job::new("outbox", "unused") });
+        let budgets = MessageBudgets::new(&Job { send_buffer: Some(0), ..Job::new("outbox", "unused") });
         let mut outbox = Outbox::new(MESSAGE_COUNT);
         outbox.add_credit(0);
         let start = outbox.get_next_sequence();

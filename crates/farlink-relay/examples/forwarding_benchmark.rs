@@ -88,7 +88,7 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn create_job(arguments: &Arguments) -> anyhow::Result<Job> {
-    let mut job = Job { compression: false, send_buffer: 1 << 20, ..Job::new("forwarding", "job.secret") };
+    let mut job = Job { compression: false, send_buffer: Some(1 << 20), ..Job::new("forwarding", "job.secret") };
     let mut listeners = Vec::new();
     for site in ["a", "b"] {
         job.add_site(site, arguments.ranks);

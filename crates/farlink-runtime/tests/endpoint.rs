@@ -714,7 +714,7 @@ impl SendBuffer for SlowBuffer {
 fn rank_stays_reachable_during_the_retried_copy_of_a_blocking_send() {
     let deployment = Deployment::start_relays(&[1, 1], |job| {
         (job.failure_timeout, job.compression) = (Duration::from_secs(3), false);
-        (job.send_buffer, job.receive_buffer) = (64 << 20, 1 << 20);
+        (job.send_buffer, job.receive_buffer) = (Some(64 << 20), 1 << 20);
     });
     let endpoints = deployment.join_ranks();
     let (sender, receiver, mode) = (&endpoints[0], &endpoints[1], SendMode::Blocking);

@@ -102,7 +102,7 @@ impl Scenario {
         check_range("join_timeout", self.join_timeout, Duration::from_millis(1), MAX_TIME)?;
         let sizes = [
             ("relay_memory", self.relay_memory.map(ByteSize)),
-            ("send_buffer", Some(ByteSize(self.send_buffer))),
+            ("send_buffer", self.send_buffer.map(ByteSize)),
             ("receive_buffer", Some(ByteSize(self.receive_buffer))),
             ("compression_history", self.compression_history),
         ];

@@ -49,8 +49,8 @@ pub struct Scenario {
     #[serde(with = "farlink_config::optional_size")]
     pub relay_memory: Option<u64>,
     /// The job's `send_buffer` in bytes.
-    #[serde(with = "farlink_config::size")]
-    pub send_buffer: u64,
+    #[serde(with = "farlink_config::optional_size")]
+    pub send_buffer: Option<u64>,
     /// The job's `receive_buffer` in bytes.
     #[serde(with = "farlink_config::size")]
     pub receive_buffer: u64,
@@ -335,7 +335,7 @@ impl Default for Scenario {
             failure_timeout: Duration::from_secs(10),
             join_timeout: Duration::from_secs(120),
             relay_memory: None,
-            send_buffer: 64 << 20,
+            send_buffer: None,
             receive_buffer: 128 << 20,
             compression: true,
             compression_history: None,

@@ -35,7 +35,7 @@ fn edit_lines(generator: &mut ChaCha8Rng, text: &str, all_lines: &[&str]) -> Str
 fn check_text(text: &str) -> bool {
     let Ok(scenario) = Scenario::parse(text) else { return false };
     assert_eq!(Scenario::parse(&scenario.to_toml().unwrap()).unwrap(), scenario);
-    assert!(scenario.create_offline_job().send_buffer <= 1 << 40);
+    assert!(scenario.create_offline_job().get_base_send_buffer() <= 1 << 40);
     scenario.get_link_floor();
     // An impossible workload may be refused here, but not with a panic.
     let _ = scenario.create_plan();

@@ -84,7 +84,7 @@ pub fn generate_job(seed: u64) -> Scenario {
         expect: ExpectedOutcome::Either,
         join_timeout: Duration::from_secs(15),
         relay_memory: generator.choose(&[Some(4 << 20), Some(16 << 20), None]),
-        send_buffer: generator.choose(&[64 << 10, 1 << 20, 64 << 20]),
+        send_buffer: generator.choose(&[Some(64 << 10), Some(1 << 20), None]),
         receive_buffer: generator.choose(&[64 << 10, 1 << 20, 128 << 20]),
         sites: SITE_NAMES[..site_count].iter().map(|name| generator.generate_site(name, site_count)).collect(),
         link: generator.generate_link(),

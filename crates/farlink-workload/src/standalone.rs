@@ -71,7 +71,7 @@ fn compare_job(scenario: &Scenario, job: &Job) -> Result<(), ConfigError> {
             ("the list of (ranks, relays) by site", format!("{sites:?}")),
             ("failure_timeout", format!("{:?}", job.failure_timeout)),
             ("relay_memory", job.relay_memory.map_or("unset".to_owned(), |size| size.to_string())),
-            ("send_buffer", job.send_buffer.to_string()),
+            ("send_buffer", job.send_buffer.map_or("unset".to_owned(), |size| size.to_string())),
             ("receive_buffer", job.receive_buffer.to_string()),
         ]
     };

@@ -117,17 +117,14 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
             *setting = validator.check_range(key, value, value.get_ref().0, TIMEOUT_RANGE, format_duration)?;
         }
     }
-    for (key, value, range, setting) in [
-        ("send_buffer", &table.send_buffer, RANK_BUFFER_RANGE, &mut job.send_buffer),
-        ("receive_buffer", &table.receive_buffer, RANK_BUFFER_RANGE, &mut job.receive_buffer),
-    ] {
-        if let Some(value) = value {
-            *setting = validator.check_range(key, value, value.get_ref().0, range, format_size)?;
-        }
+    if let Some(value) = &table.receive_buffer {
+        job.receive_buffer =
+            validator.check_range("receive_buffer", value, value.get_ref().0, RANK_BUFFER_RANGE, format_size)?;
     }
     job.compression = table.compression.unwrap_or(job.compression);
     for (key, value, range, setting) in [
         ("relay_memory", &table.relay_memory, RELAY_MEMORY_RANGE, &mut job.relay_memory),
+        ("send_buffer", &table.send_buffer, RANK_BUFFER_RANGE, &mut job.send_buffer),
         ("compression_history", &table.compression_history, RANK_BUFFER_RANGE, &mut job.compression_history),
     ] {
         if let Some(value) = value {
@@ -290,7 +287,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         failure_timeout: Some(add_span(Timeout(job.failure_timeout))),
         join_timeout: Some(add_span(Timeout(job.join_timeout))),
         relay_memory: job.relay_memory.map(|size| add_span(Size(size))),
-        send_buffer: Some(add_span(Size(job.send_buffer))),
+        send_buffer: job.send_buffer.map(|size| add_span(Size(size))),
         receive_buffer: Some(add_span(Size(job.receive_buffer))),
         compression: Some(job.compression),
         compression_history: job.compression_history.map(|size| add_span(Size(size))),

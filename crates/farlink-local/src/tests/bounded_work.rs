@@ -23,7 +23,7 @@ impl ReceiveBuffer for SlowBuffer {
 
 fn start_pair(send_buffer: u64, receive_buffer: u64) -> Vec<LocalEndpoint> {
     let mut site = Site::bind_ranks(&[0, 0]);
-    let job = Arc::new(Job { send_buffer, receive_buffer, ..(*site.options[0].job).clone() });
+    let job = Arc::new(Job { send_buffer: Some(send_buffer), receive_buffer, ..(*site.options[0].job).clone() });
     site.options.iter_mut().for_each(|options| options.job = job.clone());
     site.start_ranks()
 }

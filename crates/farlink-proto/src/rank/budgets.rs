@@ -11,9 +11,13 @@ use super::receive::receive_budget::ReceiveBudget;
 use super::resources::fits_budget;
 use crate::defect::Defect;
 use crate::wire::INITIAL_SEQUENCE;
+use crate::wire::hop::LinkReport;
+use crate::wire::pool::PooledBuffer;
 
 /// The charge against the send budget for the state of one message.
 const MESSAGE_OVERHEAD: u64 = 512;
+/// A blocking send that has not fitted `send_buffer` is copied once one part in this many is free.
+const RESUMPTION_DIVISOR: u64 = 16;
 /// A peer's window is at most this multiple of the envelopes that it has sent, so one that sends few reserves few.
 const WINDOW_GROWTH_FACTOR: u64 = 64;
 /// Unused credit beyond the guaranteed credit is at most one part in this many of the envelope limit. It cannot be revoked,
@@ -26,6 +30,10 @@ pub struct MessageBudgets {
     pub receive_budget: ReceiveBudget,
     send_buffer: u64,
     copied_bytes: AtomicU64,
+    /// The copies of transmitted blocking sends that do not count in `copied_bytes`, their current limit, and its maximum.
+    in_flight_bytes: AtomicU64,
+    in_flight_limit: AtomicU64,
+    max_in_flight_limit: u64,
     envelope_limit: u64,
     guaranteed_credit: u64,
     /// The sum of [`ReceiveCredit::charge`].
@@ -38,17 +46,30 @@ pub struct MessageBudgets {
 impl MessageBudgets {
     /// Creates the unused budgets of a rank of `job`.
     pub fn new(job: &Job) -> Arc<Self> {
+        Arc::new(Self::create_fixed_budgets(job))
+    }
+
+    /// Like `new`, for a rank of `site` whose `send_buffer` may follow its links.
+    pub(crate) fn for_site(job: &Job, site: usize) -> Arc<Self> {
+        let max_in_flight_limit = job.get_max_send_buffer(site) - job.get_base_send_buffer();
+        Arc::new(Self { max_in_flight_limit, ..Self::create_fixed_budgets(job) })
+    }
+
+    fn create_fixed_budgets(job: &Job) -> Self {
         let capacity = if Defect::IgnoreReceiveBudget.is_active() { u64::MAX } else { job.receive_buffer };
-        Arc::new(Self {
+        Self {
             receive_budget: ReceiveBudget::new(capacity),
-            send_buffer: job.send_buffer,
+            send_buffer: job.get_base_send_buffer(),
             copied_bytes: AtomicU64::new(0),
+            in_flight_bytes: AtomicU64::new(0),
+            in_flight_limit: AtomicU64::new(0),
+            max_in_flight_limit: 0,
             envelope_limit: get_envelope_limit(job.receive_buffer),
             guaranteed_credit: get_guaranteed_credit(job.receive_buffer),
             charged_envelope_count: AtomicU64::new(0),
             unused_credit_count: AtomicU64::new(0),
             outstanding_send_count: AtomicUsize::new(0),
-        })
+        }
     }
 
     /// Returns the number of unmatched envelopes that any peer may always have.
@@ -71,7 +92,48 @@ impl MessageBudgets {
     }
 
     pub(crate) fn get_copied_bytes(&self) -> u64 {
+        self.copied_bytes.load(Ordering::Relaxed) + self.in_flight_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_base_copied_bytes(&self) -> u64 {
         self.copied_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether enough of `send_buffer` has been freed, since `failed_bytes` of it were in use, for a series of copies.
+    pub(crate) fn has_room_for_copies(&self, failed_bytes: u64) -> bool {
+        self.get_base_copied_bytes() < failed_bytes.min(self.send_buffer - self.send_buffer / RESUMPTION_DIVISOR)
+    }
+
+    /// Lets transmitted copies exceed the base `send_buffer` as far as `link` holds more than that.
+    pub(crate) fn follow_link(&self, link: &LinkReport) {
+        let link_bytes = (link.capacity as f64 * link.base_round_trip_time.as_secs_f64()) as u64;
+        let limit = link_bytes.saturating_sub(self.send_buffer).saturating_mul(2).min(self.max_in_flight_limit);
+        self.in_flight_limit.store(limit, Ordering::Relaxed);
+        if limit > 0 {
+            // The next exchange would otherwise take a page fault for every 4 KiB of its copies.
+            PooledBuffer::reserve_idle_bytes(self.get_copied_bytes());
+        }
+    }
+
+    /// Only the wide-area path adds to `in_flight_bytes`, under its engine's lock.
+    fn try_add_in_flight_bytes(&self, byte_count: u64) -> bool {
+        let limit = self.in_flight_limit.load(Ordering::Relaxed);
+        // A longer copy would take about as long as the wait for its acknowledgment.
+        let is_added = byte_count <= limit / 4 && self.in_flight_bytes.load(Ordering::Relaxed) + byte_count <= limit;
+        if is_added {
+            self.in_flight_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        }
+        is_added
+    }
+
+    /// Charges a copy of `length` transmitted bytes to the limit from [`follow_link`](Self::follow_link), if it fits.
+    pub(crate) fn try_charge_copy_in_flight(self: &Arc<Self>, length: u64) -> Option<CopyCharge> {
+        let byte_count = length.saturating_add(MESSAGE_OVERHEAD);
+        self.try_add_in_flight_bytes(byte_count).then(|| CopyCharge {
+            budgets: self.clone(),
+            byte_count,
+            is_in_flight: true,
+        })
     }
 
     /// Returns whether a copy of `length` bytes fits `send_buffer` once no other copy uses that.
@@ -86,7 +148,7 @@ impl MessageBudgets {
         let add_charge =
             |used| fits_budget(self.send_buffer, used, byte_count, may_use_reserve).then(|| used + byte_count);
         self.copied_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_charge).ok()?;
-        Some(CopyCharge { budgets: self.clone(), byte_count })
+        Some(CopyCharge { budgets: self.clone(), byte_count, is_in_flight: false })
     }
 }
 
@@ -104,11 +166,23 @@ impl Drop for OutstandingSend {
 pub struct CopyCharge {
     budgets: Arc<MessageBudgets>,
     byte_count: u64,
+    is_in_flight: bool,
+}
+
+impl CopyCharge {
+    /// Frees the copy's part of the base `send_buffer`, if it fits the limit from [`MessageBudgets::follow_link`].
+    pub(crate) fn try_move_in_flight(&mut self) {
+        if !self.is_in_flight && self.budgets.try_add_in_flight_bytes(self.byte_count) {
+            self.is_in_flight = true;
+            self.budgets.copied_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        }
+    }
 }
 
 impl Drop for CopyCharge {
     fn drop(&mut self) {
-        self.budgets.copied_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        let sum = if self.is_in_flight { &self.budgets.in_flight_bytes } else { &self.budgets.copied_bytes };
+        sum.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }
 

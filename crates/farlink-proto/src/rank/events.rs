@@ -235,6 +235,7 @@ impl RankEngine {
                         .update_pair(peer, |pair, resources| pair.outbound.history.evict_stale_blocks(now, resources));
                 }
                 self.pairs.resources.step_pool.release_slabs();
+                crate::PooledBuffer::renew_idle_reservation();
                 self.timers.schedule_timer(Timer::History, now + HISTORY_CHECK_INTERVAL);
             }
             Timer::Encoder => self.pairs.resume_grants(),

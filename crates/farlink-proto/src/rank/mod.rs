@@ -173,6 +173,7 @@ impl Engine for RankEngine {
     }
 
     fn poll_task(&mut self) -> Option<Task> {
+        self.pairs.resume_copies();
         self.pairs.resources.tasks.pop_front()
     }
 

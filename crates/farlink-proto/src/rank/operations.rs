@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use super::api::{
-    ClaimedMessage, Error, OperationId, RankEvent, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest,
+    ClaimedMessage, Error, OperationId, RankEvent, RankStatistics, ReceiveBuffer, ReceiveRequest, SendMode, SendRequest,
 };
 use super::compression::{find_job, finish_job, take_job};
 use super::membership::finalizer::{Finalizer, SiteOutcome};
+use super::send::inline_budget::ALWAYS_INLINE_LENGTH;
 use super::{EncodingJob, MessageBudgets, RankEngine};
 use crate::{Cause, Envelope, Failure, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages};
 
@@ -38,6 +39,9 @@ impl RankEngine {
         let operation = self.allocate_operation(now);
         let result = self.check_running().and_then(|()| self.run_state.check_peer(request.destination));
         let result = result.and_then(|()| self.pairs.resources.budgets.check_send_limit());
+        if result.is_ok() && request.mode == SendMode::Blocking && request.buffer.get_length() > ALWAYS_INLINE_LENGTH {
+            self.pairs.resources.budgets.follow_link(&self.connections.get_link_report(request.destination));
+        }
         match result {
             Ok(()) => self.transmitter.add_message(now, &mut self.pairs, &self.connections, operation, request),
             Err(_) => self.push_event(RankEvent::SendCompleted { operation, result, buffer: request.buffer }),

@@ -28,6 +28,8 @@ pub(crate) struct PairResources {
     pub outstanding_send_count: usize,
     /// The destination and the sequence number of each blocking send whose copy has not fitted `send_buffer`.
     pub uncopied_sends: BTreeSet<(u32, u64)>,
+    /// The use of the base `send_buffer` when a copy last failed to fit.
+    pub failed_copy_bytes: u64,
     /// Whether the rank posts no further send.
     pub is_finalizing: bool,
     /// Indexed by site, like `site_progress`.
@@ -53,10 +55,11 @@ impl PairResources {
         let history_budget = job.get_compression_history(job.find_site_of_rank(rank)) / 2;
         Self {
             byte_order,
-            budgets: MessageBudgets::new(job),
+            budgets: MessageBudgets::for_site(job, job.find_site_of_rank(rank)),
             receive_budget: job.receive_buffer,
             outstanding_send_count: 0,
             uncopied_sends: BTreeSet::new(),
+            failed_copy_bytes: 0,
             is_finalizing: false,
             control_windows: (0..job.sites.len()).map(|site| ControlWindow::new(job, rank, site)).collect(),
             site_progress: vec![SiteProgress::default(); job.sites.len()],

@@ -341,6 +341,36 @@ mod tests {
         }
     }
 
+    /// Stands for a ciphertext that any seal opens.
+    #[derive(Debug)]
+    struct EmptyCiphertext;
+
+    impl Ciphertext for EmptyCiphertext {
+        fn get_length(&self) -> usize {
+            0
+        }
+
+        fn open_payload(&self, _seal: &[u8]) -> Option<Bytes> {
+            Some(Bytes::new())
+        }
+    }
+
+    #[test]
+    fn only_the_senders_seal_in_the_senders_byte_order_replaces_the_crcs() {
+        let original_seal = OriginalSeal::describe_seal(get_seal_id(&[1; 36]), ByteOrder::Little);
+        let plain_frame = Frame::encode_message(true, &"message");
+        let open_frame = |seal: [u8; 36]| {
+            let ciphertext = Some(Arc::new(EmptyCiphertext) as _);
+            let mut frame = Frame { payload: seal.to_vec().into(), ciphertext, ..plain_frame.clone() };
+            frame.open_payload();
+            frame
+        };
+        assert!(open_frame([1; 36]).has_original_payload(original_seal, ByteOrder::Little));
+        assert!(!open_frame([1; 36]).has_original_payload(original_seal, ByteOrder::Big));
+        assert!(!open_frame([2; 36]).has_original_payload(original_seal, ByteOrder::Little));
+        assert!([original_seal, None].iter().all(|seal| !plain_frame.has_original_payload(*seal, ByteOrder::Little)));
+    }
+
     #[test]
     fn every_bit_flip_in_header_or_metadata_is_detected() {
         let original = serialize_frame(&Frame::encode_message(false, &"message"));

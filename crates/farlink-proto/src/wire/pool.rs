@@ -28,6 +28,8 @@ struct Pool {
     classes: [VecDeque<(u64, Vec<u8>)>; CLASS_COUNT],
     idle_bytes: usize,
     idle_limit: usize,
+    /// The largest reservations of the previous and the current period, which raise `idle_limit`.
+    reserved_bytes: [usize; 2],
     release_count: u64,
 }
 
@@ -37,6 +39,7 @@ impl Pool {
             classes: [const { VecDeque::new() }; CLASS_COUNT],
             idle_bytes: 0,
             idle_limit: DEFAULT_IDLE_BYTES,
+            reserved_bytes: [0; 2],
             release_count: 0,
         }
     }
@@ -52,8 +55,12 @@ impl Pool {
         self.release_count += 1;
         self.idle_bytes += storage.len();
         self.classes[class].push_back((self.release_count, storage));
+        self.remove_excess()
+    }
+
+    fn remove_excess(&mut self) -> Vec<Vec<u8>> {
         let mut excess = Vec::new();
-        while self.idle_bytes > self.idle_limit
+        while self.idle_bytes > self.idle_limit.max(self.reserved_bytes[0]).max(self.reserved_bytes[1])
             && let Some(oldest) =
                 self.classes.iter_mut().min_by_key(|class| class.front().map_or(u64::MAX, |entry| entry.0))
             && let Some((_, storage)) = oldest.pop_front()
@@ -83,6 +90,21 @@ impl PooledBuffer {
     /// Sets the most memory that this process keeps in idle buffers.
     pub fn limit_idle_bytes(byte_count: u64) {
         POOL.lock().idle_limit = byte_count as usize;
+    }
+
+    /// Lets up to `byte_count` bytes stay idle until the second call of `renew_idle_reservation`.
+    pub(crate) fn reserve_idle_bytes(byte_count: u64) {
+        let current = &mut POOL.lock().reserved_bytes[1];
+        *current = (byte_count as usize).max(*current);
+    }
+
+    /// Starts a period of reservations, and frees the buffers that only expired ones have kept.
+    pub(crate) fn renew_idle_reservation() {
+        let mut pool = POOL.lock();
+        pool.reserved_bytes = [pool.reserved_bytes[1], 0];
+        let excess = pool.remove_excess();
+        drop(pool);
+        drop(excess);
     }
 
     /// Returns the memory that a buffer of `length` bytes takes.

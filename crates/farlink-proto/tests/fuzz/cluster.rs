@@ -118,7 +118,7 @@ impl Cluster {
     /// Returns a cluster at 1 Gbps, without compression, whose ranks have joined and have these budgets.
     pub fn join_with_budgets(budget: u64) -> Self {
         let mut job = Job::new("budgets", "unused");
-        (job.send_buffer, job.receive_buffer, job.compression) = (budget, budget, false);
+        (job.send_buffer, job.receive_buffer, job.compression) = (Some(budget), budget, false);
         let mut cluster = Self::from_job(job, "1 Gbps");
         cluster.run_for(Duration::from_secs(1));
         cluster.ranks.iter_mut().for_each(|rank| while rank.poll_event().is_some() {});

@@ -116,8 +116,12 @@ fn deferred_payload_that_fits_passes_an_older_one_that_does_not() {
 #[test]
 fn known_issue_later_payload_takes_the_room_of_an_older_one() {
     let is_older_send_complete = |part_counts: &[usize]| {
-        let job =
-            Job { send_buffer: BUDGET / 4, receive_buffer: BUDGET, compression: false, ..Job::new("order", "unused") };
+        let job = Job {
+            send_buffer: Some(BUDGET / 4),
+            receive_buffer: BUDGET,
+            compression: false,
+            ..Job::new("order", "unused")
+        };
         let mut cluster = Cluster::from_job(job, "1 Gbps");
         join_ranks(&mut cluster, 0..4);
         let mut operations = Vec::new();

@@ -5,6 +5,7 @@ mod batching;
 mod cluster;
 mod compression;
 mod contacts;
+mod copies;
 mod drain;
 mod ended_runs;
 mod envelope_limit;

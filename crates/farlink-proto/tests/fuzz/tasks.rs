@@ -48,7 +48,7 @@ impl ReceiveBuffer for CheckedBuffer {
 
 fn join_cluster() -> Cluster {
     let mut job = Job::new("tasks", "unused");
-    (job.send_buffer, job.receive_buffer) = (1 << 20, 1 << 20);
+    (job.send_buffer, job.receive_buffer) = (Some(1 << 20), 1 << 20);
     let mut cluster = Cluster::from_job(job, "100 Mbps");
     cluster.run_for(Duration::from_secs(1));
     cluster.ranks.iter_mut().for_each(|rank| while rank.poll_event().is_some() {});

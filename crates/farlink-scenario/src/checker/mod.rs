@@ -40,13 +40,23 @@ impl Scenario {
 
     /// Returns `relay_memory`, or the most that its default may be on the scenario's links.
     pub fn compute_relay_memory(&self) -> u64 {
+        let growth = self.compute_memory_growth();
+        self.relay_memory.unwrap_or(Job::BASE_RELAY_MEMORY.saturating_add(growth).min(Job::MAX_DEFAULT_RELAY_MEMORY))
+    }
+
+    /// Returns `send_buffer`, or the most that its default may be on the scenario's links.
+    fn compute_send_buffer(&self) -> u64 {
+        let growth = self.compute_memory_growth() / 2;
+        self.send_buffer.unwrap_or(Job::BASE_SEND_BUFFER.saturating_add(growth).min(Job::MAX_DEFAULT_SEND_BUFFER))
+    }
+
+    fn compute_memory_growth(&self) -> u64 {
         let added_delay: Duration = self.faults.iter().filter_map(|fault| fault.delay).sum();
         let compute_bytes = |link: Link| {
             link.rate.get_bits_per_second() as f64 / 8.0 * (link.round_trip + 2 * added_delay).as_secs_f64()
         };
         let bytes_in_flight = self.list_links().map(compute_bytes).fold(0.0, f64::max) * (self.sites.len() - 1) as f64;
-        let growth = (MEMORY_GROWTH_FACTOR * (bytes_in_flight - BASE_BYTES_IN_FLIGHT)) as u64;
-        self.relay_memory.unwrap_or(Job::BASE_RELAY_MEMORY.saturating_add(growth).min(Job::MAX_DEFAULT_RELAY_MEMORY))
+        (MEMORY_GROWTH_FACTOR * (bytes_in_flight - BASE_BYTES_IN_FLIGHT)) as u64
     }
 }
 
@@ -99,7 +109,7 @@ fn check_memory(scenario: &Scenario, history: &History, findings: &mut Findings)
     for (rank, peak) in (0..job.get_world_size()).zip(&history.rank_memory) {
         let history_limit = job.get_compression_history(job.find_site_of_rank(rank));
         check_peak(peak.compression_history, history_limit, &|| format!("the compression history of rank {rank}"));
-        check_peak(peak.send_buffer, scenario.send_buffer, &|| format!("the send buffer of rank {rank}"));
+        check_peak(peak.send_buffer, scenario.compute_send_buffer(), &|| format!("the send buffer of rank {rank}"));
         check_peak(peak.receive_buffer, scenario.receive_buffer, &|| format!("the receive buffer of rank {rank}"));
     }
 }

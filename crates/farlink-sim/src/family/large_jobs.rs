@@ -17,7 +17,7 @@ fn set_link_and_budgets(builder: &mut Builder) {
     let scenario = &mut builder.scenario;
     (scenario.link.rate, scenario.link.max_rate) = (rate, scenario.link.max_rate.and(Some(rate)));
     scenario.relay_memory = scenario.relay_memory.map(|size| size.max(16 << 20));
-    scenario.send_buffer = scenario.send_buffer.max(1 << 20);
+    scenario.send_buffer = scenario.send_buffer.map(|size| size.max(1 << 20));
     scenario.receive_buffer = scenario.receive_buffer.max(1 << 20);
 }
 

@@ -58,7 +58,7 @@ fn sleep_until(time: Time) {
 fn main() -> anyhow::Result<()> {
     let scenario = Scenario::load(&parse_option::<PathBuf>("--scenario")?)?;
     // Without a send budget no send is copied. The page faults of all nodes would wait for one address space.
-    let job = Arc::new(Job { send_buffer: 0, ..Job::load(parse_option::<PathBuf>("--config")?)? });
+    let job = Arc::new(Job { send_buffer: Some(0), ..Job::load(parse_option::<PathBuf>("--config")?)? });
     let plan = scenario.create_plan()?;
     let site_name: String = parse_option("--site")?;
     let site_index = job.require_site(&site_name)?;

@@ -25,7 +25,7 @@ fn create_payload(index: usize, length: usize) -> Vec<u8> {
 /// within `timeout`, before any receive is posted. The senders then finalize, and every message must arrive in order.
 fn are_sends_buffered(budgets: [usize; 2], messages: &[(u32, u32, usize)], timeout: Duration) -> bool {
     let deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
-        [job.send_buffer, job.receive_buffer] = budgets.map(|byte_count| byte_count as u64);
+        (job.send_buffer, job.receive_buffer) = (Some(budgets[0] as u64), budgets[1] as u64);
     });
     let (return_sender, return_receiver) = mpsc::channel();
     let (return_receiver, is_buffered) = (Mutex::new(return_receiver), Mutex::new(None));
@@ -99,7 +99,7 @@ fn backlog_of_one_path_leaves_room_for_a_payload_of_the_other() {
     const BACKLOG_COUNT: usize = 1000;
     for [first, second] in [[0, 3], [3, 0]] {
         let deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
-            [job.send_buffer, job.receive_buffer] = [MIB as u64, 4 * MIB as u64];
+            (job.send_buffer, job.receive_buffer) = (Some(MIB as u64), 4 * MIB as u64);
         });
         let (return_sender, return_receiver) = mpsc::channel();
         let (return_receiver, field) = (Mutex::new(return_receiver), create_payload(0, 3 * MIB / 2));
@@ -212,7 +212,7 @@ fn deferred_payload_is_stored_once_that_of_another_sender_has_left_receive_buffe
     const RECEIVER: u32 = 1;
     for [first, second] in [[0, 3], [3, 0], [3, 4], [0, 2]] {
         let deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
-            [job.send_buffer, job.receive_buffer] = [MIB as u64, 4 * MIB as u64];
+            (job.send_buffer, job.receive_buffer) = (Some(MIB as u64), 4 * MIB as u64);
         });
         let (return_sender, return_receiver) = mpsc::channel();
         let (return_receiver, field) = (Mutex::new(return_receiver), create_payload(0, 4 * MIB));
@@ -245,7 +245,7 @@ fn deferred_payload_is_stored_once_that_of_another_sender_has_left_receive_buffe
 /// sends `length` bytes to rank 1. Returns whether that send returns within `timeout`, before its receive is posted.
 fn is_local_send_buffered(has_outage: bool, length: usize, timeout: Duration) -> bool {
     let mut deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
-        [job.send_buffer, job.receive_buffer] = [4 * MIB as u64, 2 * MIB as u64];
+        (job.send_buffer, job.receive_buffer) = (Some(4 * MIB as u64), 2 * MIB as u64);
     });
     let (relays, barrier) = (Mutex::new(std::mem::take(&mut deployment.relays)), Barrier::new(5));
     let (return_sender, return_receiver) = mpsc::channel();
@@ -369,7 +369,7 @@ fn receive_from_a_rank_that_finalizes_at_the_envelope_limit_fails() {
 fn blocking_send_is_copied_once_an_earlier_copy_has_left_send_buffer() {
     for [first, second] in [[1, 3], [3, 1], [3, 3]] {
         let deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
-            [job.send_buffer, job.receive_buffer] = [4 * MIB as u64, MIB as u64];
+            (job.send_buffer, job.receive_buffer) = (Some(4 * MIB as u64), MIB as u64);
         });
         let (return_sender, return_receiver) = mpsc::channel();
         let (return_receiver, has_returned) = (Mutex::new(return_receiver), Mutex::new(false));
@@ -401,7 +401,7 @@ fn messages_pass_while_those_of_the_other_path_fill_the_shared_budgets() {
     const RECEIVER: u32 = 1;
     for [flooder, sender] in [[3, 0], [0, 3]] {
         let deployment = Deployment::start_relays(&RANK_COUNTS, |job| {
-            [job.send_buffer, job.receive_buffer] = [4 * MIB as u64; 2];
+            (job.send_buffer, job.receive_buffer) = (Some(4 * MIB as u64), 4 * MIB as u64);
         });
         let (barrier, field) = (Barrier::new(3), create_payload(0, 4 * MIB));
         run_sessions(&deployment, |session| {

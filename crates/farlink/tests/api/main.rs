@@ -25,7 +25,7 @@ const UNBUFFERED_COUNT: usize = 1 << 20;
 
 fn start_deployment(failure_timeout: Duration) -> Deployment {
     Deployment::start_relays(&RANK_COUNTS, |job| {
-        (job.failure_timeout, job.send_buffer, job.receive_buffer) = (failure_timeout, 4 << 20, 4 << 20);
+        (job.failure_timeout, job.send_buffer, job.receive_buffer) = (failure_timeout, Some(4 << 20), 4 << 20);
     })
 }
 

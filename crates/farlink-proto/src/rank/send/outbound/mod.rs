@@ -1,6 +1,7 @@
 //! The messages that a rank sends to one peer: what to transmit next, and what is acknowledged.
 
 mod bulk_queue;
+mod copies;
 mod credit;
 mod encoding;
 mod frame;
@@ -12,6 +13,7 @@ use std::ops::Range;
 use rangemap::RangeInclusiveSet;
 
 use self::bulk_queue::BulkQueue;
+use self::copies::{COPIED_TAIL_LENGTH, PostponedCopies};
 pub use self::credit::SendCredit;
 use self::frame::ChunkData;
 pub(crate) use self::frame::{Batch, PlannedFrame};
@@ -25,13 +27,9 @@ use crate::rank::compression::{EncodedChunk, FramePolicy, History, Pipeline};
 use crate::rank::receive::byte_ranges::ByteRanges;
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
-use crate::rank::task::{MIN_TASK_LENGTH, Work};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, MessageClass, Segment, Selector};
 
-/// After the last chunk is transmitted, an unacknowledged remainder up to this length is copied, which completes
-/// the send half a round trip before the acknowledgment could.
-const COPIED_TAIL_LENGTH: u64 = 16 << 20;
 /// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
 /// than its transmission.
 const MAX_COPYING_BACKLOG: u64 = 1 << 20;
@@ -78,35 +76,6 @@ impl Message {
         self.unacknowledged.iter_overlaps(range).for_each(|part| self.unsent.insert_range(part));
     }
 
-    /// Completes the send by copying the unacknowledged data, if it is at most `limit` and fits the budget.
-    fn try_buffer(&mut self, resources: &mut PairResources, limit: u64) {
-        if self.charge.is_some() || self.mode == SendMode::Synchronous {
-            return;
-        }
-        let range = self.unacknowledged.get_ranges().first().map_or(self.length, |range| range.start)..self.length;
-        let retained = self
-            .pipeline
-            .as_ref()
-            .and_then(|pipeline| pipeline.collect_pieces(self.unacknowledged.get_ranges().iter()));
-        let length = if retained.is_some() { 0 } else { range.end - range.start };
-        // Deferred fields can fill the rest of the budget for as long as the receiver leaves them.
-        let may_use_reserve = self.mode == SendMode::Blocking || (length <= SMALL_MESSAGE_LENGTH && self.is_inline);
-        self.charge = (length <= limit).then(|| resources.budgets.try_charge_copy(length, may_use_reserve)).flatten();
-        if self.charge.is_none() {
-            resources.uncopied_sends.extend((self.mode == SendMode::Blocking).then_some(self.id));
-            return;
-        }
-        if let Some(pieces) = retained {
-            self.replace_source(resources, Source::Pieces(pieces.into()));
-        } else if length < MIN_TASK_LENGTH {
-            self.replace_source(resources, self.source.copy_range(&self.class.layout, range));
-        } else {
-            let (source, layout) = (self.source.clone(), self.class.layout.clone());
-            let copy = CopyTask { id: self.id, source, layout, range, pieces: Vec::new() };
-            resources.tasks.push_back(Work::Copy(copy).into());
-        }
-    }
-
     fn replace_source(&mut self, resources: &mut PairResources, source: Source) {
         release_source(std::mem::replace(&mut self.source, source), resources, Ok(()));
     }
@@ -137,6 +106,7 @@ pub(crate) struct Outbound {
     announced_end: u64,
     bulk_queue: BulkQueue,
     backlog: u64,
+    postponed_copies: PostponedCopies,
     unacknowledged_envelope_count: usize,
     /// The number of messages with a pipeline.
     compressible_count: usize,
@@ -155,6 +125,7 @@ impl Outbound {
             announced_end: 0,
             bulk_queue: BulkQueue::default(),
             backlog: 0,
+            postponed_copies: PostponedCopies::default(),
             unacknowledged_envelope_count: 0,
             compressible_count: 0,
             rejected: RangeInclusiveSet::new(),
@@ -224,15 +195,6 @@ impl Outbound {
 
     pub fn get_next_sequence(&self) -> u64 {
         self.credit.get_next_sequence()
-    }
-
-    /// Repeats the attempt to copy the blocking send `sequence`, unless its receiver has begun to acknowledge the payload.
-    pub fn retry_copy(&mut self, resources: &mut PairResources, sequence: u64) {
-        self.update_message(resources, sequence, |message, resources| {
-            if message.unacknowledged.get_ranges().first().is_none_or(|range| range.start == 0) {
-                message.try_buffer(resources, u64::MAX);
-            }
-        });
     }
 
     pub fn raise_credit(&mut self, resources: &mut PairResources, credit: u64) {
@@ -350,13 +312,13 @@ impl Outbound {
                 // The notice of the match can overtake this acknowledgment.
                 message.is_deferred = !message.is_matched;
                 message.is_inline = false;
-                message.transmitted_end = 0;
+                let was_transmitted = std::mem::take(&mut message.transmitted_end) == message.length;
                 if let Some(pipeline) = message.pipeline.as_mut().filter(|_| message.is_deferred) {
                     pipeline.discard_chunks();
                 }
                 message.queue_unacknowledged(&range);
-                if message.length <= SMALL_MESSAGE_LENGTH {
-                    message.try_buffer(resources, SMALL_MESSAGE_LENGTH);
+                if message.length <= SMALL_MESSAGE_LENGTH || was_transmitted {
+                    message.try_buffer(resources, COPIED_TAIL_LENGTH);
                 }
             } else if !range.is_empty() {
                 message.unacknowledged.remove_range(&range);
@@ -462,9 +424,9 @@ impl Outbound {
         resources.statistics.resent_bytes += resent_length;
         resources.statistics.sent_bytes += length - resent_length;
         message.transmitted_end = message.transmitted_end.max(range.end);
-        if range.end == message.length && (message.length > SMALL_MESSAGE_LENGTH || self.backlog <= MAX_COPYING_BACKLOG)
-        {
-            message.try_buffer(resources, COPIED_TAIL_LENGTH);
+        if range.end == message.length {
+            self.record_last_chunk(resources, sequence);
         }
+        self.start_postponed_copies(resources);
     }
 }
