@@ -78,8 +78,8 @@ fn sends_behind_a_backlog_complete_no_later_than_their_receives() {
 
 #[test]
 fn blocking_send_is_copied_once_earlier_copies_are_acknowledged() {
-    const COPIED_COUNT: usize = 15;
-    let mut cluster = join_cluster(4 << 20, COPIED_COUNT + 1);
+    const COPIED_COUNT: usize = 63;
+    let mut cluster = join_cluster(16 << 20, COPIED_COUNT + 1);
     (0..=COPIED_COUNT).for_each(|_| _ = cluster.post_send((0, 0), SendMode::Blocking, vec![1; MESSAGE_LENGTH]));
     cluster.run_step(|_| {});
     assert_eq!(count_completed_sends(&mut cluster), COPIED_COUNT);
