@@ -281,7 +281,7 @@ impl Inbox {
 
     /// Returns whether no posted receive takes the message, and no earlier message must complete before it.
     #[inline]
-    pub(crate) fn can_bypass(&self, envelope: &Envelope) -> bool {
+    pub(crate) fn can_bypass(&mut self, envelope: &Envelope) -> bool {
         self.completion_order.is_empty() && self.matcher.find_receive(envelope).is_none()
     }
 

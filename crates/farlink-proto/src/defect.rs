@@ -22,6 +22,8 @@ pub enum Defect {
     CompleteOutOfOrder,
     /// A receive matches the newest waiting message instead of the oldest.
     MatchOutOfOrder,
+    /// A receive with a wildcard tag matches a message that has overtaken another of its context.
+    OvertakeAtWildcard,
     /// A synchronous send completes before it has matched.
     CompleteSynchronousSendEarly,
     /// Declared failures come when an outage has lasted slightly less than `failure_timeout`.

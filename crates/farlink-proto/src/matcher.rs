@@ -1,6 +1,6 @@
 //! Matching of messages with receives, by MPI's non-overtaking rule.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 /// The identity and size of a message, as its receiver sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,105 +36,132 @@ impl Pattern {
     }
 }
 
-impl Envelope {
-    /// Returns the four patterns that select this message.
-    fn list_patterns(&self) -> [Pattern; 4] {
-        let (source, tag) = (Some(self.source), Some(self.tag));
-        [(source, tag), (source, None), (None, tag), (None, None)].map(|(source, tag)| Pattern {
-            source,
-            context: self.context,
-            tag,
-        })
-    }
-}
+/// Only a queue of more slots uses its indexes.
+const MAX_SCAN_LENGTH: usize = 32;
+/// A queue keeps room for this many slots after a burst.
+const MAX_IDLE_CAPACITY: usize = 4096;
+/// A pattern names its source or not, and its tag or not.
+const PATTERN_KIND_COUNT: usize = 4;
 
-/// The most entries of a queue that are searched linearly.
-const RECENT_LENGTH: usize = 32;
-
-/// The key of a queue's entry.
+/// The key of a queue's entry, or a query.
 trait Key {
-    /// Returns the patterns under which the entry is indexed.
-    fn iter_patterns(&self) -> impl Iterator<Item = Pattern>;
+    /// Returns the pattern of the kind with this index that the key is, or that selects the key.
+    fn get_pattern(&self, kind: usize) -> Option<Pattern>;
 }
 
 impl Key for Pattern {
-    fn iter_patterns(&self) -> impl Iterator<Item = Pattern> {
-        std::iter::once(*self)
+    fn get_pattern(&self, kind: usize) -> Option<Pattern> {
+        (kind == usize::from(self.source.is_some()) + 2 * usize::from(self.tag.is_some())).then_some(*self)
     }
 }
 
 impl Key for Envelope {
-    fn iter_patterns(&self) -> impl Iterator<Item = Pattern> {
-        self.list_patterns().into_iter()
+    fn get_pattern(&self, kind: usize) -> Option<Pattern> {
+        let (source, tag) = ((kind & 1 != 0).then_some(self.source), (kind & 2 != 0).then_some(self.tag));
+        Some(Pattern { source, context: self.context, tag })
     }
 }
 
-/// Entries in ascending order of their ids. Most leave soon, so only those beyond the newest few are indexed.
+/// The entries below `end_id`, under their patterns of one kind. Only a query of that kind extends it.
+#[derive(Debug, Default)]
+struct Index {
+    entries: BTreeSet<(Pattern, u64)>,
+    end_id: u64,
+}
+
+/// Entries in ascending order of their ids. Those that match in that order are never indexed.
 #[derive(Debug)]
 struct Queue<K, V> {
-    indexed: BTreeMap<u64, (K, V)>,
-    index: BTreeSet<(Pattern, u64)>,
-    /// These have higher ids than all indexed entries.
-    recent: VecDeque<(u64, K, V)>,
-    /// Above every id so far.
-    id_limit: u64,
+    /// A removed entry leaves its id, except in the first slot. At most half of the slots are empty.
+    slots: VecDeque<(u64, Option<(K, V)>)>,
+    empty_count: usize,
+    indexes: [Index; PATTERN_KIND_COUNT],
 }
 
 impl<K, V> Default for Queue<K, V> {
     fn default() -> Self {
-        Self { indexed: BTreeMap::new(), index: BTreeSet::new(), recent: VecDeque::new(), id_limit: 0 }
+        Self { slots: VecDeque::new(), empty_count: 0, indexes: Default::default() }
     }
 }
 
 impl<K: Key, V> Queue<K, V> {
     #[inline]
     fn insert_entry(&mut self, id: u64, key: K, value: V) {
-        let is_newest = id >= self.id_limit;
-        self.id_limit = self.id_limit.max(id.saturating_add(1));
-        self.recent.push_back((id, key, value));
-        while self.recent.len() > if is_newest { RECENT_LENGTH } else { 0 } {
-            let (id, key, value) = self.recent.pop_front().expect("the queue is not empty");
-            self.index.extend(key.iter_patterns().map(|pattern| (pattern, id)));
-            self.indexed.insert(id, (key, value));
+        for (kind, index) in self.indexes.iter_mut().enumerate().filter(|(_, index)| id < index.end_id) {
+            index.entries.extend(key.get_pattern(kind).map(|pattern| (pattern, id)));
+        }
+        if self.slots.back().is_none_or(|(last_id, _)| *last_id < id) {
+            self.slots.push_back((id, Some((key, value))));
+        } else {
+            self.slots.insert(self.slots.partition_point(|(other_id, _)| *other_id < id), (id, Some((key, value))));
         }
     }
 
-    /// Returns the earliest entry whose key satisfies `is_match`. Those keys are indexed under the patterns of `query`.
     #[inline]
-    fn find_entry(&self, query: &impl Key, is_match: impl Fn(&K) -> bool) -> Option<(u64, &K, &V)> {
-        if let Some((first_id, (first_key, _))) = self.indexed.first_key_value() {
-            let find_id = |pattern| self.index.range((pattern, 0)..=(pattern, u64::MAX)).next().map(|(_, id)| *id);
-            // The first entry usually matches.
-            let id =
-                if is_match(first_key) { Some(*first_id) } else { query.iter_patterns().filter_map(find_id).min() };
-            if let Some(id) = id {
-                let (key, value) = &self.indexed[&id];
-                return Some((id, key, value));
+    fn find_position(&self, id: u64) -> Option<usize> {
+        // Ids are often consecutive.
+        let offset = id.checked_sub(self.slots.front()?.0)?.min(self.slots.len() as u64 - 1) as usize;
+        if self.slots[offset].0 == id { Some(offset) } else { self.slots.binary_search_by_key(&id, |slot| slot.0).ok() }
+    }
+
+    /// Returns the earliest entry whose key satisfies `is_match`. Those keys share a pattern with `query`.
+    #[inline]
+    fn find_entry(&mut self, query: &impl Key, is_match: impl Fn(&K) -> bool) -> Option<(u64, &K, &V)> {
+        let is_short = self.slots.len() <= MAX_SCAN_LENGTH;
+        let mut slots = self.slots.iter().take(if is_short { MAX_SCAN_LENGTH } else { 1 });
+        let position = match slots.position(|(_, entry)| entry.as_ref().is_some_and(|(key, _)| is_match(key))) {
+            Some(position) => position,
+            None if is_short => return None,
+            None => self.search_indexes(query)?,
+        };
+        let (id, entry) = &self.slots[position];
+        entry.as_ref().map(|(key, value)| (*id, key, value))
+    }
+
+    /// Returns the position of the earliest entry that shares a pattern with `query`.
+    fn search_indexes(&mut self, query: &impl Key) -> Option<usize> {
+        let last_id = self.slots.back()?.0;
+        let ids = self.indexes.iter_mut().enumerate().filter_map(|(kind, index)| {
+            let pattern = query.get_pattern(kind)?;
+            if index.end_id <= last_id {
+                let new_slots = self.slots.range(self.slots.partition_point(|(id, _)| *id < index.end_id)..);
+                index
+                    .entries
+                    .extend(new_slots.filter_map(|(id, entry)| Some((entry.as_ref()?.0.get_pattern(kind)?, *id))));
+                index.end_id = last_id.saturating_add(1);
             }
-        }
-        self.recent.iter().find(|entry| is_match(&entry.1)).map(|(id, key, value)| (*id, key, value))
+            index.entries.range((pattern, 0)..).next().filter(|entry| entry.0 == pattern).map(|(_, id)| *id)
+        });
+        ids.min().and_then(|id| self.find_position(id))
     }
 
     #[inline]
     fn remove_entry(&mut self, id: u64) -> Option<V> {
-        if self.recent.front().is_some_and(|entry| entry.0 == id) {
-            return self.recent.pop_front().map(|entry| entry.2);
+        let position = self.find_position(id)?;
+        let (key, value) = self.slots[position].1.take()?;
+        for (kind, index) in self.indexes.iter_mut().enumerate().filter(|(_, index)| id < index.end_id) {
+            key.get_pattern(kind).inspect(|pattern| _ = index.entries.remove(&(*pattern, id)));
         }
-        if let Ok(index) = self.recent.binary_search_by_key(&id, |entry| entry.0) {
-            return self.recent.remove(index).map(|entry| entry.2);
+        self.empty_count += 1;
+        while self.slots.pop_front_if(|(_, entry)| entry.is_none()).is_some() {
+            self.empty_count -= 1;
         }
-        let (key, value) = self.indexed.remove(&id)?;
-        key.iter_patterns().for_each(|pattern| _ = self.index.remove(&(pattern, id)));
+        if 2 * self.empty_count > self.slots.len() {
+            self.slots.retain(|(_, entry)| entry.is_some());
+            self.empty_count = 0;
+        }
+        if self.slots.capacity() > MAX_IDLE_CAPACITY.max(8 * self.slots.len()) {
+            self.slots.shrink_to(2 * self.slots.len());
+        }
         Some(value)
     }
 
     fn iter_entries(&self) -> impl Iterator<Item = (u64, &K, &V)> {
-        let indexed = self.indexed.iter().map(|(id, (key, value))| (*id, key, value));
-        indexed.chain(self.recent.iter().map(|(id, key, value)| (*id, key, value)))
+        self.slots.iter().filter_map(|(id, entry)| entry.as_ref().map(|(key, value)| (*id, key, value)))
     }
 }
 
-/// Posted receives of type `R` and unmatched messages of type `M`. Every operation takes logarithmic time.
+/// Posted receives of type `R` and unmatched messages of type `M`. Every operation takes amortized logarithmic time.
 ///
 /// The caller assigns ids, in ascending order of posting and of arrival. The lowest id matches first.
 #[derive(Debug)]
@@ -158,7 +185,7 @@ impl<R, M> Matcher<R, M> {
 
     /// Returns the earliest receive that selects `envelope`.
     #[inline]
-    pub fn find_receive(&self, envelope: &Envelope) -> Option<(u64, &R)> {
+    pub fn find_receive(&mut self, envelope: &Envelope) -> Option<(u64, &R)> {
         let entry = self.receives.find_entry(envelope, |pattern| pattern.selects_envelope(envelope));
         entry.map(|(id, _, receive)| (id, receive))
     }
@@ -171,14 +198,13 @@ impl<R, M> Matcher<R, M> {
 
     /// Returns the receive `id`.
     pub fn get_receive(&self, id: u64) -> Option<&R> {
-        let recent = self.receives.recent.iter().find(|entry| entry.0 == id).map(|entry| &entry.2);
-        recent.or_else(|| self.receives.indexed.get(&id).map(|entry| &entry.1))
+        self.receives.slots[self.receives.find_position(id)?].1.as_ref().map(|(_, receive)| receive)
     }
 
     /// Returns whether any receive is posted.
     #[inline]
     pub fn has_receives(&self) -> bool {
-        !(self.receives.recent.is_empty() && self.receives.indexed.is_empty())
+        !self.receives.slots.is_empty()
     }
 
     /// Iterates over the receives in posting order.
@@ -193,7 +219,7 @@ impl<R, M> Matcher<R, M> {
 
     /// Returns the earliest message that `pattern` selects.
     #[inline]
-    pub fn find_message(&self, pattern: &Pattern) -> Option<(u64, Envelope, &M)> {
+    pub fn find_message(&mut self, pattern: &Pattern) -> Option<(u64, Envelope, &M)> {
         let entry = self.messages.find_entry(pattern, |envelope| pattern.selects_envelope(envelope));
         entry.map(|(id, envelope, message)| (id, *envelope, message))
     }
@@ -226,7 +252,7 @@ mod tests {
         ) {
             let mut matcher = Matcher::<(), ()>::default();
             for (id, (is_receive, source, context, tag)) in (0..).zip(operations) {
-                // Phases of one kind fill its queue beyond `RECENT_LENGTH`.
+                // Phases of one kind fill its queue beyond `MAX_SCAN_LENGTH`.
                 if if phase_length < 50 { is_receive } else { (id / phase_length) % 2 == 0 } {
                     let pattern = Pattern { source, context, tag };
                     let expected = matcher.iter_messages().find(|entry| pattern.selects_envelope(entry.1)).map(|entry| entry.0);

@@ -258,6 +258,7 @@ impl Endpoint {
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
     pub fn cancel_receive(&self, request: &Request) {
+        self.wide_area.wait_for_overtaken_messages(request);
         self.local.cancel_receive(request);
         self.wide_area.cancel_receive(request);
     }

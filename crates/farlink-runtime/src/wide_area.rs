@@ -364,12 +364,39 @@ impl WideAreaEndpoint {
         self.driver.shut_down(EXIT_TIMEOUT);
     }
 
+    /// Waits until the receive has been offered every message that precedes one that the program has seen.
+    pub(crate) fn wait_for_overtaken_messages(&self, request: &Request) {
+        let Some(id) = request.get_receive_id(Path::WideArea) else { return };
+        self.wait_for_result(|engine| {
+            let pattern = engine.get_pattern(OperationId(id));
+            pattern.is_none_or(|pattern| !engine.request_overtaken_messages(&pattern)).then_some(())
+        })
+    }
+
+    /// Calls `attempt` at once, and after each event until it has a result.
+    fn wait_for_result<T>(&self, attempt: impl Fn(&mut RankEngine) -> Option<T>) -> T {
+        let run_attempt = || self.driver.with_engine(|engine, _| attempt(engine));
+        let mut result = run_attempt();
+        if result.is_none() {
+            self.shared.notifier.sleep_until(None, || {
+                result = run_attempt();
+                result.is_some()
+            });
+        }
+        result.expect("the wait has no deadline")
+    }
+
     fn run_probe<T>(
         &self,
         pattern: &Pattern,
-        probe: impl FnOnce(&mut RankEngine) -> Result<Option<T>, Error>,
+        probe: impl Fn(&mut RankEngine) -> Result<Option<T>, Error>,
     ) -> Result<Option<T>, Error> {
-        let probe = || self.driver.with_engine(|engine, _| probe(engine));
+        let probe = || {
+            self.wait_for_result(|engine| {
+                let result = probe(engine);
+                (!matches!(result, Ok(None)) || !engine.request_overtaken_messages(pattern)).then_some(result)
+            })
+        };
         // After a declared failure, the result also depends on the probe's group.
         if self.get_failure_count() > 0 {
             probe()

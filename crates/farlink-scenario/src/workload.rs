@@ -130,11 +130,13 @@ pub enum Shape {
     Strided,
     /// As `Uneven`, but in messages of 4 KiB to 4 MiB on 23 tags. Most are short, and their mean is 173 KB.
     SurfaceFields,
+    /// As `Equal`, but every pair starts at one rank.
+    OneToMany,
 }
 
 impl Shape {
     /// Every shape.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Uneven,
         Self::Equal,
         Self::Zipf,
@@ -146,6 +148,7 @@ impl Shape {
         Self::Compute,
         Self::Strided,
         Self::SurfaceFields,
+        Self::OneToMany,
     ];
 
     /// Returns the name in scenario files and on the command line.
@@ -162,6 +165,7 @@ impl Shape {
             Self::Compute => "compute",
             Self::Strided => "strided",
             Self::SurfaceFields => "surface-fields",
+            Self::OneToMany => "one-to-many",
         }
     }
 }

@@ -26,8 +26,6 @@ pub struct Program {
     /// The bulk bytes of one round.
     pub bulk_bytes: u64,
     pub typing: Typing,
-    /// The contexts are numbered from 0.
-    pub context_count: u64,
     /// Every rank makes these calls in order, beside its threads.
     pub collectives: Vec<CollectiveCall>,
 }
@@ -92,7 +90,6 @@ fn convert_exchange(scenario: &Scenario) -> Result<Program, ConfigError> {
         round_count: scenario.workload.exchanges,
         bulk_bytes,
         typing: Typing::Float64,
-        context_count: 1,
         collectives: Vec::new(),
     })
 }
@@ -154,7 +151,7 @@ fn generate_program(scenario: &Scenario, mix: &OperationMix) -> Program {
         offset: mix.duration * count / mix.collectives,
     };
     let collectives = (0..mix.collectives).map(create_call).collect();
-    Program { ranks, collectives, round_count: 1, bulk_bytes: 0, typing, context_count: mix.communicators.into() }
+    Program { ranks, collectives, round_count: 1, bulk_bytes: 0, typing }
 }
 
 fn generate_send(mix: &OperationMix, typing: Typing, destination: u32, random: &mut Random) -> Call {

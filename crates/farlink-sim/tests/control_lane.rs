@@ -115,3 +115,40 @@ fn flood_of_small_messages_has_few_resends_on_average() {
     let mean_fraction = (1..61).into_par_iter().map(measure_fraction).sum::<f64>() / 60.0;
     assert!(mean_fraction < 0.17, "the seeds resent {mean_fraction} of their bytes");
 }
+
+/// Simulates `workload` between two sites of `rank_count` ranks, on a link that the relays have measured.
+fn simulate_workload(seed: u64, rank_count: u32, rate: &str, workload: &str) -> Report {
+    let text = format!(
+        r#"site = [
+            {{ name = "ocean", ranks = {rank_count}, start_delay = "4s" }},
+            {{ name = "atmosphere", ranks = {rank_count}, start_delay = "4s" }},
+        ]
+        link = {{ rate = "{rate}" }}
+        workload = {{ {workload} }}"#
+    );
+    simulate_text(seed, &text)
+}
+
+fn compute_p99_latency(report: &Report) -> Duration {
+    let mut latencies = Vec::from_iter(report.measurements.control_latencies.iter().map(|sample| sample.latency));
+    latencies.sort();
+    latencies[latencies.len() * 99 / 100]
+}
+
+#[test]
+fn small_fields_do_not_delay_control_messages() {
+    let workload = r#"exchanges = 2, bytes = "200 MB", pairs = 16, shape = "small-fields", control_messages = 500"#;
+    run_seeds(4, |seed| {
+        let latency = compute_p99_latency(&simulate_workload(seed, 8, "1 Gbps", workload));
+        assert!(latency < Duration::from_millis(45), "seed {seed} has a 99th percentile of {latency:?}");
+    });
+}
+
+#[test]
+fn flood_of_one_pair_exceeds_the_control_window_and_delays_no_other_tag() {
+    let workload = r#"exchanges = 1, bytes = "6400 kB", return_bytes = 0, shape = "one-pair", messages_per_pair = 100000,
+        control_messages = 100"#;
+    let report = simulate_workload(1, 2, "1 Gbps", &workload.replace('\n', " "));
+    let (duration, latency) = (report.measurements.exchanges[0].duration.unwrap(), compute_p99_latency(&report));
+    assert!(duration < Duration::from_millis(250) && latency < Duration::from_millis(100), "{duration:?}, {latency:?}");
+}

@@ -43,6 +43,7 @@ define_defect_tests! {
     catches_double_conversion: ConvertTwice violates BitExactValues,
     catches_completion_out_of_order: CompleteOutOfOrder violates Order,
     catches_matching_out_of_order: MatchOutOfOrder violates Order,
+    catches_overtaking_at_a_wildcard: OvertakeAtWildcard violates Order,
     catches_early_synchronous_completion: CompleteSynchronousSendEarly violates Delivery,
     catches_early_failure: JudgeEarly violates NoSpuriousErrors,
     catches_late_failure: JudgeLate violates ErrorsNeverHangs,

@@ -117,6 +117,11 @@ fn fast_sender_stays_within_the_budgets() {
     run_flood("150000", "3m");
 }
 
+#[test]
+fn probes_and_cancellations_see_the_messages_that_a_received_one_has_overtaken() {
+    Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "overtaking.c", &[]).expect_success("", &[]);
+}
+
 const ENDURANCE_PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/endurance/exchange.c");
 
 #[test]

@@ -94,8 +94,6 @@ pub enum Claim {
     Granted,
     /// The receive has matched on another path. It completes here with [`Error::Cancelled`].
     Lost,
-    /// Not yet known. Matching in this context waits for `RankEngine::resume_matching`, which asks again.
-    Pending,
 }
 
 /// Arbitrates a wildcard receive that is posted on more than one path.

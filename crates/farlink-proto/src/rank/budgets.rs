@@ -226,9 +226,9 @@ impl ReceiveCredit {
         let window = free_count.div_ceil(2).min(max_window).min(received_count.saturating_mul(WINDOW_GROWTH_FACTOR));
         let other_unused_count = budgets.unused_credit_count.load(Ordering::Relaxed) - self.unused_count;
         let spare_count = (budgets.envelope_limit / UNUSED_CREDIT_DIVISOR).saturating_sub(other_unused_count);
-        let window = window.min(guaranteed_count + spare_count / 2);
+        let window = window.min(guaranteed_count + spare_count * 3 / 4);
         let granted_count = (received_count + window).max(self.consumed_count + guaranteed_count);
-        let step = if self.is_exhausted(received_end) { 1 } else { window.max(guaranteed_count) / 4 };
+        let step = if self.is_exhausted(received_end) { 1 } else { (window / 8).max(guaranteed_count / 4) };
         let is_due = granted_count >= self.granted_count + step
             || (!self.is_announced && received_count >= MIN_GUARANTEED_CREDIT);
         if is_due {

@@ -73,19 +73,26 @@ impl RankEngine {
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
     pub fn cancel_receive(&mut self, _now: Time, operation: OperationId) {
-        self.receiver.cancel_receive(&mut self.pairs, &self.run_state, operation);
+        self.receiver.cancel_receive(&mut self.pairs, operation);
     }
 
-    /// Continues matching in a context after a gate answered [`Claim::Pending`](super::api::Claim::Pending).
-    pub fn resume_matching(&mut self, _now: Time, context: u64) {
-        self.receiver.resume_matching(&mut self.pairs, &self.run_state, context);
+    /// Returns the pattern of the receive `operation`, unless it has matched or failed.
+    pub fn get_pattern(&self, operation: OperationId) -> Option<Pattern> {
+        self.receiver.get_pattern(operation)
+    }
+
+    /// Returns whether the program has seen a message whose predecessor `pattern` may select, and that predecessor is still on
+    /// its way. The sender is then asked for it. A front end waits until the result is false before it reports a probe
+    /// without a message, or cancels a receive. [`RankEvent::ProbeChanged`] precedes each change of the result.
+    pub fn request_overtaken_messages(&mut self, pattern: &Pattern) -> bool {
+        self.receiver.request_overtaken_messages(&mut self.pairs, pattern)
     }
 
     /// Returns the envelope that a receive with these parameters would match now.
-    pub fn probe_message(&self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
+    pub fn probe_message(&mut self, pattern: &Pattern, group: Option<&RankSet>) -> Result<Option<Envelope>, Error> {
         self.check_running()?;
         self.run_state.check_sources(pattern, group)?;
-        self.receiver.probe_message(&self.run_state, pattern)
+        self.receiver.probe_message(&mut self.pairs, &self.run_state, pattern)
     }
 
     /// Like [`probe_message`](Self::probe_message), but removes the message from matching.
@@ -95,7 +102,7 @@ impl RankEngine {
         group: Option<&RankSet>,
     ) -> Result<Option<ClaimedMessage>, Error> {
         self.probe_message(pattern, group)?;
-        Ok(self.receiver.claim_message(pattern))
+        Ok(self.receiver.claim_message(&mut self.pairs, pattern))
     }
 
     /// Receives a claimed message. After [`Error::Truncated`] the claim is still valid.

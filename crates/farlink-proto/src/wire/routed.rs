@@ -1,6 +1,6 @@
 //! Messages that travel from rank to rank. Relays read the [`Route`], and the segments only to convert byte order.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::frame::OriginalSeal;
 use crate::wire::launch::Rejection;
-use crate::{Frame, Lane, RankSet};
+use crate::{Frame, Lane, Pattern, RankSet};
 
 /// The most message data in one frame, before compression.
 pub(crate) const MAX_DECODED_LENGTH: u64 = 4 << 20;
@@ -99,12 +99,25 @@ pub(crate) enum Notice {
     Rejected(u64),
     /// The deferred message with this sequence number needs no data: the receiver has taken it from its cache.
     Delivered(u64),
-    /// Envelopes below this sequence number may be sent.
-    Credit(u64),
+    Credit(Credit),
     /// The credit is exhausted, and a receive or a probe matches none of the envelopes below `received_end`.
-    Demand { selector: Selector, received_end: u64 },
+    Demand {
+        selector: Selector,
+        received_end: u64,
+    },
     /// From the sender: this block is no longer needed.
     Released(Position),
+}
+
+/// A permission to send envelopes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Credit {
+    /// Envelopes below this sequence number may be sent.
+    Sequential(u64),
+    /// The same, and they take the control lane: a receive, a probe or a cancellation depends on those that are overtaken.
+    Urgent(u64),
+    /// Messages may overtake if their [`Overtaking::index`] is below this one.
+    Overtaking(u64),
 }
 
 /// The messages of one sender that a receive matches. An absent `tag` is a wildcard.
@@ -124,6 +137,29 @@ pub(crate) struct MessageClass {
     pub is_synchronous: bool,
     /// See [`SendBuffer::is_buffered`](crate::SendBuffer::is_buffered).
     pub is_buffered: bool,
+    pub overtaking: Option<Box<Overtaking>>,
+}
+
+/// A context and a tag.
+pub(crate) type Channel = (u64, u32);
+
+/// Lets a short message match before its predecessors on other channels have arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Overtaking {
+    /// Numbers the pair's messages that overtake, from 0. They keep their order among themselves.
+    pub index: u64,
+    /// The message follows the envelopes below this sequence number.
+    pub start: u64,
+    /// They include the channel of each message that is overtaken, and never the message's own.
+    pub channels: Vec<RangeInclusive<Channel>>,
+}
+
+impl Overtaking {
+    /// Returns whether the context and the tag of `pattern` may select a message that is overtaken.
+    pub fn overlaps_pattern(&self, &Pattern { context, tag, .. }: &Pattern) -> bool {
+        let (first, last) = ((context, tag.unwrap_or(0)), (context, tag.unwrap_or(u32::MAX)));
+        self.channels.iter().any(|range| *range.start() <= last && first <= *range.end())
+    }
 }
 
 /// An envelope, with or without a range of the message's data. Any segment can be the first to arrive.
@@ -282,6 +318,7 @@ mod tests {
                 layout: Layout::primitive(8),
                 is_synchronous: false,
                 is_buffered: false,
+                overtaking: None,
             },
             tag: 300,
             message_length: 8000,

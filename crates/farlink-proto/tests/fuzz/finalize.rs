@@ -2,7 +2,7 @@
 
 use std::iter::from_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use farlink_proto::{
@@ -296,15 +296,14 @@ fn finalize_succeeds_after_outages_that_end_within_the_timeout() {
     }
 }
 
-/// Suspends matching once, and counts how often any receive is checked for open sources.
+/// Counts how often any receive is checked for open sources.
 struct CountingGate {
-    was_asked: AtomicBool,
     check_count: Arc<AtomicUsize>,
 }
 
 impl MatchGate for CountingGate {
     fn claim_receive(&self, _envelope: &Envelope) -> Claim {
-        if self.was_asked.swap(true, Relaxed) { Claim::Granted } else { Claim::Pending }
+        Claim::Granted
     }
 
     fn report_exhausted(&self) -> bool {
@@ -323,7 +322,7 @@ fn wildcard_match_does_not_check_the_other_receives() {
     // The receives of context 0 match. Those of context 1 have only the finalizing rank as a remote source.
     for (context, group) in [(0, 0..4), (1, 1..4)] {
         for _ in 0..RECEIVE_COUNT {
-            let gate = Arc::new(CountingGate { was_asked: false.into(), check_count: check_count.clone() });
+            let gate = Arc::new(CountingGate { check_count: check_count.clone() });
             let (pattern, group) = (Pattern { source: None, context, tag: None }, RankSet::from(group.clone()).into());
             let request =
                 ReceiveRequest { pattern, group: Some(group), gate: Some(gate), buffer: Box::new(Vec::new()) };
@@ -333,7 +332,6 @@ fn wildcard_match_does_not_check_the_other_receives() {
     for _ in 0..RECEIVE_COUNT {
         cluster.post_send((0, 0), SendMode::Standard, vec![1]);
         cluster.run_for(Duration::from_millis(20));
-        cluster.ranks[2].resume_matching(cluster.now, 0);
     }
     let is_received = |event: &RankEvent| matches!(event, RankEvent::ReceiveCompleted { result: Ok(_), .. });
     assert_eq!(from_fn(|| cluster.ranks[2].poll_event()).filter(is_received).count(), RECEIVE_COUNT);

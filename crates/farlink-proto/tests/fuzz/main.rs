@@ -17,6 +17,7 @@ mod labels;
 mod max_rate;
 mod memory;
 mod overlaps;
+mod overtaking;
 mod route_table;
 mod separate_relays;
 mod stall_reports;

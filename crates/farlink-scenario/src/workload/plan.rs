@@ -213,11 +213,14 @@ impl PlanBuilder<'_> {
 
     /// Draws distinct pairs.
     fn draw_pairs(&mut self, source_site: usize, destination_site: usize) -> Vec<(u32, u32)> {
-        let sources = self.sites[source_site].clone();
+        let mut sources = self.sites[source_site].clone();
         let mut destinations = self.sites[destination_site].clone();
         if self.workload.shape == Shape::ManyToOne {
             let rank = self.draw_rank(destination_site);
             destinations = rank..rank + 1;
+        } else if self.workload.shape == Shape::OneToMany {
+            let rank = self.draw_rank(source_site);
+            sources = rank..rank + 1;
         }
         let requested_count = if self.workload.shape == Shape::OnePair { 1 } else { self.workload.pairs };
         let pair_count = u64::from(requested_count).min(sources.len() as u64 * destinations.len() as u64) as usize;
@@ -230,7 +233,7 @@ impl PlanBuilder<'_> {
 
     fn draw_pair_weight(&mut self, pair_index: u64) -> u64 {
         match self.workload.shape {
-            Shape::Equal => 1,
+            Shape::Equal | Shape::OneToMany => 1,
             Shape::Zipf => (1 << 40) / (pair_index + 1),
             _ if pair_index.is_multiple_of(50) => 20 * self.rng.random_range(750..=1250),
             _ => self.rng.random_range(250..=1750),

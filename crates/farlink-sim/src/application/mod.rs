@@ -4,8 +4,6 @@ mod collectives;
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
@@ -27,8 +25,6 @@ use crate::process::{Environment, Process};
 use crate::program::{Call, Metric, Program};
 use crate::recorder::Recorder;
 
-const MAX_GATE_DELAY: Duration = Duration::from_millis(20);
-
 /// Where a rank is in its life. The operation ids are those of the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -46,17 +42,12 @@ struct Thread {
     probe: Option<u64>,
 }
 
-/// Stands for a local path on which wildcard receives are also posted. It answers only after a delay.
-#[derive(Default)]
-struct Gate {
-    is_asked: AtomicBool,
-    is_open: AtomicBool,
-}
+/// Stands for a local path on which wildcard receives are also posted, and never match.
+struct Gate;
 
 impl MatchGate for Gate {
     fn claim_receive(&self, _: &Envelope) -> Claim {
-        self.is_asked.store(true, Relaxed);
-        if self.is_open.load(Relaxed) { Claim::Granted } else { Claim::Pending }
+        Claim::Granted
     }
 }
 
@@ -80,9 +71,8 @@ pub struct Application {
     threads: Vec<Thread>,
     pending: FxHashMap<OperationId, Pending>,
     pending_receive_count: usize,
-    /// The gate that wildcard receives get, if this rank uses one. It opens for one call of `resume_matching`.
+    /// The gate that wildcard receives get, if this rank uses one.
     gate: Option<Arc<Gate>>,
-    gate_time: Option<Duration>,
     encoder: EncoderThread,
     /// Whether a wildcard receive has failed, which leaves messages of live peers unmatched. Two such ranks that waited
     /// for their sends would deadlock, so the rank finalizes without waiting, which rejects those messages.
@@ -139,8 +129,7 @@ impl Application {
             threads: vec![Thread::default(); program.ranks[rank as usize].len()],
             pending: FxHashMap::default(),
             pending_receive_count: 0,
-            gate: environment.random.random::<bool>().then(Arc::default),
-            gate_time: None,
+            gate: environment.random.random::<bool>().then(|| Arc::new(Gate)),
             encoder: EncoderThread::default(),
             has_lost_wildcard: false,
             round_start: None,
@@ -161,7 +150,6 @@ impl Application {
     pub fn run_until_idle(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
         loop {
             let mut has_progressed = self.advance_program(environment, recorder);
-            self.answer_gate(environment, recorder);
             self.process.flush_output(environment);
             has_progressed |= self.encoder.run_jobs(environment, self.rank, &mut self.process);
             recorder.observe_rank(self.rank, &self.process);
@@ -173,23 +161,6 @@ impl Application {
             if !has_progressed && !has_event {
                 return;
             }
-        }
-    }
-
-    /// Grants the claims that have been pending for a random time.
-    fn answer_gate(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
-        let Some(gate) = &self.gate else { return };
-        if self.gate_time.take_if(|time| *time <= environment.now).is_some() {
-            let now = self.process.read_clock(environment);
-            gate.is_open.store(true, Relaxed);
-            (0..self.program.context_count).for_each(|context| self.process.engine.resume_matching(now, context));
-            gate.is_open.store(false, Relaxed);
-            gate.is_asked.store(false, Relaxed);
-            recorder.add_count("rank.resumed_matches", 1);
-        } else if self.gate_time.is_none() && gate.is_asked.load(Relaxed) {
-            let time = environment.now + environment.random.random_range(Duration::ZERO..MAX_GATE_DELAY);
-            self.gate_time = Some(time);
-            environment.timers.push_event(time, Host::Rank(self.rank));
         }
     }
 

@@ -228,30 +228,6 @@ fn known_issue_slow_gateways_with_short_queues_end_a_job_of_four_sites() {
     expect_violation(text, Promise::NoSpuriousErrors, &["the link between", "made no progress"]);
 }
 
-/// The simulator has no processor time, so this shows only the protocol's part of the benchmark's delay.
-///
-/// Correct: the 99th percentile stays near the one-way delay of 22.5 ms, as it does beside long fields.
-#[test]
-fn known_issue_small_fields_delay_control_messages() {
-    let measure_p99_milliseconds = |seed, shape: &str| {
-        let text = format!(
-            r#"site = [
-                {{ name = "ocean", ranks = 8, start_delay = "4s" }},
-                {{ name = "atmosphere", ranks = 8, start_delay = "4s" }},
-            ]
-            link = {{ rate = "1 Gbps" }}
-            workload = {{ exchanges = 2, bytes = "200 MB", pairs = 16, shape = {shape:?}, control_messages = 500 }}"#
-        );
-        let samples = simulate_text(seed, &text).measurements.control_latencies;
-        let mut latencies = Vec::from_iter(samples.iter().map(|sample| sample.latency));
-        latencies.sort();
-        latencies[latencies.len() * 99 / 100].as_millis()
-    };
-    let has_delay =
-        |seed| measure_p99_milliseconds(seed, "small-fields") > 90 && measure_p99_milliseconds(seed, "uneven") < 45;
-    assert!((2..22).any(has_delay));
-}
-
 /// Correct: the messages arrive, or the link counts as cut. About one seed in two has neither outcome.
 #[test]
 fn known_issue_competing_traffic_on_a_slow_link_gives_neither_progress_nor_an_error() {

@@ -1,10 +1,13 @@
 //! The messages that a rank receives from one peer: deduplication, storage, deferral and completion order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
 
 use crate::defect::Defect;
 use crate::rank::api::{Error, OperationId, RankEvent, ReceiveBuffer};
@@ -13,13 +16,14 @@ use crate::rank::compression::ReceivedHistory;
 use crate::rank::receive::arrival::ArrivedSegment;
 use crate::rank::receive::byte_ranges::{ByteRanges, locate_part};
 use crate::rank::receive::deferred_cache::DeferredCache;
+use crate::rank::receive::early::EarlyMessages;
 use crate::rank::receive::sink::{Piece, Sink, StoreTask};
 use crate::rank::receive::storage::{Area, Storage};
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
 use crate::wire::INITIAL_SEQUENCE;
-use crate::wire::routed::{Notice, Segment, Selector};
-use crate::{Envelope, UnreceivedMessages};
+use crate::wire::routed::{Channel, Credit, Notice, Overtaking, Segment, Selector};
+use crate::{Envelope, SequenceMap, UnreceivedMessages};
 
 /// The receive budget allows one unmatched envelope for this many bytes.
 const BYTES_PER_ENVELOPE: u64 = 512;
@@ -59,7 +63,10 @@ enum Destination {
     Matched {
         operation: OperationId,
         sink: Sink,
-        is_ordered: bool,
+        /// Whether an earlier receive of its channel is incomplete.
+        has_predecessor: bool,
+        /// The sequence number of the next matched message of its channel.
+        successor: Option<NonZeroU64>,
     },
 }
 
@@ -88,14 +95,27 @@ impl Message {
     }
 }
 
+/// The position of an envelope that [`Inbound::take_next_envelope`] passes to matching.
+pub(crate) enum Order {
+    /// All its predecessors have been passed.
+    Sequential,
+    /// Only those of its channel have.
+    Early(Box<Overtaking>),
+    /// It was early, and all its predecessors have been passed since.
+    Promoted,
+}
+
 #[derive(Default)]
 pub(crate) struct Inbound {
     /// Messages that have not completed.
-    messages: BTreeMap<u64, Message>,
+    messages: SequenceMap<Message>,
     /// Every earlier message has been passed to matching.
     next_sequence: u64,
-    /// Matched messages that wait for data or for a predecessor, as `(context, tag, sequence)`.
-    completion_order: BTreeSet<(u64, u32, u64)>,
+    early: EarlyMessages,
+    /// The end of the last [`Credit::Urgent`].
+    requested_end: u64,
+    /// For each channel, its last matched message that has not completed. Claimed messages do not count.
+    last_matches: FxHashMap<Channel, u64>,
     pub storage: Storage,
     rejected: RangeSet<u64>,
     credit: ReceiveCredit,
@@ -110,7 +130,7 @@ impl Inbound {
     }
 
     pub fn has_matched_message(&self) -> bool {
-        self.messages.values().any(|message| matches!(message.destination, Destination::Matched { .. }))
+        self.messages.iter().any(|(_, message)| matches!(message.destination, Destination::Matched { .. }))
     }
 
     pub fn is_rejected(&self, sequence: u64) -> bool {
@@ -140,8 +160,15 @@ impl Inbound {
 
     /// Records the envelope of a segment, unless it is known.
     pub fn add_envelope(&mut self, source: u32, segment: &Segment) {
-        if segment.sequence < self.next_sequence || self.messages.contains_key(&segment.sequence) {
+        let sequence = segment.sequence;
+        if sequence < self.next_sequence
+            || self.messages.contains_key(&sequence)
+            || self.early.contains_sequence(sequence)
+        {
             return;
+        }
+        if let Some(overtaking) = &segment.class.overtaking {
+            self.early.add_message(sequence, overtaking.clone());
         }
         let length = segment.message_length;
         let message = Message {
@@ -155,11 +182,35 @@ impl Inbound {
         self.messages.insert(segment.sequence, message);
     }
 
-    /// Returns the next envelope in send order, if it has arrived.
-    pub fn take_next_envelope(&mut self) -> Option<(u64, Envelope)> {
-        let envelope = self.messages.get(&self.next_sequence)?.envelope;
-        self.next_sequence += 1;
-        Some((self.next_sequence - 1, envelope))
+    /// Returns the next envelope in send order if it has arrived, or else the next that may overtake.
+    pub fn take_next_envelope(&mut self) -> Option<(u64, Envelope, Order)> {
+        loop {
+            let (sequence, message) = (self.next_sequence, self.messages.get(&self.next_sequence));
+            if message.is_none() && !self.early.contains_sequence(sequence) {
+                let (sequence, overtaking) = self.early.take_next_message(sequence)?;
+                return Some((sequence, self.messages.get(&sequence)?.envelope, Order::Early(overtaking)));
+            }
+            self.next_sequence += 1;
+            let was_early = self.early.promote_message(sequence);
+            match message.filter(|message| !matches!(message.destination, Destination::Matched { .. })) {
+                Some(message) if was_early => {
+                    self.early.release_message();
+                    return Some((sequence, message.envelope, Order::Promoted));
+                }
+                Some(message) => return Some((sequence, message.envelope, Order::Sequential)),
+                None => self.credit.record_consumption(),
+            }
+        }
+    }
+
+    /// Returns the sequence number of the first envelope that has not arrived.
+    pub fn get_received_end(&self) -> u64 {
+        self.next_sequence
+    }
+
+    /// Counts the message `sequence` as matched or rejected. An early one returns its envelope credit when it is promoted.
+    fn record_consumption(&mut self, sequence: u64) {
+        if sequence < self.next_sequence { self.credit.record_consumption() } else { self.early.release_message() }
     }
 
     /// Returns the longest range around `offset` that needs no further data, of a message whose envelope has arrived.
@@ -171,7 +222,7 @@ impl Inbound {
     pub fn find_held_end(&self) -> u64 {
         let mut messages = self.messages.iter().enumerate();
         let first = messages.find(|(index, (_, message))| *index == MAX_HELD_SCAN_COUNT || !message.missing.is_empty());
-        let ends = [first.map(|(_, (sequence, _))| *sequence), self.rejected.first().map(|range| range.start)];
+        let ends = [first.map(|(_, (sequence, _))| sequence), self.rejected.first().map(|range| range.start)];
         ends.into_iter().flatten().fold(self.next_sequence, u64::min)
     }
 
@@ -216,6 +267,8 @@ impl Inbound {
         resources.statistics.duplicate_bytes += data.len() as u64 - new_length;
         if let Destination::Stored(_, pieces) = &mut message.destination {
             let parts = message.missing.iter_overlaps(&range);
+            // Most stored messages have one piece.
+            pieces.reserve_exact(usize::from(pieces.is_empty()));
             pieces.extend(parts.map(|part| (part.start, data.slice(locate_part(offset, &part)))));
         } else if !is_written {
             message.start_store(resources, sequence, vec![(offset, data.clone())]);
@@ -256,11 +309,16 @@ impl Inbound {
         } else if message.is_synchronous || matches!(message.destination, Destination::Deferred) {
             self.notices.push(Notice::Matched(sequence));
         }
-        message.destination = Destination::Matched { operation, sink: Sink::new(buffer, envelope), is_ordered };
+        let predecessor =
+            is_ordered.then(|| self.last_matches.insert((envelope.context, envelope.tag), sequence)).flatten();
+        let (sink, has_predecessor) = (Sink::new(buffer, envelope), predecessor.is_some());
+        message.destination = Destination::Matched { operation, sink, has_predecessor, successor: None };
         message.start_store(resources, sequence, pieces);
-        self.credit.record_consumption();
-        if is_ordered {
-            self.completion_order.insert((envelope.context, envelope.tag, sequence));
+        self.record_consumption(sequence);
+        if let Some(Message { destination: Destination::Matched { successor, .. }, .. }) =
+            predecessor.and_then(|predecessor| self.messages.get_mut(&predecessor))
+        {
+            *successor = NonZeroU64::new(sequence);
         }
         self.storage.remove_deferred(resources, sequence);
         self.complete_messages(resources, sequence);
@@ -291,21 +349,19 @@ impl Inbound {
     /// Completes the message if it can, and then the successors on its channel that waited for it.
     fn complete_messages(&mut self, resources: &mut PairResources, mut sequence: u64) {
         while let Some(message) = self.messages.get(&sequence)
-            && let Destination::Matched { is_ordered, .. } = message.destination
+            && let Destination::Matched { has_predecessor, successor, .. } = message.destination
             && message.missing.is_empty()
             && message.store_count == 0
+            && (!has_predecessor || Defect::CompleteOutOfOrder.is_active())
         {
-            let Envelope { context, tag, .. } = message.envelope;
-            let mut channel = self.completion_order.range((context, tag, 0)..=(context, tag, u64::MAX));
-            let (first, second) = (channel.next().map(|key| key.2), channel.next().map(|key| key.2));
-            if is_ordered && first != Some(sequence) && !Defect::CompleteOutOfOrder.is_active() {
-                return;
-            }
             resources.statistics.received_messages += 1;
             self.remove_message(resources, sequence, None);
-            match second {
-                Some(successor) if is_ordered => sequence = successor,
-                _ => return,
+            let Some(successor) = successor else { return };
+            sequence = successor.get();
+            if let Some(Message { destination: Destination::Matched { has_predecessor, .. }, .. }) =
+                self.messages.get_mut(&sequence)
+            {
+                *has_predecessor = false;
             }
         }
     }
@@ -315,7 +371,11 @@ impl Inbound {
         self.storage.remove_deferred(resources, sequence);
         match destination {
             Destination::Matched { operation, sink, .. } => {
-                self.completion_order.remove(&(envelope.context, envelope.tag, sequence));
+                if let Entry::Occupied(entry) = self.last_matches.entry((envelope.context, envelope.tag))
+                    && *entry.get() == sequence
+                {
+                    entry.remove();
+                }
                 let (result, buffer) = (error.cloned().map_or(Ok(envelope), Err), sink.take_buffer());
                 resources.events.push_back(RankEvent::ReceiveCompleted { operation, result, buffer });
             }
@@ -335,13 +395,13 @@ impl Inbound {
         let message = self.messages.get(&sequence).expect("an unmatched message is retained");
         unreceived.add_message(sequence, &message.envelope, message.is_buffered);
         self.remove_message(resources, sequence, None);
-        self.credit.record_consumption();
+        self.record_consumption(sequence);
         self.rejected.insert(sequence..sequence + 1);
         self.notices.push(Notice::Rejected(sequence));
     }
 
     pub fn fail_messages(&mut self, resources: &mut PairResources, error: &Error) {
-        while let Some(&sequence) = self.messages.keys().next() {
+        while let Some((sequence, _)) = self.messages.first_key_value() {
             self.remove_message(resources, sequence, Some(error));
         }
         self.credit.release_credit(&resources.budgets);
@@ -356,6 +416,14 @@ impl Inbound {
     /// Asks the sender for the first message that `selector` matches, whatever its credit is.
     pub fn demand_message(&mut self, selector: Selector) {
         self.notices.push(Notice::Demand { selector, received_end: self.next_sequence });
+    }
+
+    /// Asks the sender for all envelopes below `end`, whatever its credit is.
+    pub fn request_overtaken_messages(&mut self, end: u64) {
+        if end > self.requested_end.max(self.next_sequence) {
+            self.requested_end = end;
+            self.notices.push(Notice::Credit(Credit::Urgent(end)));
+        }
     }
 
     /// Makes `selectors` the demands that wait for the control lane. Those that already wait keep their order and leave
@@ -373,8 +441,10 @@ impl Inbound {
     pub fn extend_credit(&mut self, budgets: &MessageBudgets, receive_budget: u64, peer_count: u64) {
         let max_window = get_envelope_limit(receive_budget).div_ceil(peer_count).min(MAX_CREDIT_WINDOW);
         if let Some(credit) = self.credit.extend_credit(budgets, self.next_sequence, max_window) {
-            self.notices.retain(|notice| !matches!(notice, Notice::Credit(_)));
-            self.notices.push(Notice::Credit(credit));
+            self.notices.retain(|notice| !matches!(notice, Notice::Credit(Credit::Sequential(_))));
+            self.notices.push(Notice::Credit(Credit::Sequential(credit)));
         }
+        let overtaking_credit = self.early.extend_credit(budgets.get_guaranteed_credit());
+        self.notices.extend(overtaking_credit.map(|index| Notice::Credit(Credit::Overtaking(index))));
     }
 }

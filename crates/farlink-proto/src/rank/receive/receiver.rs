@@ -1,6 +1,5 @@
 //! The messages that arrive at a rank: matching, probes and envelope credit.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -23,9 +22,9 @@ pub(crate) struct Receiver {
     /// Peers that have used all their credit.
     blocked_peers: BTreeSet<u32>,
     /// The patterns of the probes that have found nothing since the last check of `blocked_peers`.
-    probed_patterns: RefCell<BTreeSet<Pattern>>,
+    probed_patterns: BTreeSet<Pattern>,
     /// The sources that such probes have ever named.
-    probed_sources: RefCell<RankSet>,
+    probed_sources: RankSet,
     /// Whether the rank finalizes, and rejects every message without a receive.
     is_closed: bool,
     unreceived: UnreceivedMessages,
@@ -47,7 +46,7 @@ impl Receiver {
     /// Returns the sources that unmatched receives and probes name.
     pub fn list_awaited_sources(&self) -> RankSet {
         let mut sources: RankSet = self.iter_receives().filter_map(|request| request.pattern.source).collect();
-        sources.insert_all(&self.probed_sources.borrow());
+        sources.insert_all(&self.probed_sources);
         sources
     }
 
@@ -71,21 +70,9 @@ impl Receiver {
         pairs.open_pair(peer);
         // The local path may have freed room, which this frame's payloads must not take before older ones.
         pairs.request_deferred_messages();
-        let mut envelopes = Vec::new();
-        pairs.update_pair(peer, |pair, resources| {
-            pair.handle_metadata(now, resources, peer, &transfer);
-            envelopes.extend(std::iter::from_fn(|| pair.inbound.take_next_envelope()));
-        });
-        for (sequence, envelope) in envelopes {
-            if self.matching.add_message(envelope, sequence) {
-                self.run_matching(pairs, envelope.context);
-            }
-            if self.is_closed {
-                self.reject_unmatched_messages(pairs);
-            }
-        }
+        pairs.update_pair(peer, |pair, resources| pair.handle_metadata(now, resources, peer, &transfer));
         if !transfer.segments.is_empty() {
-            self.update_inbound(pairs, peer, |_, _| {});
+            self.match_envelopes(pairs, peer);
         }
         let segments = transfer.segments.into_iter().zip(ranges);
         let segments = pairs.update_pair(peer, |pair, _| {
@@ -105,48 +92,65 @@ impl Receiver {
         request: ReceiveRequest,
     ) {
         let pattern = request.pattern;
-        if self.matching.add_receive(operation, request) {
-            self.run_matching(pairs, pattern.context);
+        if let Some(Match { source, sequence, operation, buffer }) =
+            self.matching.add_receive(operation, request, &mut pairs.resources.events)
+        {
+            self.update_inbound(pairs, source, |inbound, resources, _| {
+                inbound.match_message(resources, sequence, operation, buffer, true)
+            });
+            return pairs.request_deferred_messages();
         }
+        self.send_requests(pairs);
         self.fail_unmatchable_receive(pairs, run_state, operation);
-        if self.matching.get_receive(operation).is_some() {
+        if self.has_blocked_peers() && self.matching.get_receive(operation).is_some() {
             self.demand_messages(pairs, pattern);
         }
     }
 
-    pub fn cancel_receive(&mut self, pairs: &mut PairTable, run_state: &RunState, operation: OperationId) {
-        if let Some(context) = self.matching.get_receive(operation).map(|request| request.pattern.context) {
-            self.matching.fail_receive(operation, Error::Cancelled, &mut pairs.resources.events);
-            self.resume_matching(pairs, run_state, context);
-        }
+    pub fn cancel_receive(&mut self, pairs: &mut PairTable, operation: OperationId) {
+        self.matching.fail_receive(operation, Error::Cancelled, &mut pairs.resources.events);
     }
 
-    pub fn resume_matching(&mut self, pairs: &mut PairTable, run_state: &RunState, context: u64) {
-        if self.matching.is_suspended(context) {
-            self.run_matching(pairs, context);
-            pairs.resources.events.push_back(RankEvent::ProbeChanged);
-            for operation in self.matching.take_exhausted_receives(context) {
-                self.fail_unmatchable_receive(pairs, run_state, operation);
-            }
-        }
-    }
-
-    pub fn probe_message(&self, run_state: &RunState, pattern: &Pattern) -> Result<Option<Envelope>, Error> {
-        if let Some((_, envelope, _)) = self.matching.probe_message(pattern) {
+    pub fn probe_message(
+        &mut self,
+        pairs: &mut PairTable,
+        run_state: &RunState,
+        pattern: &Pattern,
+    ) -> Result<Option<Envelope>, Error> {
+        if let Some((_, envelope, _)) = self.matching.probe_message(pattern, &mut pairs.resources.events) {
             return Ok(Some(envelope));
         }
+        self.send_requests(pairs);
         if self.has_blocked_peers() {
-            self.probed_patterns.borrow_mut().insert(*pattern);
+            self.probed_patterns.insert(*pattern);
         }
         let Some(rank) = pattern.source else { return Ok(None) };
-        self.probed_sources.borrow_mut().insert(rank);
-        let is_exhausted =
-            run_state.get_run_log().closed.contains(rank) && !self.matching.is_suspended(pattern.context);
-        if is_exhausted { Err(Error::PeerFinalized { rank }) } else { Ok(None) }
+        self.probed_sources.insert(rank);
+        if run_state.get_run_log().closed.contains(rank) { Err(Error::PeerFinalized { rank }) } else { Ok(None) }
     }
 
-    pub fn claim_message(&mut self, pattern: &Pattern) -> Option<ClaimedMessage> {
-        self.matching.claim_message(pattern).map(|(envelope, sequence)| ClaimedMessage { envelope, sequence })
+    pub fn claim_message(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> Option<ClaimedMessage> {
+        let claimed = self.matching.claim_message(pattern, &mut pairs.resources.events);
+        claimed.map(|(envelope, sequence)| ClaimedMessage { envelope, sequence })
+    }
+
+    /// Returns the pattern of the receive `operation`, unless it has matched.
+    pub fn get_pattern(&self, operation: OperationId) -> Option<Pattern> {
+        self.matching.get_receive(operation).map(|request| request.pattern)
+    }
+
+    /// See [`RankEngine::request_overtaken_messages`](crate::RankEngine::request_overtaken_messages).
+    pub fn request_overtaken_messages(&mut self, pairs: &mut PairTable, pattern: &Pattern) -> bool {
+        let is_pending = self.matching.early.request_observed_gaps(pattern);
+        self.send_requests(pairs);
+        is_pending
+    }
+
+    /// Asks the senders for the overtaken envelopes on which matching has come to depend.
+    fn send_requests(&mut self, pairs: &mut PairTable) {
+        while let Some((peer, end)) = self.matching.early.poll_request() {
+            pairs.update_pair(peer, |pair, _| pair.inbound.request_overtaken_messages(end));
+        }
     }
 
     pub fn receive_claimed_message(
@@ -160,7 +164,7 @@ impl Receiver {
         let error = if envelope.length > capacity {
             Error::Truncated { envelope, capacity }
         } else if self.matching.release_claim(envelope.source, sequence) {
-            self.update_inbound(pairs, envelope.source, |inbound, resources| {
+            self.update_inbound(pairs, envelope.source, |inbound, resources, _| {
                 inbound.match_message(resources, sequence, operation, buffer, false);
             });
             return pairs.request_deferred_messages();
@@ -188,15 +192,13 @@ impl Receiver {
     /// Forgets the unmatched messages of the ranks that are no longer `peers`.
     pub fn retain_sources(&mut self, peers: &RankSet) {
         self.matching.remove_messages(|source| !peers.contains(source));
+        self.matching.early.remove_sources(|source| !peers.contains(source));
     }
 
     /// Fails the receives that a change of `run_state` has made unmatchable.
     pub fn fail_unmatchable_receives(&mut self, pairs: &mut PairTable, run_state: &RunState) {
         for operation in self.list_operations() {
             self.fail_unmatchable_receive(pairs, run_state, operation);
-        }
-        for context in self.matching.list_suspended_contexts() {
-            self.resume_matching(pairs, run_state, context);
         }
         pairs.resources.events.push_back(RankEvent::ProbeChanged);
     }
@@ -208,12 +210,12 @@ impl Receiver {
             selectors_by_source.entry(source).or_default().insert(Selector { context, tag });
         }
         for peer in std::mem::take(&mut self.blocked_peers) {
-            self.update_inbound(pairs, peer, |_, _| {});
+            self.update_inbound(pairs, peer, |_, _, _| {});
             let sources = [None, Some(peer)].into_iter().filter(|_| self.blocked_peers.contains(&peer));
             let selectors = sources.filter_map(|source| selectors_by_source.get(&source)).flatten().copied().collect();
             pairs.update_pair(peer, |pair, _| pair.inbound.repeat_demands(selectors));
         }
-        let patterns = self.probed_patterns.take();
+        let patterns = std::mem::take(&mut self.probed_patterns);
         if !patterns.is_empty() {
             // The next check discards a probe's demand that has not left, so a blocking probe must repeat its call.
             pairs.resources.events.push_back(RankEvent::ProbeChanged);
@@ -227,13 +229,10 @@ impl Receiver {
 
     fn fail_unmatchable_receive(&mut self, pairs: &mut PairTable, run_state: &RunState, operation: OperationId) {
         let Some(request) = self.matching.get_receive(operation) else { return };
-        let Pattern { source, context, .. } = request.pattern;
+        let source = request.pattern.source;
         let result = run_state.check_sources(&request.pattern, request.group.as_deref());
         let error = match (result, run_state.find_closed_source(request)) {
             (Err(error), _) => error,
-            (_, Some(_)) if self.matching.is_suspended(context) => {
-                return self.matching.add_exhausted_receive(context, operation);
-            }
             (_, Some(rank)) if source.is_some() || request.gate.as_ref().is_none_or(|gate| gate.report_exhausted()) => {
                 Error::PeerFinalized { rank }
             }
@@ -245,21 +244,29 @@ impl Receiver {
     fn reject_unmatched_messages(&mut self, pairs: &mut PairTable) {
         let mut unreceived = std::mem::take(&mut self.unreceived);
         for (peer, sequence) in self.matching.remove_messages(|_| true) {
-            self.update_inbound(pairs, peer, |inbound, resources| {
+            self.update_inbound(pairs, peer, |inbound, resources, _| {
                 inbound.reject_message(resources, sequence, &mut unreceived)
             });
         }
         self.unreceived = unreceived;
     }
 
-    fn run_matching(&mut self, pairs: &mut PairTable, context: u64) {
-        while let Some(Match { source, sequence, operation, buffer }) =
-            self.matching.poll_match(context, &mut pairs.resources.events)
-        {
-            self.update_inbound(pairs, source, |inbound, resources| {
-                inbound.match_message(resources, sequence, operation, buffer, true)
-            });
-            pairs.request_deferred_messages();
+    /// Passes the envelopes of `peer` that may match by now to matching.
+    fn match_envelopes(&mut self, pairs: &mut PairTable, peer: u32) {
+        self.update_inbound(pairs, peer, |inbound, resources, matching| {
+            while let Some(message) = inbound.take_next_envelope() {
+                if let Some(Match { sequence, operation, buffer, .. }) =
+                    matching.add_message(message, &mut resources.events)
+                {
+                    inbound.match_message(resources, sequence, operation, buffer, true);
+                }
+            }
+            matching.early.record_arrivals(peer, inbound.get_received_end(), &mut resources.events);
+        });
+        pairs.request_deferred_messages();
+        self.send_requests(pairs);
+        if self.is_closed {
+            self.reject_unmatched_messages(pairs);
         }
     }
 
@@ -268,11 +275,11 @@ impl Receiver {
         &mut self,
         pairs: &mut PairTable,
         peer: u32,
-        update: impl FnOnce(&mut Inbound, &mut PairResources),
+        update: impl FnOnce(&mut Inbound, &mut PairResources, &mut Matching),
     ) {
         let peer_count = pairs.iter_pairs().len() as u64;
         let is_blocked = pairs.update_pair(peer, |pair, resources| {
-            update(&mut pair.inbound, resources);
+            update(&mut pair.inbound, resources, &mut self.matching);
             pair.inbound.extend_credit(&resources.budgets, resources.receive_budget, peer_count);
             pair.inbound.is_credit_exhausted()
         });

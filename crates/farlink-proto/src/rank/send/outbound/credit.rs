@@ -21,8 +21,9 @@ pub struct SendCredit {
     next_sequence: u64,
     /// The context and the tag of each waiting message, in order.
     waiting: VecDeque<(u64, u32)>,
-    /// Each waiting message under both selectors that match it.
+    /// Each waiting message below `indexed_end` under both selectors that match it. Only a demand extends it.
     waiting_index: BTreeSet<(Selector, u64)>,
+    indexed_end: u64,
     /// Demands that no waiting message has matched yet.
     demands: BTreeSet<Selector>,
     /// The last demand that a message has matched, and that message.
@@ -42,6 +43,7 @@ impl SendCredit {
             next_sequence: INITIAL_SEQUENCE,
             waiting: VecDeque::new(),
             waiting_index: BTreeSet::new(),
+            indexed_end: 0,
             demands: BTreeSet::new(),
             served_demand: None,
         }
@@ -51,6 +53,11 @@ impl SendCredit {
     #[inline]
     pub fn get_next_sequence(&self) -> u64 {
         self.next_sequence
+    }
+
+    /// Returns the first sequence number that is not admitted.
+    pub(crate) fn get_credit(&self) -> u64 {
+        self.credit
     }
 
     /// Returns whether the envelope of the message `sequence` may be sent.
@@ -67,7 +74,6 @@ impl SendCredit {
             return sequence..self.next_sequence;
         }
         self.waiting.push_back(channel);
-        self.waiting_index.extend(list_selectors(channel).map(|selector| (selector, sequence)));
         let demand = list_selectors(channel).into_iter().find(|selector| self.demands.remove(selector));
         demand.map_or(0..0, |selector| self.serve_demand(selector, sequence))
     }
@@ -78,6 +84,11 @@ impl SendCredit {
         if self.served_demand.is_some_and(|(served, sequence)| served == selector && sequence >= received_end) {
             return 0..0;
         }
+        for sequence in self.indexed_end.max(self.credit)..self.next_sequence {
+            let channel = self.waiting[(sequence - self.credit) as usize];
+            self.waiting_index.extend(list_selectors(channel).map(|selector| (selector, sequence)));
+        }
+        self.indexed_end = self.next_sequence;
         if let Some(&(_, sequence)) = self.waiting_index.range((selector, 0)..=(selector, u64::MAX)).next() {
             return self.serve_demand(selector, sequence);
         }
@@ -106,9 +117,9 @@ impl SendCredit {
         let admitted = self.credit..credit.min(self.next_sequence);
         for sequence in admitted.clone() {
             let channel = self.waiting.pop_front().expect("each message beyond the credit waits");
-            list_selectors(channel)
-                .into_iter()
-                .for_each(|selector| _ = self.waiting_index.remove(&(selector, sequence)));
+            for selector in list_selectors(channel).into_iter().filter(|_| sequence < self.indexed_end) {
+                self.waiting_index.remove(&(selector, sequence));
+            }
         }
         self.credit = self.credit.max(credit);
         debug_assert_eq!(self.waiting.len() as u64, self.next_sequence.saturating_sub(self.credit));

@@ -132,7 +132,7 @@ mod tests {
         unsent.insert_range(start..length);
         Message {
             id: (0, 0),
-            class: MessageClass { context: 0, layout, is_synchronous: false, is_buffered: false },
+            class: MessageClass { context: 0, layout, is_synchronous: false, is_buffered: false, overtaking: None },
             tag: 0,
             length,
             mode: SendMode::Standard,

@@ -5,6 +5,7 @@ mod copies;
 mod credit;
 mod encoding;
 mod frame;
+mod overtaking;
 mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use self::copies::{COPIED_TAIL_LENGTH, PostponedCopies};
 pub use self::credit::SendCredit;
 use self::frame::ChunkData;
 pub(crate) use self::frame::{Batch, PlannedFrame};
+use self::overtaking::{EnvelopeProgress, MAX_PREDECESSOR_COUNT, Overtaker};
 pub(crate) use self::source::{CopyTask, EndedSend, Source};
 use crate::Time;
 use crate::defect::Defect;
@@ -27,8 +29,9 @@ use crate::rank::compression::{EncodedChunk, FramePolicy, History, Pipeline};
 use crate::rank::receive::byte_ranges::ByteRanges;
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
+use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
-use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, MessageClass, Segment, Selector};
+use crate::wire::routed::{Chunk, Credit, MAX_DECODED_LENGTH, MessageClass, Segment, Selector};
 
 /// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
 /// than its transmission.
@@ -67,6 +70,11 @@ struct Message {
 }
 
 impl Message {
+    /// Returns its key in [`Outbound::envelope_queue`].
+    fn get_queue_key(&self) -> (bool, u64) {
+        (self.class.overtaking.is_none(), self.id.1)
+    }
+
     fn get_backlog(&self) -> u64 {
         let unsent = self.unsent.get_ranges().iter().filter(|_| !self.is_deferred);
         unsent.map(|range| range.end - range.start + SEGMENT_OVERHEAD).sum()
@@ -100,10 +108,15 @@ pub(crate) struct Outbound {
     pub receiver_load: ReceiverLoad,
     messages: BTreeMap<u64, Message>,
     credit: SendCredit,
-    /// Messages whose envelope waits for the control lane.
-    envelope_queue: BTreeSet<u64>,
-    /// Earlier envelopes have been queued there. Later ones belong to small messages, and travel with their data.
+    overtaker: Overtaker,
+    /// Messages whose envelope waits for the control lane. Those that overtake come first.
+    envelope_queue: BTreeSet<(bool, u64)>,
+    /// Earlier envelopes have been queued there. Later ones overtake, or take the bulk lane.
     announced_end: u64,
+    /// The messages whose envelopes precede the next chunk on the bulk lane, so that no chunk arrives before its match.
+    bulk_envelopes: Range<u64>,
+    /// Every earlier envelope is acknowledged. [`update_progress`](Self::update_progress) advances it.
+    acknowledged_end: u64,
     bulk_queue: BulkQueue,
     backlog: u64,
     postponed_copies: PostponedCopies,
@@ -122,7 +135,10 @@ impl Outbound {
             messages: BTreeMap::new(),
             credit: SendCredit::new(guaranteed_credit),
             envelope_queue: BTreeSet::new(),
+            overtaker: Overtaker::new(guaranteed_credit),
             announced_end: 0,
+            bulk_envelopes: 0..0,
+            acknowledged_end: INITIAL_SEQUENCE,
             bulk_queue: BulkQueue::default(),
             backlog: 0,
             postponed_copies: PostponedCopies::default(),
@@ -154,18 +170,26 @@ impl Outbound {
         resources: &mut PairResources,
         operation: OperationId,
         request: SendRequest,
-        is_inline: bool,
+        may_be_inline: bool,
     ) {
+        let (sequence, progress) = (self.credit.get_next_sequence(), self.update_progress());
+        let length = request.buffer.get_length();
+        let overtaking =
+            self.overtaker.add_message((sequence, (request.context, request.tag)), may_be_inline, progress);
+        let is_overtaking = overtaking.is_some();
+        // An empty message has no chunk that could take its envelope along.
+        let prefers_bulk = (length > 0 && self.overtaker.is_flooding(sequence, progress))
+            || (length > ALWAYS_INLINE_LENGTH && self.is_behind_backlog(sequence));
+        let is_inline = is_overtaking || (may_be_inline && !prefers_bulk);
         let is_candidate = resources.encoder.is_enabled && !is_inline && !self.receiver_load.is_slow(now);
-        let sequence = self.credit.get_next_sequence();
         let pipeline = is_candidate.then(|| self.history.add_message(now, resources, sequence, &request)).flatten();
         self.compressible_count += usize::from(pipeline.is_some());
         let SendRequest { destination, context, tag, layout, mode, buffer } = request;
-        let (length, is_buffered) = (buffer.get_length(), buffer.is_buffered());
+        let (layout, is_buffered) = (layout.get_period().clone(), buffer.is_buffered());
         let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
         let message = Message {
             id: (destination, sequence),
-            class: MessageClass { context, layout: layout.get_period().clone(), is_synchronous, is_buffered },
+            class: MessageClass { context, layout, is_synchronous, is_buffered, overtaking },
             pipeline,
             tag,
             length,
@@ -186,19 +210,42 @@ impl Outbound {
         resources.outstanding_send_count += 1;
         resources.statistics.sent_messages += 1;
         let admitted = self.credit.add_message((context, tag));
-        resources.statistics.credit_waits += u64::from(admitted.is_empty());
-        if admitted.is_empty() && mode == SendMode::Blocking {
-            self.update_message(resources, sequence, |message, resources| message.try_buffer(resources, u64::MAX));
+        if is_overtaking {
+            self.envelope_queue.insert((false, sequence));
+            self.start_message(resources, sequence);
+        } else if admitted.is_empty() {
+            resources.statistics.credit_waits += 1;
+            if mode == SendMode::Blocking {
+                self.update_message(resources, sequence, |message, resources| message.try_buffer(resources, u64::MAX));
+            }
         }
         admitted.for_each(|sequence| self.admit_message(resources, sequence));
+    }
+
+    fn update_progress(&mut self) -> EnvelopeProgress {
+        let first = self.messages.range(self.acknowledged_end..).find(|(_, message)| !message.is_envelope_acknowledged);
+        self.acknowledged_end = first.map_or(self.credit.get_next_sequence(), |(sequence, _)| *sequence);
+        EnvelopeProgress { acknowledged_end: self.acknowledged_end, credit: self.credit.get_credit() }
+    }
+
+    /// Returns whether the envelope of the message `sequence` would take a backlog along to the control lane.
+    fn is_behind_backlog(&self, sequence: u64) -> bool {
+        sequence >= self.acknowledged_end.max(self.announced_end) + MAX_PREDECESSOR_COUNT
     }
 
     pub fn get_next_sequence(&self) -> u64 {
         self.credit.get_next_sequence()
     }
 
-    pub fn raise_credit(&mut self, resources: &mut PairResources, credit: u64) {
-        self.credit.raise_credit(credit).for_each(|sequence| self.admit_message(resources, sequence));
+    pub fn raise_credit(&mut self, resources: &mut PairResources, credit: Credit) {
+        let end = match credit {
+            Credit::Sequential(end) | Credit::Urgent(end) => end,
+            Credit::Overtaking(index) => return self.overtaker.raise_credit(index),
+        };
+        self.credit.raise_credit(end).for_each(|sequence| self.admit_message(resources, sequence));
+        if let Credit::Urgent(end) = credit {
+            self.announce_messages(end.min(self.credit.get_next_sequence()));
+        }
     }
 
     pub fn handle_demand(&mut self, resources: &mut PairResources, selector: Selector, received_end: u64) {
@@ -209,18 +256,33 @@ impl Outbound {
         admitted.for_each(|sequence| self.admit_message(resources, sequence));
     }
 
+    fn announce_messages(&mut self, end: u64) {
+        let messages = self.messages.range(self.announced_end.min(end)..end).map(|(_, message)| message);
+        let missing =
+            messages.filter(|message| !message.is_envelope_acknowledged && message.class.overtaking.is_none());
+        self.envelope_queue.extend(missing.map(Message::get_queue_key));
+        self.announced_end = self.announced_end.max(end);
+    }
+
     fn admit_message(&mut self, resources: &mut PairResources, sequence: u64) {
-        // Matching is in send order, so an envelope on the control lane takes its predecessors along.
-        if self
-            .messages
-            .get(&sequence)
-            .is_some_and(|message| message.is_inline || message.length > SMALL_MESSAGE_LENGTH)
-        {
-            let earlier = self.messages.range(self.announced_end..=sequence);
-            let missing = earlier.filter(|(_, message)| !message.is_envelope_acknowledged);
-            self.envelope_queue.extend(missing.map(|(sequence, _)| *sequence));
-            self.announced_end = sequence + 1;
+        let Some(message) = self.messages.get(&sequence).filter(|message| message.class.overtaking.is_none()) else {
+            return;
+        };
+        // The message matches in send order, so its envelope takes its predecessors along.
+        if message.is_inline {
+            self.announce_messages(sequence + 1);
+        } else if message.length > SMALL_MESSAGE_LENGTH {
+            if sequence < self.acknowledged_end + MAX_PREDECESSOR_COUNT {
+                self.announce_messages(sequence + 1);
+            } else {
+                self.bulk_envelopes.end = sequence + 1;
+            }
         }
+        self.start_message(resources, sequence);
+    }
+
+    /// Queues the data of the message `sequence`, and copies the data if that completes its send.
+    fn start_message(&mut self, resources: &mut PairResources, sequence: u64) {
         let is_backlogged = self.backlog > MAX_COPYING_BACKLOG;
         self.update_message(resources, sequence, |message, resources| {
             if !message.is_inline {
@@ -253,7 +315,7 @@ impl Outbound {
         }
         if message.is_envelope_acknowledged && !was_acknowledged {
             self.unacknowledged_envelope_count -= 1;
-            self.envelope_queue.remove(&sequence);
+            self.envelope_queue.remove(&message.get_queue_key());
         }
         if message.is_envelope_acknowledged
             && message.unacknowledged.is_empty()
@@ -267,7 +329,7 @@ impl Outbound {
         let Some(message) = self.messages.remove(&sequence) else { return };
         self.backlog -= message.get_backlog();
         self.bulk_queue.remove_message(sequence);
-        self.envelope_queue.remove(&sequence);
+        self.envelope_queue.remove(&message.get_queue_key());
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
         resources.outstanding_send_count -= 1;
         if let Some(pipeline) = message.pipeline {
@@ -351,7 +413,7 @@ impl Outbound {
         if !message.is_inline && !range.is_empty() {
             self.update_message(resources, *sequence, |message, _| message.queue_unacknowledged(range));
         } else if !message.is_envelope_acknowledged {
-            self.envelope_queue.insert(*sequence);
+            self.envelope_queue.insert(message.get_queue_key());
         }
     }
 
@@ -360,7 +422,7 @@ impl Outbound {
         let mut batch = Batch::default();
         while batch.compute_length() < capacity
             && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
-            && let Some(sequence) = self.envelope_queue.pop_first()
+            && let Some((_, sequence)) = self.envelope_queue.pop_first()
         {
             let message = &self.messages[&sequence];
             let length = if message.is_inline { message.length } else { 0 };
@@ -369,11 +431,30 @@ impl Outbound {
         batch
     }
 
+    /// Removes envelopes from `bulk_envelopes` until they fill `capacity`.
+    fn take_bulk_envelopes(&mut self, resources: &mut PairResources, capacity: u64) -> Batch {
+        let mut batch = Batch::default();
+        self.bulk_envelopes.start = self.bulk_envelopes.start.max(self.announced_end).max(self.acknowledged_end);
+        while batch.compute_length() + SEGMENT_OVERHEAD <= capacity
+            && batch.segment_ranges.len() < MAX_SEGMENT_COUNT
+            && let Some(sequence) = self.bulk_envelopes.next()
+        {
+            if self
+                .messages
+                .get(&sequence)
+                .is_some_and(|message| !(message.is_envelope_acknowledged || message.is_inline))
+            {
+                self.append_segment(resources, &mut batch, (sequence, 0..0), None);
+            }
+        }
+        batch
+    }
+
     /// Removes data from the backlog until it fills most of `capacity`. A first chunk that is already encoded may exceed
     /// the remainder of a grant, but not a whole one.
     pub fn take_chunks(&mut self, resources: &mut PairResources, capacity: u64, policy: FramePolicy) -> Batch {
-        let mut batch = Batch::default();
-        let mut room = capacity;
+        let mut batch = self.take_bulk_envelopes(resources, capacity);
+        let mut room = capacity.saturating_sub(batch.compute_length());
         while room >= MIN_CHUNK_LENGTH.max(capacity / 8)
             && batch.payload_length as u64 + u64::from(batch.saved_length) + MAX_PAYLOAD_LENGTH as u64
                 <= MAX_DECODED_LENGTH
