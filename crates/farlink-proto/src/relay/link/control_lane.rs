@@ -36,6 +36,17 @@ const SLOW_BATCH_DURATION: Duration = Duration::from_millis(300);
 /// There, and under `max_rate`, a batch costs this much more for each peer: the headers of TLS and TCP, and TCP's acknowledgment.
 const BATCH_OVERHEAD: u64 = 200;
 
+/// Longer routed frames take only a peer's last control connection. A burst of them exceeds TCP's congestion window, and
+/// would otherwise delay the heartbeats and short messages on both connections by round trips.
+const MAX_SHORT_FRAME_LENGTH: usize = 1 << 10;
+
+/// A resend may take any connection, because the last one may have stalled.
+fn is_long_first_attempt(frame: &Frame) -> bool {
+    frame.is_routed
+        && frame.get_length() > MAX_SHORT_FRAME_LENGTH
+        && frame.decode_message::<Route>().is_ok_and(|route| route.failure_count == 0 && route.transmission.is_some())
+}
+
 struct QueuedFrame {
     /// Index into the link's peers.
     peer_index: usize,
@@ -175,8 +186,8 @@ impl ControlLane {
         sent_bytes
     }
 
-    /// Writes a frame to each control connection of `peer`, or with `is_redundant` false to the least busy one. Returns
-    /// false if they are all full.
+    /// Writes a short frame to each control connection of `peer`, or with `is_redundant` false to the least busy one.
+    /// Returns false if they are all full.
     pub fn send_frame(&mut self, context: &mut Context, peer: &Peer, mut frame: Frame, is_redundant: bool) -> bool {
         let charged_memory = context.table.get_total_charged_memory();
         let (table, memory_limit) =
@@ -186,7 +197,9 @@ impl ControlLane {
             false => table.try_send_frame(id, frame, CONNECTION_QUEUE_LIMIT),
         };
         let ids = peer.get_connections().iter_control_ids();
-        let is_queued = if is_redundant {
+        let is_queued = if is_long_first_attempt(&frame) {
+            ids.last().map(|id| try_send_frame(table, id, frame))
+        } else if is_redundant {
             self.hop_sequence += 1;
             frame.hop_sequence = self.hop_sequence;
             ids.map(|id| try_send_frame(table, id, frame.clone())).max()
