@@ -1,7 +1,7 @@
 #!/bin/sh
 # One site of a campaign, as a chain of Slurm jobs. Set the sizes below for the site, and submit it once:
 #   sbatch campaign.sbatch ocean ./coupled_model ocean 100000
-# See docs/campaigns.md.
+# In job.toml, set rank_timeout = "30s" for a dead node, and failure_timeout to the longest cut. See docs/campaigns.md.
 #SBATCH --job-name=farlink-campaign
 #SBATCH --time=24:00:00
 # Two of these nodes are spares, and the job outlives the loss of a node.

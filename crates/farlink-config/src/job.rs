@@ -17,6 +17,8 @@ pub struct Job {
     pub secret_file: PathBuf,
     /// How long a cut or a silent rank is tolerated.
     pub failure_timeout: Duration,
+    /// How long a rank that its own site cannot reach is tolerated, if that is less than `failure_timeout`.
+    pub rank_timeout: Option<Duration>,
     /// How long a rank waits for all other ranks to start.
     pub join_timeout: Duration,
     /// The bytes that one relay may use for queues and socket buffers. Without a value, a relay uses
@@ -167,6 +169,11 @@ impl Job {
     /// The most ranks of a site whose default attachment is [`Attachment::Direct`].
     pub const MAX_DIRECT_RANK_COUNT: usize = 4096;
 
+    /// Returns how long the ranks of a site wait for one of them that they cannot reach.
+    pub fn get_rank_timeout(&self) -> Duration {
+        self.rank_timeout.unwrap_or(self.failure_timeout)
+    }
+
     /// Returns how the ranks of `site` connect to its relays.
     pub fn get_attachment(&self, site: usize) -> Attachment {
         let is_large = self.sites[site].ranks.len() > Self::MAX_DIRECT_RANK_COUNT;
@@ -207,6 +214,7 @@ impl Job {
             name: name.into(),
             secret_file: secret_file.into(),
             failure_timeout: Duration::from_mins(10),
+            rank_timeout: None,
             join_timeout: Duration::from_hours(12),
             relay_memory: None,
             send_buffer: None,

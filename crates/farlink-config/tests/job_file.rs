@@ -24,6 +24,18 @@ fn edit_text(original: &str, replacement: &str) -> String {
 }
 
 #[test]
+fn rank_timeout_defaults_to_failure_timeout_and_cannot_exceed_it() {
+    let add_key = |value: &str| format!("rank_timeout = {value:?}\n{JOB_TEXT}");
+    assert_eq!(parse_job(JOB_TEXT).get_rank_timeout(), Duration::from_secs(90));
+    let job = parse_job(&add_key("30s"));
+    assert_eq!((job.get_rank_timeout(), parse_job(&job.to_toml())), (Duration::from_secs(30), job.clone()));
+    // Each site may choose its own.
+    assert_eq!(job.compute_digest(), parse_job(JOB_TEXT).compute_digest());
+    let message = Job::parse(&add_key("91s"), "/run").unwrap_err().to_string();
+    assert_eq!(message, "line 1: rank_timeout (at most failure_timeout) = 1m 31s is out of range 1s to 1m 30s");
+}
+
+#[test]
 fn numbers_ranks_and_relays_in_file_order() {
     let job = parse_job(JOB_TEXT);
     assert_eq!((job.sites[1].ranks.clone(), job.sites[1].relays.clone()), (480..576, 2..3));

@@ -73,9 +73,10 @@ impl fmt::Display for Cause {
             }
             Cause::Unreachable { source, destination, sites: [source_site, site], timeout } => {
                 write!(formatter, "rank {destination} of site {site:?} was unreachable from rank {source}")?;
-                if source_site != site {
-                    write!(formatter, " of site {source_site:?}")?;
+                if source_site == site {
+                    return write!(formatter, " for longer than rank_timeout or failure_timeout ({timeout:?})");
                 }
+                write!(formatter, " of site {source_site:?}")?;
                 timeout
             }
         };

@@ -25,6 +25,13 @@ run_case() {
   farlink init --site ocean:2:127.0.0.1,127.0.0.3 --site atmosphere:2:127.0.0.2 --max-rate 50Mbps > /dev/null
   export FARLINK_CONFIG=job.toml
   unset SLURM_JOB_ID SLURM_JOB_NUM_NODES SLURM_JOB_END_TIME
+  # Polling ranks would starve the relays on a small machine. Two launchers must not share a session directory.
+  cat > run_ranks <<'END'
+#!/bin/sh
+exec mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 \
+  --mca orte_tmpdir_base "$PWD/session-$$" -n 2 "$@"
+END
+  chmod +x run_ranks
   local relay
   for relay in ocean-1 ocean-2 atmosphere-1; do farlink relay --name $relay --supervise --deadline 2h 2> $relay.log & done
   "$1"
@@ -32,7 +39,7 @@ run_case() {
 
 # Starts the launch of the site $1 with further arguments.
 start_launch() {
-  : > "$1.log"
+  : > "$1.log" > "$1.json"
   farlink launch --site "$1" --json "${@:2}" > "$1.json" 2> "$1.log" &
   launch_pids[$1]=$!
 }
@@ -64,9 +71,9 @@ list_process_tree() {
 # Starts deploy/campaign's model, without an end, behind a script that passes on no signal. The arguments go to `launch`.
 start_model() {
   cp "$examples"/*.sh .
-  [[ -e coupled_model ]] || mpicc.mpich -O1 -o coupled_model "$examples/coupled_model.c"
+  [[ -e coupled_model ]] || mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
   start_launches --list-checkpoints ./list_checkpoints.sh "$@" -- sh -c \
-    'mpiexec.mpich -n 2 farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2; exit $?'
+    './run_ranks farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2; exit $?'
   wait_for_output '^ocean has written checkpoint' cat ocean.log
   wait_for_output '^atmosphere has written checkpoint' cat atmosphere.log
 }
@@ -174,18 +181,18 @@ killed_launch_ends_its_ranks_and_its_successor_continues() {
   expect_status 1 farlink launch --site ocean --json -- true
   expect_output '"outcome":"duplicate".*has locked'
   kill -KILL "$original_pid"
-  start_launch ocean --list-checkpoints ./list_checkpoints.sh -- mpiexec.mpich -n 2 farlink exec -- ./coupled_model ocean 1000000000
+  start_launch ocean --list-checkpoints ./list_checkpoints.sh -- ./run_ranks farlink exec -- ./coupled_model ocean 1000000000
   wait_for_output '^ocean has written checkpoint' cat ocean.json
   wait_for_output 'attempt 2 starts from checkpoint [1-9]' cat atmosphere.log
 }
 
-# The ocean's ranks stop with open connections, and no signal of `launch` reaches them. As under Slurm, the launcher fails
+# The ocean's ranks stop with open connections, and `timeout` keeps them out of the command's process group. As under Slurm, the launcher fails
 # long before failure_timeout, and the other ranks are killed with their `farlink exec`, so no failure is declared.
 unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
   cp "$examples"/*.sh .
-  mpicc.mpich -O1 -o coupled_model "$examples/coupled_model.c"
+  mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
   start_launches --list-checkpoints ./list_checkpoints.sh --discard-checkpoints ./discard_checkpoints.sh -- sh -c \
-    'setsid mpiexec.mpich -n 2 farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2 & echo $! > "$FARLINK_SITE.pid"; wait $!'
+    'timeout 1h ./run_ranks farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2 & echo $! > "$FARLINK_SITE.pid"; wait $!'
   wait_for_output '^ocean has written checkpoint' cat ocean.log
   local node_pids other_pids
   mapfile -t node_pids < <(list_process_tree "$(< ocean.pid)")
@@ -197,6 +204,23 @@ unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
   wait_for_output '^4$' pgrep --count --runstates R,S,D -x coupled_model
   expect_status 0 farlink signal
   expect_outcomes 7 '"attempt":2,[^{]*$'
+}
+
+# failure_timeout is 10 minutes.
+rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut() {
+  sed -i '1i rank_timeout = "5s"' job.toml
+  start_model
+  local relay_pid checkpoint_count
+  relay_pid=$(pgrep --newest --full 'relay --name atmosphere-1')
+  kill -STOP "$relay_pid"
+  wait_for_output '^STALLED: .* for ([1-9][0-9]|[0-9]+m)' farlink status --site ocean
+  checkpoint_count=$(grep -c 'has written' ocean.log)
+  kill -CONT "$relay_pid"
+  wait_for_output "has written checkpoint $((20 * (checkpoint_count + 1)))\$" cat ocean.log
+  reject_output 'attempt 2'
+  kill -STOP "$(pgrep --newest --full '^./coupled_model ocean')"
+  wait_for_output 'attempt 2 starts' cat atmosphere.log
+  expect_output 'attempt 1 has failed: rank [01] of site "ocean" was unreachable .* rank_timeout .*\(5s\)'
 }
 
 lost_link_is_named() {

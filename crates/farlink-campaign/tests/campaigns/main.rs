@@ -48,7 +48,7 @@ impl World {
     /// Kills the ranks of `process` in the run `run`, once only that site lacks the new checkpoint `step`.
     fn kill_during_checkpoint(&mut self, run: usize, process: usize, step: u64) {
         self.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == step));
-        for (index, other) in self.processes.iter_mut().enumerate() {
+        for (index, other) in self.processes.iter_mut().enumerate().filter(|(_, other)| other.is_active()) {
             let end_time = if index == process { Time(u64::MAX) } else { self.now };
             other.command.as_mut().unwrap().pending_checkpoint = Some((step, end_time));
         }
@@ -91,6 +91,23 @@ fn leftover_checkpoint_is_remembered_across_allocations() {
     world.expect_outcome(SiteFailed { site: 1 }, "--max-attempts (2)");
     assert!(world.sites.iter().all(|site| site.disk.contains_key(&10)));
     world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 5]);
+}
+
+#[test]
+fn matching_checkpoint_that_an_offer_has_missed_is_unusable_once_an_attempt_may_overwrite_it() {
+    let mut world = World::start_campaign(14, |world| world.sites[0].settings.max_attempts = 1);
+    world.kill_ranks(0);
+    world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (1)");
+    // As behind the cache of a network file system, the checkpoint appears between the offer and the attempt.
+    let content = world.sites[0].disk.remove(&10).unwrap();
+    let appearance_time = world.now + Duration::from_secs(1);
+    (world.sites[0].settings.max_attempts, world.network.cut_ends[0]) = (2, appearance_time);
+    world.submit_all_sites();
+    world.run_until(|world| world.now >= appearance_time);
+    world.sites[0].disk.insert(10, content);
+    world.kill_during_checkpoint(1, SITE_COUNT, 10);
     world.expect_outcome(Finished, "attempt 3");
     assert_eq!(world.list_start_checkpoints(), [0, 5, 5]);
 }

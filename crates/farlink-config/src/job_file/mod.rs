@@ -44,6 +44,7 @@ struct JobTable {
     name: Spanned<String>,
     secret_file: Spanned<String>,
     failure_timeout: Option<Spanned<Timeout>>,
+    rank_timeout: Option<Spanned<Timeout>>,
     join_timeout: Option<Spanned<Timeout>>,
     relay_memory: Option<Spanned<Size>>,
     send_buffer: Option<Spanned<Size>>,
@@ -116,6 +117,10 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         if let Some(value) = value {
             *setting = validator.check_range(key, value, value.get_ref().0, TIMEOUT_RANGE, format_duration)?;
         }
+    }
+    if let Some(value) = &table.rank_timeout {
+        let (key, range) = ("rank_timeout (at most failure_timeout)", *TIMEOUT_RANGE.start()..=job.failure_timeout);
+        job.rank_timeout = Some(validator.check_range(key, value, value.get_ref().0, range, format_duration)?);
     }
     if let Some(value) = &table.receive_buffer {
         job.receive_buffer =
@@ -285,6 +290,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         name: add_span(job.name.clone()),
         secret_file: add_span(job.secret_file.to_string_lossy().into_owned()),
         failure_timeout: Some(add_span(Timeout(job.failure_timeout))),
+        rank_timeout: job.rank_timeout.map(|timeout| add_span(Timeout(timeout))),
         join_timeout: Some(add_span(Timeout(job.join_timeout))),
         relay_memory: job.relay_memory.map(|size| add_span(Size(size))),
         send_buffer: job.send_buffer.map(|size| add_span(Size(size))),

@@ -176,12 +176,12 @@ impl Protocol {
                 rank,
                 job.sites[job.find_site_of_rank(rank)].name.clone(),
                 site_ranks.clone(),
-                job.failure_timeout,
+                job.get_rank_timeout(),
             ),
-            monitor: Monitor::new(rank, site_ranks.clone(), job.failure_timeout, now),
+            monitor: Monitor::new(rank, site_ranks.clone(), job.get_rank_timeout(), now),
             host_monitor: (2..site_ranks.len())
                 .contains(&contacts.host_rank_count)
-                .then(|| Monitor::new(rank, site_ranks.clone(), job.failure_timeout, now)),
+                .then(|| Monitor::new(rank, site_ranks.clone(), job.get_rank_timeout(), now)),
             host_input_times: FxHashMap::default(),
             next_summary_time: now,
             phase: Phase::Running,

@@ -1,0 +1,67 @@
+# Restarting all sites together
+
+## Problem
+
+On 960 nodes, one dies between twice and forty times a week, and an allocation lasts 8 to 48 hours. Each such event ended every site, and both queued again.
+In a model-run trial, a user's own restart protocol needed a whole MPI job to agree on two numbers. Its first version let two different programs join. It never learned the other
+site's deadline, and saw status 1 for every cause. Labels refuse a mismatch, but do not find the match.
+
+## Where the agreement runs
+
+| Option | Result |
+| --- | --- |
+| The launchers form a run of their own, with one rank a site | Not built. It needs several runs on one relay, and a run fails for good after `failure_timeout`, which is just when the agreement is needed |
+| A relay decides | Not built. It may restart at any time, and has no disk |
+| **Each launcher repeats its whole state, and relays pass on the latest one** | Built. A relay needs one table of opaque notices, and any loss heals within a second |
+
+No consensus protocol is needed, because ranks join only with equal labels. The attempt is a function of one offer of each site, and its label has their digest.
+A site that starts alone therefore harms nothing. The second round, in which all proposals must be equal, only shows that no offer is a dead launcher's.
+An outcome names the launchers to which it applies, so the next allocation ignores the last notices of the previous one.
+
+## Which attempt wrote a checkpoint
+
+The listing has only numbers. If checkpoint 40 is left at one site, and the next attempt starts from 20, the listing is the same whether that attempt rewrote all, a part or none of 40.
+
+| Option | Result |
+| --- | --- |
+| Infer it from a later number, such as 60 | Wrong: 40 may have been written after a signal, at a step that the rerun skips |
+| The listing names each writer | Not built. Restart files of real models do not record one |
+| Watch the listing until 40 disappears | Not built. It loads the file system throughout a run, and usually misses the moment |
+| **A number that precedes its attempt is never used; `--discard-checkpoints` regains it** | Built. Without that command, a second failure before 60 costs one more checkpoint interval |
+
+The record is written once, before the command starts, and attributes every later number to that attempt. So no kill can come between a checkpoint and its entry.
+
+A new campaign needs no option: it is the absence of every site's record. An `--adopt` option would stay in a job script, and disable the check in all later allocations.
+One missing or outdated record is detected, because another site then has a checkpoint of an attempt that the record lacks. The loss of all records is only logged.
+
+A listing that wrongly prints only 0, as with an unmounted file system, would have made the other site discard a week. So the discard command never runs below a checkpoint that was supplied or started from.
+
+## Signals
+
+| Option | Result |
+| --- | --- |
+| Signal the site's launcher | Not built. A script around it dies of SIGUSR1, and each launcher forwards other signals, and some as a kill |
+| Each `exec` polls the relays | Not built: 15,000 TLS handshakes for each poll |
+| **The signal is a fact of the run log** | Built. The log already reaches every rank, and survives relays. It costs one byte in each status and heartbeat |
+
+Every launcher requests the deadline's signal for every site, under one id, so a paused launcher loses no checkpoint, and a cut one needs no link.
+
+## What failed
+
+- **Too few nodes.** The first version waited for a failed start and then counted the nodes. On a Slurm 22.05 of five nodes, `srun --nodes=2` in a job with one node left
+  did not fail, but waited. `launch` now compares the count with `--min-nodes` until the ranks have joined.
+- **Ranks that outlive their attempt.** Slurm kills ranks together with their `exec`, so no failure was declared. Stopped ranks that resumed then dialed for as long as the test ran, 60 s.
+  A launcher now tells its relays which attempt has ended.
+- **A late checkpoint.** In 1 of the first 7,715 seeds with a duplicate launch and no working lock, a run combined two attempts. Each site now lists again just before it starts, and the lock is inherited by the command.
+  A process that completes an old checkpoint after that remains invisible in a list of numbers, so the simulation excludes it, and the example removes its partial file.
+- A cancellation just before the command's exit asked to end a command that was gone. The first seed found it.
+- A lost link was blamed on the other site, because the link counted as working for as long as the shortest timeout lasts.
+
+## A dead node
+
+`rank_timeout` is the timeout of the local path alone. Its detector needs no relay, so a cut or the loss of all relays cannot be taken for a dead node. Shortening the relays' timeout for
+single ranks was rejected for that reason: a rank that is unheard there may only have lost its gateways. A site without a surviving rank still takes `failure_timeout`, unless its batch system ends the step.
+
+## Measurements
+
+MEASUREMENTS
