@@ -64,4 +64,17 @@ single ranks was rejected for that reason: a rank that is unheard there may only
 
 ## Measurements
 
-MEASUREMENTS
+From the failure until the last site starts its next command. Real processes, 2 + 2 ranks, a development build, no added delay, and four cores of a busy machine.
+A link adds one round trip, for the offers and the proposals.
+
+| Failure | Launcher | Time | Of which the agreement |
+| --- | --- | --- | --- |
+| A rank is killed; five runs | Open MPI's `mpirun`, which ends after 1.1 s | 1.24 to 1.28 s | 0.15 to 0.18 s |
+| Slurm ends one site's step, and the other site waits for `--grace-period`; two runs | `srun` | 3.4 s | 0.19 s, 0.30 s |
+| A whole site is paused, and its launcher waits for `--grace-period`; one run, from the declared failure | MPICH's `mpiexec` | 3.6 s | 0.18 s |
+
+The last two rows precede the declaration of an ended attempt, which fails the other site's ranks without that wait.
+The default grace period of 3 s is what the target of 5 s leaves. A launcher that ignores SIGTERM adds 10 s.
+
+Each of the two seeded tests passes 10,000 seeds (`FARLINK_CAMPAIGN_SEEDS`), and CI runs 300. They fail if origins are ignored, or if a site finishes without the others' reports.
+They did not notice a leftover checkpoint that keeps its old origin, which matters only after an incomplete listing, so that has a scripted test.
