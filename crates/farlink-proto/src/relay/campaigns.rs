@@ -11,7 +11,8 @@ use crate::{Cause, Failure, RunLog, SignalRequest, Time};
 
 /// The most notices of one site. Each submission has its own, which stays for a reader that was paused.
 const MAX_AUTHOR_COUNT: usize = 4;
-const MAX_NOTICE_LENGTH: usize = 32 << 10;
+/// Twice the longest notice of `farlink launch`, whose offer has a thousand checkpoints.
+const MAX_NOTICE_LENGTH: usize = 64 << 10;
 
 /// The latest notice of each recent author, with its time of arrival, oldest first.
 #[derive(Default)]
