@@ -276,3 +276,17 @@ fn kill_supervised_relay(supervisor: &RelayProcess) {
     let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", supervisor.get_pid())).unwrap();
     kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
 }
+
+#[test]
+fn relay_whose_udp_port_is_taken_starts_unless_the_job_requires_udp() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _socket = std::net::UdpSocket::bind(deployment.job.relays[0].wan_address.to_string()).unwrap();
+    {
+        let _relays = deployment.start_relays();
+        let ranks = join_ranks(&deployment);
+        ranks[1].transfer_message(&ranks[0]);
+    }
+    deployment.job.bulk_transport = farlink_config::BulkTransport::Udp;
+    let error = expect_output(deployment.create_command(&[], &deployment.job, &["relay", "--name", "ocean-1"]), 1);
+    assert_contains(&error, "cannot listen on wan_address");
+}

@@ -64,7 +64,7 @@ fn create_tampering_filter(remaining_count: Arc<AtomicU64>) -> impl FnMut(&mut [
     }
 }
 
-/// The ciphertext crosses both relays, or is opened by the first for QUIC, or by the second for another byte order.
+/// The ciphertext crosses both relays with either transport, or is opened by the second for another byte order.
 #[test]
 fn changed_ciphertext_is_resent_and_never_delivered() {
     let cases = [
@@ -84,13 +84,11 @@ fn changed_ciphertext_is_resent_and_never_delivered() {
         ranks.iter().for_each(Rank::wait_for_join);
         let mut expected = create_payload();
         expected.chunks_mut(8).filter(|_| byte_order == ByteOrder::Big).for_each(<[u8]>::reverse);
-        // Chunks are too short to be sealed until the relays have measured the link. Under QUIC, the second relay
-        // detects the corrupt frame instead of the rank.
+        // Chunks are too short to be sealed until the relays have measured the link.
         wait_until(|| {
             remaining_count.store(2, Relaxed);
             assert!(ranks[0].transfer_values(&ranks[1], Layout::primitive(8)) == expected);
-            remaining_count.load(Relaxed) == 0
-                && (bulk_transport == BulkTransport::Udp || ranks[1].count_corrupt_frames() > 0)
+            remaining_count.load(Relaxed) == 0 && ranks[1].count_corrupt_frames() > 0
         });
     }
 }

@@ -129,6 +129,7 @@ define_scenario_tests! {
         assert_eq!(report.pair_exchanges.len(), 6);
         assert!(report.pair_exchanges.iter().all(|pair| pair.durations[0] > pair.floor), "{:?}", report.pair_exchanges);
     };
+    transport_change: |report| assert!(report.measurements.counters["link_lost_packets"] > 0);
     two_relays_killed: assert_resent;
     udp_relay_restart: |report| assert_relay_returned(report, 0);
 }

@@ -5,6 +5,11 @@
 //! port through `SO_REUSEPORT`, which only the same user can join.
 
 mod congestion;
+mod inbound;
+mod outbound;
+mod record;
+#[cfg(test)]
+mod tests;
 mod transport;
 
 use std::io::{self, IoSliceMut};
@@ -32,8 +37,10 @@ use crate::{ConnectionError, Credentials};
 const MIN_DATAGRAM_SIZE: u16 = 1200;
 /// The payload of the largest common jumbo frame.
 const MAX_DATAGRAM_SIZE: u16 = 9188;
-/// The kernel caps this at `net.core.rmem_max`. It absorbs a worker's scheduling delays.
-const RECEIVE_BUFFER_SIZE: usize = 2 << 20;
+/// The kernel caps this at `net.core.rmem_max` and `wmem_max`. The receive buffer absorbs a worker's scheduling delays.
+const SOCKET_BUFFER_SIZE: usize = 2 << 20;
+/// Firewalls forget an idle UDP flow after as little as 30 s.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// It never blocks: the relay engine bounds the unconfirmed bytes of all connections together.
 const FLOW_CONTROL_WINDOW: u32 = 64 << 20;
 
@@ -111,7 +118,8 @@ fn bind_shared_port(address: SocketAddr) -> io::Result<Socket> {
 /// Connects `socket`, and returns the settings for its route.
 fn connect_socket(socket: &Socket, peer: SocketAddr) -> io::Result<Arc<TransportConfig>> {
     socket.connect(&peer.into())?;
-    let _ = socket.set_recv_buffer_size(RECEIVE_BUFFER_SIZE);
+    let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE);
+    let _ = socket.set_send_buffer_size(SOCKET_BUFFER_SIZE);
     let route_payload_size = match peer.ip() {
         IpAddr::V4(_) => sockopt::ip_mtu(socket).map(|mtu| mtu.saturating_sub(28)),
         IpAddr::V6(_) => sockopt::ipv6_mtu(socket).map(|mtu| mtu.saturating_sub(48)),
@@ -127,6 +135,7 @@ fn connect_socket(socket: &Socket, peer: SocketAddr) -> io::Result<Arc<Transport
         .mtu_discovery_config(Some(discovery))
         .initial_rtt(Duration::from_millis(50))
         .max_idle_timeout(None)
+        .keep_alive_interval(Some(KEEPALIVE_INTERVAL))
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(1))
         .datagram_receive_buffer_size(None)

@@ -1,11 +1,11 @@
-//! One QUIC connection, which carries frames on one stream in each direction.
+//! One QUIC connection, which carries frames on one stream in each direction, and their long payloads beside it.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use farlink_proto::{Frame, FrameDecoder, TransportSample};
+use farlink_proto::{Frame, TransportSample};
 use mio::event::Event;
 use mio::net::UdpSocket;
 use mio::unix::SourceFd;
@@ -13,7 +13,11 @@ use mio::{Interest, Registry, Token};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Dir, Endpoint, ReadError, StreamId, WriteError};
 use quinn_udp::{Transmit, UdpSocketState};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use zerocopy::FromBytes;
 
+use super::inbound::Inbound;
+use super::outbound::Outbound;
+use super::record::{DatagramHeader, DatagramToken};
 use crate::ConnectionError;
 use crate::connection::Transport;
 use crate::stream::{Input, Scratch};
@@ -24,8 +28,9 @@ const READ_SIZE: usize = 256 << 10;
 const MAX_BATCH_SIZE: usize = 65_000;
 /// A full socket is polled, because a UDP socket would report that it is writable after every datagram.
 const RETRY_INTERVAL: Duration = Duration::from_micros(200);
-/// The packet header, the stream frame's header and the authentication tag.
-const PACKET_OVERHEAD: u32 = 30;
+/// The first two bits of a QUIC packet with a short header, which a section's datagram imitates for firewalls.
+const SHORT_HEADER_MASK: u8 = 0xc0;
+const SHORT_HEADER_BITS: u8 = 0x40;
 
 pub(crate) struct QuicTransport {
     socket: UdpSocket,
@@ -39,9 +44,10 @@ pub(crate) struct QuicTransport {
     /// Present once the peer is authenticated.
     send_stream: Option<StreamId>,
     receive_stream: Option<StreamId>,
-    decoder: FrameDecoder,
-    /// Sections of frames that flow control has not admitted yet.
-    unsent_sections: Vec<Bytes>,
+    /// Present with `send_stream`.
+    token: Option<DatagramToken>,
+    inbound: Inbound,
+    outbound: Outbound,
     /// A batch of datagrams that the socket has not accepted yet, and their size.
     blocked_batch: Option<(Vec<u8>, Option<usize>)>,
     has_event: bool,
@@ -64,8 +70,9 @@ impl QuicTransport {
             connection,
             send_stream: None,
             receive_stream: None,
-            decoder: FrameDecoder::default(),
-            unsent_sections: Vec::new(),
+            token: None,
+            inbound: Inbound::default(),
+            outbound: Outbound::default(),
             blocked_batch: None,
             has_event: true,
         })
@@ -80,10 +87,15 @@ impl QuicTransport {
                 result => result?,
             };
             remaining_size = remaining_size.saturating_sub(metadata.len.max(super::MIN_DATAGRAM_SIZE.into()));
-            let (now, mut batch) = (Instant::now(), BytesMut::from(&scratch.input[..metadata.len]));
-            while !batch.is_empty() {
-                let datagram = batch.split_to(metadata.stride.min(batch.len()));
-                let event = self.endpoint.handle(now, metadata.addr, None, None, datagram, &mut scratch.datagrams);
+            for datagram in scratch.input[..metadata.len].chunks(metadata.stride.max(1)) {
+                if let Ok((header, bytes)) = DatagramHeader::ref_from_prefix(datagram)
+                    && Some(header.token) == self.token
+                {
+                    self.inbound.handle_datagram(header, bytes);
+                    continue;
+                }
+                let (now, packet) = (Instant::now(), BytesMut::from(datagram));
+                let event = self.endpoint.handle(now, metadata.addr, None, None, packet, &mut scratch.datagrams);
                 if let Some(DatagramEvent::ConnectionEvent(_, event)) = event {
                     self.connection.handle_event(event);
                 }
@@ -103,7 +115,7 @@ impl QuicTransport {
                 Err(ReadError::Blocked) => return Ok(()),
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(ConnectionError::Closed),
             };
-            input.decode_bytes(&mut self.decoder, &bytes)?;
+            self.inbound.handle_stream_bytes(&bytes, &mut self.outbound, input)?;
         }
     }
 
@@ -115,7 +127,13 @@ impl QuicTransport {
         }
         while let Some(event) = self.connection.poll() {
             match event {
-                quinn_proto::Event::Connected => self.send_stream = self.connection.streams().open(Dir::Uni),
+                quinn_proto::Event::Connected => {
+                    let mut token = DatagramToken::default();
+                    let session = self.connection.crypto_session();
+                    session.export_keying_material(&mut token, b"farlink sections", &[]).expect("the token is short");
+                    token[0] = token[0] & !SHORT_HEADER_MASK | SHORT_HEADER_BITS;
+                    (self.token, self.send_stream) = (Some(token), self.connection.streams().open(Dir::Uni));
+                }
                 quinn_proto::Event::ConnectionLost { reason } => return Err(reason.into()),
                 _ => {}
             }
@@ -123,25 +141,41 @@ impl QuicTransport {
         Ok(())
     }
 
-    /// Hands the unsent sections to QUIC, which keeps references to them until they are acknowledged.
+    /// Hands the stream's bytes to QUIC, which keeps references to them until they are acknowledged.
     fn write_stream(&mut self) -> Result<(), ConnectionError> {
-        let Some(stream_id) = self.send_stream.filter(|_| !self.unsent_sections.is_empty()) else { return Ok(()) };
-        match self.connection.send_stream(stream_id).write_chunks(&mut self.unsent_sections) {
-            Ok(_) | Err(WriteError::Blocked) => self.unsent_sections.retain(|section| !section.is_empty()),
+        let chunks = &mut self.outbound.stream_chunks;
+        let Some(stream_id) = self.send_stream.filter(|_| !chunks.is_empty()) else { return Ok(()) };
+        match self.connection.send_stream(stream_id).write_chunks(chunks) {
+            Ok(_) | Err(WriteError::Blocked) => chunks.retain(|chunk| !chunk.is_empty()),
             Err(WriteError::Stopped(_) | WriteError::ClosedStream) => return Err(ConnectionError::Closed),
         }
         Ok(())
     }
 
-    /// Sends until QUIC has nothing more or the socket would block.
-    fn write_datagrams(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
-        if let Some((batch, segment_size)) = self.blocked_batch.take() {
-            self.send_batch(&batch, segment_size)?;
+    /// Returns the most datagrams in one batch.
+    fn compute_batch_limit(&self) -> usize {
+        (MAX_BATCH_SIZE / usize::from(self.connection.current_mtu())).min(self.socket_state.max_gso_segments())
+    }
+
+    /// Sends until no section has an unsent datagram or the socket would block.
+    fn write_sections(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        while let Some(token) = self.token.filter(|_| self.blocked_batch.is_none()) {
+            let size = self.connection.current_mtu().into();
+            buffer.clear();
+            self.outbound.poll_datagrams(token, size, self.compute_batch_limit(), buffer);
+            if buffer.is_empty() {
+                break;
+            }
+            self.send_batch(buffer, (buffer.len() > size).then_some(size))?;
         }
+        Ok(())
+    }
+
+    /// Sends until QUIC has nothing more or the socket would block.
+    fn write_packets(&mut self, buffer: &mut Vec<u8>) -> io::Result<()> {
         while self.blocked_batch.is_none() {
             buffer.clear();
-            let max_count = MAX_BATCH_SIZE / usize::from(self.connection.current_mtu());
-            let max_count = max_count.min(self.socket_state.max_gso_segments());
+            let max_count = self.compute_batch_limit();
             let Some(transmit) = self.connection.poll_transmit(Instant::now(), max_count, buffer) else { break };
             self.send_batch(&buffer[..transmit.size], transmit.segment_size)?;
         }
@@ -164,8 +198,12 @@ impl QuicTransport {
 
     /// Transmits, and arms the timer unless it already expires early enough.
     fn flush_output(&mut self, scratch: &mut Scratch) -> Result<(), ConnectionError> {
+        if let Some((batch, segment_size)) = self.blocked_batch.take() {
+            self.send_batch(&batch, segment_size)?;
+        }
+        self.write_sections(&mut scratch.datagrams)?;
         self.write_stream()?;
-        self.write_datagrams(&mut scratch.datagrams)?;
+        self.write_packets(&mut scratch.datagrams)?;
         let retry_time = self.blocked_batch.as_ref().map(|_| Instant::now() + RETRY_INTERVAL);
         let deadline = [self.connection.poll_timeout(), retry_time].into_iter().flatten().min();
         if let Some(deadline) = deadline.filter(|deadline| self.timer_deadline.is_none_or(|armed| *deadline < armed)) {
@@ -196,17 +234,25 @@ impl Transport for QuicTransport {
         self.has_event = true;
     }
 
+    fn keep_ciphertext(&mut self) {
+        self.inbound.keeps_ciphertext = true;
+    }
+
     fn is_authenticated(&self) -> bool {
         self.send_stream.is_some()
     }
 
     fn get_segment_size(&self) -> Option<u32> {
-        Some(u32::from(self.connection.current_mtu()) - PACKET_OVERHEAD)
+        Some(u32::from(self.connection.current_mtu()) - size_of::<DatagramHeader>() as u32)
     }
 
     fn sample_transport(&self) -> Option<TransportSample> {
         let path = self.connection.stats().path;
-        Some(TransportSample { sent_packet_count: path.sent_packets, lost_packet_count: path.lost_packets, tcp: None })
+        Some(TransportSample {
+            sent_packet_count: path.sent_packets + self.outbound.sent_datagram_count,
+            lost_packet_count: path.lost_packets + self.outbound.lost_datagram_count,
+            tcp: None,
+        })
     }
 
     fn can_transfer(&self) -> bool {
@@ -218,7 +264,7 @@ impl Transport for QuicTransport {
     }
 
     fn has_unsent_records(&self) -> bool {
-        !self.unsent_sections.is_empty() || self.blocked_batch.is_some()
+        !self.outbound.is_empty() || self.blocked_batch.is_some()
     }
 
     fn transfer_records(&mut self, scratch: &mut Scratch, input: &mut Input) -> Result<(), ConnectionError> {
@@ -237,12 +283,7 @@ impl Transport for QuicTransport {
     }
 
     fn write_frames(&mut self, scratch: &mut Scratch, frames: &[Frame]) -> Result<(), ConnectionError> {
-        for mut frame in frames.iter().cloned() {
-            frame.open_payload();
-            let head = [&frame.encode_header()[..], &frame.metadata].concat();
-            self.unsent_sections.push(head.into());
-            self.unsent_sections.extend((!frame.payload.is_empty()).then(|| frame.payload.clone()));
-        }
+        frames.iter().for_each(|frame| self.outbound.queue_frame(frame.clone()));
         self.flush_output(scratch)
     }
 }
@@ -251,6 +292,6 @@ impl Drop for QuicTransport {
     /// Tells the peer, once. If that packet is lost, the peer's engine learns of the close from heartbeats.
     fn drop(&mut self) {
         self.connection.close(Instant::now(), 0_u32.into(), Bytes::new());
-        let _ = self.write_datagrams(&mut Vec::new());
+        let _ = self.write_packets(&mut Vec::new());
     }
 }

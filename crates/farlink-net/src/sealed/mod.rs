@@ -5,6 +5,7 @@
 //! the tag binds the ciphertext to its header, and no key is used twice, whatever is resent or restarted.
 
 mod cipher;
+mod detached;
 mod pipe;
 mod socket;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use farlink_proto::{Ciphertext, Frame, PayloadCipher, PooledBuffer};
 use parking_lot::Mutex;
 
 use self::cipher::Encryptor;
+pub(crate) use self::detached::{attach_ciphertext, read_sealed_length, take_ciphertext};
 use self::pipe::Pipe;
 pub use self::pipe::{get_piped_bytes, get_spliced_bytes};
 pub(crate) use self::socket::{SectionSocket, encode_plain_records};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farlink_config::{BulkTransport, Job};
+use farlink_config::Job;
 
 use crate::Time;
 
@@ -22,7 +22,6 @@ pub(crate) struct Budget {
     base_memory: u64,
     cap: u64,
     update_time: Time,
-    uses_udp: bool,
     /// For each other site: grants and queued frames. Frames of expired grants may add a quarter.
     grants: u64,
     /// For each other site and direction: unconfirmed bytes on the streams, which occupy socket buffers.
@@ -45,7 +44,6 @@ impl Budget {
         let mut budget = Self {
             base_memory: job.get_base_relay_memory(),
             cap: job.relay_memory.unwrap_or(Job::MAX_DEFAULT_RELAY_MEMORY),
-            uses_udp: job.bulk_transport == BulkTransport::Udp,
             link_count: (job.sites.len() as u64 - 1).max(1),
             ..Self::default()
         };
@@ -73,11 +71,9 @@ impl Budget {
     fn divide_memory(&mut self, memory: u64) {
         self.memory = memory.min(self.cap);
         let (unit, link_count) = (self.memory / 32, self.link_count);
-        // QUIC keeps its packets on the heap, with bookkeeping for each, where TCP's are freed at once.
-        let (window_unit_count, transferable_unit_count) = if self.uses_udp { (8, 0) } else { (10, 2) };
         self.grants = 4 * unit / link_count;
-        self.wide_area_window = window_unit_count * unit / link_count;
-        self.transferable = transferable_unit_count * unit / link_count;
+        self.wide_area_window = 10 * unit / link_count;
+        self.transferable = 2 * unit / link_count;
         (self.delivery, self.inbound) = (11 * unit, 14 * unit);
         (self.control, self.control_lane) = (unit, unit / link_count);
     }

@@ -51,12 +51,15 @@ const MAX_TRANSIT_ROUND_COUNT: f64 = 1.5;
 const MIN_BLOCKED_FRACTION: f64 = 0.7;
 /// Below this many bytes per second, the handshakes of further streams would displace payload.
 const MIN_GROWTH_RATE: f64 = 3e5;
-/// The limit of a chunk on streams with small windows. A longer one takes three round trips from a new congestion window,
-/// and overflows the default receive buffer of a UDP socket.
+/// The limit of a chunk on TCP streams with small windows. A longer one takes three round trips from a new window.
 const SMALL_CHUNK_LENGTH: u64 = 192 << 10;
+/// The limit where QUIC is in use. Such a burst fits the default buffers of a UDP socket, and fills a pooled buffer.
+const UDP_CHUNK_LENGTH: u64 = 256 << 10;
 /// A chunk also fits a known window, down to this length.
 const MIN_WINDOW_CHUNK_LENGTH: u64 = 48 << 10;
-/// A transfer outlasts TCP's slow start if its backlog takes this many rounds, or once it has run for that many.
+/// TCP's slow start has ended once the congestion windows together cover this many round trips. They are unequal.
+const FULL_WINDOW_GAIN: u32 = 2;
+/// A transfer outlasts that slow start if its backlog takes this many rounds, or once it has run for that many without one.
 const LONG_BACKLOG_ROUND_COUNT: f64 = 10.0;
 const LONG_TRANSFER_ROUND_COUNT: u32 = 40;
 /// The delivery rate describes a transfer from this round on.
@@ -86,6 +89,8 @@ pub(super) struct LinkTransport {
     /// When the link last had a queue of `MIN_OVERFLOW_DELAY` or delayed heartbeats, and when it was last idle.
     congestion_time: Time,
     idle_time: Time,
+    /// When the link last had a long backlog.
+    backlog_time: Time,
 }
 
 impl LinkTransport {
@@ -110,6 +115,7 @@ impl LinkTransport {
             sample_time: Time(0),
             congestion_time: Time(0),
             idle_time: Time(0),
+            backlog_time: Time(0),
         }
     }
 
@@ -202,6 +208,9 @@ impl LinkTransport {
         }
         let has_long_backlog = sum_backlog() as f64
             > LONG_BACKLOG_ROUND_COUNT * round_duration.as_secs_f64() * estimate.estimate_capacity();
+        if has_long_backlog {
+            self.backlog_time = now;
+        }
         if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
             self.comparison.add_sample(now, self.uses_udp, rate);
         }
@@ -216,11 +225,14 @@ impl LinkTransport {
 
         let tcp_window: u64 = peers.iter_mut().map(|peer| peer.get_streams_mut().update_windows(now)).sum();
         let is_in_slow_start = self.reason == TransportReason::SlowStart
-            && tcp_window < estimate.convert_to_bytes(estimate.get_measurement().round_trip_time);
+            && tcp_window < estimate.convert_to_bytes(FULL_WINDOW_GAIN * estimate.get_measurement().round_trip_time);
         let policy = match (self.uses_udp, is_in_slow_start) {
             (true, _) => StreamPolicy::Udp,
             (false, false) => StreamPolicy::Tcp,
-            _ if has_long_backlog || is_padded || now - self.idle_time > LONG_TRANSFER_ROUND_COUNT * round_duration => {
+            _ if has_long_backlog
+                || is_padded
+                || now - self.idle_time.max(self.backlog_time) > LONG_TRANSFER_ROUND_COUNT * round_duration =>
+            {
                 StreamPolicy::GrowWindows
             }
             _ => StreamPolicy::WithinWindows,
@@ -266,10 +278,14 @@ impl LinkTransport {
     }
 
     fn compute_max_chunk_length(&self, estimate: &LinkEstimate, policy: StreamPolicy) -> u64 {
-        if policy != StreamPolicy::Tcp {
-            return SMALL_CHUNK_LENGTH;
+        if policy == StreamPolicy::Udp {
+            return UDP_CHUNK_LENGTH;
         }
-        let limit = if self.tcp_count.has_doubled() { SMALL_CHUNK_LENGTH } else { MAX_PAYLOAD_LENGTH as u64 };
+        let limit = if self.tcp_count.has_doubled() || policy != StreamPolicy::Tcp {
+            SMALL_CHUNK_LENGTH
+        } else {
+            MAX_PAYLOAD_LENGTH as u64
+        };
         (self.estimate_tcp_window(estimate) as u64).clamp(MIN_WINDOW_CHUNK_LENGTH, limit)
     }
 

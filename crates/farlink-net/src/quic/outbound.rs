@@ -1,0 +1,104 @@
+//! The sending half of a QUIC connection's frames and sections. It performs no I/O.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use farlink_proto::Frame;
+use zerocopy::IntoBytes;
+
+use super::record::{DatagramHeader, DatagramToken, RecordHeader, RecordKind};
+use crate::ConnectionError;
+use crate::sealed::take_ciphertext;
+
+/// What must leave in order.
+enum Output {
+    /// The datagrams of a section, from an offset on.
+    Datagrams {
+        section_id: u32,
+        section: Bytes,
+        offset: usize,
+    },
+    Stream(Bytes),
+}
+
+#[derive(Default)]
+pub(super) struct Outbound {
+    queue: VecDeque<Output>,
+    /// Bytes for the stream, which follow no unsent datagram.
+    pub stream_chunks: Vec<Bytes>,
+    /// The sections that the peer has not released, from `first_section_id` on.
+    sections: VecDeque<Bytes>,
+    first_section_id: u32,
+    /// The ciphertext in a full datagram, once one has been sent.
+    segment_length: usize,
+    pub sent_datagram_count: u64,
+    pub lost_datagram_count: u64,
+}
+
+impl Outbound {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.stream_chunks.is_empty()
+    }
+
+    pub fn queue_frame(&mut self, mut frame: Frame) {
+        if let Some(section) = take_ciphertext(&mut frame) {
+            let section_id = self.first_section_id.wrapping_add(self.sections.len() as u32);
+            self.sections.push_back(section.clone());
+            self.queue.push_back(Output::Datagrams { section_id, section, offset: 0 });
+        }
+        let record = RecordHeader::new(RecordKind::Frame, 0, 0, frame.get_length());
+        let head = [record.as_bytes(), &frame.encode_header(), &frame.metadata].concat();
+        self.queue
+            .extend([head.into(), frame.payload].into_iter().filter(|bytes| !bytes.is_empty()).map(Output::Stream));
+    }
+
+    /// Queues a record without a body, ahead of the frames that wait for their datagrams.
+    pub fn queue_record(&mut self, record: RecordHeader) {
+        self.stream_chunks.push(Bytes::copy_from_slice(record.as_bytes()));
+    }
+
+    /// Appends at most `max_count` datagrams of `size` bytes to `batch`, of which the last may be shorter. Frames whose
+    /// datagrams were in earlier batches move to `stream_chunks`.
+    pub fn poll_datagrams(&mut self, token: DatagramToken, size: usize, max_count: usize, batch: &mut Vec<u8>) {
+        while let Some(Output::Stream(bytes)) = self.queue.pop_front_if(|output| matches!(output, Output::Stream(_))) {
+            self.stream_chunks.push(bytes);
+        }
+        let Some(Output::Datagrams { section_id, section, offset }) = self.queue.front_mut() else { return };
+        self.segment_length = size - size_of::<DatagramHeader>();
+        for part in section[*offset..].chunks(self.segment_length).take(max_count) {
+            let (section_id, section_length) = ((*section_id).into(), (section.len() as u32).into());
+            let header = DatagramHeader { token, section_id, section_length, offset: (*offset as u32).into() };
+            batch.extend_from_slice(header.as_bytes());
+            batch.extend_from_slice(part);
+            *offset += part.len();
+            self.sent_datagram_count += 1;
+        }
+        if *offset == section.len() {
+            self.queue.pop_front();
+        }
+    }
+
+    /// Handles a `RecordKind::Request`.
+    pub fn repair_range(&mut self, request: RecordHeader) -> Result<(), ConnectionError> {
+        let (offset, length) = (request.offset.get() as usize, request.length.get() as usize);
+        let section = self.sections.get(request.section_id.get().wrapping_sub(self.first_section_id) as usize);
+        let range = section.filter(|section| length > 0 && offset + length <= section.len());
+        let range = range.ok_or_else(|| ConnectionError::Protocol("a request names no range of a section".into()))?;
+        let bytes = range.slice(offset..offset + length);
+        self.queue_record(RecordHeader { kind: RecordKind::Repair, ..request });
+        self.stream_chunks.push(bytes);
+        self.lost_datagram_count += length.div_ceil(self.segment_length.max(1)) as u64;
+        Ok(())
+    }
+
+    /// Handles a `RecordKind::Release`.
+    pub fn release_sections(&mut self, end_id: u32) -> Result<(), ConnectionError> {
+        let count = end_id.wrapping_sub(self.first_section_id) as usize;
+        if count > self.sections.len() {
+            return Err(ConnectionError::Protocol(format!("section {end_id} is released before it was sent")));
+        }
+        self.sections.drain(..count);
+        self.first_section_id = end_id;
+        Ok(())
+    }
+}
