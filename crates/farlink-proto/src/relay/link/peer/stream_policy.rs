@@ -5,8 +5,10 @@ use std::time::Duration;
 use crate::relay::link::transport::{MAX_UNSCALED_WINDOW, PacketCounts};
 use crate::{CongestionControl, Time, TransportSample};
 
-/// Linux's initial congestion window at an MTU of 1,500.
+/// Linux's initial congestion window at an MTU of 1,500, until a stream's first sample.
 const INITIAL_WINDOW: u64 = 14_480;
+/// The same at an MTU of 9,000. A stream may have grown before its first sample.
+const MAX_INITIAL_WINDOW: u64 = 89_480;
 /// Linux restarts slow start at least 200 ms after the last acknowledgment. Windows are updated within the difference.
 const IDLE_RESTART_TIMEOUT: Duration = Duration::from_millis(140);
 
@@ -18,18 +20,21 @@ pub(in crate::relay::link) enum StreamPolicy {
     Udp,
     /// TCP takes a frame that its congestion window admits at once, and QUIC any other.
     WithinWindows,
-    /// TCP takes twice its congestion window, which makes that window grow, and QUIC the remainder.
-    GrowWindows,
+    /// The same, but the first `stream_count` TCP streams take twice their window, which makes that window grow. If all
+    /// did, the frames that wait in them would look like an overload.
+    GrowWindows {
+        stream_count: usize,
+    },
 }
 
 impl StreamPolicy {
-    /// Returns whether a TCP stream with `unconfirmed_bytes` may take a frame of `length` bytes.
-    pub(super) fn admits_tcp_frame(self, window: u64, unconfirmed_bytes: u64, length: u64) -> bool {
+    /// Returns whether TCP stream `index` with `unconfirmed_bytes` may take a frame of `length` bytes.
+    pub(super) fn admits_tcp_frame(self, index: usize, window: u64, unconfirmed_bytes: u64, length: u64) -> bool {
         match self {
             Self::Tcp => true,
             Self::Udp => false,
-            Self::WithinWindows => unconfirmed_bytes + length <= window,
-            Self::GrowWindows => unconfirmed_bytes < 2 * window,
+            Self::GrowWindows { stream_count } if index < stream_count => unconfirmed_bytes < 2 * window,
+            Self::GrowWindows { .. } | Self::WithinWindows => unconfirmed_bytes + length <= window,
         }
     }
 }
@@ -41,11 +46,12 @@ pub(super) struct StreamSamples {
     pub is_outdated: bool,
     /// The bytes that a TCP stream can have in flight.
     pub window: u64,
+    initial_window: u64,
 }
 
 impl Default for StreamSamples {
     fn default() -> Self {
-        Self { last_sample: None, is_outdated: true, window: INITIAL_WINDOW }
+        Self { last_sample: None, is_outdated: true, window: INITIAL_WINDOW, initial_window: INITIAL_WINDOW }
     }
 }
 
@@ -56,6 +62,9 @@ impl StreamSamples {
             self.window =
                 tcp.congestion_window.min(if tcp.has_window_scaling { u64::MAX } else { MAX_UNSCALED_WINDOW });
         }
+        if self.last_sample.is_none() {
+            self.initial_window = self.window.min(MAX_INITIAL_WINDOW);
+        }
         let count_packets = |old: TransportSample| PacketCounts {
             sent: sample.sent_packet_count.saturating_sub(old.sent_packet_count),
             lost: sample.lost_packet_count.saturating_sub(old.lost_packet_count),
@@ -63,13 +72,24 @@ impl StreamSamples {
         self.last_sample.replace(sample).map(count_packets).unwrap_or_default()
     }
 
+    fn has_idle_restart(&self) -> bool {
+        let tcp = self.last_sample.and_then(|sample| sample.tcp);
+        tcp.is_some_and(|tcp| tcp.congestion_control == CongestionControl::LossBasedWithIdleRestart)
+    }
+
+    /// Orders the TCP streams for a frame of `length` bytes. Where idle streams lose their windows, an empty stream may be
+    /// the slowest, so the load is the part of the window that the frame would fill, in millionths.
+    pub fn compute_load(&self, unconfirmed_bytes: u64, length: u64) -> u64 {
+        match self.has_idle_restart() {
+            true => (unconfirmed_bytes + length) * 1_000_000 / self.window.max(1),
+            false => unconfirmed_bytes,
+        }
+    }
+
     /// Anticipates the slow start of a stream that has been idle since `idle_start`. No sample shows it before the next write.
     pub fn record_idle_period(&mut self, now: Time, idle_start: Time) {
-        let congestion_control = self.last_sample.and_then(|sample| sample.tcp).map(|tcp| tcp.congestion_control);
-        if congestion_control == Some(CongestionControl::LossBasedWithIdleRestart)
-            && now - idle_start > IDLE_RESTART_TIMEOUT
-        {
-            self.window = self.window.min(INITIAL_WINDOW);
+        if self.has_idle_restart() && now - idle_start > IDLE_RESTART_TIMEOUT {
+            self.window = self.window.min(self.initial_window);
         }
     }
 }

@@ -97,18 +97,18 @@ impl Streams {
         self.streams.iter().map(|(connection, stream)| (*connection, stream))
     }
 
-    /// Iterates over the streams that the policy admits for a frame of `length` bytes. Each has its load: a QUIC stream beside
-    /// admitted TCP streams comes last.
-    pub fn iter_usable_streams(&self, length: u64) -> impl Iterator<Item = (ConnectionId, (bool, u64))> {
-        let (policy, has_one_protocol) = (self.policy, self.udp_count == 0 || self.udp_count == self.streams.len());
-        self.streams.iter().filter_map(move |(connection, stream)| {
-            let bytes = stream.unconfirmed.get_bytes();
-            let is_admitted = match stream.uses_udp() {
-                true => policy != StreamPolicy::Tcp,
-                false => policy.admits_tcp_frame(stream.samples.window, bytes, length),
-            };
-            (is_admitted || has_one_protocol).then_some((*connection, (stream.uses_udp(), bytes)))
-        })
+    /// Iterates over the streams that the policy admits for a frame of `length` bytes, each with its load. A
+    /// frame waits for a busy TCP stream whose window has room: the processor is then the limit, and QUIC would cost more.
+    pub fn iter_usable_streams(&self, length: u64) -> impl Iterator<Item = (ConnectionId, u64)> {
+        let tcp_streams = self.iter_streams().filter(|(_, stream)| !stream.uses_udp()).enumerate();
+        let admitted_streams = tcp_streams.filter_map(move |(index, (connection, stream))| {
+            let (window, bytes) = (stream.samples.window, stream.unconfirmed.get_bytes());
+            (self.udp_count == 0 || self.policy.admits_tcp_frame(index, window, bytes, length))
+                .then(|| (connection, stream.samples.compute_load(bytes, length)))
+        });
+        let uses_udp = self.udp_count > 0 && admitted_streams.clone().next().is_none();
+        let udp_streams = self.iter_streams().take_while(move |_| uses_udp).filter(|(_, stream)| stream.uses_udp());
+        admitted_streams.chain(udp_streams.map(|(connection, stream)| (connection, stream.unconfirmed.get_bytes())))
     }
 
     pub fn set_policy(&mut self, policy: StreamPolicy) {

@@ -6,6 +6,7 @@
 
 mod comparison;
 mod loss;
+mod slow_start;
 mod status;
 mod stream_count;
 
@@ -16,6 +17,7 @@ use farlink_config::{BulkTransport, Job};
 use self::comparison::Comparison;
 use self::loss::LossFilter;
 pub(super) use self::loss::PacketCounts;
+use self::slow_start::{SlowStart, Transfer};
 pub use self::status::{StreamLimit, TransportReason, TransportStatus};
 pub(super) use self::stream_count::MIN_STREAM_COUNT;
 use self::stream_count::StreamCount;
@@ -57,11 +59,8 @@ const SMALL_CHUNK_LENGTH: u64 = 192 << 10;
 const UDP_CHUNK_LENGTH: u64 = 256 << 10;
 /// A chunk also fits a known window, down to this length.
 const MIN_WINDOW_CHUNK_LENGTH: u64 = 48 << 10;
-/// TCP's slow start has ended once the congestion windows together cover this many round trips. They are unequal.
-const FULL_WINDOW_GAIN: u32 = 2;
-/// A transfer outlasts that slow start if its backlog takes this many rounds, or once it has run for that many without one.
-const LONG_BACKLOG_ROUND_COUNT: f64 = 10.0;
-const LONG_TRANSFER_ROUND_COUNT: u32 = 40;
+/// A backlog is long if it takes this many rounds, and so outlasts a chunk on a stream in slow start.
+const LONG_BACKLOG_ROUND_COUNT: f64 = 5.0;
 /// The delivery rate describes a transfer from this round on.
 const STEADY_ROUND_COUNT: u32 = 4;
 
@@ -79,6 +78,7 @@ pub(super) struct LinkTransport {
     needs_udp_streams: bool,
     uses_udp: bool,
     reason: TransportReason,
+    policy: StreamPolicy,
     loss: LossFilter,
     loss_hold_count: u32,
     comparison: Comparison,
@@ -89,8 +89,7 @@ pub(super) struct LinkTransport {
     /// When the link last had a queue of `MIN_OVERFLOW_DELAY` or delayed heartbeats, and when it was last idle.
     congestion_time: Time,
     idle_time: Time,
-    /// When the link last had a long backlog.
-    backlog_time: Time,
+    slow_start: SlowStart,
 }
 
 impl LinkTransport {
@@ -107,6 +106,7 @@ impl LinkTransport {
             } else {
                 TransportReason::Configured
             },
+            policy: StreamPolicy::default(),
             loss: LossFilter::default(),
             loss_hold_count: 0,
             comparison: Comparison::default(),
@@ -115,7 +115,7 @@ impl LinkTransport {
             sample_time: Time(0),
             congestion_time: Time(0),
             idle_time: Time(0),
-            backlog_time: Time(0),
+            slow_start: SlowStart::default(),
         }
     }
 
@@ -179,7 +179,10 @@ impl LinkTransport {
         let is_fast = estimate.has_usual_heartbeats() && estimate.get_measurement().delivery_rate > MIN_GROWTH_RATE;
         let open_counts = iter_live_peers(peers).map(|peer| peer.get_streams().count_streams(self.uses_udp));
         let open_count = open_counts.max().unwrap_or(0);
-        let is_short = !is_congested && is_fast && has_shortage(context, estimate, peers, self.uses_udp);
+        let is_short = !is_congested
+            && matches!(self.policy, StreamPolicy::Tcp | StreamPolicy::Udp)
+            && is_fast
+            && has_shortage(context, estimate, peers, self.uses_udp);
         let count = if self.uses_udp { &mut self.udp_count } else { &mut self.tcp_count };
         count.record_shortage(now, estimate, is_short, open_count) || (has_grown && window < DEFAULT_STREAM_WINDOW)
     }
@@ -208,9 +211,6 @@ impl LinkTransport {
         }
         let has_long_backlog = sum_backlog() as f64
             > LONG_BACKLOG_ROUND_COUNT * round_duration.as_secs_f64() * estimate.estimate_capacity();
-        if has_long_backlog {
-            self.backlog_time = now;
-        }
         if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
             self.comparison.add_sample(now, self.uses_udp, rate);
         }
@@ -224,19 +224,20 @@ impl LinkTransport {
         }
 
         let tcp_window: u64 = peers.iter_mut().map(|peer| peer.get_streams_mut().update_windows(now)).sum();
-        let is_in_slow_start = self.reason == TransportReason::SlowStart
-            && tcp_window < estimate.convert_to_bytes(FULL_WINDOW_GAIN * estimate.get_measurement().round_trip_time);
-        let policy = match (self.uses_udp, is_in_slow_start) {
-            (true, _) => StreamPolicy::Udp,
-            (false, false) => StreamPolicy::Tcp,
-            _ if has_long_backlog
-                || is_padded
-                || now - self.idle_time.max(self.backlog_time) > LONG_TRANSFER_ROUND_COUNT * round_duration =>
-            {
-                StreamPolicy::GrowWindows
-            }
-            _ => StreamPolicy::WithinWindows,
+        let transfer = Transfer {
+            has_long_backlog,
+            is_padded,
+            idle_time: self.idle_time,
+            tcp_window,
+            peer_count: iter_live_peers(peers).count(),
+            scheduling_delay: context.get_scheduling_delay(),
         };
+        let policy = match self.reason {
+            _ if self.uses_udp => StreamPolicy::Udp,
+            TransportReason::SlowStart => self.slow_start.select_policy(now, estimate, transfer),
+            _ => StreamPolicy::Tcp,
+        };
+        self.policy = policy;
         peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
         estimate.set_max_chunk_length(self.compute_max_chunk_length(estimate, policy));
         self.uses_udp != old_choice.0
