@@ -44,6 +44,9 @@ fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
             let (site, reason, loss_per_million) = (&job.sites[*site].name, status.reason, status.loss_per_million);
             tracing::info!(site, protocol, ?reason, ?limit, loss_per_million, "bulk transport changed");
         }
+        RelayEvent::RateLimitChanged { site, limit } => {
+            tracing::debug!(site = job.sites[*site].name, ?limit, "the limit of the rate changed");
+        }
         RelayEvent::Refused(refusal) => tracing::warn!(error = refusal.to_string(), "refused a connection"),
         RelayEvent::DrainChanged(state) => tracing::info!(?state, "drain state changed"),
         RelayEvent::Failure(failure) => {

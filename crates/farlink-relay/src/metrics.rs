@@ -130,6 +130,11 @@ impl Snapshot {
         for (name, help, value) in [
             ("uptime_seconds", "Time since the relay started.", Some(status.uptime.as_secs())),
             ("draining", "1 while draining or drained.", Some((status.drain_state != DrainState::Serving).into())),
+            (
+                "memory_budget_bytes",
+                "Memory that the relay may use for data.",
+                Some(status.statistics.memory_budget_bytes),
+            ),
             ("held_bytes", "Payload that the relay holds.", Some(status.statistics.held_bytes)),
             ("resident_bytes", "Resident set size.", memory::measure_resident_bytes().ok()),
             ("socket_bytes", "Kernel memory in socket queues.", memory::measure_socket_bytes().ok()),

@@ -187,8 +187,11 @@ impl Recorder {
     /// Adds each counter of an engine's statistics to the totals.
     pub fn add_statistics(&mut self, prefix: &str, statistics: &impl Serialize) {
         let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(statistics) else { return };
-        let is_gauge =
-            |name: &str| name.starts_with("buffered_") || name.ends_with("held_bytes") || name == "history_bytes";
+        let is_gauge = |name: &str| {
+            name.starts_with("buffered_")
+                || name.ends_with("held_bytes")
+                || matches!(name, "history_bytes" | "memory_budget_bytes")
+        };
         for (name, value) in fields.iter().filter(|(name, _)| !is_gauge(name)) {
             self.add_count(&format!("{prefix}.{name}"), value.as_u64().unwrap_or(0));
         }

@@ -6,7 +6,7 @@ use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
 pub use super::link::{
-    LinkReason, LinkState, MAX_UDP_STREAM_COUNT, StreamLimit, TransportReason, TransportStatus,
+    LinkReason, LinkState, MAX_UDP_STREAM_COUNT, RateLimit, StreamLimit, TransportReason, TransportStatus,
     compute_max_tcp_stream_count,
 };
 pub use super::routes::row::{PathState, RouteReport, RouteRow};
@@ -220,6 +220,8 @@ pub enum RelayEvent {
     LinkChanged { site: usize, state: LinkState, reason: LinkReason },
     /// The protocol toward another site, or the reason for it, has changed.
     TransportChanged { site: usize, status: TransportStatus },
+    /// [`LinkStatus::limit`] has changed.
+    RateLimitChanged { site: usize, limit: Option<RateLimit> },
     /// This relay refused a connection.
     Refused(Refusal),
     /// The drain state changed.
@@ -256,6 +258,8 @@ pub struct RelayStatistics {
     pub held_bytes: u64,
     /// The maximum of `held_bytes`.
     pub peak_held_bytes: u64,
+    /// Gauge: the memory that the relay divides among its queues and windows at present.
+    pub memory_budget_bytes: u64,
 }
 
 /// A relay's view of a relay at another site.
@@ -310,6 +314,8 @@ pub struct LinkStatus {
     pub queue_delay: Duration,
     /// Bytes that wait in ranks for this relay. A rank offers the same bytes to each relay that it uses.
     pub backlog_bytes: u64,
+    /// What limited this relay in its last second of transfers, unless that was the link or the program.
+    pub limit: Option<RateLimit>,
     /// The time since the last two-way progress, if there was any.
     pub progress_age: Option<Duration>,
     /// For how long a rank has waited for the acknowledgment of payload, while no rank of this relay got one.

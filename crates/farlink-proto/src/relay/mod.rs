@@ -370,6 +370,7 @@ impl RelayEngine {
                     let site = link.get_site();
                     link.update_transport(now, context, || self.attachments.grants.sum_backlogs(site));
                     link.run_timers(now, context, &mut self.prober, is_any_overloaded);
+                    link.update_limit(now, context, self.attachments.grants.has_demand(link.get_site()));
                     link.update_rate_limit(context, &self.siblings, self.drain.is_requested());
                 }
                 let bytes_in_flight = self.links.iter().map(|link| link.estimate_bytes_in_flight(context)).max();

@@ -36,7 +36,11 @@ impl RelayEngine {
 
     /// Returns the counters and gauges.
     pub fn get_statistics(&self) -> RelayStatistics {
-        RelayStatistics { held_bytes: self.sum_held_bytes(), ..self.context.statistics.clone() }
+        RelayStatistics {
+            held_bytes: self.sum_held_bytes(),
+            memory_budget_bytes: self.get_memory_budget(),
+            ..self.context.statistics.clone()
+        }
     }
 
     /// Returns the next change that is worth a log line.

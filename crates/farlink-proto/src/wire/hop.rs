@@ -331,6 +331,8 @@ pub(crate) struct PeerHeartbeat {
     pub bulk_input_age_microseconds: Option<u64>,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
+    /// Whether the sender's ranks read more slowly than frames arrive.
+    pub has_slow_ranks: bool,
     /// The receiver's part of the bytes that the sender's ranks have not read, if they use subsets of their relays.
     pub delivery_bytes: u64,
     /// The bulk streams that the sender needs.

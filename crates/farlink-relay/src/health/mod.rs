@@ -2,6 +2,7 @@
 
 mod drain;
 mod launches;
+mod limit;
 mod report;
 mod route_findings;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use farlink_proto::{
 
 pub use drain::find_dependent_ranks;
 pub use launches::RunIdentity;
+pub use limit::LinkLimit;
 pub use report::{Condition, Finding, JobHealth, LinkHealth, RankHealth, RelayHealth, SiteTotals, Subject};
 use route_findings::{PAYLOAD_LOSS, WAN_ADVICE};
 use routes::{RouteTable, find_attached_ranks};
@@ -267,6 +269,7 @@ impl<'a> Evaluator<'a> {
             capacity_bits_per_second: capacity.saturating_mul(8).min(max_rate),
             backlog_bytes: combine_backlogs(job, source, &links),
             progress_age_seconds: progress_age.map(|age| age.as_secs_f64()),
+            limit: LinkLimit::find_limit(job, [source, destination], &self.statuses).filter(|_| !is_stalled),
             is_stalled,
             seconds_left,
             transport: TransportHealth::evaluate_links(links.iter().copied()),

@@ -67,6 +67,8 @@ pub struct LinkHealth {
     pub capacity_bits_per_second: u64,
     /// Bytes that wait in the source's ranks.
     pub backlog_bytes: u64,
+    /// What limits the rate, unless that is the link or the program.
+    pub limit: Option<super::LinkLimit>,
     /// The time since the last two-way progress, if there was any.
     pub progress_age_seconds: Option<f64>,
     /// Whether it has made no progress for 2 s, or for longer on a slow link, or has failed the route test.

@@ -41,6 +41,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         delivery_rate: 10,
         queue_delay: Duration::ZERO,
         backlog_bytes: 7,
+        limit: None,
         progress_age: Some(Duration::ZERO),
         payload_wait: None,
         transport: Default::default(),
@@ -302,5 +303,26 @@ fn pause_between_the_frames_of_a_link_of_64_kbps_is_no_stall() {
     assert_eq!(get_condition(3000, 2700, true), Condition::Healthy);
     for (capacity, milliseconds, is_live) in [(3000, 13_000, true), (3000, 2700, false), (1 << 20, 2700, true)] {
         assert_eq!(get_condition(capacity, milliseconds, is_live), Condition::Stalled);
+    }
+}
+
+#[test]
+fn limit_of_the_rate_is_named_with_its_setting_and_is_no_fault() {
+    use farlink_proto::RateLimit;
+
+    assert_eq!(evaluate_view(|_| {}).links[0].limit, None);
+    for (cause, expected) in [
+        (RateLimit::MaxRate, "limited by max_rate"),
+        (RateLimit::RelayMemory, "the relays of ocean, 236 MiB for data (set a larger relay_memory"),
+        (RateLimit::PeerMemory, "the relays of atmosphere (set a larger relay_memory"),
+        (RateLimit::Receivers, "the ranks of atmosphere read"),
+        (RateLimit::Senders, "the ranks of ocean write"),
+    ] {
+        let health = evaluate_view(|status| {
+            (status.links[0].limit, status.statistics.memory_budget_bytes) = (Some(cause), (236 << 20) + 1);
+        });
+        let message = &health.links[0].limit.as_ref().unwrap().message;
+        assert!(message.starts_with("the rate from ocean to atmosphere") && message.contains(expected), "{message}");
+        assert_eq!(health.condition, Condition::Healthy);
     }
 }

@@ -6,6 +6,7 @@
 mod black_holes;
 mod builder;
 mod cases;
+mod fast_links;
 mod large_jobs;
 mod overlaps;
 mod transports;
@@ -17,6 +18,7 @@ use farlink_scenario::Scenario;
 use self::black_holes::*;
 use self::builder::Builder;
 use self::cases::*;
+use self::fast_links::*;
 use self::large_jobs::*;
 use self::overlaps::*;
 use self::transports::*;
@@ -156,6 +158,18 @@ pub static FAMILIES: &[Family] = &[
     }),
     define_family("flood-faults", "The same with the faults of a generated seed", |builder| {
         add_generated_faults(builder, create_flood)
+    }),
+    define_family("100gbps", "Surface fields through four relays a site at 100 Gbps", add_no_fault_at_100_gbps),
+    define_family("100gbps-rare-loss", "The same with a loss of 1e-5", |builder| add_loss_at_100_gbps(builder, 1e-5)),
+    define_family("100gbps-loss", "The same with a loss of 1e-3", |builder| add_loss_at_100_gbps(builder, 1e-3)),
+    define_family("100gbps-kill", "The same while a relay is killed", |builder| {
+        add_relay_fault_at_100_gbps(builder, "kill", "relay")
+    }),
+    define_family("100gbps-gateway-loss", "The same while a gateway loses its power", |builder| {
+        add_relay_fault_at_100_gbps(builder, "kill", "gateway")
+    }),
+    define_family("100gbps-drain", "The same while a relay drains", |builder| {
+        add_relay_fault_at_100_gbps(builder, "drain", "relay")
     }),
     define_family("seed-447738", "A slow direction, competing traffic and a cut gateway", |builder| {
         load_file(builder, include_str!("../../scenarios/seed-447738.toml"))

@@ -164,6 +164,9 @@ impl<'a> Simulation<'a> {
                 process.flush_output(environment);
                 while let Some(event) = process.engine.poll_event() {
                     tracing::debug!("{:.4?} {host:?} {event:?}", environment.now);
+                    if let RelayEvent::RateLimitChanged { limit: Some(limit), .. } = event {
+                        self.recorder.add_count(&format!("limit.{limit:?}"), 1);
+                    }
                     if event == RelayEvent::DrainChanged(DrainState::Drained) {
                         self.recorder.add_count("relay.completed_drains", 1);
                         self.reconcile_time = Some(environment.now);

@@ -161,7 +161,9 @@ pub fn add_relay_samples(
     }
     for sample in relay_samples.iter().flatten().filter_map(|samples| samples.last()) {
         let counters: BTreeMap<String, u64> = serde_json::from_value(serde_json::to_value(&sample.statistics)?)?;
-        for (name, value) in counters.into_iter().filter(|(name, _)| !name.ends_with("held_bytes")) {
+        for (name, value) in
+            counters.into_iter().filter(|(name, _)| !name.ends_with("held_bytes") && name != "memory_budget_bytes")
+        {
             *measurements.counters.entry(format!("relay_{name}")).or_default() += value;
         }
     }

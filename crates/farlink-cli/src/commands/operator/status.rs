@@ -97,6 +97,8 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
     append_table(&mut lines, titles, health.links.iter().map(format_link).collect());
     let format_transport = |link: &LinkHealth| [link.sites.join(" -> "), link.transport.description.clone()];
     append_table(&mut lines, ["Direction", "Transport"], health.links.iter().map(format_transport).collect());
+    let limits = health.links.iter().filter_map(|link| link.limit.as_ref());
+    lines.extend(limits.map(|limit| format!("  - {}", limit.message)));
 
     let annotations = health.relays.iter().flat_map(|relay| {
         relay.status.iter().flat_map(|status| &status.annotations).map(|line| format!("{} {line}", relay.name))

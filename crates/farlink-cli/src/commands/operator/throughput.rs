@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use farlink_config::Job;
-use farlink_proto::{OperatorRequest, RelayStatus};
-use farlink_relay::health::{Answer, JobHealth, Surveyor, TransportHealth};
+use farlink_proto::{OperatorRequest, RateLimit, RelayStatus};
+use farlink_relay::health::{Answer, JobHealth, LinkLimit, Surveyor, TransportHealth};
 
 use super::check::{Outcome, Report};
 use super::format_rate;
@@ -64,6 +64,10 @@ fn measure_links(surveyor: &Surveyor, health: &mut JobHealth, report: &mut Repor
                 report.add_check(Outcome::Warning, format!("{message}, below half of max_rate, {limit}; {advice}"));
             }
             _ => report.add_check(Outcome::Ok, message),
+        }
+        let limit = LinkLimit::find_limit(job, [source, destination], &Vec::from_iter(last.iter().flatten().flatten()));
+        if let Some(LinkLimit { cause, message }) = limit {
+            report.add_check(if cause == RateLimit::MaxRate { Outcome::Ok } else { Outcome::Warning }, message);
         }
     }
 }

@@ -7,6 +7,7 @@ mod control_lane;
 mod dial_schedule;
 mod estimate;
 mod feedback;
+mod limit;
 mod pacer;
 mod padding;
 mod peer;
@@ -24,6 +25,8 @@ use std::time::Duration;
 use self::control_lane::ControlLane;
 use self::dial_schedule::DialSchedule;
 use self::estimate::LinkEstimate;
+use self::limit::LimitMeter;
+pub use self::limit::RateLimit;
 pub(crate) use self::peer::{PathCost, Peer};
 pub(crate) use self::reporting::LocalState;
 use self::reporting::Reporter;
@@ -88,6 +91,7 @@ pub(crate) struct SiteLink {
     /// When a peer last reported an overflow of its control lane.
     peer_overflow_time: Option<Time>,
     dials: DialSchedule,
+    limit_meter: LimitMeter,
     successor_probes: SuccessorProbes,
 }
 
@@ -106,6 +110,7 @@ impl SiteLink {
             is_blocked: false,
             peer_overflow_time: None,
             dials: DialSchedule::new(context),
+            limit_meter: LimitMeter::default(),
             successor_probes: SuccessorProbes::default(),
         }
     }
@@ -139,6 +144,10 @@ impl SiteLink {
 
     /// Leaves a share of `max_rate` to the siblings that send to other peers than this relay does.
     pub fn update_rate_limit(&mut self, context: &Context, siblings: &Siblings, is_draining: bool) {
+        // The siblings have taken over the share of a draining relay, so its padding would overload the link.
+        if is_draining {
+            self.bulk.padding.end_warm_up();
+        }
         let senders = siblings.iter_senders(self.site, is_draining || !self.has_good_path());
         self.estimate.set_unreported_count(feedback::count_unreported_siblings(context, &self.peers, senders));
     }

@@ -110,6 +110,7 @@ impl Reporter<'_> {
             is_complete,
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
             window: window / source_count,
+            has_slow_ranks: self.context.budget.has_slow_ranks(local.delivery_bytes),
             delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },
             requested_streams: self.stream_counts,
             heartbeat_period: period,

@@ -56,6 +56,7 @@ impl SiteLink {
             delivery_rate: if self.peers.iter().any(Peer::is_live) { measurement.delivery_rate as u64 } else { 0 },
             queue_delay: measurement.queue_delay,
             backlog_bytes,
+            limit: self.limit_meter.get_limit(),
             progress_age: self.progress_time.map(|time| now - time),
             payload_wait,
             transport: self.transport.get_status(now),
