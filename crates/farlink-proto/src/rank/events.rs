@@ -76,6 +76,9 @@ impl RankEngine {
                 );
                 arrival.into_iter().for_each(|arrival| self.start_verification(now, connection, arrival));
             }
+            Body::Queued { transmission } => {
+                self.pairs.update_pair(peer, |pair, _| pair.handle_long_queue(now, transmission));
+            }
             Body::Dropped { transmission, is_overflow } => {
                 self.pairs.resources.statistics.dropped_frames += 1;
                 let deadline = self.pairs.update_pair(peer, |pair, _| pair.handle_drop(now, transmission, is_overflow));

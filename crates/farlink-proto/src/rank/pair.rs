@@ -252,6 +252,12 @@ impl Pair {
         Ok(())
     }
 
+    /// Handles a relay's notice that `transmission` waits in a long queue for the receiver.
+    pub fn handle_long_queue(&mut self, now: Time, transmission: u64) {
+        self.outbound.receiver_load.record_overflow(now);
+        self.in_flight.handle_long_queue(now, transmission);
+    }
+
     /// Handles a relay's notice of a drop, and returns the new resend deadline.
     pub fn handle_drop(&mut self, now: Time, transmission: u64, is_overflow: bool) -> Option<Time> {
         if is_overflow {

@@ -86,8 +86,8 @@ impl RelayEngine {
         if route.lane == Lane::Control {
             self.context.statistics.control_frames += 1;
             deliver_control_frame(&mut self.context, connection, frame);
-        } else {
-            self.attachments.deliver_bulk_frame(now, &mut self.context, connection, route, frame);
+        } else if self.attachments.deliver_bulk_frame(now, &mut self.context, connection, route, frame) {
+            self.answer_source(now, route, |transmission| Body::Queued { transmission });
         }
         self.record_held_bytes();
         Ok(())

@@ -49,6 +49,10 @@ pub(crate) enum Body {
         is_overflow: bool,
     },
     Join(JoinMessage),
+    /// From a relay, on behalf of the destination: the frame waits in a long queue, because the destination reads slowly.
+    Queued {
+        transmission: u64,
+    },
 }
 
 pub(crate) fn encode_routed_frame(route: Route, body: &Body, payload: Bytes) -> Frame {

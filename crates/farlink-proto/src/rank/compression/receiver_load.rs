@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// A receiver is slow after relays have dropped this many of a sender's frames for it, each within `MEMORY` of the
+/// A receiver is slow after relays have dropped or long queued this many of a sender's frames, each within `MEMORY` of the
 /// last. Fewer are the effect of one scheduling delay.
 const DROP_COUNT: u32 = 6;
 /// This spans the pause between two coupling steps.

@@ -164,8 +164,14 @@ impl InFlightFrames {
         };
         let state = &mut self.lanes[transmission.lane as usize];
         (state.timeout_count, state.failure_count, state.failed_relays) = (0, 0, 0);
-        self.window.record_acknowledgment(transmission.lane, transmission.length, now - transmission.send_time);
+        self.window.record_acknowledgment(now, transmission.lane, transmission.length, now - transmission.send_time);
         Some(transmission)
+    }
+
+    pub fn handle_long_queue(&mut self, now: Time, number: u64) {
+        if let Some(transmission) = self.pending.get(&number) {
+            self.window.record_long_queue(now, transmission.length, self.lanes[Lane::Bulk as usize].load.bytes);
+        }
     }
 
     /// Handles a relay's notice of a drop, and returns the new deadline.

@@ -33,6 +33,11 @@ pub(crate) const HEARD_DURATION: Duration = Duration::from_millis(750);
 const DETACHMENT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A relay that holds payload for its ranks, and hears none of them for this long, asks its peers to avoid it.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(150);
+/// A rank's bulk queue is long from one part in this many of the sum at which frames are dropped, and from those minimums
+/// of the sum and of the queue itself. The remainder holds what arrives until the sources have slowed down.
+const LONG_QUEUE_DIVISOR: u64 = 8;
+const MIN_LONG_QUEUE_SUM: u64 = 64 << 20;
+const MIN_LONG_QUEUE_BYTES: u64 = 8 << 20;
 /// Control frames for a rank that has this many bytes unwritten are dropped.
 const CONTROL_QUEUE_LIMIT: u64 = 1 << 20;
 /// The same limit while all queues together exceed their budget.
@@ -309,7 +314,8 @@ impl Attachments {
         }
     }
 
-    /// Writes a bulk frame to the rank's `connection`, unless the rank reads too slowly.
+    /// Writes a bulk frame to the rank's `connection`, unless the rank reads too slowly. Returns whether the frame
+    /// waits behind so many others that its source should slow down.
     pub fn deliver_bulk_frame(
         &mut self,
         now: Time,
@@ -317,17 +323,22 @@ impl Attachments {
         connection: ConnectionId,
         route: Route,
         frame: Frame,
-    ) {
+    ) -> bool {
         let unconfirmed = &mut self.table.get_mut(&route.destination).expect("the rank has a connection").unconfirmed;
         // One rank may hold as much as remains free, so a slow receiver leaves room for the others.
-        if unconfirmed.get_bytes() + self.delivery_bytes >= context.budget.delivery {
-            return context.drop_frame(route, true);
+        let weighted_bytes = unconfirmed.get_bytes() + self.delivery_bytes;
+        if weighted_bytes >= context.budget.delivery {
+            context.drop_frame(route, true);
+            return false;
         }
+        let is_queue_long = unconfirmed.get_bytes() >= MIN_LONG_QUEUE_BYTES
+            && weighted_bytes >= (context.budget.delivery / LONG_QUEUE_DIVISOR).max(MIN_LONG_QUEUE_SUM);
         let length = frame.get_length() as u64;
         unconfirmed.add_frame(context.table.send_frame(connection, frame), length, Some(route));
         self.input_time = if self.delivery_bytes == 0 { now } else { self.input_time };
         self.delivery_bytes += length;
         context.statistics.inbound_bytes += length;
+        is_queue_long
     }
 
     /// Discounts a pause of this process, in which silence means nothing.
