@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use crate::limits::measure_available_memory;
+use crate::node_share::apply_node_cap;
 use crate::{ConfigError, Job};
 
 /// Each buffer gets at most this part of the memory that a limit leaves. The program has yet to allocate its own.
@@ -54,11 +55,12 @@ impl RankEnvironment {
         variables
     }
 
-    /// Loads the job file, and reduces the rank's buffers to fit the memory limits of this process.
+    /// Loads the job file, and reduces the rank's buffers to fit its node and the memory limits of this process.
     pub fn load_job(&self) -> Result<Job, ConfigError> {
         let mut job = Job::load(&self.config)?;
+        let site = job.find_site_of_rank(self.find_world_rank(&job)?);
+        apply_node_cap(&mut job, site);
         if let Some(available_size) = measure_available_memory() {
-            let site = job.find_site_of_rank(self.find_world_rank(&job)?);
             let size_limit = (available_size / BUFFER_DIVISOR).max(MIN_BUFFER_SIZE);
             job.compression_history = Some(job.get_compression_history(site).min(size_limit));
             if size_limit < job.get_max_send_buffer(site) {

@@ -27,6 +27,8 @@ pub struct Job {
     /// The bytes of unacknowledged messages that one rank may copy so that their sends complete at once. Without a value,
     /// [`Job::BASE_SEND_BUFFER`], and for blocking sends in flight on a faster link up to [`Job::get_max_send_buffer`].
     pub send_buffer: Option<u64>,
+    /// The most that a rank copies without a `send_buffer`. No job file sets it: a rank lowers it to fit its node.
+    pub max_default_send_buffer: u64,
     /// The bytes of unmatched messages that one rank may store.
     pub receive_buffer: u64,
     /// Whether ranks compress large wide-area messages.
@@ -205,7 +207,7 @@ impl Job {
 
     /// Returns the most that a rank of `site` may copy on a fast link. It is at least the base `send_buffer`.
     pub fn get_max_send_buffer(&self, _site: usize) -> u64 {
-        self.send_buffer.unwrap_or(Self::MAX_DEFAULT_SEND_BUFFER)
+        self.send_buffer.unwrap_or(self.max_default_send_buffer)
     }
 
     /// Creates a job with default settings and no sites.
@@ -218,6 +220,7 @@ impl Job {
             join_timeout: Duration::from_hours(12),
             relay_memory: None,
             send_buffer: None,
+            max_default_send_buffer: Self::MAX_DEFAULT_SEND_BUFFER,
             receive_buffer: 128 << 20,
             compression: true,
             compression_history: None,

@@ -24,6 +24,7 @@ mod job_file;
 mod label;
 pub mod limits;
 pub mod machine_memory;
+mod node_share;
 pub mod preload;
 mod secret;
 mod sensor;
