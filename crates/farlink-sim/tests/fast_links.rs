@@ -86,18 +86,19 @@ fn relays_name_the_limit_of_their_rate() {
     }
 }
 
-/// The receiving rank runs for 0.1 ms in every 10, and so reads a fraction of the link's rate.
+/// The receiving rank runs once in 10 ms, and so reads 6.7 of the link's 10 Gbps. That takes 3 s.
 #[test]
 fn sender_follows_a_slow_receiver_without_a_drop() {
     let text = r#"
+        relay_memory = "1 GiB"
         compression = false
         site = [{ name = "a", ranks = 1, start_delay = "4s" }, { name = "b", ranks = 1, start_delay = "4s" }]
-        workload = { exchanges = 1, bytes = "1500 MB", return_bytes = 0, pairs = 1, control_messages = 0 }
-        fault = [{ action = "pause", rank = 1, exchange = 1, duration = "10ms", repeat = 400, period = "10010us" }]"#;
+        workload = { exchanges = 1, bytes = "2500 MB", return_bytes = 0, pairs = 1, control_messages = 0 }
+        fault = [{ action = "pause", rank = 1, exchange = 1, duration = "10ms", repeat = 500, period = "10010us" }]"#;
     run_seeds(2, |seed| {
         let report = simulate_text(seed, text);
         let (counters, exchange) = (&report.measurements.counters, &report.measurements.exchanges[0]);
-        eprintln!("seed {seed} {exchange:?} {counters:?}");
+        assert!(exchange.duration.unwrap() < Duration::from_millis(3100), "seed {seed}: {exchange:?}");
         assert_eq!(counters["rank.resent_bytes"], 0, "seed {seed}");
         assert_eq!(list_limits(&report), ["Receivers"], "seed {seed}");
     });

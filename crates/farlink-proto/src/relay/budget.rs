@@ -92,11 +92,6 @@ impl Budget {
         self.control.saturating_sub(charged_memory)
     }
 
-    /// Returns whether the ranks have not read so many `delivery_bytes` that the window shrinks, or frames may be dropped.
-    pub fn has_slow_ranks(&self, delivery_bytes: u64) -> bool {
-        delivery_bytes > self.delivery / 3
-    }
-
     /// Returns what each other site may have on its way here, while the ranks have not read `delivery_bytes`.
     pub fn compute_inbound_limit(&self, delivery_bytes: u64) -> u64 {
         self.inbound.saturating_sub(delivery_bytes) / self.link_count

@@ -25,6 +25,7 @@ pub(crate) struct LocalState<'a> {
     pub lan: &'a LanMonitor,
     pub is_draining: bool,
     pub is_isolated: bool,
+    pub has_slow_ranks: bool,
     /// The bytes that this relay's ranks have not read.
     pub delivery_bytes: u64,
 }
@@ -110,7 +111,7 @@ impl Reporter<'_> {
             is_complete,
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
             window: window / source_count,
-            has_slow_ranks: self.context.budget.has_slow_ranks(local.delivery_bytes),
+            has_slow_ranks: local.has_slow_ranks,
             delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },
             requested_streams: self.stream_counts,
             heartbeat_period: period,

@@ -38,6 +38,8 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_millis(150);
 const LONG_QUEUE_DIVISOR: u64 = 8;
 const MIN_LONG_QUEUE_SUM: u64 = 64 << 20;
 const MIN_LONG_QUEUE_BYTES: u64 = 8 << 20;
+/// Operators see slow receivers for this long after a long queue, which spans the regrowth of the sources' windows.
+const SLOW_RANK_DURATION: Duration = Duration::from_millis(500);
 /// Control frames for a rank that has this many bytes unwritten are dropped.
 const CONTROL_QUEUE_LIMIT: u64 = 1 << 20;
 /// The same limit while all queues together exceed their budget.
@@ -155,6 +157,8 @@ pub(crate) struct Attachments {
     pub grants: Grants,
     /// The unconfirmed bytes of all ranks' bulk connections.
     delivery_bytes: u64,
+    /// `SLOW_RANK_DURATION` after the last frame that found a long or a full queue.
+    slow_ranks_end: Time,
     /// When any rank last sent a message, or `delivery_bytes` last rose from zero.
     input_time: Time,
     /// By site and lane, when any rank last got an acknowledgment.
@@ -169,6 +173,7 @@ impl Attachments {
             submissions: Submissions::default(),
             grants: Grants::new(context),
             delivery_bytes: 0,
+            slow_ranks_end: Time(0),
             input_time: Time(0),
             acknowledgment_times: vec![[None; 2]; context.job.sites.len()],
         }
@@ -200,6 +205,10 @@ impl Attachments {
 
     pub fn get_acknowledgment_times(&self, site: usize) -> [Option<Time>; 2] {
         self.acknowledgment_times[site]
+    }
+
+    pub fn has_slow_ranks(&self, now: Time) -> bool {
+        now < self.slow_ranks_end
     }
 
     pub fn is_isolated(&self, now: Time) -> bool {
@@ -328,6 +337,7 @@ impl Attachments {
         // One rank may hold as much as remains free, so a slow receiver leaves room for the others.
         let weighted_bytes = unconfirmed.get_bytes() + self.delivery_bytes;
         if weighted_bytes >= context.budget.delivery {
+            self.slow_ranks_end = now + SLOW_RANK_DURATION;
             context.drop_frame(route, true);
             return false;
         }
@@ -338,6 +348,9 @@ impl Attachments {
         self.input_time = if self.delivery_bytes == 0 { now } else { self.input_time };
         self.delivery_bytes += length;
         context.statistics.inbound_bytes += length;
+        if is_queue_long {
+            self.slow_ranks_end = now + SLOW_RANK_DURATION;
+        }
         is_queue_long
     }
 
