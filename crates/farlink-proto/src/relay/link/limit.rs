@@ -76,12 +76,12 @@ impl SiteLink {
             return;
         }
         let duration = interval.min(self.estimate.get_heartbeat_interval(now));
-        if self.limit_meter.add_sample(duration, self.find_limit(context, has_demand)) {
+        if self.limit_meter.add_sample(duration, self.find_limit(now, context, has_demand)) {
             context.push_event(RelayEvent::RateLimitChanged { site: self.site, limit: self.limit_meter.limit });
         }
     }
 
-    fn find_limit(&self, context: &Context, has_demand: bool) -> Option<RateLimit> {
+    fn find_limit(&self, now: Time, context: &Context, has_demand: bool) -> Option<RateLimit> {
         let (estimate, peers) = (&self.estimate, || self.peers.iter().filter(|peer| peer.is_live()));
         if estimate.is_slow() || estimate.get_measurement().queue_delay > MAX_QUEUE_DELAY || peers().count() == 0 {
             return None;
@@ -91,7 +91,8 @@ impl SiteLink {
         let is_peer_window_full = is_full(heartbeats().fold(0, |sum, heartbeat| heartbeat.window.saturating_add(sum)));
         let is_queue_empty = self.bulk.get_queued_bytes() == 0;
         let has_idle_stream = |peer: &Peer| {
-            let mut connections = peer.get_streams().iter_streams().map(|(id, _)| context.table.get_connection(id));
+            let streams = peer.get_streams().iter_usable_streams(estimate.get_chunk_length());
+            let mut connections = streams.map(|(id, _)| context.table.get_connection(id));
             connections.any(|connection| connection.is_some_and(|connection| connection.is_idle))
         };
         let is_busy = context.get_scheduling_delay() > BUSY_SCHEDULING_DELAY;
@@ -102,7 +103,10 @@ impl SiteLink {
                 heartbeats().any(|heartbeat| heartbeat.has_slow_ranks) && (is_peer_window_full || is_queue_empty),
             ),
             (RateLimit::PeerMemory, is_peer_window_full),
-            (if is_busy { RateLimit::Processors } else { RateLimit::Streams }, !peers().any(has_idle_stream)),
+            (
+                if is_busy { RateLimit::Processors } else { RateLimit::Streams },
+                self.transport.get_status(now).is_short_of_streams || !peers().any(has_idle_stream),
+            ),
             (if is_busy { RateLimit::Processors } else { RateLimit::Senders }, has_demand && is_queue_empty),
             (
                 RateLimit::MaxRate,
