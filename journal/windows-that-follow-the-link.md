@@ -36,6 +36,7 @@ Simulated, 24 + 24 ranks, 30 GB out and 13 GB back, one seed each, with the rate
 | … a silent gateway loss | 120; 81 ms |
 | … a drain | 38; 30 ms |
 | … a loss of 1e-5 | 103 ms |
+| … a loss of 1e-3, once the relays selected QUIC by themselves | 123 ms |
 
 A drain within the first 3.5 s cost 111 to 124 ms. I suspected the relay subsets of `shared` attachment, but `direct` did the same. The
 drained relay was still in its warm-up, and filled the share that it had given up with padding. A drain now ends the warm-up.

@@ -421,8 +421,7 @@ impl RelayEngine {
             report_time,
             lan: &self.membership.lan,
             is_draining: self.drain.is_requested(),
-            is_isolated: self.attachments.is_isolated(now),
-            has_slow_ranks: self.attachments.has_slow_ranks(now),
+            delivery_state: self.attachments.get_delivery_state(now),
             delivery_bytes,
         };
         self.links.iter_mut().for_each(|link| link.send_messages(now, &mut self.context, local, has_reports));

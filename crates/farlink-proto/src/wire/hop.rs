@@ -310,8 +310,7 @@ pub(crate) struct PeerHeartbeat {
     /// The `sender_time` of the receiver's last heartbeat that the sender has read.
     pub echo_time: Option<Time>,
     pub is_draining: bool,
-    /// Whether the sender holds payload for its ranks and hears none of them, as after the loss of its LAN.
-    pub is_isolated: bool,
+    pub delivery_state: DeliveryState,
     /// Whether the sender knows that the receiver drains, and has no unconfirmed payload for it.
     pub has_acknowledged_drain: bool,
     /// Whether the sender's link is slow, so that each of its bulk frames needs a heartbeat at once.
@@ -331,8 +330,6 @@ pub(crate) struct PeerHeartbeat {
     pub bulk_input_age_microseconds: Option<u64>,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
     pub window: u64,
-    /// Whether the sender's ranks read more slowly than frames arrive.
-    pub has_slow_ranks: bool,
     /// The receiver's part of the bytes that the sender's ranks have not read, if they use subsets of their relays.
     pub delivery_bytes: u64,
     /// The bulk streams that the sender needs.
@@ -353,6 +350,17 @@ pub(crate) struct PeerHeartbeat {
 pub(crate) struct StreamCounts {
     pub tcp: usize,
     pub udp: usize,
+}
+
+/// How a relay's ranks take the payload that it holds for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DeliveryState {
+    #[default]
+    Prompt,
+    /// Some read more slowly than frames arrive.
+    Slow,
+    /// The relay hears none of them, as after the loss of its LAN.
+    Isolated,
 }
 
 impl PeerHeartbeat {

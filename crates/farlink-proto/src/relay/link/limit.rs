@@ -9,6 +9,7 @@ use super::{Peer, SiteLink};
 use crate::Time;
 use crate::relay::api::RelayEvent;
 use crate::relay::context::Context;
+use crate::wire::hop::DeliveryState;
 
 /// A limit is reported if it has applied for more than half of a period, which counts only the time of transfers.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -100,7 +101,8 @@ impl SiteLink {
             (RateLimit::RelayMemory, is_full(context.budget.compute_window(estimate.has_long_round_trip()))),
             (
                 RateLimit::Receivers,
-                heartbeats().any(|heartbeat| heartbeat.has_slow_ranks) && (is_peer_window_full || is_queue_empty),
+                heartbeats().any(|heartbeat| heartbeat.delivery_state != DeliveryState::Prompt)
+                    && (is_peer_window_full || is_queue_empty),
             ),
             (RateLimit::PeerMemory, is_peer_window_full),
             (

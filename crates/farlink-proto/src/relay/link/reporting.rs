@@ -11,7 +11,9 @@ use crate::relay::lan_monitor::LanMonitor;
 use crate::relay::run::membership::REPORT_INTERVAL;
 use crate::relay::timers::Timer;
 use crate::summary::is_fragmented;
-use crate::wire::hop::{PeerHeartbeat, PeerMessage, RunReport, SourceReport, StreamCounts, encode_hop_message};
+use crate::wire::hop::{
+    DeliveryState, PeerHeartbeat, PeerMessage, RunReport, SourceReport, StreamCounts, encode_hop_message,
+};
 
 /// A relay that has just become live has a share without ranks for this long. It measures the link with padding meanwhile.
 const ATTACHMENT_PERIOD: Duration = Duration::from_secs(5);
@@ -24,8 +26,7 @@ pub(crate) struct LocalState<'a> {
     pub report_time: Time,
     pub lan: &'a LanMonitor,
     pub is_draining: bool,
-    pub is_isolated: bool,
-    pub has_slow_ranks: bool,
+    pub delivery_state: DeliveryState,
     /// The bytes that this relay's ranks have not read.
     pub delivery_bytes: u64,
 }
@@ -101,7 +102,7 @@ impl Reporter<'_> {
             timestamp: session.create_timestamp(&self.context.clock),
             echo_time: session.get_echo(),
             is_draining: local.is_draining,
-            is_isolated: local.is_isolated,
+            delivery_state: local.delivery_state,
             has_acknowledged_drain: peer.is_draining() && !peer.get_streams().has_payload(),
             is_slow: estimate.is_slow(),
             is_rate_low: estimate.is_slow() && estimate.is_rate_low(),
@@ -111,7 +112,6 @@ impl Reporter<'_> {
             is_complete,
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
             window: window / source_count,
-            has_slow_ranks: local.has_slow_ranks,
             delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },
             requested_streams: self.stream_counts,
             heartbeat_period: period,

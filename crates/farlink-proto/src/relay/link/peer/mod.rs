@@ -28,7 +28,7 @@ use crate::relay::context::{Context, PeerRole};
 use crate::relay::succession::Succession;
 use crate::relay::timers::Timer;
 use crate::wire::handshake::RelayIdentity;
-use crate::wire::hop::{PeerHeartbeat, SourceReport, StreamCounts};
+use crate::wire::hop::{DeliveryState, PeerHeartbeat, SourceReport, StreamCounts};
 use crate::{ConnectError, ConnectionId, Lane, Refusal, Time, WireError};
 
 /// Traffic avoids a peer after this silence plus its response time.
@@ -151,7 +151,7 @@ impl Peer {
     }
 
     fn is_isolated(&self) -> bool {
-        self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.is_isolated)
+        self.session.get_heartbeat().is_some_and(|heartbeat| heartbeat.delivery_state == DeliveryState::Isolated)
     }
 
     /// Returns whether the peer has measured its direction as too slow for the fast state.

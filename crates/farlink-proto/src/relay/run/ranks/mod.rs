@@ -22,7 +22,8 @@ use crate::time::PeerClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::hop::{
-    AcknowledgmentAge, ByteCounts, MemberState, RANK_HEARTBEAT_INTERVAL, RankMessage, RunReport, Subscription,
+    AcknowledgmentAge, ByteCounts, DeliveryState, MemberState, RANK_HEARTBEAT_INTERVAL, RankMessage, RunReport,
+    Subscription,
 };
 use crate::wire::routed::Route;
 use crate::{ConnectionId, Frame, Lane, RankSet, RunLog, RunTotals, Time, WireError};
@@ -207,12 +208,14 @@ impl Attachments {
         self.acknowledgment_times[site]
     }
 
-    pub fn has_slow_ranks(&self, now: Time) -> bool {
-        now < self.slow_ranks_end
-    }
-
-    pub fn is_isolated(&self, now: Time) -> bool {
-        self.delivery_bytes > 0 && now - self.input_time > ISOLATION_TIMEOUT
+    pub fn get_delivery_state(&self, now: Time) -> DeliveryState {
+        if self.delivery_bytes > 0 && now - self.input_time > ISOLATION_TIMEOUT {
+            DeliveryState::Isolated
+        } else if now < self.slow_ranks_end {
+            DeliveryState::Slow
+        } else {
+            DeliveryState::Prompt
+        }
     }
 
     /// Gives the number to a process that [`admit_rank`](Self::admit_rank) has accepted.
