@@ -192,8 +192,14 @@ impl Request {
     /// Stores the outcome. The caller then notifies the endpoint's waiters.
     #[inline]
     pub fn set_completion(&self, result: Result<Envelope, Error>, buffer: Box<dyn Any + Send>) {
+        self.set_completion_at(Instant::now(), result, buffer);
+    }
+
+    /// Like [`set_completion`](Self::set_completion), with a `time` that a batch of completions shares.
+    #[inline]
+    pub fn set_completion_at(&self, time: Instant, result: Result<Envelope, Error>, buffer: Box<dyn Any + Send>) {
         let mut outcome = self.0.outcome.lock();
-        outcome.completion = Some(Completion { result, buffer, time: Instant::now() });
+        outcome.completion = Some(Completion { result, buffer, time });
         outcome.record_send_failure();
         self.0.is_complete.store(true, Ordering::Release);
         let waker = outcome.waker.take();

@@ -24,6 +24,7 @@ mod completion_queue;
 mod encoder;
 mod endpoint;
 mod probe_cache;
+mod receive_queue;
 mod run_record;
 mod signals;
 mod source_watch;

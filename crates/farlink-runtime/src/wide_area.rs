@@ -1,5 +1,6 @@
 //! Runs a rank engine on a progress thread, and turns its events into completed requests.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -9,14 +10,14 @@ use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
     ClaimedMessage, Envelope, Error, Failure, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
-    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, Time,
+    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, SequenceMap, Time,
     UnreceivedMessages,
 };
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
 use crate::encoder::EncoderThread;
 use crate::probe_cache::ProbeCache;
+use crate::receive_queue::ReceiveQueue;
 use crate::{JoinOptions, StartError};
 use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
 use farlink_runtime_core::Notifier;
@@ -30,6 +31,10 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest message that the engine copies under its lock.
 const LOCKED_READ_LENGTH: u64 = 64 << 10;
 
+/// With this many pending operations, a receive does not wait for the engine's lock. Otherwise one whose message has
+/// arrived is complete when its posting call returns.
+const MIN_QUEUEING_OPERATION_COUNT: usize = 256;
+
 /// What join agrees on.
 pub(crate) struct Run {
     pub id: u64,
@@ -38,11 +43,16 @@ pub(crate) struct Run {
 
 type FailureHandler = Box<dyn FnMut(&Failure) + Send>;
 
+enum PendingOperation {
+    Send(Request, Envelope),
+    Receive(Target),
+}
+
 /// The results of the engine's events.
 #[derive(Default)]
 struct Outcomes {
-    sends: FxHashMap<OperationId, (Request, Envelope)>,
-    receives: FxHashMap<OperationId, Target>,
+    /// By [`OperationId`].
+    operations: SequenceMap<PendingOperation>,
     join_obstacle: Option<String>,
     join_result: Option<Result<Run, JoinError>>,
     failures: Vec<Failure>,
@@ -53,6 +63,9 @@ struct Outcomes {
 struct Shared {
     /// Locked after the engine's lock, never before it.
     outcomes: Mutex<Outcomes>,
+    /// The length of `Outcomes::operations`.
+    operation_count: AtomicUsize,
+    receive_queue: ReceiveQueue<(ReceiveRequest, Request)>,
     failure_count: AtomicUsize,
     /// Whether a thread waits for a relay to confirm its abort.
     is_aborting: AtomicBool,
@@ -77,6 +90,21 @@ impl Shared {
         }
     }
 
+    fn add_operation(&self, id: OperationId, operation: PendingOperation) {
+        if let PendingOperation::Receive(target) = &operation {
+            target.get_request().set_receive_id(Path::WideArea, id.0);
+        }
+        let operations = &mut self.outcomes.lock().operations;
+        operations.insert(id.0, operation);
+        self.operation_count.store(operations.len(), Ordering::Relaxed);
+    }
+
+    fn post_queued_receives(&self, engine: &mut RankEngine, now: Time) {
+        self.receive_queue.drain_entries(|(receive, request)| {
+            self.add_operation(engine.post_receive(now, receive), PendingOperation::Receive(Target::Request(request)));
+        });
+    }
+
     fn drain_events(&self, engine: &mut RankEngine) {
         if engine.has_encoding_job() {
             self.has_encoding_job.store(true, Ordering::Release);
@@ -93,19 +121,22 @@ impl Shared {
         if events.peek().is_none() {
             return;
         }
-        let mut outcomes = self.outcomes.lock();
+        let (mut outcomes, time) = (self.outcomes.lock(), LazyCell::new(Instant::now));
         for event in events {
             match event {
                 RankEvent::JoinWaiting { obstacle } => outcomes.join_obstacle = Some(obstacle),
                 RankEvent::Joined { run_id, contacts } => outcomes.join_result = Some(Ok(Run { id: run_id, contacts })),
                 RankEvent::JoinFailed(error) => outcomes.join_result = Some(Err(error)),
                 RankEvent::SendCompleted { operation, result, buffer } => {
-                    let (request, envelope) = outcomes.sends.remove(&operation).expect("a send completes once");
-                    request.set_completion(result.map(|()| envelope), buffer);
+                    let Some(PendingOperation::Send(request, envelope)) = outcomes.operations.remove(&operation.0) else { unreachable!("a send completes once") };
+                    request.set_completion_at(*time, result.map(|()| envelope), buffer);
                 }
                 RankEvent::ReceiveCompleted { operation, result, buffer } => {
-                    let target = outcomes.receives.remove(&operation).expect("a receive completes once");
-                    target.complete_receive(result, buffer);
+                    match outcomes.operations.remove(&operation.0) {
+ Some(PendingOperation::Receive(Target::Request(request))) => request.set_completion_at(*time, result, buffer),
+ Some(PendingOperation::Receive(target)) => target.complete_receive(result, buffer),
+ _ => unreachable!("a receive completes once"),
+}
                 }
                 RankEvent::ProbeChanged => self.probe_cache.invalidate_misses(),
                 RankEvent::Failure(failure) => {
@@ -118,6 +149,7 @@ impl Shared {
                 RankEvent::Finalized(report) => outcomes.finalize_report = Some(report),
             }
         }
+        self.operation_count.store(outcomes.operations.len(), Ordering::Relaxed);
         drop(outcomes);
         self.needs_notification.store(true, Ordering::Release);
     }
@@ -158,6 +190,8 @@ impl WideAreaEndpoint {
             Default::default();
         let shared = Arc::new(Shared {
             outcomes,
+            operation_count: AtomicUsize::new(0),
+            receive_queue: ReceiveQueue::default(),
             failure_count,
             is_aborting,
             is_job_closed: AtomicBool::new(false),
@@ -168,7 +202,7 @@ impl WideAreaEndpoint {
             probe_cache,
         });
         let hook_shared = shared.clone();
-        let hook = move |engine: &mut RankEngine, _: Time| hook_shared.drain_events(engine);
+        let hook = move |engine: &mut RankEngine, now: Time| { hook_shared.post_queued_receives(engine, now); hook_shared.drain_events(engine); };
         let driver_options = DriverOptions::new(job.clone(), &secret);
         let driver = Arc::new(spawn_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?);
 
@@ -221,7 +255,7 @@ impl WideAreaEndpoint {
     }
 
     pub(crate) fn get_budgets(&self) -> Arc<farlink_proto::MessageBudgets> {
-        self.driver.with_engine(|engine, _| engine.get_budgets())
+        self.with_engine(|engine, _| engine.get_budgets())
     }
 
     /// Posts a send to a rank of another site.
@@ -237,12 +271,12 @@ impl WideAreaEndpoint {
                 send.buffer.read_range(offset, std::hint::black_box(&mut scratch[..count]));
             }
         }
-        self.driver.with_engine(|engine, now| {
+        self.with_engine(|engine, now| {
             if length > MAX_UNRECEIVED_LENGTH {
                 request.set_send_sequence(engine.get_next_sequence(send.destination));
             }
             let operation = engine.post_send(now, send);
-            self.shared.outcomes.lock().sends.insert(operation, (request.clone(), envelope));
+            self.shared.add_operation(operation, PendingOperation::Send(request.clone(), envelope));
         });
         request
     }
@@ -250,14 +284,25 @@ impl WideAreaEndpoint {
     /// Posts a receive for messages from other sites.
     pub fn post_receive(&self, receive: ReceiveRequest) -> Request {
         let request = Request::new();
-        self.post_targeted_receive(receive, Target::Request(request.clone()));
+        let Shared { receive_queue, operation_count, .. } = &*self.shared;
+        let is_queued = receive.gate.is_none()
+            && (receive_queue.is_in_use()
+                || (operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT && self.driver.is_engine_busy()));
+        if !is_queued {
+            self.post_targeted_receive(receive, Target::Request(request.clone()));
+        } else if receive_queue.push_entry((receive, request.clone())) {
+            self.driver.request_hook();
+        }
         request
     }
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
     pub fn cancel_receive(&self, request: &Request) {
+        if self.shared.receive_queue.is_in_use() {
+            self.with_engine(|_, _| ());
+        }
         if let Some(id) = request.get_receive_id(Path::WideArea) {
-            self.driver.with_engine(|engine, now| engine.cancel_receive(now, OperationId(id)));
+            self.with_engine(|engine, now| engine.cancel_receive(now, OperationId(id)));
         }
     }
 
@@ -285,12 +330,12 @@ impl WideAreaEndpoint {
         if self.get_failure_count() == 0 {
             return Ok(());
         }
-        self.driver.with_engine(|engine, _| engine.check_group(group))
+        self.with_engine(|engine, _| engine.check_group(group))
     }
 
     /// Returns whether a send is unacknowledged, or a matched receive lacks data.
     pub fn has_message_in_transit(&self) -> bool {
-        self.driver.with_engine(|engine, _| engine.has_message_in_transit())
+        self.with_engine(|engine, _| engine.has_message_in_transit())
     }
 
     /// Returns the length of [`get_failures`](Self::get_failures). It is one atomic load.
@@ -313,7 +358,7 @@ impl WideAreaEndpoint {
 
     /// Adds a declared failure that the front end has made, and sends it to every site.
     pub fn report_failure(&self, failure: Failure) {
-        self.driver.with_engine(|engine, now| engine.report_failure(now, failure));
+        self.with_engine(|engine, now| engine.report_failure(now, failure));
     }
 
     pub(crate) fn post_targeted_receive(&self, receive: ReceiveRequest, target: Target) {
@@ -321,11 +366,11 @@ impl WideAreaEndpoint {
     }
 
     pub(crate) fn revoke_job(&self) {
-        self.driver.with_engine(|engine, now| engine.revoke_job(now));
+        self.with_engine(|engine, now| engine.revoke_job(now));
     }
 
     pub(crate) fn abort_job(&self, code: i32) {
-        self.driver.with_engine(|engine, now| {
+        self.with_engine(|engine, now| {
             engine.abort_job(now, code);
             self.shared.is_aborting.store(true, Ordering::Relaxed);
         });
@@ -335,7 +380,7 @@ impl WideAreaEndpoint {
     }
 
     pub(crate) fn begin_finalize(&self, keeps_receives: bool) {
-        self.driver.with_engine(|engine, now| engine.begin_finalize_with_site(now, keeps_receives));
+        self.with_engine(|engine, now| engine.begin_finalize_with_site(now, keeps_receives));
     }
 
     pub(crate) fn is_job_closed(&self) -> bool {
@@ -343,11 +388,11 @@ impl WideAreaEndpoint {
     }
 
     pub(crate) fn check_unreceived_messages(&self, local: &UnreceivedMessages) {
-        self.driver.with_engine(|engine, now| engine.check_unreceived_messages(now, local));
+        self.with_engine(|engine, now| engine.check_unreceived_messages(now, local));
     }
 
     pub(crate) fn record_site_outcome(&self, failure: Option<Failure>) {
-        self.driver.with_engine(|engine, now| engine.record_site_outcome(now, failure));
+        self.with_engine(|engine, now| engine.record_site_outcome(now, failure));
     }
 
     pub(crate) fn get_finalize_report(&self) -> Option<FinalizeReport> {
@@ -355,7 +400,7 @@ impl WideAreaEndpoint {
     }
 
     pub(crate) fn get_statistics(&self) -> RankStatistics {
-        self.driver.with_engine(|engine, _| engine.get_statistics())
+        self.with_engine(|engine, _| engine.get_statistics())
     }
 
     /// Writes the queued frames, and stops the progress thread.
@@ -375,7 +420,7 @@ impl WideAreaEndpoint {
 
     /// Calls `attempt` at once, and after each event until it has a result.
     fn wait_for_result<T>(&self, attempt: impl Fn(&mut RankEngine) -> Option<T>) -> T {
-        let run_attempt = || self.driver.with_engine(|engine, _| attempt(engine));
+        let run_attempt = || self.with_engine(|engine, _| attempt(engine));
         let mut result = run_attempt();
         if result.is_none() {
             self.shared.notifier.sleep_until(None, || {
@@ -384,6 +429,15 @@ impl WideAreaEndpoint {
             });
         }
         result.expect("the wait has no deadline")
+    }
+
+    /// Runs `operation` on an engine that has every receive that was posted before.
+    #[inline]
+    fn with_engine<T>(&self, operation: impl FnOnce(&mut RankEngine, Time) -> T) -> T {
+        self.driver.with_engine(|engine, now| {
+            self.shared.post_queued_receives(engine, now);
+            operation(engine, now)
+        })
     }
 
     fn run_probe<T>(
@@ -406,10 +460,8 @@ impl WideAreaEndpoint {
     }
 
     fn register_receive(&self, target: Target, post: impl FnOnce(&mut RankEngine, Time) -> OperationId) {
-        self.driver.with_engine(|engine, now| {
-            let operation = post(engine, now);
-            target.get_request().set_receive_id(Path::WideArea, operation.0);
-            self.shared.outcomes.lock().receives.insert(operation, target);
+        self.with_engine(|engine, now| {
+            self.shared.add_operation(post(engine, now), PendingOperation::Receive(target));
         });
     }
 }
@@ -418,10 +470,7 @@ impl Drop for WideAreaEndpoint {
     fn drop(&mut self) {
         self.shared.encoder.stop_thread();
         self.driver.shut_down(Duration::ZERO);
-        let outcomes = self.shared.outcomes.lock();
-        let has_pending_requests = !(outcomes.sends.is_empty() && outcomes.receives.is_empty());
-        drop(outcomes);
-        if has_pending_requests {
+        if self.with_engine(|_, _| self.shared.operation_count.load(Ordering::Relaxed) > 0) {
             // The sockets are closed, so this only makes the engine fail the requests and return their buffers.
             self.revoke_job();
         }
