@@ -37,7 +37,7 @@ pub use rank::api::*;
 pub use rank::membership::stall_watchdog::compute_stall_timeout;
 pub use rank::{
     CopyCharge, EncodingJob, MessageBudgets, OutstandingSend, PayloadCharge, RankEngine, ReceiveBudget, ReceiveCredit,
-    SendCredit, Task,
+    SendCredit, SendHeader, ShortSend, Task,
 };
 pub use rank_set::RankSet;
 pub use relay::RelayEngine;

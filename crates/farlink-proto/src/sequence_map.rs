@@ -5,8 +5,8 @@ use std::ops::{Bound, Index, RangeBounds};
 
 /// The ring may have this many vacant slots, and one more for each entry.
 const FREE_VACANCY_COUNT: usize = 64;
-/// The ring does not shrink below this capacity while it has entries.
-const MIN_SHRINKING_CAPACITY: usize = 64;
+/// An empty ring keeps up to this capacity.
+const MAX_IDLE_CAPACITY: usize = 8;
 
 /// Has the semantics of a `BTreeMap<u64, V>`. The newest entries are in a ring that is indexed by key, so an access takes
 /// constant time and no allocation. Only entries that stay long after their neighbors move to a tree.
@@ -70,7 +70,10 @@ impl<V> SequenceMap<V> {
     /// Sets the value of `key`, and returns the previous one.
     #[inline]
     pub fn insert(&mut self, key: u64, value: V) -> Option<V> {
-        let Some(index) = self.find_index(key) else { return self.tree.insert(key, value) };
+        if key < self.ring_start && !self.try_extend_ring_start(key) {
+            return self.tree.insert(key, value);
+        }
+        let index = self.find_index(key).expect("key is not below ring_start");
         if let Some(slot) = self.ring.get_mut(index) {
             self.ring_entry_count += usize::from(slot.is_none());
             return slot.replace(value);
@@ -102,6 +105,19 @@ impl<V> SequenceMap<V> {
         Some(value)
     }
 
+    /// Makes `key` the ring's first, unless it is far below or precedes a key of the tree. Frames arrive out of order.
+    #[cold]
+    fn try_extend_ring_start(&mut self, key: u64) -> bool {
+        let gap = if self.ring.is_empty() { 0 } else { self.ring_start - key };
+        let may_extend = gap.saturating_add(self.ring.len() as u64) <= 2 * self.compute_max_ring_length() as u64
+            && self.tree.last_key_value().is_none_or(|(last_key, _)| *last_key < key);
+        if may_extend {
+            (0..gap).for_each(|_| self.ring.push_front(None));
+            self.ring_start = key;
+        }
+        may_extend
+    }
+
     fn compute_max_ring_length(&self) -> usize {
         2 * self.ring_entry_count + FREE_VACANCY_COUNT
     }
@@ -120,7 +136,7 @@ impl<V> SequenceMap<V> {
             self.ring.pop_front();
             self.ring_start = self.ring_start.saturating_add(1);
         }
-        if self.ring.capacity() > MIN_SHRINKING_CAPACITY.max(8 * self.ring.len()) {
+        if self.ring.capacity() > MAX_IDLE_CAPACITY.max(8 * self.ring.len()) {
             self.ring.shrink_to(2 * self.ring.len());
         }
     }
@@ -200,11 +216,18 @@ mod tests {
     }
 
     #[test]
+    fn runs_that_arrive_out_of_order_share_the_ring() {
+        let mut map = SequenceMap::default();
+        [1, 0, 3, 2].into_iter().flat_map(|run| run * 500..(run + 1) * 500).for_each(|key| _ = map.insert(key, ()));
+        assert_eq!((map.tree.len(), map.ring.len()), (0, 2000));
+    }
+
+    #[test]
     fn entry_that_stays_does_not_keep_the_slots_of_later_ones() {
         let mut map = SequenceMap::default();
         (0..100_000).for_each(|key| _ = map.insert(key, ()));
         (1..100_000).for_each(|key| _ = map.remove(&key));
-        assert!(map.ring.capacity() <= MIN_SHRINKING_CAPACITY);
+        assert!(map.ring.capacity() <= MAX_IDLE_CAPACITY);
         for key in 100_000..200_000 {
             map.insert(key, ());
             map.remove(&(key - 10));

@@ -20,7 +20,7 @@ use std::{env, fs, thread};
 use common::Deployment;
 use farlink_codec::Layout;
 use farlink_config::RankEnvironment;
-use farlink_proto::{Pattern, ReceiveRequest, SendMode, SendRequest};
+use farlink_proto::{Pattern, ReceiveRequest, SendHeader, SendMode, SendRequest};
 use farlink_runtime::{Endpoint, JoinOptions, Request};
 use rand::RngCore;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -138,7 +138,10 @@ impl Pair {
     /// A blocking send, as the Rust API makes it.
     fn send_buffer(&self, buffer: Buffer) -> Buffer {
         let fill = |payload: &mut [u8]| payload.copy_from_slice(&buffer);
-        let is_sent = self.0.try_send(self.get_peer(), 0, 0, buffer.len() as u64, fill);
+        let (layout, mode, length) = (Layout::BYTES, SendMode::Blocking, buffer.len() as u64);
+        let is_sent = self
+            .0
+            .try_send(SendHeader { destination: self.get_peer(), context: 0, tag: 0, layout, mode, length }, fill);
         if is_sent { buffer } else { self.wait_buffer(self.post_send(buffer)) }
     }
 

@@ -9,7 +9,7 @@ use std::time::Instant;
 use farlink_config::{ConfigError, Job};
 use farlink_proto::{
     Cause, Envelope, Error, Failure, FinalizeReport, Pattern, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest,
-    SendRequest,
+    SendHeader, SendMode, SendRequest, ShortSend,
 };
 use parking_lot::Mutex;
 
@@ -227,19 +227,16 @@ impl Endpoint {
         request
     }
 
-    /// Sends a small site-local message of `length` bytes without a request, if that is possible at once. `fill` then
-    /// writes the packed message. After `false`, nothing has happened, and the caller posts the send.
+    /// Sends a small message without a request, if that is possible at once. `fill` may be called to
+    /// write the packed message. After `false`, nothing has happened, and the caller posts the send.
     #[inline]
-    pub fn try_send(
-        &self,
-        destination: u32,
-        context: u64,
-        tag: u32,
-        length: u64,
-        fill: impl FnOnce(&mut [u8]),
-    ) -> bool {
-        let envelope = Envelope { source: self.rank, context, tag, length };
-        self.is_local(destination) && self.local.try_send(destination, &envelope, fill)
+    pub fn try_send(&self, header: SendHeader, fill: impl FnOnce(&mut [u8])) -> bool {
+        let SendHeader { destination, context, tag, mode, length, .. } = header;
+        if !self.is_local(destination) {
+            return ShortSend::copy_message(header, fill).is_some_and(|send| self.wide_area.try_send(send));
+        }
+        mode != SendMode::Synchronous
+            && self.local.try_send(destination, &Envelope { source: self.rank, context, tag, length }, fill)
     }
 
     /// Receives a small site-local message without a request, if it arrives within microseconds. `write` then gets the

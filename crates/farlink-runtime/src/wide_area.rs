@@ -10,8 +10,8 @@ use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
     ClaimedMessage, Envelope, Error, Failure, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
-    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest, SequenceMap, Time,
-    UnreceivedMessages,
+    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest,
+    SequenceMap, ShortSend, Time, UnreceivedMessages,
 };
 use parking_lot::Mutex;
 
@@ -128,15 +128,20 @@ impl Shared {
                 RankEvent::Joined { run_id, contacts } => outcomes.join_result = Some(Ok(Run { id: run_id, contacts })),
                 RankEvent::JoinFailed(error) => outcomes.join_result = Some(Err(error)),
                 RankEvent::SendCompleted { operation, result, buffer } => {
-                    let Some(PendingOperation::Send(request, envelope)) = outcomes.operations.remove(&operation.0) else { unreachable!("a send completes once") };
+                    let Some(PendingOperation::Send(request, envelope)) = outcomes.operations.remove(&operation.0)
+                    else {
+                        unreachable!("a send completes once")
+                    };
                     request.set_completion_at(*time, result.map(|()| envelope), buffer);
                 }
                 RankEvent::ReceiveCompleted { operation, result, buffer } => {
                     match outcomes.operations.remove(&operation.0) {
- Some(PendingOperation::Receive(Target::Request(request))) => request.set_completion_at(*time, result, buffer),
- Some(PendingOperation::Receive(target)) => target.complete_receive(result, buffer),
- _ => unreachable!("a receive completes once"),
-}
+                        Some(PendingOperation::Receive(Target::Request(request))) => {
+                            request.set_completion_at(*time, result, buffer)
+                        }
+                        Some(PendingOperation::Receive(target)) => target.complete_receive(result, buffer),
+                        _ => unreachable!("a receive completes once"),
+                    }
                 }
                 RankEvent::ProbeChanged => self.probe_cache.invalidate_misses(),
                 RankEvent::Failure(failure) => {
@@ -202,7 +207,10 @@ impl WideAreaEndpoint {
             probe_cache,
         });
         let hook_shared = shared.clone();
-        let hook = move |engine: &mut RankEngine, now: Time| { hook_shared.post_queued_receives(engine, now); hook_shared.drain_events(engine); };
+        let hook = move |engine: &mut RankEngine, now: Time| {
+            hook_shared.post_queued_receives(engine, now);
+            hook_shared.drain_events(engine);
+        };
         let driver_options = DriverOptions::new(job.clone(), &secret);
         let driver = Arc::new(spawn_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?);
 
@@ -258,6 +266,11 @@ impl WideAreaEndpoint {
         self.with_engine(|engine, _| engine.get_budgets())
     }
 
+    /// See [`RankEngine::try_send`].
+    pub(crate) fn try_send(&self, send: ShortSend) -> bool {
+        self.with_engine(|engine, now| engine.try_send(now, send))
+    }
+
     /// Posts a send to a rank of another site.
     pub fn post_send(&self, send: SendRequest) -> Request {
         let request = Request::new();
@@ -287,7 +300,8 @@ impl WideAreaEndpoint {
         let Shared { receive_queue, operation_count, .. } = &*self.shared;
         let is_queued = receive.gate.is_none()
             && (receive_queue.is_in_use()
-                || (operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT && self.driver.is_engine_busy()));
+                || (operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT
+                    && self.driver.is_engine_busy()));
         if !is_queued {
             self.post_targeted_receive(receive, Target::Request(request.clone()));
         } else if receive_queue.push_entry((receive, request.clone())) {

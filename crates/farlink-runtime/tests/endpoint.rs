@@ -17,7 +17,7 @@ use farlink_config::Secret;
 use farlink_net::OperatorClient;
 use farlink_proto::{
     Cause, Envelope, Error, FinalizeReport, Network, OperatorRequest, Pattern, RankSet, ReceiveBuffer, ReceiveRequest,
-    SendBuffer, SendMode, SendRequest,
+    SendBuffer, SendHeader, SendMode, SendRequest,
 };
 use farlink_runtime::{Completion, Endpoint, JoinOptions, Request, StartError};
 use namespace::{run_in_namespace, run_script, set_input_rule};
@@ -149,6 +149,44 @@ fn all_pairs_deliver_in_order_to_named_and_wildcard_receives() {
     }
 }
 
+fn create_header(destination: u32, payload: &[u8]) -> SendHeader {
+    let (layout, mode, length) = (Layout::BYTES, SendMode::Standard, payload.len() as u64);
+    SendHeader { destination, context: 0, tag: 0, layout, mode, length }
+}
+
+/// The receives are posted while the progress thread matches earlier ones, so many of them wait in its queue.
+#[test]
+fn flood_keeps_its_order_among_copied_and_posted_sends_and_cancelled_receives() {
+    const MESSAGE_COUNT: u64 = 30_000;
+    let deployment = Deployment::start_relays(&[1, 1], |_| {});
+    let endpoints = deployment.join_ranks();
+    let create_message = |index: u64| create_payload(index, index as usize % 140);
+    let (sender, receiver) = (&endpoints[0], &endpoints[1]);
+    let unmatched: Vec<_> = (0..1000).map(|_| post_receive(receiver, 0, 1)).collect();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for payload in (0..MESSAGE_COUNT).map(create_message) {
+                let is_sent = sender.try_send(create_header(1, &payload), |packed| packed.copy_from_slice(&payload));
+                assert_eq!(is_sent, payload.len() <= 128);
+                (!is_sent).then(|| post_send(sender, 1, 0, payload));
+            }
+        });
+        let post_receives = |index| {
+            if index % 500 == 0 {
+                let request = post_receive(receiver, 0, 2);
+                receiver.cancel_receive(&request);
+                assert_eq!(request.take_completion().unwrap().result, Err(Error::Cancelled));
+            }
+            post_receive(receiver, 0, 0)
+        };
+        for (index, request) in (0..).zip(Vec::from_iter((0..MESSAGE_COUNT).map(post_receives))) {
+            assert_eq!(wait_payload(receiver, &request), create_message(index), "message {index}");
+        }
+    });
+    assert!(!unmatched.iter().any(Request::is_complete));
+    assert_eq!(finalize_ranks(&endpoints), [CLEAN_REPORT; 2]);
+}
+
 #[test]
 fn direct_operations_keep_their_order_with_posted_ones() {
     let deployment = Deployment::start_relays(&[2], |job| job.receive_buffer = 1 << 20);
@@ -163,7 +201,7 @@ fn direct_operations_keep_their_order_with_posted_ones() {
         // Polling keeps the progress thread from taking the records first.
         receiver.poll_progress();
         for payload in &payloads {
-            match sender.try_send(1, 0, 0, payload.len() as u64, |packed| packed.copy_from_slice(payload)) {
+            match sender.try_send(create_header(1, payload), |packed| packed.copy_from_slice(payload)) {
                 true => direct_counts[0] += 1,
                 false => drop(post_send(sender, 1, 0, payload.clone())),
             }

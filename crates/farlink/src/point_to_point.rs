@@ -4,7 +4,9 @@ use std::any::Any;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use farlink_proto::{Envelope, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest};
+use farlink_proto::{
+    Envelope, Pattern, RankSet, ReceiveBuffer, ReceiveRequest, SendBuffer, SendHeader, SendMode, SendRequest,
+};
 use farlink_runtime::SourceWatch;
 use parking_lot::Mutex;
 
@@ -147,9 +149,11 @@ impl Communicator {
     pub fn send_message<T: Element>(&self, destination: u32, tag: u32, values: &[T]) -> Result<()> {
         let (rank, length) = (self.resolve_rank("destination", destination)?, (values.len() * T::PACKED_SIZE) as u64);
         // A type without a layout is refused on every path.
-        T::get_layout()?;
+        let layout = T::get_layout()?;
+        let header =
+            SendHeader { destination: rank, context: self.0.context, tag, layout, mode: SendMode::Blocking, length };
         let fill = |packed: &mut [u8]| abort_on_panic(|| pack_range(values, 0, packed));
-        if self.get_endpoint().try_send(rank, self.0.context, tag, length, fill) {
+        if self.get_endpoint().try_send(header, fill) {
             return Ok(());
         }
         open_scope(|scope| {

@@ -42,6 +42,7 @@ use self::receive::receiver::Receiver;
 use self::resources::PairResources;
 use self::send::batching::Output;
 pub use self::send::outbound::SendCredit;
+pub use self::send::short::{SendHeader, ShortSend};
 use self::send::transmitter::Transmitter;
 pub use self::task::Task;
 use self::timers::{Timer, Timers};

@@ -8,6 +8,7 @@ use super::api::{
 use super::compression::{find_job, finish_job, take_job};
 use super::membership::finalizer::{Finalizer, SiteOutcome};
 use super::send::inline_budget::ALWAYS_INLINE_LENGTH;
+use super::send::short::NewSend;
 use super::{EncodingJob, MessageBudgets, RankEngine};
 use crate::{Cause, Envelope, Failure, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages};
 
@@ -37,13 +38,17 @@ impl RankEngine {
     /// Posts a send. Every result, also an immediate one, arrives as an event.
     pub fn post_send(&mut self, now: Time, request: SendRequest) -> OperationId {
         let operation = self.allocate_operation(now);
-        let result = self.check_running().and_then(|()| self.run_state.check_peer(request.destination));
-        let result = result.and_then(|()| self.pairs.resources.budgets.check_send_limit());
+        let result = self.check_send(request.destination);
         if result.is_ok() && request.mode == SendMode::Blocking && request.buffer.get_length() > ALWAYS_INLINE_LENGTH {
             self.pairs.resources.budgets.follow_link(&self.connections.get_link_report(request.destination));
         }
         match result {
-            Ok(()) => self.transmitter.add_message(now, &mut self.pairs, &self.connections, operation, request),
+            Ok(()) => self.transmitter.add_message(
+                now,
+                &mut self.pairs,
+                &self.connections,
+                NewSend::Posted(operation, request),
+            ),
             Err(_) => self.push_event(RankEvent::SendCompleted { operation, result, buffer: request.buffer }),
         }
         self.batch_output(now);
@@ -255,6 +260,12 @@ impl RankEngine {
     /// Accepts a job from [`take_encoding_job`](Self::take_encoding_job). If it has not run, it is repeated.
     pub fn finish_encoding_job(&mut self, now: Time, job: EncodingJob) {
         finish_job(now, &self.identity.job, &mut self.pairs, job);
+    }
+
+    pub(crate) fn check_send(&self, destination: u32) -> Result<(), Error> {
+        self.check_running()?;
+        self.run_state.check_peer(destination)?;
+        self.pairs.resources.budgets.check_send_limit()
     }
 
     fn allocate_operation(&mut self, now: Time) -> OperationId {

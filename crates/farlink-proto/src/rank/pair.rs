@@ -434,6 +434,7 @@ mod tests {
 
     use super::*;
     use crate::rank::identity::Identity;
+    use crate::rank::send::short::NewSend;
     use crate::wire::routed::Body;
     use crate::{OperationId, SendMode, SendRequest};
 
@@ -490,7 +491,7 @@ mod tests {
         let layout = Layout::sequence([2, 1].repeat(500).into_iter().map(Layout::primitive)).unwrap();
         let (mode, buffer) = (SendMode::Standard, Box::new(vec![1; 3000]));
         let request = SendRequest { destination: 2, context: 0, tag: 0, layout, mode, buffer };
-        pair.outbound.add_message(Time(0), &mut resources, OperationId(1), request, false);
+        pair.outbound.add_message(Time(0), &mut resources, NewSend::Posted(OperationId(1), request), false);
         let policy = FramePolicy { frame_length: 1024, ..FramePolicy::default() };
         let (frame, _) = pair.plan_bulk_frame(&mut resources, create_slow_context(Lane::Bulk), 1024, policy);
         let frame = frame.into_frame(&mut resources);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farlink_codec::Layout;
 use farlink_config::Job;
-use farlink_proto::{Action, Engine, RankEngine, SendMode, SendRequest, Time};
+use farlink_proto::{Action, Engine, RankEngine, SendHeader, SendMode, SendRequest, ShortSend, Time};
 
 use crate::cluster::Cluster;
 
@@ -33,6 +33,28 @@ fn write_frames(rank: &mut RankEngine, now: Time) -> usize {
         }
     }
     frame_count
+}
+
+#[test]
+fn copied_sends_stay_within_send_buffer_and_leave_a_reserve_to_blocking_ones() {
+    const BUDGET: u64 = 1 << 20;
+    let mut cluster = Cluster::join_with_budgets(BUDGET);
+    let try_send = |cluster: &mut Cluster, mode| {
+        let header = SendHeader { destination: 2, context: 0, tag: 0, layout: Layout::BYTES, mode, length: 128 };
+        ShortSend::copy_message(header, |packed| packed.fill(1))
+            .is_some_and(|send| cluster.ranks[0].try_send(cluster.now, send))
+    };
+    assert!(!try_send(&mut cluster, SendMode::Synchronous));
+    for (mode, limit) in [(SendMode::Standard, BUDGET * 7 / 8), (SendMode::Blocking, BUDGET)] {
+        while try_send(&mut cluster, mode) {}
+        let byte_count = cluster.ranks[0].get_statistics().buffered_send_bytes;
+        assert!((limit - 1024..=limit).contains(&byte_count), "{mode:?} sends use {byte_count} bytes");
+    }
+    assert!(cluster.ranks[0].poll_event().is_none());
+    cluster.run_for(Duration::from_secs(1));
+    assert!(try_send(&mut cluster, SendMode::Blocking));
+    cluster.ranks[0].revoke_job(cluster.now);
+    assert!(!try_send(&mut cluster, SendMode::Blocking));
 }
 
 #[test]

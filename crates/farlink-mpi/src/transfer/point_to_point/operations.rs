@@ -4,7 +4,9 @@ use std::sync::{Arc, Once};
 use std::task::Waker;
 
 use farlink_codec::Layout;
-use farlink_proto::{Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendMode, SendRequest, describe_truncation};
+use farlink_proto::{
+    Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendHeader, SendMode, SendRequest, describe_truncation,
+};
 use farlink_runtime::{ClaimedMessage, Request};
 
 use super::source::Source;
@@ -43,22 +45,29 @@ impl Send {
         let layout =
             if session.get_agreement().byte_orders_differ { Layout::BYTES } else { buffer.get_layout().clone() };
         let copy = session.converts_messages().then(|| buffer.pack_portable());
-        let (source, buffer): (_, Box<dyn SendBuffer>) = if is_blocking && mode != BUFFERED && copy.is_none() {
-            (None, Box::new(buffer))
-        } else {
-            let source = Source::new(buffer, copy, mode == BUFFERED);
-            (Some(source.clone()), Box::new(source))
-        };
-        let budget = (mode == BUFFERED).then(|| communicator.copy_budget.clone());
+        let (context, tag, is_buffered) = (communicator.context, tag as u32, mode == BUFFERED);
         let mode = match mode {
             SYNCHRONOUS => SendMode::Synchronous,
             _ if is_blocking => SendMode::Blocking,
             _ => SendMode::Standard,
         };
+        if !is_buffered && copy.is_none() && !session.endpoint.is_local(destination) {
+            let header =
+                SendHeader { destination, context, tag, layout: layout.clone(), mode, length: buffer.get_size() };
+            if session.endpoint.try_send(header, |packed| buffer.read_range(0, packed)) {
+                return Ok(Box::new(Completion::from(Ok(()))));
+            }
+        }
+        let (source, buffer): (_, Box<dyn SendBuffer>) = if is_blocking && !is_buffered && copy.is_none() {
+            (None, Box::new(buffer))
+        } else {
+            let source = Source::new(buffer, copy, is_buffered);
+            (Some(source.clone()), Box::new(source))
+        };
+        let budget = is_buffered.then(|| communicator.copy_budget.clone());
         if destination == session.rank {
             connect_to_self();
         }
-        let (context, tag) = (communicator.context, tag as u32);
         let request =
             session.endpoint.post_checked_send(SendRequest { destination, context, tag, layout, mode, buffer })?;
         Ok(Box::new(Self { request, mode, destination, source, budget }))

@@ -11,7 +11,7 @@ pub(crate) struct ByteRanges(SmallVec<[Range<u64>; 1]>);
 impl ByteRanges {
     /// Returns all offsets of a message of `length` bytes.
     pub fn from_length(length: u64) -> Self {
-        Self((length > 0).then_some(0..length).into_iter().collect())
+        if length > 0 { Self(SmallVec::from_buf([0..length; 1])) } else { Self::default() }
     }
 
     pub fn get_ranges(&self) -> &[Range<u64>] {
@@ -52,7 +52,16 @@ impl ByteRanges {
         }
     }
 
+    #[inline]
     pub fn remove_range(&mut self, range: &Range<u64>) {
+        match &self.0[..] {
+            [] => {}
+            [own] if range.start <= own.start && own.end <= range.end => self.0.clear(),
+            _ => self.remove_overlaps(range),
+        }
+    }
+
+    fn remove_overlaps(&mut self, range: &Range<u64>) {
         let indexes = self.find_overlaps(range);
         if !indexes.is_empty() {
             let (index, start, end) = (indexes.start, self.0[indexes.start].start, self.0[indexes.end - 1].end);

@@ -7,4 +7,5 @@ pub(crate) mod inline_budget;
 pub(crate) mod outbound;
 pub(crate) mod resend_timeout;
 pub(crate) mod send_window;
+pub(crate) mod short;
 pub(crate) mod transmitter;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use crate::load::compute_resend_allowance;
-use crate::rank::api::{OperationId, SendRequest};
 use crate::rank::connections::{JoinPath, PathCost, RelayConnections};
 use crate::rank::identity::Identity;
 use crate::rank::membership::failure_detector::MAX_HEALTHY_AGE;
@@ -16,6 +15,7 @@ use crate::rank::pair_table::{PairTable, Selection};
 use crate::rank::resources::PairResources;
 use crate::rank::send::batching::{Batcher, Output};
 use crate::rank::send::inline_budget::InlineBudget;
+use crate::rank::send::short::NewSend;
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
 use crate::rank::timers::{Timer, Timers};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
@@ -78,25 +78,16 @@ impl Transmitter {
         }
     }
 
-    pub fn add_message(
-        &mut self,
-        now: Time,
-        pairs: &mut PairTable,
-        connections: &RelayConnections,
-        operation: OperationId,
-        request: SendRequest,
-    ) {
-        let (peer, channel) = (request.destination, (request.context, request.tag));
+    pub fn add_message(&mut self, now: Time, pairs: &mut PairTable, connections: &RelayConnections, send: NewSend) {
+        let (peer, channel, length) = send.describe_message();
         let rank_capacity =
             connections.get_link_report(peer).capacity / self.identity.get_own_site().ranks.len() as u64;
-        let is_inline = self.inline_budget.try_consume(now, channel, request.buffer.get_length(), rank_capacity);
+        let is_inline = self.inline_budget.try_consume(now, channel, length, rank_capacity);
         if pairs.resources.outstanding_send_count == 0 {
             self.batcher.end_control_flood();
         }
         pairs.open_pair(peer);
-        pairs.update_pair(peer, |pair, resources| {
-            pair.outbound.add_message(now, resources, operation, request, is_inline)
-        });
+        pairs.update_pair(peer, |pair, resources| pair.outbound.add_message(now, resources, send, is_inline));
     }
 
     /// Wakes the connections for the pairs' new output, or leaves that to `Timer::Batch`.

@@ -62,14 +62,14 @@ impl Outbound {
         }
         let mut ready_length = 0;
         for sequence in self.bulk_queue.iter_messages() {
-            let message = &self.messages[sequence];
+            let message = &self.messages[&sequence];
             let (backlog, pipeline) = (message.get_backlog(), message.pipeline.as_ref());
             ready_length += pipeline.map_or(backlog, |pipeline| pipeline.get_ready_length(backlog, message.length));
             if ready_length >= length {
                 return Err(length);
             }
             if pipeline.is_some_and(|pipeline| pipeline.get_encoded_end() < message.length) {
-                return Ok(*sequence);
+                return Ok(sequence);
             }
         }
         Err(ready_length)

@@ -8,7 +8,7 @@ mod frame;
 mod overtaking;
 mod source;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeInclusiveSet;
@@ -20,18 +20,19 @@ use self::frame::ChunkData;
 pub(crate) use self::frame::{Batch, PlannedFrame};
 use self::overtaking::{EnvelopeProgress, MAX_PREDECESSOR_COUNT, Overtaker};
 pub(crate) use self::source::{CopyTask, EndedSend, Source};
-use crate::Time;
 use crate::defect::Defect;
-use crate::rank::api::{Error, OperationId, SendMode, SendRequest};
+use crate::rank::api::{Error, SendMode};
 use crate::rank::budgets::{CopyCharge, OutstandingSend};
 use crate::rank::compression::receiver_load::ReceiverLoad;
 use crate::rank::compression::{EncodedChunk, FramePolicy, History, Pipeline};
 use crate::rank::receive::byte_ranges::ByteRanges;
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
+use crate::rank::send::short::NewSend;
 use crate::wire::INITIAL_SEQUENCE;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::routed::{Chunk, Credit, MAX_DECODED_LENGTH, MessageClass, Segment, Selector};
+use crate::{SequenceMap, Time};
 
 /// Behind a longer backlog, a small non-blocking send is not copied. Copies of a flood would cost more processor time
 /// than its transmission.
@@ -96,7 +97,7 @@ impl Message {
 fn release_source(source: Source, resources: &mut PairResources, result: Result<(), Error>) {
     match source {
         Source::Caller(operation, buffer) => resources.end_send(EndedSend { operation, result, buffer }),
-        Source::Pieces(_) => resources.late_error = resources.late_error.take().or(result.err()),
+        Source::Pieces(_) | Source::Short(_) => resources.late_error = resources.late_error.take().or(result.err()),
     }
 }
 
@@ -106,7 +107,7 @@ pub(crate) type SegmentRange = (u64, Range<u64>);
 pub(crate) struct Outbound {
     pub history: History,
     pub receiver_load: ReceiverLoad,
-    messages: BTreeMap<u64, Message>,
+    messages: SequenceMap<Message>,
     credit: SendCredit,
     overtaker: Overtaker,
     /// Messages whose envelope waits for the control lane. Those that overtake come first.
@@ -132,7 +133,7 @@ impl Outbound {
         Self {
             history: History::default(),
             receiver_load: ReceiverLoad::default(),
-            messages: BTreeMap::new(),
+            messages: SequenceMap::default(),
             credit: SendCredit::new(guaranteed_credit),
             envelope_queue: BTreeSet::new(),
             overtaker: Overtaker::new(guaranteed_credit),
@@ -164,38 +165,31 @@ impl Outbound {
         self.unacknowledged_envelope_count > 0
     }
 
-    pub fn add_message(
-        &mut self,
-        now: Time,
-        resources: &mut PairResources,
-        operation: OperationId,
-        request: SendRequest,
-        may_be_inline: bool,
-    ) {
+    pub fn add_message(&mut self, now: Time, resources: &mut PairResources, send: NewSend, may_be_inline: bool) {
         let (sequence, progress) = (self.credit.get_next_sequence(), self.update_progress());
-        let length = request.buffer.get_length();
-        let overtaking =
-            self.overtaker.add_message((sequence, (request.context, request.tag)), may_be_inline, progress);
+        let (destination, channel, length) = send.describe_message();
+        let overtaking = self.overtaker.add_message((sequence, channel), may_be_inline, progress);
         let is_overtaking = overtaking.is_some();
         // An empty message has no chunk that could take its envelope along.
         let prefers_bulk = (length > 0 && self.overtaker.is_flooding(sequence, progress))
             || (length > ALWAYS_INLINE_LENGTH && self.is_behind_backlog(sequence));
         let is_inline = is_overtaking || (may_be_inline && !prefers_bulk);
         let is_candidate = resources.encoder.is_enabled && !is_inline && !self.receiver_load.is_slow(now);
-        let pipeline = is_candidate.then(|| self.history.add_message(now, resources, sequence, &request)).flatten();
+        let pipeline = match &send {
+            NewSend::Posted(_, request) if is_candidate => self.history.add_message(now, resources, sequence, request),
+            _ => None,
+        };
         self.compressible_count += usize::from(pipeline.is_some());
-        let SendRequest { destination, context, tag, layout, mode, buffer } = request;
-        let (layout, is_buffered) = (layout.get_period().clone(), buffer.is_buffered());
-        let is_synchronous = mode == SendMode::Synchronous && !Defect::CompleteSynchronousSendEarly.is_active();
+        let (class, mode, source, charge) = send.split_send();
         let message = Message {
             id: (destination, sequence),
-            class: MessageClass { context, layout, is_synchronous, is_buffered, overtaking },
+            class: MessageClass { overtaking, ..class },
             pipeline,
-            tag,
+            tag: channel.1,
             length,
             mode,
-            source: Source::new(operation, buffer),
-            charge: None,
+            source,
+            charge,
             _outstanding_send: resources.budgets.add_send(),
             is_inline,
             is_envelope_acknowledged: false,
@@ -209,7 +203,7 @@ impl Outbound {
         self.unacknowledged_envelope_count += 1;
         resources.outstanding_send_count += 1;
         resources.statistics.sent_messages += 1;
-        let admitted = self.credit.add_message((context, tag));
+        let admitted = self.credit.add_message(channel);
         if is_overtaking {
             self.envelope_queue.insert((false, sequence));
             self.start_message(resources, sequence);
@@ -224,7 +218,7 @@ impl Outbound {
 
     fn update_progress(&mut self) -> EnvelopeProgress {
         let first = self.messages.range(self.acknowledged_end..).find(|(_, message)| !message.is_envelope_acknowledged);
-        self.acknowledged_end = first.map_or(self.credit.get_next_sequence(), |(sequence, _)| *sequence);
+        self.acknowledged_end = first.map_or(self.credit.get_next_sequence(), |(sequence, _)| sequence);
         EnvelopeProgress { acknowledged_end: self.acknowledged_end, credit: self.credit.get_credit() }
     }
 
@@ -357,7 +351,7 @@ impl Outbound {
     }
 
     pub fn fail_messages(&mut self, resources: &mut PairResources, error: &Error) {
-        while let Some(&sequence) = self.messages.keys().next() {
+        while let Some((sequence, _)) = self.messages.first_key_value() {
             self.remove_message(resources, sequence, Err(error.clone()));
         }
     }
@@ -391,7 +385,7 @@ impl Outbound {
 
     /// Acknowledges the messages below `end`. One that awaits only its match ends the pass, so none is visited repeatedly.
     pub fn acknowledge_messages(&mut self, resources: &mut PairResources, end: u64) {
-        while let Some(&sequence) = self.messages.keys().next().filter(|sequence| **sequence < end) {
+        while let Some((sequence, _)) = self.messages.first_key_value().filter(|(sequence, _)| *sequence < end) {
             self.acknowledge_segment(resources, (sequence, 0..u64::MAX), false);
             if self.messages.contains_key(&sequence) {
                 return;

@@ -7,6 +7,7 @@ use farlink_codec::Layout;
 
 use crate::rank::api::{Error, OperationId, RankEvent, SendBuffer};
 use crate::rank::receive::sink::Piece;
+use crate::rank::send::short::ShortPayload;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 use crate::wire::pool::PooledBuffer;
 
@@ -18,6 +19,8 @@ pub(crate) enum Source {
     Caller(OperationId, SharedBuffer),
     /// Ascending pieces that cover the unacknowledged data: a copy, or the blocks that compression retains.
     Pieces(Arc<[Piece]>),
+    /// A copy of a short message, which needs no allocation.
+    Short(ShortPayload),
 }
 
 impl Source {
@@ -28,6 +31,9 @@ impl Source {
     pub fn read_range(&self, mut offset: u64, mut destination: &mut [u8]) {
         let pieces = match self {
             Self::Caller(_, buffer) => return buffer.read_range(offset, destination),
+            Self::Short(payload) => {
+                return destination.copy_from_slice(&payload[offset as usize..][..destination.len()]);
+            }
             Self::Pieces(pieces) => pieces,
         };
         let mut pieces = pieces[pieces.partition_point(|(start, _)| *start <= offset) - 1..].iter();
@@ -44,6 +50,7 @@ impl Source {
     pub fn visit_range(&self, range: Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
         let pieces = match self {
             Self::Caller(_, buffer) => return buffer.visit_range(range, visit),
+            Self::Short(payload) => return payload.get(range.start as usize..range.end as usize).map(visit).is_some(),
             Self::Pieces(pieces) => pieces,
         };
         let (start, bytes) = &pieces[pieces.partition_point(|(start, _)| *start <= range.start) - 1];
@@ -51,6 +58,11 @@ impl Source {
     }
 
     pub fn copy_range(&self, layout: &Layout, mut range: Range<u64>) -> Source {
+        if !range.is_empty() && range.end <= size_of::<ShortPayload>() as u64 {
+            let mut payload = [0; _];
+            self.read_range(range.start, &mut payload[range.start as usize..range.end as usize]);
+            return Self::Short(payload);
+        }
         Self::Pieces(std::iter::from_fn(|| self.copy_piece(layout, &mut range)).collect())
     }
 
