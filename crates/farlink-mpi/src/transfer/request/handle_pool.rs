@@ -14,7 +14,7 @@ use crate::loader::Family;
 
 /// Handles that are created together are neighbors in memory, and so do not collide in the set of pending ones.
 const BATCH_LENGTH: usize = 32;
-/// Further handles return to the native library.
+/// Further handles return to the native library, except to Open MPI, whose requests are unlimited and kept in its own lists too.
 pub(super) const MAX_FREE_HANDLE_COUNT: usize = 8192;
 /// The most native handles under MPICH's ABI. The library's other requests remain for the program.
 const MAX_NATIVE_HANDLE_COUNT: usize = 1 << 16;
@@ -90,7 +90,7 @@ pub fn release_handle(handle: Request) {
         return FREE_SYNTHETIC_HANDLES.lock().push(handle);
     }
     let mut free_handles = FREE_HANDLES.lock();
-    if free_handles.len() < MAX_FREE_HANDLE_COUNT {
+    if free_handles.len() < MAX_FREE_HANDLE_COUNT || get_abi().family == Family::OpenMpi {
         return free_handles.push(handle);
     }
     drop(free_handles);

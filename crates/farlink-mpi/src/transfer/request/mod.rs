@@ -220,7 +220,7 @@ pub fn create_persistent_request(communicator: Spanning, starter: Starter, outpu
     OwnRequest::create_request(communicator, Kind::Persistent(starter), output).map(drop)
 }
 
-/// Returns whether the program has more requests than the pool of handles keeps.
+/// Returns whether the program has more requests than the pool of handles keeps under any library.
 pub fn has_many_requests() -> bool {
     REQUESTS.get_count() >= handle_pool::MAX_FREE_HANDLE_COUNT
 }
