@@ -10,8 +10,8 @@ use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
     ClaimedMessage, Envelope, Error, Failure, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
-    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendRequest,
-    SequenceMap, ShortSend, Time, UnreceivedMessages,
+    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendBuffer,
+    SendRequest, SequenceMap, ShortSend, Time, UnreceivedMessages,
 };
 use parking_lot::Mutex;
 
@@ -30,6 +30,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The longest message that the engine copies under its lock.
 const LOCKED_READ_LENGTH: u64 = 64 << 10;
+
+const MIN_PAGE_SIZE: usize = 4096;
 
 /// With this many pending operations, a receive does not wait for the engine's lock. Otherwise one whose message has
 /// arrived is complete when its posting call returns.
@@ -160,6 +162,20 @@ impl Shared {
     }
 }
 
+/// Reads from each page of the first `length` bytes of `buffer`.
+fn touch_pages(buffer: &dyn SendBuffer, length: u64) {
+    let mut touch_run = |bytes: &[u8]| {
+        bytes.iter().step_by(MIN_PAGE_SIZE).chain(bytes.last()).for_each(|byte| _ = std::hint::black_box(*byte));
+    };
+    if length > 0 && !buffer.visit_range(0..length, &mut touch_run) {
+        let mut scratch = [0; 1024];
+        for offset in (0..length).step_by(scratch.len()) {
+            let count = scratch.len().min((length - offset) as usize);
+            buffer.read_range(offset, std::hint::black_box(&mut scratch[..count]));
+        }
+    }
+}
+
 /// A rank's path to the ranks of other sites. The methods correspond to those of [`RankEngine`].
 ///
 /// Its progress thread sends, acknowledges and heartbeats while the application computes, and a second thread compresses.
@@ -278,11 +294,7 @@ impl WideAreaEndpoint {
         let envelope = Envelope { source: self.rank, context: send.context, tag: send.tag, length };
         if length <= LOCKED_READ_LENGTH {
             // The handler of a page fault may run for any time. Under the lock, it would stop the heartbeats.
-            let mut scratch = [0; 1024];
-            for offset in (0..length).step_by(scratch.len()) {
-                let count = scratch.len().min((length - offset) as usize);
-                send.buffer.read_range(offset, std::hint::black_box(&mut scratch[..count]));
-            }
+            touch_pages(&*send.buffer, length);
         }
         self.with_engine(|engine, now| {
             if length > MAX_UNRECEIVED_LENGTH {
