@@ -18,6 +18,10 @@ use crate::wire::pool::PooledBuffer;
 const MESSAGE_OVERHEAD: u64 = 512;
 /// A blocking send that has not fitted `send_buffer` is copied once one part in this many is free.
 const RESUMPTION_DIVISOR: u64 = 16;
+/// The memory of an unmatched message without its payload: its entries in the tables and indexes of matching and storage.
+const ENVELOPE_MEMORY: u64 = 320;
+/// Unmatched envelopes and payloads together exceed `receive_buffer` by at most one part in this many.
+const EXCESS_MEMORY_DIVISOR: u64 = 6;
 /// A peer's window is at most this multiple of the envelopes that it has sent, so one that sends few reserves few.
 const WINDOW_GROWTH_FACTOR: u64 = 64;
 /// Unused credit beyond the guaranteed credit is at most one part in this many of the envelope limit. It cannot be revoked,
@@ -75,6 +79,14 @@ impl MessageBudgets {
     /// Returns the number of unmatched envelopes that any peer may always have.
     pub fn get_guaranteed_credit(&self) -> u64 {
         self.guaranteed_credit
+    }
+
+    /// Returns the most unmatched envelopes that fit beside the stored payloads.
+    #[inline]
+    fn compute_envelope_limit(&self) -> u64 {
+        let (capacity, used_bytes) = (self.receive_budget.get_capacity(), self.receive_budget.get_used_bytes());
+        let free_bytes = capacity.saturating_sub(used_bytes).saturating_add(capacity / EXCESS_MEMORY_DIVISOR);
+        self.envelope_limit.min(free_bytes / ENVELOPE_MEMORY)
     }
 
     /// Fails if the rank has as many outstanding sends as it may.
@@ -221,7 +233,8 @@ impl ReceiveCredit {
         let (guaranteed_count, received_count) = (budgets.guaranteed_credit, received_end - INITIAL_SEQUENCE);
         self.granted_count = self.granted_count.max(guaranteed_count);
         let other_count = budgets.charged_envelope_count.load(Ordering::Relaxed) - self.charge;
-        let free_count = budgets.envelope_limit.saturating_sub(other_count + received_count - self.consumed_count);
+        let free_count =
+            budgets.compute_envelope_limit().saturating_sub(other_count + received_count - self.consumed_count);
         // Unused credit cannot be revoked, so each grant leaves half of the free envelopes to the other peers.
         let window = free_count.div_ceil(2).min(max_window).min(received_count.saturating_mul(WINDOW_GROWTH_FACTOR));
         let other_unused_count = budgets.unused_credit_count.load(Ordering::Relaxed) - self.unused_count;

@@ -238,3 +238,18 @@ fn known_issue_probes_behind_the_envelope_limit_get_one_window_for_each_check() 
     let received_count = count_sequential_receives(true);
     assert!((1..16 * GUARANTEED_COUNT).contains(&received_count), "{received_count}");
 }
+
+/// The bookkeeping of the whole envelope limit would add over half of `receive_buffer` to a full one.
+#[test]
+fn full_receive_buffer_lowers_the_envelope_limit() {
+    let mut cluster = Cluster::join_with_budgets(BUDGET);
+    for _ in 0..2 * ENVELOPE_LIMIT {
+        cluster.post_send((0, 0), SendMode::Standard, vec![0; 10_000]);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    let deferred_count = cluster.ranks[2].get_statistics().deferred_messages;
+    assert!(
+        (ENVELOPE_LIMIT / 8..ENVELOPE_LIMIT / 3).contains(&deferred_count),
+        "{deferred_count} messages are deferred"
+    );
+}

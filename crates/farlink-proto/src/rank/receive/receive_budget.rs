@@ -79,6 +79,11 @@ impl ReceiveBudget {
         self.capacity
     }
 
+    #[inline]
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns a charge of `byte_count` that leaves `reserved_bytes` free, unless it could then never fit.
     #[inline]
     pub fn create_charge(&self, byte_count: u64, reserved_bytes: u64) -> PayloadCharge {
