@@ -118,6 +118,7 @@ fn flood_of_small_messages_has_few_resends_on_average() {
 
 /// Simulates `workload` between two sites of `rank_count` ranks, on a link that the relays have measured.
 fn simulate_workload(seed: u64, rank_count: u32, rate: &str, workload: &str) -> Report {
+    let workload = workload.replace('\n', " ");
     let text = format!(
         r#"site = [
             {{ name = "ocean", ranks = {rank_count}, start_delay = "4s" }},
@@ -148,7 +149,16 @@ fn small_fields_do_not_delay_control_messages() {
 fn flood_of_one_pair_exceeds_the_control_window_and_delays_no_other_tag() {
     let workload = r#"exchanges = 1, bytes = "6400 kB", return_bytes = 0, shape = "one-pair", messages_per_pair = 100000,
         control_messages = 100"#;
-    let report = simulate_workload(1, 2, "1 Gbps", &workload.replace('\n', " "));
+    let report = simulate_workload(1, 2, "1 Gbps", workload);
     let (duration, latency) = (report.measurements.exchanges[0].duration.unwrap(), compute_p99_latency(&report));
     assert!(duration < Duration::from_millis(250) && latency < Duration::from_millis(100), "{duration:?}, {latency:?}");
+}
+
+#[test]
+fn one_rank_reaches_hundreds_of_peers_in_one_crossing() {
+    let workload = r#"exchanges = 2, idle = "200ms", bytes = 12800, shape = "one-to-many", pairs = 200,
+        messages_per_pair = 1, control_messages = 0"#;
+    // The first exchange includes the end of the join.
+    let duration = simulate_workload(1, 200, "10 Gbps", workload).measurements.exchanges[1].duration.unwrap();
+    assert!(duration < Duration::from_millis(40), "{duration:?}");
 }

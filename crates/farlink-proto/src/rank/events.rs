@@ -31,6 +31,10 @@ impl RankEngine {
                         self.pairs.resume_grants();
                     }
                 }
+                Some(Input::Loan { site, count, is_complete }) => {
+                    let window = self.pairs.resources.control_windows.get_mut(site);
+                    window.ok_or(WireError("the loan names no site"))?.add_loan(count, is_complete);
+                }
                 Some(Input::HeardAges(time, ages)) => {
                     self.liveness.iter_mut().for_each(|liveness| liveness.record_heard_ages(time, &ages));
                     self.joiner.record_heard_ranks(&ages);

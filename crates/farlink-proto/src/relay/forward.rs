@@ -42,6 +42,7 @@ impl RelayEngine {
         let index = self.find_link_index(site);
         let (context, link) = (&mut self.context, &mut self.links[index]);
         if route.lane == Lane::Control {
+            self.loan_pool.record_frame(now);
             link.forward_control_frame(now, context, route, frame);
             self.record_held_bytes();
         } else if link.queue_bulk_frame(context, route, frame) {

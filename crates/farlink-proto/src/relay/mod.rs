@@ -19,6 +19,7 @@ mod budget;
 pub(crate) mod campaigns;
 mod clock;
 mod context;
+mod control_loans;
 mod drain;
 mod forward;
 mod lan_monitor;
@@ -40,6 +41,7 @@ use farlink_config::{Address, Job};
 
 use self::clock::Clock;
 use self::context::{Context, PeerRole, Role};
+use self::control_loans::LoanPool;
 use self::drain::Drain;
 use self::link::{LinkInput, LocalState, Peer, SiteLink};
 use self::listener::{Listener, check_hello};
@@ -91,6 +93,7 @@ pub struct RelayEngine {
     siblings: Siblings,
     views: Views,
     drain: Drain,
+    loan_pool: LoanPool,
     release: RankRelease,
     routes: RouteTable,
     campaigns: campaigns::Campaigns,
@@ -115,6 +118,7 @@ impl RelayEngine {
             siblings: Siblings::new(&context),
             views: Views::default(),
             drain: Drain::default(),
+            loan_pool: LoanPool::default(),
             release: RankRelease::default(),
             routes: RouteTable::default(),
             campaigns: Default::default(),
@@ -271,6 +275,7 @@ impl RelayEngine {
                 self.routes.rank_reports.record_stall(now, &self.context, [rank, peer], duration)?
             }
             RankInput::Padding => {}
+            RankInput::LoanRequest { site, count } => self.answer_loan_request(now, rank, site, count)?,
         }
         Ok(())
     }

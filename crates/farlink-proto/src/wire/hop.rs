@@ -61,6 +61,8 @@ pub(crate) enum RankMessage {
     Stall { peer: u32, duration: Duration },
     /// On the bulk connection. It answers [`RelayMessage::PaddingRequest`].
     Padding,
+    /// On the control connection: `count` pairs toward `site` wait for a turn in the rank's control window.
+    LoanRequest { site: usize, count: u32 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,6 +77,8 @@ pub(crate) enum RelayMessage {
     Padding,
     /// On the control connection. It asks for [`RankMessage::Padding`] with a payload of `length` bytes.
     PaddingRequest { length: u64 },
+    /// On the control connection. It answers [`RankMessage::LoanRequest`] with `count` turns, which may be all that were requested.
+    Loan { site: usize, count: u32, is_complete: bool },
 }
 
 /// The time since a frame to a rank of `site` got its acknowledgment.

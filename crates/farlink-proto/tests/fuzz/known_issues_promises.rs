@@ -23,7 +23,7 @@ fn known_issue_payload_stall_is_reported_later_than_a_cut() {
 fn known_issue_payloads_of_128_bytes_are_stored_beyond_receive_buffer() {
     const BUDGET: u64 = 1 << 20;
     let mut cluster = Cluster::join_with_budgets(BUDGET);
-    for (length, message_count) in [(BUDGET as usize, 1), (128, 1000)] {
+    for (length, message_count) in [(BUDGET as usize, 1), (128, 500)] {
         (0..message_count).for_each(|_| _ = cluster.post_send((0, 0), SendMode::Blocking, vec![0; length]));
         cluster.run_for(Duration::from_secs(2));
         assert_eq!(cluster.ranks[2].get_statistics().buffered_receive_bytes, BUDGET);

@@ -19,7 +19,7 @@ const MANY_PAIRS: &str = "--shape equal --ranks 12 --pairs 16 --relays 1 --round
 const SHORT_MESSAGES: &str = "--shape equal --messages-per-pair 1 --control-messages 0 --wait waitall";
 const LOSSY: &str = "--mtu 1500 --without-bbr";
 
-const CASES: [(&str, &[&str]); 26] = [
+const CASES: [(&str, &[&str]); 28] = [
     ("25-gbps", &["--rate 25Gbps --bytes 7.5GB --ranks 24"]),
     ("40-gbps", &["--rate 40Gbps --bytes 12GB --ranks 24"]),
     ("kilometer", &[KILOMETER]),
@@ -37,6 +37,13 @@ const CASES: [(&str, &[&str]); 26] = [
     ("small-fields", &["--shape small-fields"]),
     ("halo", &[SHORT_MESSAGES, "--ranks 12 --pairs 36 --bytes 144KiB --exchanges 20"]),
     ("all-pairs", &[SHORT_MESSAGES, "--ranks 480 --pairs 230400 --bytes 14400KiB"]),
+    ("one-to-480", &[SHORT_MESSAGES, "--ranks 480 --shape one-to-many --pairs 480 --bytes 30KiB --return-bytes 0"]),
+    (
+        "incast",
+        &[
+            "--ranks 16 --shape many-to-one --bytes 1GB --return-bytes 0 --pairs 16 --messages-per-pair 6250 --control-messages 0",
+        ],
+    ),
     ("loss", &[LOSSY, "--loss 0.1%"]),
     ("high-loss", &[LOSSY, "--loss 1%"]),
     ("long-loss", &[LOSSY, "--loss 0.1% --round-trip 150ms"]),

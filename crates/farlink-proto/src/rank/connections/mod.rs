@@ -65,6 +65,12 @@ pub(crate) enum Input {
     /// Pass it on to [`RelayConnections::store_status`].
     Status(usize, Box<Status>),
     Grant(Grant),
+    /// See [`RelayMessage::Loan`].
+    Loan {
+        site: usize,
+        count: u32,
+        is_complete: bool,
+    },
     /// Ages in the current run, and the time in this rank's clock to which they are relative.
     HeardAges(Time, RankAges),
 }
@@ -375,6 +381,7 @@ impl RelayConnections {
                 session.get_connection(Lane::Bulk).map(|bulk| self.table.send_frame(bulk, padding));
                 return Ok(None);
             }
+            RelayMessage::Loan { site, count, is_complete } => Input::Loan { site, count, is_complete },
             RelayMessage::Grant(grant) => {
                 session.grants.add_grant(now, grant);
                 self.table.wake_connection(connection);

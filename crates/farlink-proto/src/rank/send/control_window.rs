@@ -2,6 +2,7 @@
 //!
 //! The ranks of a site have equal shares, whose sum the link and the relays can hold. Timely acknowledgments extend a share
 //! for as long as pairs wait. Resends have a rate limit instead, so a silent peer holds no part of the window.
+//! A relay lends further turns from a pool that its ranks share, so one rank's burst needs no acknowledgment.
 //! Until their first timeouts, many silent peers do fill it. So the newest single message may pass it, at the same rate.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,12 +15,12 @@ use crate::rank::membership::stall_watchdog::compute_max_attempt_interval;
 use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
 
 /// The shares of a site's ranks together occupy the link for at most this long.
-const SHARE_DURATION: Duration = Duration::from_millis(50);
+pub(crate) const SHARE_DURATION: Duration = Duration::from_millis(50);
 /// They have at most one part in this many of `relay_memory`, except that the bound of a relay has 32 KiB for each rank.
 const RELAY_MEMORY_DIVISOR: u64 = 64;
 const MIN_RELAY_SHARE: u64 = 32 << 10;
 /// They have at most this many frames for each relay, whose processor time depends on frames rather than bytes.
-const RELAY_FRAME_COUNT: u64 = 2048;
+pub(crate) const RELAY_FRAME_COUNT: u64 = 2048;
 const MIN_FRAME_COUNT: u64 = 8;
 /// The charge for the headers of a frame and of its acknowledgment, with their redundant copies.
 const FRAME_OVERHEAD: u64 = 256;
@@ -27,9 +28,14 @@ const FRAME_OVERHEAD: u64 = 256;
 const BYPASS_CHARGE: u64 = FRAME_OVERHEAD + ALWAYS_INLINE_LENGTH;
 /// A frame may have this length however little of the window is free.
 const MIN_ALLOWANCE: u64 = 1 << 10;
+/// The length of a frame whose turn a relay has lent.
+pub(crate) const LOAN_ALLOWANCE: u64 = MIN_ALLOWANCE;
 /// At least this many pairs may have a frame in flight, so that one silent peer delays no other.
 const MIN_PAIR_COUNT: u64 = 2;
 const MAX_EXTENSION: u64 = 1 << 20;
+/// A window stops growing once a round trip has acknowledged this multiple of the share that the relays set. The bursts of
+/// all ranks would otherwise overflow the relays' queues before an acknowledgment is late, and each drop costs a timeout.
+const MAX_ROUND_FACTOR: u64 = 3;
 /// A window doubles in each round trip up to this length, and then grows by half. Shares on a slow link are below one frame.
 const MAX_DOUBLING_WINDOW: u64 = 8 << 10;
 /// An acknowledgment is timely within one and a half round trips and this margin.
@@ -52,6 +58,7 @@ pub(crate) struct ControlCharge {
     peer: u32,
     attempt: Attempt,
     bytes: u64,
+    round_index: u32,
 }
 
 /// The pairs that wait, in rotation.
@@ -86,6 +93,13 @@ pub(crate) struct ControlWindow {
     max_resend_interval: Duration,
     share: u64,
     extension: u64,
+    /// A round ends with the first acknowledgment of a frame that has left in it.
+    round_index: u32,
+    /// The acknowledged charges of the current round, and of the previous one.
+    round_bytes: [u64; 2],
+    /// The turns that a relay has lent, and from when the next request may follow.
+    loan_count: u32,
+    loan_request_time: Time,
     /// The least reported round trip since the window was last idle.
     round_trip_time: Option<Duration>,
     mean_delay: Duration,
@@ -121,6 +135,10 @@ impl ControlWindow {
             max_resend_interval: compute_max_attempt_interval(job.failure_timeout).min(MAX_RESEND_INTERVAL),
             share: 1,
             extension: 0,
+            round_index: 0,
+            round_bytes: [0; 2],
+            loan_count: 0,
+            loan_request_time: Time(0),
             round_trip_time: None,
             mean_delay: Duration::ZERO,
             peer_charges: BTreeMap::new(),
@@ -143,7 +161,7 @@ impl ControlWindow {
     pub fn add_peer(&mut self, peer: u32, attempt: Attempt, is_single: bool) {
         if self.used_bytes == 0 && !self.has_waiting_pairs() {
             // All ranks may start together, so what this one could use earlier means nothing.
-            (self.extension, self.round_trip_time) = (0, None);
+            (self.extension, self.round_trip_time, self.round_bytes) = (0, None, [0; 2]);
         }
         let is_new = self.rotations[attempt as usize].entries.insert(create_entry(self.rank, peer));
         let is_bypass_reserved = self.bypass_peer.is_some() && self.bypass_peer == self.responsive_peer;
@@ -212,10 +230,47 @@ impl ControlWindow {
             self.bypass_peer.take_if(|bypass_peer| *bypass_peer == peer);
             return Some((peer, Attempt::First, free_bytes.max(MIN_ALLOWANCE)));
         }
+        if self.loan_count > 0
+            && let Some(peer) = rotation.take_peer(|peer| !self.peer_charges.contains_key(&peer))
+        {
+            self.loan_count -= 1;
+            self.bypass_peer.take_if(|bypass_peer| *bypass_peer == peer);
+            return Some((peer, Attempt::First, LOAN_ALLOWANCE));
+        }
+        // The relay has counted a loan for the present, so the remainder is not saved up.
+        self.loan_count = 0;
         let peer = self.bypass_peer.take_if(|_| self.bypass_time <= now)?;
         rotation.entries.remove(&create_entry(self.rank, peer));
         self.bypass_time = now + self.compute_interval(self.get_min_charge().max(BYPASS_CHARGE));
         Some((peer, Attempt::First, 1))
+    }
+
+    /// Returns the number of turns for which to ask a relay, after [`take_turn`](Self::take_turn) has returned `None`. A pair
+    /// with a frame in flight needs no loan, and late acknowledgments show a queue to which none should be added.
+    pub fn poll_loan_request(&mut self, now: Time) -> Option<u32> {
+        let entries = &self.rotations[Attempt::First as usize].entries;
+        if entries.is_empty() || now < self.loan_request_time || !self.is_timely(self.mean_delay) {
+            return None;
+        }
+        let peers = entries.iter().filter(|(_, peer)| !self.peer_charges.contains_key(peer));
+        let count = peers.take(RELAY_FRAME_COUNT as usize).count() as u32;
+        (count > 0).then(|| {
+            self.loan_request_time = now + SHARE_DURATION;
+            count
+        })
+    }
+
+    /// Accepts a relay's answer. If that `is_complete`, the pool has room, and the next request may follow at once.
+    pub fn add_loan(&mut self, count: u32, is_complete: bool) {
+        self.loan_count = count;
+        self.needs_wake |= self.has_waiting_pairs();
+        if is_complete {
+            self.loan_request_time = Time(0);
+        }
+    }
+
+    fn is_timely(&self, delay: Duration) -> bool {
+        self.round_trip_time.is_some_and(|time| delay <= time * 3 / 2 + ACKNOWLEDGMENT_MARGIN)
     }
 
     /// Charges a frame of `length` bytes that leaves through `copy_count` relays.
@@ -228,7 +283,7 @@ impl ControlWindow {
             bytes *= copy_count;
             (self.resend_bytes, self.resend_time) = (self.compute_resend_bytes(now).min(self.share) + bytes, now);
         }
-        ControlCharge { peer, attempt, bytes }
+        ControlCharge { peer, attempt, bytes, round_index: self.round_index }
     }
 
     /// Returns the time that an acknowledgment will take, given the link's `round_trip_time`. While pairs wait, the queues of
@@ -243,11 +298,17 @@ impl ControlWindow {
         self.mean_delay = (self.mean_delay * 7 + delay.min(self.max_resend_interval)) / 8;
         let Some(charge) = charge else { return };
         self.responsive_peer = Some(charge.peer);
+        if charge.round_index == self.round_index {
+            (self.round_index, self.round_bytes) = (self.round_index.wrapping_add(1), [0, self.round_bytes[0]]);
+        }
+        self.round_bytes[0] += charge.bytes;
         if charge.attempt == Attempt::Resend {
             self.resend_bytes = self.resend_bytes.saturating_sub(charge.bytes);
-        } else if self.round_trip_time.is_none_or(|time| delay > time * 3 / 2 + ACKNOWLEDGMENT_MARGIN) {
+        } else if !self.is_timely(delay) {
             self.extension = self.extension.saturating_sub(charge.bytes);
-        } else if !self.rotations[Attempt::First as usize].entries.is_empty() {
+        } else if !self.rotations[Attempt::First as usize].entries.is_empty()
+            && self.round_bytes[1] < MAX_ROUND_FACTOR * self.max_share
+        {
             let growth =
                 if self.share + self.extension < MAX_DOUBLING_WINDOW { charge.bytes } else { charge.bytes / 2 };
             self.extension = (self.extension + growth).min(MAX_EXTENSION);
@@ -263,7 +324,7 @@ impl ControlWindow {
         self.release_charge(charge);
     }
 
-    fn release_charge(&mut self, ControlCharge { peer, attempt, bytes }: ControlCharge) {
+    fn release_charge(&mut self, ControlCharge { peer, attempt, bytes, .. }: ControlCharge) {
         if attempt == Attempt::First {
             let peer_bytes = self.peer_charges.remove(&peer).expect("a frame in flight is charged") - bytes;
             self.peer_charges.extend((peer_bytes > 0).then_some((peer, peer_bytes)));

@@ -19,6 +19,7 @@ use crate::rank::send::short::NewSend;
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
 use crate::rank::timers::{Timer, Timers};
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::hop::{RankMessage, encode_hop_message};
 use crate::wire::routed::{JoinMessage, Route};
 use crate::{ConnectionId, Lane, RankSet, Time};
 
@@ -194,7 +195,18 @@ impl Transmitter {
             timers.schedule_timer(Timer::Resend, deadline);
             true
         });
-        for window in &pairs.resources.control_windows {
+        for (site, window) in pairs.resources.control_windows.iter_mut().enumerate() {
+            if let Some(count) = window.poll_loan_request(now) {
+                // Ranks start at different relays.
+                let mut indexes = (0..relay_count).map(|offset| (self.identity.rank as usize + offset) % relay_count);
+                let peer = self.identity.job.sites[site].ranks.start;
+                if let Some(index) =
+                    indexes.find(|index| connections.compute_path_cost(now, *index, Lane::Control, peer).is_some())
+                {
+                    let request = encode_hop_message(&RankMessage::LoanRequest { site, count });
+                    connections.send_control_frame(now, index, request, timers);
+                }
+            }
             timers.schedule_timer(Timer::ControlWindow, window.find_turn_time());
         }
     }

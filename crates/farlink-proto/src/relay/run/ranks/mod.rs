@@ -150,6 +150,10 @@ pub(crate) enum RankInput {
         duration: Duration,
     },
     Padding,
+    LoanRequest {
+        site: usize,
+        count: u32,
+    },
 }
 
 pub(crate) struct Attachments {
@@ -323,6 +327,7 @@ impl Attachments {
             }
             RankMessage::Stall { peer, duration } => Ok(RankInput::Stall { peer, duration }),
             RankMessage::Padding => Ok(RankInput::Padding),
+            RankMessage::LoanRequest { site, count } => Ok(RankInput::LoanRequest { site, count }),
         }
     }
 
