@@ -24,9 +24,6 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(750);
 const BATCHES_PER_ROUND_TRIP: u32 = 60;
 /// An idle lane saves up this many batches, so that a reply does not wait behind the acknowledgment that precedes it.
 const SAVED_BATCH_COUNT: u32 = 3;
-/// Beyond those, a batch waits as long as its burst has lasted, and at least this long. A short burst, such as a halo
-/// exchange, then takes a few more packets instead of a whole interval.
-const MIN_BATCH_WAIT: Duration = Duration::from_micros(40);
 /// Routed frames may use as much of the link as this relay's bulk frames, in bursts of this duration.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
@@ -70,9 +67,6 @@ pub(super) struct ControlLane {
     backlog_start: Option<Time>,
     overflow_time: Option<Time>,
     flush_time: Time,
-    /// The last time at which the lane had saved up all its batches, and the end of the wait that follows from that.
-    burst_start: Time,
-    burst_flush_time: Time,
     pacer: Pacer,
     /// The number of the last frame that had copies.
     hop_sequence: u64,
@@ -151,14 +145,9 @@ impl ControlLane {
             return 0;
         }
         let (rate, mut sent_bytes) = (estimate.get_control_rate(), 0);
-        if now >= self.flush_time.min(self.burst_flush_time) && self.pacer.compute_send_time(rate) <= now {
+        if now >= self.flush_time && self.pacer.compute_send_time(rate) <= now {
             let interval = BATCH_INTERVAL.min(estimate.get_measurement().round_trip_time / BATCHES_PER_ROUND_TRIP);
-            let idle_time = now - SAVED_BATCH_COUNT * interval;
-            if self.flush_time <= idle_time {
-                self.burst_start = now;
-            }
-            self.burst_flush_time = now + (now - self.burst_start).max(MIN_BATCH_WAIT);
-            self.flush_time = self.flush_time.clamp(idle_time, now) + interval;
+            self.flush_time = self.flush_time.max(now - SAVED_BATCH_COUNT * interval) + interval;
             let burst_duration = if estimate.is_slow() { SLOW_BATCH_DURATION } else { BURST_DURATION };
             let mut peer_indexes = Vec::new();
             while self.pacer.compute_send_time(rate) <= now + burst_duration - BURST_DURATION
@@ -192,8 +181,7 @@ impl ControlLane {
         if self.queued_bytes == [0; 2] {
             self.backlog_start = None;
         } else {
-            let flush_time = self.flush_time.min(self.burst_flush_time);
-            context.timers.schedule_timer(Timer::Pacer, flush_time.max(self.pacer.compute_send_time(rate)));
+            context.timers.schedule_timer(Timer::Pacer, self.flush_time.max(self.pacer.compute_send_time(rate)));
         }
         sent_bytes
     }
