@@ -1,0 +1,51 @@
+# Bursts on the control lane
+
+Figures are simulated at 10 Gbps and 45 ms, unless they say otherwise. [Overtaking](overtaking.md) covers floods of one pair.
+
+## Long frames take one connection
+
+**Problem.** With overtaking, the control p99 beside small fields was still 62 ms. Every slow sample left in the first 90 ms of the exchange, half of them on pairs without bulk data. Each rank's first 32 KiB
+of fields are inline, and their four copies filled the congestion windows of all control connections.
+
+| Option | Decision |
+| --- | --- |
+| A smaller inline burst | Rejected. To fit the windows, a rank of 480 would get 0.5 KiB, so control messages of 1 KiB would wait for grants |
+| Move the payload to the bulk lane when the frame is built, if a backlog has formed behind it | Rejected. That works only in the simulator, where a rank posts everything at one instant |
+| **A first attempt above 1 KiB takes only a peer's last control connection** | Chosen: 28.5 ms. It still has a copy through the second relay |
+
+## Loans
+
+**Problem.** One rank of 480 needed 393 ms to send 64 bytes to each rank of the other site. Its share is eight frames, because it cannot know that the other 479 are idle. A share of 480 frames would put 230,400 into
+the relays when they are not. A window that persists between bursts would not help the first one.
+
+**Fix.** The relay knows. A rank whose pairs wait asks one relay for turns, which costs a round trip of the LAN. The relay has a token bucket of its 2,048 frames in 50 ms, and every control frame takes a token. The burst takes **25 ms**.
+A second burst to the same peers before their acknowledgments waits for those.
+
+## All pairs
+
+One message between all 480 × 480 pairs. Any drop at a relay costs a resend timeout of 1.1 s, which decides the time.
+
+| Variant | Time, s | Dropped frames |
+| --- | --- | --- |
+| Before | 1.52 | 2,907 |
+| Loans beside the shares, and a window of at most five shares | 1.17 | 10,606 |
+| Loans only of unused shares; a larger window grows only without a queue | 1.69 | 8,439 |
+| **Loans only of unused shares; growth ends once a round trip carries three shares** | 0.84 | 0 |
+
+**Wrong guesses.** Loans that only doubled the load looked harmless, but met the control connections in slow start. A limit on the window's size let the peers of a paused node block all others. Delay is no signal here: the
+acknowledgments of all ranks arrive together, so the burst that overflows a relay follows a round trip without a queue.
+
+## Halo exchange
+
+The target of 1.03 one-way delays, 23.2 ms, is **not met**. Medians of 20 exchanges on real processes, on 8 pinned cores of a busy machine:
+
+| Exchange | Time, ms |
+| --- | --- |
+| Plain Open MPI, 4 KiB between 3 × 3 pairs | 23.2 |
+| One pair: 64 bytes; 4 KiB | 23.5; 23.7 |
+| 3 × 3 pairs: 64 bytes; 4 KiB | 24.7; 25.0 to 25.3 |
+| … with a relay's batch that waits only as long as its burst has lasted ("Flush a short burst of control frames sooner") | 24.7; 25.4 |
+| 12 + 12 ranks and 36 pairs on 12 cores, means: 64 bytes; 4 KiB; 8.25 KiB, which takes the bulk lane | 26.2; 27.6; 28.3 |
+
+No window or budget binds: the messages are inline and leave at once, and their length matters little. A lone message already exceeds the target, and the rest grows with the number of pairs. That points to the
+wake-ups and writes of each frame's four copies and its acknowledgment, but no profile confirms it. Neither earlier batches nor the bulk lane helped.
