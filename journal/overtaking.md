@@ -15,6 +15,10 @@ All figures without another note are simulated: 48 + 48 ranks, 10 Gbps, 45 ms.
 | A sequence for each tag | Not built | Rejected. `MPI_ANY_TAG` needs the pair's order anyway, and a stream of collectives has a new tag for each call |
 | Match early only if every skipped message already has a receive | Not built | Rejected. No probe would ever wait, but a program that receives its fields one by one would gain nothing |
 | **Overtaking, with the skipped channels in the header** | 62 ms | Chosen |
+| … and [long control frames on one connection](control-lane-bursts.md) | 28.5 ms, with the exchange at 1.02 times the floor | Chosen |
+
+Through MPI, with 8 + 8 ranks at 2 Gbps on 12 cores of a busy machine, one run each gave 341 ms instead of 606. The protocol's part is gone there, but the ranks post for half a second before they
+send or probe anything: on 8 cores, the p99 was 599 ms, and that of the sends' own lateness 468 ms. The fields of `kilometer`, 30 GB at 100 Gbps, have a simulated p99 of 27.7 ms.
 
 ## The design
 
@@ -56,6 +60,17 @@ remove it from the queue with its data unsent.
 - The matcher keeps its entries in a ring, and builds an index only for the kind of pattern that has missed the first entry. It had four tree entries for each message.
 - Completion order is a link from each message to its channel's next, instead of a tree.
 - The sender indexes its waiting messages only at the first demand.
+
+**Incast.** Real processes: two MPI ranks send 150,000 messages each to one that receives after 8 s, with a `receive_buffer` of 128 MiB. An unmatched message has about 300 bytes of
+bookkeeping, so the whole envelope limit cannot fit beside a full buffer. The limit now falls as payload fills the buffer. The gains of that and of the smaller tables were not measured apart.
+
+| Growth of the receiver, MiB | Before the first receive: old, new | At the end: old, new |
+| --- | --- | --- |
+| Messages of 10 kB | 291, 151 | 393, 157 |
+| Messages of 1 kB | 308, 171 | 310, 197 |
+
+Shorter messages stay above 1.2 times the buffer. Credit cannot be revoked, and the bookkeeping of 112,000 stored payloads alone exceeds the allowance. Charging that to `receive_buffer` would
+close the gap, but programs may rely on the payload that the buffer holds.
 
 ## Tests
 
