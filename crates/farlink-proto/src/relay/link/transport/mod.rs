@@ -61,6 +61,8 @@ const UDP_CHUNK_LENGTH: u64 = 256 << 10;
 const MIN_WINDOW_CHUNK_LENGTH: u64 = 48 << 10;
 /// A backlog is long if it takes this many rounds, and so outlasts a chunk on a stream in slow start.
 const LONG_BACKLOG_ROUND_COUNT: f64 = 5.0;
+/// So is one of more bytes than this, which would cost too much processor time over QUIC.
+const MAX_SHORT_BACKLOG: u64 = 100_000_000;
 /// The delivery rate describes a transfer from this round on.
 const STEADY_ROUND_COUNT: u32 = 4;
 
@@ -209,8 +211,9 @@ impl LinkTransport {
         if !estimate.is_transferring(now) {
             self.idle_time = now;
         }
-        let has_long_backlog = sum_backlog() as f64
-            > LONG_BACKLOG_ROUND_COUNT * round_duration.as_secs_f64() * estimate.estimate_capacity();
+        let long_backlog = LONG_BACKLOG_ROUND_COUNT * round_duration.as_secs_f64() * estimate.estimate_capacity();
+        let backlog = sum_backlog();
+        let has_long_backlog = backlog > MAX_SHORT_BACKLOG.min(long_backlog as u64);
         if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
             self.comparison.add_sample(now, self.uses_udp, rate);
         }
@@ -225,6 +228,7 @@ impl LinkTransport {
 
         let tcp_window: u64 = peers.iter_mut().map(|peer| peer.get_streams_mut().update_windows(now)).sum();
         let transfer = Transfer {
+            has_backlog: backlog > 0,
             has_long_backlog,
             is_padded,
             idle_time: self.idle_time,

@@ -13,7 +13,7 @@ const FULL_WINDOW_GAIN: u64 = 2;
 const GROWN_WINDOW: u64 = 500_000;
 /// It has also ended after this many rounds with a long backlog, and for that many rounds after the backlog.
 const MAX_ROUND_COUNT: u32 = 10;
-const TAIL_ROUND_COUNT: u32 = 7;
+const TAIL_ROUND_COUNT: u32 = 4;
 /// A transfer without a long backlog grows the windows once it has run for this many rounds.
 const LONG_TRANSFER_ROUND_COUNT: u32 = 40;
 /// From this rate in bytes per second, or with timers that are this late, a relay has no processor time to spare.
@@ -22,6 +22,7 @@ const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(1);
 
 /// The present state of a link's traffic.
 pub(super) struct Transfer {
+    pub has_backlog: bool,
     pub has_long_backlog: bool,
     /// Whether padding measures the link.
     pub is_padded: bool,
@@ -49,7 +50,7 @@ impl SlowStart {
             (self.backlog_start, self.has_ended) = (now, false);
         }
         let is_udp_too_costly = estimate.get_rate() > MAX_UDP_RATE || transfer.scheduling_delay > MAX_SCHEDULING_DELAY;
-        if transfer.has_long_backlog {
+        if transfer.has_long_backlog || (self.has_ended && transfer.has_backlog) {
             self.backlog_time = now;
             self.has_ended |= now - self.backlog_start > MAX_ROUND_COUNT * round_duration || is_udp_too_costly;
         }
