@@ -377,7 +377,8 @@ impl<E: Engine + Send + 'static> Worker<E> {
         if let Err(error) = result {
             self.close_connection(id, error);
         }
-        caller.write_claimed_connections(&self.shared, &mut self.scratch);
+        let written_size = caller.write_claimed_connections(&self.shared, &mut self.scratch);
+        self.standby.iter_mut().for_each(|standby| standby.record_transfer(written_size));
     }
 
     /// Reads once and writes once, with one engine access between them.

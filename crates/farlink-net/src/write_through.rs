@@ -26,12 +26,14 @@ pub(crate) struct Caller {
     lanes: &'static [Lane],
     remaining_claim_count: usize,
     claims: VecDeque<(ConnectionId, Arc<Slot>)>,
+    /// The payload that it has written to them.
+    written_size: usize,
 }
 
 impl Caller {
     /// The thread claims connections of `lanes`. If there are any, it must call `write_claimed_connections`.
     pub fn new(worker: Option<usize>, lanes: &'static [Lane]) -> Self {
-        Self { worker, lanes, remaining_claim_count: MAX_CLAIM_COUNT, claims: VecDeque::new() }
+        Self { worker, lanes, remaining_claim_count: MAX_CLAIM_COUNT, claims: VecDeque::new(), written_size: 0 }
     }
 
     /// Returns whether this thread takes over the `Action::Wake` of the connection.
@@ -44,13 +46,14 @@ impl Caller {
         is_claimed
     }
 
-    /// What is left to do on a connection goes to its owner.
-    pub fn write_claimed_connections<E: Engine>(mut self, shared: &Shared<E>, scratch: &mut Scratch) {
+    /// What is left to do on a connection goes to its owner. Returns the bytes of payload that were written.
+    pub fn write_claimed_connections<E: Engine>(mut self, shared: &Shared<E>, scratch: &mut Scratch) -> usize {
         while let Some((id, slot)) = self.claims.pop_front() {
             if slot.borrow_connection(|connection| self.write_connection(shared, scratch, id, connection)) {
                 shared.access_state(self.worker, |state, _| state.send_command(id, Command::Wake(id)));
             }
         }
+        self.written_size
     }
 
     fn write_connection<E: Engine>(
@@ -68,6 +71,7 @@ impl Caller {
             let mut frames = Vec::new();
             connection.may_have_frame =
                 shared.access_as(self, |state, now| collect_frames(&mut state.engine, now, id, &mut frames));
+            self.written_size += frames.iter().map(Frame::get_payload_length).sum::<usize>();
             let result = connection.write_frames(scratch, frames);
             connection.error = result.and_then(|()| connection.transport.flush_records(scratch)).err();
         }

@@ -49,6 +49,12 @@ pub trait ReceiveBuffer: Any + Send {
 
     /// Stores verified bytes in native byte order. Ranges arrive in any order, each exactly once.
     fn write_range(&mut self, offset: u64, source: &[u8]);
+
+    /// Returns another handle of the same memory, if several threads may write disjoint ranges at once. It is dropped
+    /// before the receive completes.
+    fn share_buffer(&self) -> Option<Box<dyn ReceiveBuffer>> {
+        None
+    }
 }
 
 impl SendBuffer for Vec<u8> {

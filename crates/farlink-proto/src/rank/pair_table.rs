@@ -104,6 +104,7 @@ impl PairTable {
     pub fn update_pair<R>(&mut self, peer: u32, update: impl FnOnce(&mut Pair, &mut PairResources) -> R) -> Option<R> {
         let pair = self.pairs.get_mut(&peer)?;
         let old_key = pair.inbound.storage.compute_next_stored_bytes();
+        let old_demand = pair.get_bulk_demand();
         let result = update(pair, &mut self.resources);
         let new_key = pair.inbound.storage.compute_next_stored_bytes();
         if new_key != old_key {
@@ -124,10 +125,11 @@ impl PairTable {
             self.control_queue.insert(peer);
             self.has_new_output[output as usize] = true;
         }
-        if pair.get_bulk_demand() > 0 {
+        if let demand @ 1.. = pair.get_bulk_demand() {
             self.bulk_queue.insert(peer);
             self.resources.encoder.request_job(self.job.find_site_of_rank(peer));
-            self.has_new_output[Output::Demand as usize] = true;
+            // Each finished grant reports the demand, so only its growth is worth a wake-up of every bulk connection.
+            self.has_new_output[Output::Demand as usize] |= Some(demand.ilog2()) > old_demand.checked_ilog2();
         } else if self.bulk_queue.remove(&peer) && self.bulk_queue.is_empty() {
             self.resources.encoder.handle_empty_backlog();
         }
@@ -206,6 +208,8 @@ impl PairTable {
         };
         for peer in peers {
             self.update_pair(peer, |pair, resources| update(peer, pair, resources));
+            // The relays that may carry the pair's demand can have changed.
+            self.has_new_output[Output::Demand as usize] |= self.bulk_queue.contains(&peer);
         }
     }
 

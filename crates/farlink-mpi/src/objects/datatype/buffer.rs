@@ -214,4 +214,8 @@ impl ReceiveBuffer for Buffer {
             None => self.store_range(offset, source),
         }
     }
+
+    fn share_buffer(&self) -> Option<Box<dyn ReceiveBuffer>> {
+        self.find_contiguous_address().map(|_| Box::new(self.clone()) as _)
+    }
 }
