@@ -154,6 +154,7 @@ impl Grants {
 
     pub fn issue_grants(&mut self, now: Time, context: &mut Context, site: usize, plan: GrantPlan) {
         let scheduler = &mut self.schedulers[site];
+        scheduler.slack.record_link(now, plan.delivery_rate, plan.capacity);
         let slack = scheduler.slack.compute_slack(now, plan.queue_duration);
         let may_add_step = scheduler.slack.check_growth(now, plan.delivery_rate, plan.capacity);
         let limit = plan.target.min(plan.limit.saturating_sub(scheduler.expired_bytes));

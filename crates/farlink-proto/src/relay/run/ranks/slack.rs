@@ -28,6 +28,24 @@ const MIN_MEASURED_DURATION: Duration = Duration::from_millis(300);
 /// transfer has bytes and gains a few percent, so its page faults are spread over many exchanges.
 const GROWTH_INTERVAL: u64 = 8;
 
+/// Above this capacity, in bytes per second, processors limit a transfer as often as the link does.
+const MIN_FAST_CAPACITY: f64 = 1.5e9;
+/// A queue at a fast link counts once that link has been full for this long, which is several times what it takes to
+/// notice that encoding has emptied it.
+const MIN_FULL_DURATION: Duration = Duration::from_millis(300);
+
+/// What a fast link could carry. Its estimate falls when hosts are short of processors, and frames then queue as if the
+/// link were the limit. Encoding would lower the estimate further, and so justify itself.
+#[derive(Clone, Copy)]
+struct FastLink {
+    /// The highest recent capacity, which decays like the peak rate.
+    peak_capacity: f64,
+    capacity: f64,
+    update_time: Time,
+    /// When the link last delivered less than `FULL_UTILIZATION` of `peak_capacity`.
+    underuse_time: Time,
+}
+
 /// Follows a hypothetical link that carries the same frames uncompressed.
 ///
 /// A short queue does not show that compression costs time: it is also the result of compression that works. But while
@@ -44,11 +62,30 @@ pub(super) struct SlackMeter {
     transfer_start: Time,
     previous_transfer_duration: Duration,
     check_count: u64,
+    fast_link: Option<FastLink>,
 }
 
 impl SlackMeter {
+    /// Records the `delivery_rate` and the estimated `capacity` of the whole link.
+    pub fn record_link(&mut self, now: Time, delivery_rate: f64, capacity: f64) {
+        let initial = FastLink { peak_capacity: capacity, capacity, update_time: now, underuse_time: now };
+        let FastLink { peak_capacity, update_time, underuse_time, .. } = self.fast_link.unwrap_or(initial);
+        let is_transferring = now - self.raw_finish_time < TRANSFER_GAP;
+        let duration = if is_transferring { (now - update_time).min(TRANSFER_GAP) } else { Duration::ZERO };
+        let peak_capacity = capacity.max(peak_capacity * (1.0 - duration.div_duration_f64(PEAK_DECAY_TIME)));
+        let is_full = is_transferring && delivery_rate >= FULL_UTILIZATION * peak_capacity;
+        let underuse_time = if is_full { underuse_time } else { now };
+        self.fast_link = (capacity >= MIN_FAST_CAPACITY).then_some(FastLink {
+            peak_capacity,
+            capacity,
+            update_time: now,
+            underuse_time,
+        });
+    }
+
     /// Records a frame of `raw_length` bytes before compression, for a link of `rate` bytes per second.
     pub fn record_frame(&mut self, now: Time, raw_length: u64, rate: f64) {
+        let rate = rate * self.fast_link.map_or(1.0, |link| link.peak_capacity / link.capacity);
         let duration = Duration::from_secs_f64((raw_length as f64 / rate).min(MAX_LEAD.as_secs_f64()));
         self.raw_finish_time = (self.raw_finish_time.max(now) + duration).min(now + MAX_LEAD);
         self.no_slack_since = (self.raw_finish_time - now < 2 * MIN_SLACK).then(|| self.no_slack_since.unwrap_or(now));
@@ -72,6 +109,8 @@ impl SlackMeter {
 
     /// Returns half of the time for which either link stays busy. The other half covers the frame's way to the relay.
     pub fn compute_slack(&self, now: Time, queue_duration: Duration) -> Duration {
+        let is_underused = self.fast_link.is_some_and(|link| now - link.underuse_time < MIN_FULL_DURATION);
+        let queue_duration = if is_underused { Duration::ZERO } else { queue_duration };
         let slack = queue_duration.max(self.raw_finish_time - now) / 2;
         let slack = if self.had_slack { slack.max(GRACE_SLACK) } else { slack };
         if slack < MIN_SLACK { Duration::ZERO } else { slack.min(MAX_SLACK) }
@@ -89,6 +128,28 @@ mod tests {
             meter.record_frame(now, raw_rate / 1000, 1e9);
         }
         meter.compute_slack(now, Duration::ZERO)
+    }
+
+    /// Returns the slack beside a queue of 20 ms, after a second in which a link that has been measured at `peak_capacity`
+    /// is estimated at, and delivers, `capacity`. Ranks supply `ratio` times as many raw bytes.
+    fn run_queued_transfer(peak_capacity: f64, capacity: f64, ratio: f64) -> Duration {
+        let (mut meter, mut now) = (SlackMeter::default(), Time(0) + Duration::from_secs(1));
+        meter.record_link(now, 0.0, peak_capacity);
+        for _ in 0..1000 {
+            now = now + Duration::from_millis(1);
+            meter.record_link(now, capacity, capacity);
+            meter.record_frame(now, (ratio * capacity / 1000.0) as u64, capacity);
+        }
+        meter.compute_slack(now, Duration::from_millis(20))
+    }
+
+    #[test]
+    fn fast_link_has_slack_only_while_ranks_keep_up_with_its_peak() {
+        assert_eq!(run_queued_transfer(12e9, 4e9, 1.0), Duration::ZERO);
+        assert_eq!(run_queued_transfer(12e9, 4e9, 1.7), Duration::ZERO);
+        assert_eq!(run_queued_transfer(12e9, 12e9, 1.0), Duration::from_millis(10));
+        assert_eq!(run_queued_transfer(12e9, 9e9, 1.7), MAX_SLACK);
+        assert_eq!(run_queued_transfer(12e9, 1e9, 1.0), Duration::from_millis(10));
     }
 
     #[test]
