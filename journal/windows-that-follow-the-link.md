@@ -83,3 +83,11 @@ cause of the last second of transfers. A blocking sender whose `send_buffer` is 
 
 The base `send_buffer` and `receive_buffer` decide which programs can complete, so they must not depend on the node. The defaults that can reach
 1 GiB a rank, compression history and the growth of `send_buffer`, share a quarter of the node's memory.
+
+## Real sockets
+
+With the memory and the heartbeats alone, one run each on 32 cores of a contended host, later exchanges took 1.8 to 2.0 floors in `25-gbps`, 2.4 to 2.6 in `40-gbps`
+and 4.2 to 4.3 in `kilometer`. Processors were the limit: ranks took 1.7 to 1.8 CPU-seconds for each GB, and relays 1.0. With processors to spare, one direction of 25 Gbps
+took 1.03 to 1.12. So the windows' gain at 100 Gbps is simulated only.
+
+Through a paused rank and a paused relay on a link of 25 Gbps, a relay peaked at 80 MiB of a given 128 MiB, and at 196 MiB without a setting, socket buffers included.
