@@ -31,6 +31,8 @@ const MIN_SLOW_CHUNK_LENGTH: u64 = 1 << 10;
 /// Otherwise it takes this long at the pacing rate, and has at least that length.
 const CHUNK_DURATION: Duration = Duration::from_micros(2000);
 pub(super) const MIN_CHUNK_LENGTH: u64 = 8 << 10;
+/// A frame of this length fits the largest packet of BIG TCP. The rest of a longer one would wait for TCP's pacing timer.
+const MAX_CHUNK_LENGTH: u64 = 504 << 10;
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
 const GRANT_HORIZON: Duration = Duration::from_millis(40);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
@@ -310,7 +312,7 @@ impl LinkEstimate {
             return ((capacity.max(self.peak_capacity) * SLOW_CHUNK_DURATION.as_secs_f64()) as u64)
                 .clamp(MIN_SLOW_CHUNK_LENGTH, MIN_CHUNK_LENGTH);
         }
-        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length)
+        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length.min(MAX_CHUNK_LENGTH))
     }
 
     /// Returns the bytes that grants and queued frames should cover.

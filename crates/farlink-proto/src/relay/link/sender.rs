@@ -229,16 +229,26 @@ fn select_stream(
         let window = peer.get_session().get_heartbeat().map_or(0, |heartbeat| heartbeat.window);
         (peer.get_streams().get_unconfirmed_bytes() as f64) < fraction * window as f64
     };
-    let streams = candidates.filter(has_window).flat_map(|(index, peer)| {
-        let is_idle = |id| context.table.get_connection(id).is_some_and(|connection| connection.is_idle);
+    let mut selection: Option<(_, _, _, _)> = None;
+    for (index, peer) in candidates.filter(has_window) {
         let delivery_bytes = peer.get_session().get_heartbeat().map_or(0, |heartbeat| heartbeat.delivery_bytes);
         let bytes =
             delivery_bytes.saturating_add(peer.get_streams().get_unconfirmed_bytes() + estimate.get_chunk_length());
         let load = (retry_index != Some(index), (bytes as f64 / peer.get_session().get_weight()) as u64);
-        let streams = peer.get_streams().iter_usable_streams(estimate.get_chunk_length());
-        streams.filter(move |(id, _)| is_idle(*id)).map(move |(id, stream_load)| (load, stream_load, index, id))
-    });
-    streams.min().map(|(_, _, index, id)| (index, id)).ok_or(Blockage::NoStream)
+        if selection.is_some_and(|(least_load, ..)| least_load < load) {
+            continue;
+        }
+        for (id, stream_load) in peer.get_streams().iter_usable_streams(estimate.get_chunk_length()) {
+            // The lookup comes last, because a fast link has hundreds of streams.
+            let candidate = (load, stream_load, index, id);
+            if selection.is_none_or(|least| candidate < least)
+                && context.table.get_connection(id).is_some_and(|connection| connection.is_idle)
+            {
+                selection = Some(candidate);
+            }
+        }
+    }
+    selection.map(|(_, _, index, id)| (index, id)).ok_or(Blockage::NoStream)
 }
 
 pub(super) fn create_padding(length: u64) -> Frame {
