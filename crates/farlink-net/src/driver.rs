@@ -50,7 +50,10 @@ impl DriverOptions {
 
     /// Returns the settings for a rank: no listener, and one thread unless the rank carries much of a fast link.
     pub fn new(job: Arc<Job>, secret: &Secret) -> Self {
-        let credentials = Credentials::derive_from_secret(secret.as_bytes());
+        Self::create_for_rank(job, Credentials::derive_from_secret(secret.as_bytes()))
+    }
+
+    pub(crate) fn create_for_rank(job: Arc<Job>, credentials: Credentials) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
         let relay_count = job.sites.iter().map(|site| site.relays.len()).max().unwrap_or(0);
         let bulk_worker_count =

@@ -77,7 +77,6 @@ fn start_forwarder(
         Listener { socket: ListenSocket::Unix(UnixListener::from_std(socket.into()).into()), network: Network::Lan };
     let (job, credentials) = (job.clone(), credentials.clone());
     let engine = ForwarderEngine::new(&job, site);
-    let options =
-        DriverOptions { job, credentials, bulk_worker_count: 1, bulk_start_rate: 0, listeners: vec![listener] };
+    let options = DriverOptions { listeners: vec![listener], ..DriverOptions::create_for_rank(job, credentials) };
     Driver::start(engine, options, |_, _| ())
 }
