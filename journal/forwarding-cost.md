@@ -1,0 +1,69 @@
+# A relay's processor time for each byte
+
+## Problem
+
+A relay took 0.69 to 0.82 CPU-seconds for each GB of `farlink bench --case kilometer`, against a roofline of 0.15 for `splice` and a target of 0.22.
+The [delay line](delay-line.md) took 0.7 under Farlink and 0.23 under bare TCP. [relay-cpu.md](relay-cpu.md) has the earlier steps.
+
+Figures marked *shared* are from 8 pinned cores of a 32-core EPYC virtual machine with AVX-512, whose other cores were compiling. Equal runs there
+differ by up to 50%, so counts of events were more useful than times. Those runs have one relay a site, 6 + 6 ranks, and 3 GB of the kilometer case
+one way. Figures marked *idle* are from otherwise idle 32-core virtual machines. Each figure is one run, unless two are given.
+
+## What the counts showed
+
+The profile was flat: no function had 9%, and all of user space 20%. The tracepoints `raw_syscalls:sys_enter`, `net:net_dev_xmit` and
+`timer:hrtimer_expire_entry` showed more. A GB was about 2,000 frames, so short frames were not the cause, which had been the first guess.
+
+**Nearly every data packet on the wide area had 69,698 bytes**, although the interface takes 512 KiB. That is 17 pages and the headers. `splice` passes a
+socket single pages, which the kernel does not merge, and a packet holds 17 fragments. A copy fills fragments of 32 KiB. So `splice` made eight packets of a
+frame, each with a pacing timer of BBR, an acknowledgment, and two passes through the delay line.
+
+| For each GB | Before, with the warm-up's padding | After the first five changes |
+| --- | --- | --- |
+| Wide-area data packets | About 15,000 | 3,500 |
+| Their acknowledgments | 10,200 | 3,000 |
+| Pacing timers of TCP | 11,500 | 1,500 |
+| `pipe2`, first and second relay | 2,200 and 2,300 | Below 40 and 120 |
+| Context switches, first and second relay | 6,000 and 7,300 | 2,300 and 4,000 |
+
+## Changes
+
+| Change | Reason |
+| --- | --- |
+| Pipes are reused, start with 16 slots and double when full | Creating, resizing and closing took 8 to 9% of a relay. The quota counts slots, and a frame in fragments of 32 KiB needs 32, not 256. So the same 48 MiB hold 384 frames instead of 48, and the copying fallback is rare |
+| One `sendmsg` for the header, a ciphertext in memory and the record | Three calls before, also in ranks |
+| The relay copies toward an interface with BIG TCP, just before the write | Above. A frame waits in its pipe, so the copy's buffer is in the cache. On an ordinary interface, 68 KiB fill a packet, and `splice` stays |
+| Loaded bulk workers and the pacer's timer wake less often | A frame raised about three wake-ups in each relay |
+| The testbed's bridge calls no netfilter hooks | A switch's time is not the sender's. This is a correction of the testbed, not a gain of Farlink |
+| Chunks have 504 KiB | The last 5 KiB of a frame of 512 KiB were a packet of their own, behind the pacing timer |
+| The idle buffers follow the relay's budget | They were limited to 16 MiB, and the fallback faulted fresh pages |
+
+RESULTS
+
+## Designs that lost
+
+| Design | Result |
+| --- | --- |
+| Copying in both relays, which needs no pipes | *Idle*, without AVX-512: 1.00 to 1.04 s/GB in the first site's relays, against 0.66 to 0.70. The kernel's copy was the largest entry of that machine's profile |
+| Frames of 1,000 and 2,048 KiB | *Idle*: relays 0.59 to 0.67 and 0.66 to 0.70, against 0.66 to 0.70. All stages together took 5.15 and 5.81 s/GB, against 5.26, and control p99 doubled. *Shared*, the first relay fell from 0.36 to 0.28, and the total did not change |
+| BIG TCP on the testbed's LAN | *Idle*: relays 0.66 to 0.70, against 0.72 to 0.80. *Shared*: all stages 2.21, against 2.27. A cluster's LAN has packets of 64 KiB by default, so it would only flatter the benchmark |
+
+Not built: `MSG_ZEROCOPY` merges the fragments of huge pages, but local delivery copies them anyway. Leaving a frame in the rank's socket until a
+stream can take it saves one `splice` of about 5%, and would hold the rank's reports behind it.
+
+## The forwarder
+
+A rank copied each frame twice for the Unix socket, and the forwarder copied it out, encrypted or decrypted it, and copied it again, on one thread. Now the
+Unix socket carries the same sections as TCP, between records without encryption. The rank seals, and the forwarder splices like a relay. It blocks `SIGPIPE`
+on its threads, because `splice` has no `MSG_NOSIGNAL`. Under load it starts a thread for each relay.
+
+`kilometer-shared` had one forwarder for a site's 24 ranks. It now has one for four.
+
+| *Shared*, 8 + 8 ranks, two relays a site, BBR | Gbps | Sender, s/GB | Receiver, s/GB |
+| --- | --- | --- | --- |
+| Before all changes of this page, one forwarder a site | 4.8 | 2.01 | 1.71 |
+| After, two forwarders a site, each still with one bulk thread | 10.6, 11.0 | 1.15, 1.21 | 0.90, 0.94 |
+| After, `direct` attachment | 16.5 | 0.78 | 0.61 |
+
+The ranks' figures include the forwarder, which therefore adds 0.3 to 0.4 s/GB at each end. Its largest entry is `splice` to the Unix socket, which
+sends 64 KiB at a time and wakes the rank for each. Shared memory between rank and forwarder would remove that hop; it was not built.
