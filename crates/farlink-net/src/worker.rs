@@ -18,7 +18,7 @@ use crate::connection::{Connection, Transport};
 use crate::forwarder::ForwarderHost;
 use crate::moderation::WakeModeration;
 use crate::probe::ProbeTransport;
-use crate::sealed::SectionSocket;
+use crate::sealed::{SectionSocket, close_idle_pipes};
 use crate::shared::{Command, Protocol, Shared, State, TIMER_TOKEN, Target};
 use crate::slot::Slot;
 use crate::stream::{FrameStream, Input, Scratch};
@@ -171,6 +171,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
             // Timers run after input, so that a thread that was descheduled does not mistake its delay for silence.
             if events.iter().any(|event| event.token() == TIMER_TOKEN) {
                 self.access_state(State::run_timers);
+                close_idle_pipes();
             }
             if let Some(standby) = self.standby.take_if(|standby| standby.remaining_size == 0) {
                 self.offload_bulk_connections(standby.workers);

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use self::cipher::Encryptor;
 pub(crate) use self::detached::{attach_ciphertext, read_sealed_length, take_ciphertext};
 use self::pipe::Pipe;
+pub(crate) use self::pipe::close_idle_pipes;
 pub use self::pipe::{get_piped_bytes, get_spliced_bytes};
 pub(crate) use self::socket::{SectionSocket, encode_plain_records};
 

@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -18,6 +19,7 @@ use rustix::process::{Resource, getrlimit};
 const MAX_TOTAL_SIZE: usize = 48 << 20;
 /// The part of `MAX_TOTAL_SIZE` that empty pipes may keep.
 const MAX_IDLE_SIZE: usize = 8 << 20;
+const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The kernel's default size, with pages of 4 KiB.
 const INITIAL_SIZE: usize = 64 << 10;
 /// A pipe grows to this multiple of the ciphertext's length. It is then full only if the fragments use less than half
@@ -30,7 +32,8 @@ static MAX_PIPE_COUNT: LazyLock<usize> =
     LazyLock::new(|| (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_PER_PIPE) as usize);
 static PIPE_COUNT: AtomicUsize = AtomicUsize::new(0);
 static TOTAL_SIZE: AtomicUsize = AtomicUsize::new(0);
-static IDLE_PIPES: Mutex<Vec<KernelPipe>> = Mutex::new(Vec::new());
+/// Each with the time of its release, the oldest first.
+static IDLE_PIPES: Mutex<Vec<(Instant, KernelPipe)>> = Mutex::new(Vec::new());
 static PIPED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static SPLICED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -42,6 +45,13 @@ pub fn get_piped_bytes() -> u64 {
 /// Returns the total bytes that this process has moved from pipes to sockets.
 pub fn get_spliced_bytes() -> u64 {
     SPLICED_BYTES.load(Ordering::Relaxed)
+}
+
+/// Closes the pipes that have been unused for `IDLE_TIMEOUT`, so that an idle process holds none.
+pub(crate) fn close_idle_pipes() {
+    let mut idle_pipes = IDLE_PIPES.lock();
+    let expired_count = idle_pipes.iter().take_while(|(time, _)| time.elapsed() >= IDLE_TIMEOUT).count();
+    idle_pipes.drain(..expired_count);
 }
 
 /// An `amount` that is added to `counter` until the reservation is dropped.
@@ -101,7 +111,7 @@ pub(super) struct Pipe {
 impl Pipe {
     /// Returns a pipe for `length` bytes, unless a limit on descriptors or pipe sizes is reached.
     pub fn acquire_pipe(length: usize) -> Option<Self> {
-        let idle_pipe = IDLE_PIPES.lock().pop();
+        let idle_pipe = IDLE_PIPES.lock().pop().map(|(_, kernel_pipe)| kernel_pipe);
         let mut kernel_pipe = idle_pipe.or_else(KernelPipe::create_pipe)?;
         let max_size = (SIZE_FACTOR * length).next_power_of_two();
         if kernel_pipe.size.amount > max_size {
@@ -170,8 +180,9 @@ impl Drop for Pipe {
         self.record_removal(self.length);
         let Some(kernel_pipe) = empty_pipe else { return };
         let mut idle_pipes = IDLE_PIPES.lock();
-        if idle_pipes.iter().chain([&kernel_pipe]).map(|pipe| pipe.size.amount).sum::<usize>() <= MAX_IDLE_SIZE {
-            idle_pipes.push(kernel_pipe);
+        if idle_pipes.iter().map(|(_, pipe)| pipe.size.amount).sum::<usize>() + kernel_pipe.size.amount <= MAX_IDLE_SIZE
+        {
+            idle_pipes.push((Instant::now(), kernel_pipe));
         }
     }
 }
