@@ -28,7 +28,6 @@ mod error;
 mod fork;
 mod forwarder;
 mod interface_flags;
-mod moderation;
 mod name_servers;
 mod offload;
 mod operator;

@@ -16,7 +16,6 @@ use crate::assignment::CONTROL_WORKER;
 use crate::carrier::{CarrierMonitor, silence_socket};
 use crate::connection::{Connection, Transport};
 use crate::forwarder::ForwarderHost;
-use crate::moderation::WakeModeration;
 use crate::probe::ProbeTransport;
 use crate::sealed::{SectionSocket, close_idle_pipes};
 use crate::shared::{Command, Protocol, Shared, State, TIMER_TOKEN, Target};
@@ -76,7 +75,6 @@ pub(crate) struct Worker<E> {
     deferring_connections: FxHashSet<ConnectionId>,
     read_deadline: Instant,
     scratch: Scratch,
-    moderation: WakeModeration,
     stop_deadline: Option<Instant>,
     standby: Option<Standby<E>>,
     forwarder: ForwarderHost,
@@ -95,7 +93,6 @@ impl<E: Engine + Send + 'static> Worker<E> {
             deferring_connections: FxHashSet::default(),
             read_deadline: Instant::now(),
             scratch: Scratch::default(),
-            moderation: WakeModeration::new(Instant::now()),
             stop_deadline: None,
             standby: None,
             forwarder: ForwarderHost::default(),
@@ -131,11 +128,6 @@ impl<E: Engine + Send + 'static> Worker<E> {
         let mut events = Events::with_capacity(256);
         let (mut commands, mut round) = (Vec::new(), VecDeque::new());
         loop {
-            if self.index != CONTROL_WORKER && self.ready_queue.is_empty() && round.is_empty() {
-                self.moderation
-                    .compute_sleep_duration(Instant::now())
-                    .inspect(|duration| std::thread::sleep(*duration));
-            }
             let read_delay = self.read_deferred_input();
             let has_ready_connection = !self.ready_queue.is_empty() || !round.is_empty();
             self.shared.take_commands(self.index, !has_ready_connection, &mut commands);
@@ -154,9 +146,6 @@ impl<E: Engine + Send + 'static> Worker<E> {
             match self.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result.expect("the epoll descriptor is valid"),
-            }
-            if !has_ready_connection {
-                self.moderation.record_wake_up(Instant::now());
             }
             if let Some(monitor) =
                 carrier_monitor.as_ref().filter(|_| events.iter().any(|event| event.token() == CARRIER_TOKEN))
@@ -430,10 +419,8 @@ impl<E: Engine + Send + 'static> Worker<E> {
                 }
             });
         }
-        if connection.lane == Some(Lane::Bulk) {
-            let size = input.byte_count + frames.iter().map(Frame::get_length).sum::<usize>();
-            self.moderation.record_transfer(size, connection.transport.get_tcp_stream().is_some());
-            self.standby.iter_mut().for_each(|standby| standby.record_transfer(size));
+        if let Some(standby) = self.standby.as_mut().filter(|_| connection.lane == Some(Lane::Bulk)) {
+            standby.record_transfer(input.byte_count + frames.iter().map(Frame::get_length).sum::<usize>());
         }
         result.and_then(|()| connection.write_frames(&mut self.scratch, frames))
     }
