@@ -94,7 +94,12 @@ With model fields at 100 Gbps on 12 cores (1.5 GB out, 0.6 GB back), an exchange
 compression. Short of processors, the rate estimate falls and frames queue. That started the encoders, which lowered the
 estimate further, so they always seemed to be ahead of the link. Above 12 Gbps the comparison now uses the link's peak capacity, and a queue
 counts only after the link has been full for 0.3 s. On 16 cores the exchange then took 0.54–0.62 s against 0.51–0.58.
-Slower links are unchanged. The cost: after a fast link has halved, compression can stay off for 20 s of transfers.
+At 5 Gbps with 16 + 16 ranks, 38% were saved before and after. The cost: after a fast link has halved, compression can stay off for 20 s of transfers.
+
+## Computing ranks
+
+`kilometer-lagged`, scaled to 2 + 2 ranks on 8 cores with 2 s of computation, lost 35% before these changes
+and 25% after them, together with those to relays and posting. A rank's other threads used 0.86 and 0.65 s.
 
 ## The limit
 
@@ -108,5 +113,5 @@ Slower links are unchanged. The cost: after a fast link has halved, compression 
 | TCP, with the other end's input in soft interrupts | 0.16–0.18 | 0.07 |
 | Writing an acknowledgment and a report for each frame | | 0.05 |
 
-The first three rows alone are 0.21 and 0.22 here, and TCP adds 0.17 and 0.07. What remains to try is to confirm several frames
+The whole case was not run on an idle machine. The first three rows alone are 0.21 and 0.22 here, and TCP adds 0.17 and 0.07. What remains to try is to confirm several frames
 with one report, and to encrypt into the socket in parts that stay in the cache.
