@@ -32,7 +32,7 @@ at several commits of this work. Times are exchanges 2 and 3 over the floor. **N
 | The same with BBR | QUIC, selected | 1.05, 1.04 | 2.5 | 45 | 1.06 |
 | `loss-without-udp` | TCP, more streams | 1.18, 1.21; 1.23, 1.17 with 5% late packets | 3.3 | 70 | 1.3 |
 | `high-loss`, 1% | QUIC | 1.11, 1.09 | 2.4 | 56 | 1.15 |
-| `long-loss`, 150 ms | QUIC | 1.26, 1.26 | 2.7 | 102 | **1.15, missed** |
+| `long-loss`, 150 ms | QUIC | 1.26, 1.26; 1.47, 1.29 | 2.7 | 102 | **1.15, missed** |
 | `firewall`, without UDP | TCP, more streams | 1.16, 1.22; 1.31, 1.32 with 8% late packets | 3.7, 4.1 | 68 | **1.2, not shown** |
 | No window scaling, UDP open, 1 Gbps, 50 MB | QUIC | 1.03 | | | 1.2 |
 | `policer`, 40 Mbps a flow | Selected | 1.07, 1.24 | 2.7 | 100 | 1.2 |
@@ -42,8 +42,9 @@ at several commits of this work. Times are exchanges 2 and 3 over the floor. **N
 
 So many TCP streams are the fallback, and QUIC the choice: under loss it is faster, cheaper and smaller. In the simulator at 400 Mbps, the
 firewall without UDP takes 1.02 to 1.05. The first exchange is slower where streams must still be added: 1.6 to 1.9 behind the firewall,
-1.4 behind the policer, and 1.7 at 150 ms. At 150 ms, a repair of the last chunks adds one or two round trips, which are 6 to 12% of this
-short exchange. The remainder was not profiled. Even QUIC alone takes 1.02 on the clean link.
+1.4 behind the policer, and 1.7 at 150 ms. At 150 ms the rate is the main cause: the clean link took 1.11 to 1.20 even with BBR, and the lossy one
+1.10 to 1.15 with `--udp --max-rate 1980Mbps`. `--udp` alone took 1.13 to 1.19, against 1.10 to 1.13 before this work, and a second run of the
+default 1.29 to 1.61. Why the default is slower there than `--udp` is **open**. Even QUIC alone takes 1.02 on the clean link.
 
 **Other users' flows.** 1 Gbps, CUBIC on both, four cores, one run each. The figures are our last exchange, and their rate.
 
