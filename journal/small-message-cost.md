@@ -57,7 +57,8 @@ On 12 cores at 2 Gbps the p99 fell from 166 ms to 49 and 54.
 | Case | Result | Target |
 | --- | --- | --- |
 | `message-rate` | 353,000, 469,000 and 471,000 a second | 750,000 |
-| `relay-message-rate` | 1.6, 1.7 and 2.0 million a second | 3 million |
+| `relay-message-rate` with 16 pairs | 1.6, 1.7 and 2.0 million a second | 3 million |
+| … with its 144 pairs, on a contended host | 2.3, 1.4 and 1.3 million | |
 | `broadcast-rate` | 110,000 to 135,000 a second | 300,000 |
 | The Rust API, 480 + 480 ranks: control p99 | 37 ms (one run) | 40 |
 | `coupled`: control p99 | 42 and 38 ms; median 27.3 | 30 |
@@ -67,7 +68,8 @@ On 12 cores at 2 Gbps the p99 fell from 166 ms to 49 and 54.
 
 - *One pair* uses 2.3 to 3.4 µs at each end. A receive still has five allocations: the MPI request, its operation, the endpoint's request, the buffer and
   the sink. `malloc` and `free` were 15% of the receiver, and the look-ups of handles 9%. One slab entry for all five was not built.
-- *One relay* uses 0.5 to 0.7 µs a message over all its threads, since a flood takes the bulk lane. The 24 ranks use 6 to 7 µs, so they limit that case.
+- *One relay* uses 0.5 to 0.7 µs a message over all its threads, since a flood takes the bulk lane. Sender and receiver together use 6 to 7 µs, and probably limit that case.
   A second control thread was not built. With one message between each of 100 × 100 pairs, 44% of the control thread is reads, writes and `epoll_wait`.
 - *Broadcasts* are steady. One pair makes 270,000 a second on loopback. Each call builds a schedule, and each of its sends has a request and a waker.
-- *`480-ranks`*: the cause is not known. With 180 + 180 ranks on 12 cores, the slowest 5% took up to 148 ms in the first 0.1 s of an exchange, and mostly 31 to 38 afterwards.
+- *`480-ranks`* is worse than the earlier 319 to 526 ms, and the cause is not known. In a second run, on a contended host, the p99 was 6.2 s, and that of the sends' lateness 6.0 s:
+  some ranks begin seconds late. One candidate is the program's start message, from one rank to all others, which as a flood has no copies. With 180 + 180 ranks on 12 cores, the slowest 5% took up to 148 ms in the first 0.1 s of an exchange, and mostly 31 to 38 afterwards.

@@ -15,7 +15,7 @@ const COMMON_OPTIONS: &str = "--unprivileged --exchanges 4";
 const KILOMETER: &str =
     "--rate 100Gbps --bytes 30GB --return-bytes 13GB --shape surface-fields --relays 4 --ranks 24 --idle 1550ms";
 const ONE_PAIR: &str = "--rate 100Gbps --ranks 1 --shape one-pair --return-bytes 0 --control-messages 0";
-const MANY_PAIRS: &str = "--shape equal --ranks 12 --pairs 16 --relays 1 --round-trip 1ms";
+const MANY_PAIRS: &str = "--shape equal --ranks 12 --pairs 144 --relays 1 --round-trip 1ms";
 const SHORT_MESSAGES: &str = "--shape equal --messages-per-pair 1 --control-messages 0 --wait waitall";
 const LOSSY: &str = "--mtu 1500 --without-bbr";
 
@@ -30,7 +30,7 @@ const CASES: [(&str, &[&str]); 28] = [
     ("one-pair", &[ONE_PAIR, "--relays 4 --bytes 8GB --messages-per-pair 128"]),
     ("one-pair-blocking", &[ONE_PAIR, "--relays 4 --bytes 4GB --messages-per-pair 4000 --blocking-sends"]),
     ("message-rate", &[ONE_PAIR, "--rate 10Gbps --bytes 32MB --messages-per-pair 500000"]),
-    ("relay-message-rate", &[ONE_PAIR, MANY_PAIRS, "--bytes 128MB --messages-per-pair 125000"]),
+    ("relay-message-rate", &[ONE_PAIR, MANY_PAIRS, "--bytes 120MB --messages-per-pair 13000"]),
     ("broadcast-rate", &[ONE_PAIR, "--rate 10Gbps --ranks 4 --bytes 8MB --messages-per-pair 1000000 --broadcasts"]),
     ("coupled", &["--rate 10Gbps --bytes 3GB --ranks 48"]),
     ("480-ranks", &["--ranks 480 --poll-interval 5ms"]),
