@@ -119,7 +119,9 @@ fn fast_sender_stays_within_the_budgets() {
 
 #[test]
 fn probes_and_cancellations_see_the_messages_that_a_received_one_has_overtaken() {
-    Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "overtaking.c", &[]).expect_success("", &[]);
+    let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "overtaking.c", &[]);
+    fixture.link_rate = "100 Mbps";
+    fixture.expect_success("failure_timeout = '2m'", &[]);
 }
 
 const ENDURANCE_PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/endurance/exchange.c");
