@@ -144,7 +144,11 @@ impl Runs {
             Some(clock) => {
                 context.clock.correct_time(Some(now + clock.observe_run_time(now, reading, run_time, max_delay)));
             }
-            None => run.clock = max_delay.map(|delay| RelayRunClock::new(now, reading, run_time, delay)),
+            // A rank's first heartbeat to a new relay has no `send_time`, and must already limit the dates of reports.
+            None => {
+                let max_delay = max_delay.unwrap_or(now - context.start_time);
+                run.clock = Some(RelayRunClock::new(now, reading, run_time, max_delay));
+            }
         }
     }
 
