@@ -1,4 +1,4 @@
-# A slow gateway can cost more than its share (open)
+# A slow gateway can cost more than its share
 
 **Found by** running the scenario of `slow_gateway_costs_only_its_share` under other seeds than its one. All figures are simulated.
 
@@ -25,4 +25,7 @@ None was kept. Each leaves the bug, and none was measured with kernel TCP, or be
 
 **Wrong guess.** The frozen estimate looked like the only cause. It explains six of the ten seeds.
 
-**Test.** `known_issue_slow_gateway_can_cost_more_than_its_share` searches 200 seeds. `slow_gateway_costs_only_its_share` still has one seed, so a change that moves its trace can fail it.
+**Fix.** The [model-based controller](rate-controller-model.md) has a model of each gateway, and its shares follow the delivery rates. With its first version, the search of 200 seeds
+found none.
+
+**Test.** `slow_gateway_costs_only_its_share` now has 24 seeds.

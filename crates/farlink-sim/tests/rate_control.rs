@@ -2,20 +2,27 @@
 
 mod seeds;
 
-use rayon::prelude::*;
-
 use self::seeds::{run_seeds, simulate_text};
 
-/// Returns each exchange's time divided by the floor of a 400 Mbps link.
-fn compute_floor_ratios(seed: u64, relay_count: usize, link: &str, faults: &str) -> Vec<f64> {
-    let create_site = |name| format!(r#"{{ name = "{name}", ranks = 8, relays = {relay_count}, start_delay = "4s" }}"#);
+/// Returns each exchange's time divided by the floor, for exchanges of 2.4 s at `megabits_per_second` that start
+/// `start_delay` after the relays.
+fn simulate_exchanges(
+    seed: u64,
+    (megabits_per_second, start_delay): (u64, &str),
+    relay_count: usize,
+    link: &str,
+    faults: &str,
+) -> Vec<f64> {
+    let create_site =
+        |name| format!(r#"{{ name = "{name}", ranks = 8, relays = {relay_count}, start_delay = "{start_delay}" }}"#);
     let text = format!(
         r#"site = [{}, {}]
-        link = {{ rate = "400 Mbps", {link} }}
-        workload = {{ exchanges = 3, bytes = "120 MB", pairs = 20, control_messages = 100 }}
+        link = {{ rate = "{megabits_per_second} Mbps", {link} }}
+        workload = {{ exchanges = 3, bytes = "{} MB", pairs = 20, control_messages = 100 }}
         fault = [{faults}]"#,
         create_site("a"),
-        create_site("b")
+        create_site("b"),
+        megabits_per_second * 3 / 10
     );
     simulate_text(seed, &text)
         .measurements
@@ -23,6 +30,11 @@ fn compute_floor_ratios(seed: u64, relay_count: usize, link: &str, faults: &str)
         .iter()
         .map(|exchange| exchange.duration.unwrap().div_duration_f64(exchange.floor))
         .collect()
+}
+
+/// The same for a link of 400 Mbps whose relays have had time for their warm-up.
+fn compute_floor_ratios(seed: u64, relay_count: usize, link: &str, faults: &str) -> Vec<f64> {
+    simulate_exchanges(seed, (400, "4s"), relay_count, link, faults)
 }
 
 #[test]
@@ -33,21 +45,41 @@ fn jitter_does_not_lower_the_rate() {
     });
 }
 
-/// Only one seed, because about one seed in twenty exceeds the limit.
+/// Such jitter delays the probes, so the link can start in the slow state.
 #[test]
-fn slow_gateway_costs_only_its_share() {
-    let fault = r#"{ action = "slow", gateway = "a-1", rate = "40 Mbps", from_launch = true }"#;
-    let ratios = compute_floor_ratios(1, 2, "mtu = 9000", fault);
-    assert!(ratios[1..].iter().all(|ratio| *ratio < 1.1), "{ratios:?}");
+fn jitter_of_half_the_round_trip_costs_little_after_the_first_exchange() {
+    run_seeds(4, |seed| {
+        let ratios = compute_floor_ratios(seed, 2, r#"jitter = "20ms""#, "");
+        assert!(ratios[2] < 1.25, "seed {seed}: {ratios:?}");
+    });
 }
 
-/// Correct: every seed keeps the limit of `slow_gateway_costs_only_its_share`. One seed in ten exceeds it.
 #[test]
-fn known_issue_slow_gateway_can_cost_more_than_its_share() {
-    let fault = r#"{ action = "slow", gateway = "a-1", rate = "40 Mbps", from_launch = true }"#;
-    let exceeds_limit =
-        |seed, faults| compute_floor_ratios(seed, 2, "mtu = 9000", faults)[1..].iter().any(|ratio| *ratio >= 1.1);
-    assert!((2..202).into_par_iter().any(|seed| exceeds_limit(seed, fault) && !exceeds_limit(seed, "")));
+fn first_exchange_of_relays_that_have_just_started_is_not_slow() {
+    run_seeds(2, |seed| {
+        let ratios = simulate_exchanges(seed, (1000, "0s"), 2, "mtu = 9000", "");
+        assert!(ratios[0] < 1.15, "seed {seed}: {ratios:?}");
+    });
+}
+
+#[test]
+fn slow_gateway_costs_only_its_share() {
+    run_seeds(24, |seed| {
+        let fault = r#"{ action = "slow", gateway = "a-1", rate = "40 Mbps", from_launch = true }"#;
+        let ratios = compute_floor_ratios(seed, 2, "mtu = 9000", fault);
+        assert!(ratios[1..].iter().all(|ratio| *ratio < 1.1), "seed {seed}: {ratios:?}");
+    });
+}
+
+/// The relays run for 70% of the time, as under a shared processor quota.
+#[test]
+fn relays_that_are_descheduled_together_keep_their_rate() {
+    run_seeds(4, |seed| {
+        let fault =
+            r#"{ action = "pause", relay = "all", at = "0s", duration = "30ms", repeat = 150, period = "100ms" }"#;
+        let ratios = compute_floor_ratios(seed, 2, "mtu = 9000", fault);
+        assert!(ratios.iter().all(|ratio| 0.7 * ratio < 1.1), "seed {seed}: {ratios:?}");
+    });
 }
 
 #[test]

@@ -67,6 +67,8 @@ pub(crate) struct Context {
     /// See `Status::disruption_count`.
     disruption_count: u64,
     scheduling_delay: Duration,
+    /// When a timer last ran later than `MAX_SCHEDULING_DELAY`, and by how much.
+    last_stall: (Time, Duration),
 }
 
 impl Context {
@@ -88,6 +90,7 @@ impl Context {
             are_routes_stale: false,
             disruption_count: 0,
             scheduling_delay: Duration::ZERO,
+            last_stall: (now, Duration::ZERO),
             job,
         }
     }
@@ -160,6 +163,19 @@ impl Context {
 
     pub fn record_timer_lateness(&mut self, lateness: Duration) {
         self.scheduling_delay = (7 * self.scheduling_delay + lateness.min(MAX_SCHEDULING_DELAY)) / 8;
+        if lateness > MAX_SCHEDULING_DELAY {
+            self.last_stall = (self.clock.get_time(), lateness);
+        }
+    }
+
+    /// Returns the length of a stall of this process that has just ended, or 0. Its input has waited for up to as long.
+    pub fn measure_stall(&self, now: Time) -> Duration {
+        let (end_time, duration) = self.last_stall;
+        let recent_duration = if now - end_time < MAX_SCHEDULING_DELAY { duration } else { Duration::ZERO };
+        // A resumed process may read its sockets before it runs its timers.
+        Some(now - self.timers.get_next_time())
+            .filter(|lateness| *lateness > MAX_SCHEDULING_DELAY)
+            .unwrap_or(recent_duration)
     }
 
     /// Returns the smoothed lateness of timers. On a busy gateway, heartbeats and the pacer are as late without any queue.

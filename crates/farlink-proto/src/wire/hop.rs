@@ -326,6 +326,9 @@ pub(crate) struct PeerHeartbeat {
     /// The least queueing delay of the receiver's recent heartbeats.
     #[serde(deserialize_with = "deserialize_delay")]
     pub queue_delay: Duration,
+    /// The least `queue_delay` of any relay of the receiver's site that is sending to the sender.
+    #[serde(deserialize_with = "deserialize_delay")]
+    pub link_queue_delay: Duration,
     /// Bytes read from the bulk streams that changed, by stream id.
     pub stream_counts: Vec<(u64, u64)>,
     /// Whether `stream_counts` has every stream of the sender, changed or not.

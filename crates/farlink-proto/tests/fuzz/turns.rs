@@ -38,12 +38,21 @@ fn post_message(cluster: &mut Cluster, source: usize, destination: usize, length
 
 /// Returns how many receives of `ranks` have succeeded since the last call, and how many have failed as unreachable.
 fn take_receive_counts(cluster: &mut Cluster, ranks: Range<usize>) -> (usize, usize) {
+    take_receive_counts_by_cause(cluster, ranks, |cause| matches!(cause, Cause::Unreachable { .. }))
+}
+
+/// Like `take_receive_counts`, for the failures whose cause `is_expected`.
+fn take_receive_counts_by_cause(
+    cluster: &mut Cluster,
+    ranks: Range<usize>,
+    is_expected: fn(&Cause) -> bool,
+) -> (usize, usize) {
     let (mut success_count, mut error_count) = (0, 0);
     for event in cluster.ranks[ranks].iter_mut().flat_map(|rank| from_fn(|| rank.poll_event())) {
         let RankEvent::ReceiveCompleted { result, .. } = event else { continue };
         match result {
             Ok(_) => success_count += 1,
-            Err(Error::Failed(cause)) if matches!(*cause, Cause::Unreachable { .. }) => error_count += 1,
+            Err(Error::Failed(cause)) if is_expected(&cause) => error_count += 1,
             Err(error) => panic!("a receive failed for another cause: {error}"),
         }
     }
@@ -105,7 +114,10 @@ fn flood_slow_lan(delivery_rate: f64) -> (usize, usize) {
         (0..200).for_each(|_| post_message(&mut cluster, source, destination, 100));
     }
     cluster.run_for(Duration::from_secs(60));
-    take_receive_counts(&mut cluster, 16..32)
+    // The resends delay the acknowledgments, or the relays' statuses.
+    take_receive_counts_by_cause(&mut cluster, 16..32, |cause| {
+        matches!(cause, Cause::Unreachable { .. } | Cause::Silent { .. })
+    })
 }
 
 /// An open bug. Correct: every receive succeeds at the lower rate too, because the LAN carries messages throughout.

@@ -2,33 +2,12 @@
 
 use std::time::Duration;
 
-use super::rate::{Feedback, RateController};
+use super::rate::{FastController, Feedback, MIN_SLOW_CHUNK_LENGTH, RateControl, SLOW_CAPACITY, SlowController};
 use crate::Time;
 use crate::relay::context::Context;
 use crate::wire::frame::MAX_PAYLOAD_LENGTH;
 
-/// In bytes per second, like every rate here: the least rate of the guarantees, from which the slow state starts.
-const INITIAL_SLOW_CAPACITY: f64 = 8e3;
-/// Probes, heartbeats and other users leave only a part of that.
-const MIN_CAPACITY: f64 = 3e3;
-/// A link becomes slow below the first of these capacities, and fast again from the second.
-const SLOW_CAPACITY: f64 = 1e5;
-const FAST_CAPACITY: f64 = 2e5;
-/// One frame changes the estimate of a slow link by at most these factors.
-const MIN_SLOW_GAIN: f64 = 0.5;
-const MAX_SLOW_GAIN: f64 = 4.0;
-/// The factor by which each slower frame lowers `LinkEstimate::peak_capacity`.
-const PEAK_DECAY: f64 = 0.85;
-/// A lower bound of the bytes that cross the link until the dialer has authenticated its peer.
-const HANDSHAKE_LENGTH: f64 = 500.0;
-/// The same for the bytes by which the request and the answer of a probe exceed its TCP handshake.
-const PROBE_LENGTH: f64 = 150.0;
-/// The part of a slow link that bulk frames may use, and again control frames. The remainder is for probes.
-const SLOW_UTILIZATION: f64 = 0.3;
-/// On a slow link a chunk takes this long, within these limits of its length, so that no packet delays a probe much.
-const SLOW_CHUNK_DURATION: Duration = Duration::from_millis(40);
-const MIN_SLOW_CHUNK_LENGTH: u64 = 1 << 10;
-/// Otherwise it takes this long at the pacing rate, and has at least that length.
+/// On a fast link a chunk takes this long at the pacing rate, and has at least that length.
 const CHUNK_DURATION: Duration = Duration::from_micros(2000);
 pub(super) const MIN_CHUNK_LENGTH: u64 = 8 << 10;
 /// A frame of this length fits the largest packet of BIG TCP. The rest of a longer one would wait for TCP's pacing timer.
@@ -77,15 +56,11 @@ pub(super) struct Measurement {
 }
 
 pub(super) struct LinkEstimate {
-    controller: RateController,
-    /// The capacity from the transit times of single frames. While it is present, the controller rests.
-    slow_capacity: Option<f64>,
+    controller: FastController,
+    /// Present in the slow state, in which `controller` is idle.
+    slow_controller: Option<SlowController>,
     /// The least round trip of the last probes, once there are enough of them since the last change of the state.
     recent_round_trip_time: Option<Duration>,
-    /// In the slow state, a decaying maximum of the capacity by that round trip, or 0. `slow_capacity` counts jitter and
-    /// a longer path as transmission time, and this one can count a queue as part of the path. So it sets no rate, only
-    /// the length of a chunk, whose transit tests it, and the end of the slow state.
-    peak_capacity: f64,
     measurement: Measurement,
     source_count: usize,
     pair_count: usize,
@@ -103,10 +78,9 @@ impl LinkEstimate {
     pub fn new(context: &Context, site: usize) -> Self {
         let (job, source_count) = (&context.job, context.job.sites[context.site].relays.len());
         Self {
-            controller: RateController::default(),
-            slow_capacity: None,
+            controller: FastController::default(),
+            slow_controller: None,
             recent_round_trip_time: None,
-            peak_capacity: 0.0,
             measurement: Measurement::default(),
             source_count,
             pair_count: source_count * job.sites[site].relays.len(),
@@ -123,11 +97,11 @@ impl LinkEstimate {
         self.measurement
     }
 
-    pub fn get_controller(&self) -> &RateController {
+    pub fn get_controller(&self) -> &FastController {
         &self.controller
     }
 
-    pub fn get_controller_mut(&mut self) -> &mut RateController {
+    pub fn get_controller_mut(&mut self) -> &mut FastController {
         &mut self.controller
     }
 
@@ -160,7 +134,8 @@ impl LinkEstimate {
     /// slowly, and a few packets of other relays delay any answer.
     pub fn get_min_response_time(&self) -> Duration {
         let compute_duration = |capacity| Duration::from_secs_f64(4.0 * MIN_SLOW_CHUNK_LENGTH as f64 / capacity);
-        self.slow_capacity.map_or(Duration::ZERO, |capacity| self.probe_round_trip_time + compute_duration(capacity))
+        self.get_slow_capacity()
+            .map_or(Duration::ZERO, |capacity| self.probe_round_trip_time + compute_duration(capacity))
     }
 
     pub fn set_max_chunk_length(&mut self, length: u64) {
@@ -176,99 +151,85 @@ impl LinkEstimate {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.slow_capacity.is_some()
+        self.slow_controller.is_some()
+    }
+
+    fn get_slow_capacity(&self) -> Option<f64> {
+        self.slow_controller.as_ref().map(SlowController::estimate_capacity)
+    }
+
+    /// Returns the controller of the present state.
+    fn get_rate_control(&self) -> &dyn RateControl {
+        self.slow_controller.as_ref().map_or(&self.controller, |controller| controller)
+    }
+
+    fn get_rate_control_mut(&mut self) -> &mut dyn RateControl {
+        self.slow_controller.as_mut().map_or(&mut self.controller, |controller| controller)
     }
 
     /// Starts the slow state: from the present estimate if that `is_current`, and otherwise from the least capacity.
     pub fn start_slow_state(&mut self, is_current: bool) {
         let capacity = if is_current { self.estimate_capacity() } else { 0.0 };
-        self.slow_capacity = Some(capacity.clamp(INITIAL_SLOW_CAPACITY, FAST_CAPACITY));
-        (self.measurement.delivery_rate, self.peak_capacity) = (0.0, 0.0);
+        self.slow_controller = Some(SlowController::new(capacity, self.source_count));
+        self.measurement.delivery_rate = 0.0;
     }
 
-    /// Returns to the controller's rate. If that `has_failed`, the controller starts again from the slow state's result.
+    /// Returns to the fast controller's rate. If that `has_failed`, the controller starts again from the slow state's result.
     pub fn end_slow_state(&mut self, has_failed: bool) {
-        if let Some(capacity) = self.slow_capacity.take().filter(|_| has_failed) {
-            self.controller.restart_measurement(capacity.max(self.peak_capacity));
+        if let Some(controller) = self.slow_controller.take().filter(|_| has_failed) {
+            self.controller.restart_measurement(controller.get_peak_capacity());
         }
     }
 
-    /// Returns whether this direction is too slow for the fast state.
+    /// See [`RateControl::is_rate_low`].
     pub fn is_rate_low(&self) -> bool {
-        match self.slow_capacity {
-            Some(capacity) => capacity.max(self.peak_capacity) < FAST_CAPACITY,
-            None => {
-                self.controller.get_capacity() > 0.0
-                    && self.estimate_capacity().max(self.measurement.delivery_rate) < SLOW_CAPACITY
-            }
-        }
+        self.get_rate_control().is_rate_low()
     }
 
-    /// Handles `length` bytes whose confirmation took `duration` longer than a round trip. Returns whether they
-    /// show that a slow link is faster than one frame may raise its estimate.
+    /// See [`RateControl::handle_transit`]. On a fast link, a frame far shorter than a chunk measures nothing.
     pub fn handle_transit(&mut self, now: Time, length: u64, duration: Duration) -> bool {
-        match &mut self.slow_capacity {
-            Some(capacity) if length >= MIN_SLOW_CHUNK_LENGTH / 2 => {
-                let gain = (length as f64 / duration.as_secs_f64() / *capacity).clamp(MIN_SLOW_GAIN, MAX_SLOW_GAIN);
-                *capacity = (*capacity * gain).clamp(MIN_CAPACITY, 2.0 * FAST_CAPACITY);
-                return gain == MAX_SLOW_GAIN && *capacity < FAST_CAPACITY;
-            }
-            None if length >= MIN_CHUNK_LENGTH / 2 => self.controller.handle_transit(now, length, duration),
-            _ => {}
-        }
-        false
+        (self.is_slow() || length >= MIN_CHUNK_LENGTH / 2)
+            && self.get_rate_control_mut().handle_transit(now, length, duration)
     }
 
-    /// Handles `length` bytes whose confirmation took `round_trip_time`. They can at most double the length of a chunk.
+    /// Handles `length` bytes whose confirmation took `round_trip_time`.
     pub fn handle_frame_round_trip(&mut self, length: u64, round_trip_time: Duration) {
-        if let Some(base) =
-            self.recent_round_trip_time.filter(|_| self.is_slow() && length >= MIN_SLOW_CHUNK_LENGTH / 2)
-        {
-            let duration = round_trip_time.saturating_sub(base).max(SLOW_CHUNK_DURATION / 2);
-            self.peak_capacity = (length as f64 / duration.as_secs_f64()).max(PEAK_DECAY * self.peak_capacity);
+        if let Some((controller, base)) = self.slow_controller.as_mut().zip(self.recent_round_trip_time) {
+            controller.handle_frame_round_trip(length, round_trip_time.saturating_sub(base));
         }
     }
 
-    /// Raises the estimate of a slow link by a TLS handshake that took `duration` longer than a round trip. Frames could
-    /// do so only on a stream, and the estimate spaces the dials.
+    /// See [`SlowController::handle_handshake`].
     pub fn handle_handshake(&mut self, duration: Duration) {
-        self.raise_slow_capacity(HANDSHAKE_LENGTH, duration);
+        self.slow_controller.iter_mut().for_each(|controller| controller.handle_handshake(duration));
     }
 
-    /// The same for a probe. Lost probes lower the estimate, and at its minimum frames and dials are seconds apart.
+    /// See [`SlowController::handle_probe`].
     pub fn handle_probe(&mut self, duration: Duration) {
-        self.raise_slow_capacity(PROBE_LENGTH, duration);
+        self.slow_controller.iter_mut().for_each(|controller| controller.handle_probe(duration));
     }
 
-    fn raise_slow_capacity(&mut self, length: f64, duration: Duration) {
-        let raise = |capacity: f64| {
-            (length / duration.as_secs_f64()).min(MAX_SLOW_GAIN * capacity).min(SLOW_CAPACITY).max(capacity)
-        };
-        self.slow_capacity = self.slow_capacity.map(raise);
-    }
-
-    /// Halves the estimate of a slow link on which a frame or the probes got no answer.
+    /// See [`SlowController::handle_timeout`].
     pub fn handle_timeout(&mut self) {
-        self.peak_capacity = 0.0;
-        self.slow_capacity = self.slow_capacity.map(|capacity| (capacity * MIN_SLOW_GAIN).max(MIN_CAPACITY));
+        self.slow_controller.iter_mut().for_each(SlowController::handle_timeout);
     }
 
     /// Passes `feedback` to the controller, which may fill at most `window` bytes.
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback, measurement: Measurement, window: u64) {
         self.measurement = measurement;
-        if self.is_slow() {
-            return;
-        }
-        self.controller.handle_feedback(now, feedback);
-        if self.has_long_round_trip() {
-            let duration = measurement.base_round_trip_time + MIN_HEARTBEAT_INTERVAL;
-            self.controller.limit_rate(window as f64 / duration.as_secs_f64());
-        }
+        // At a higher rate the window would leave in bursts.
+        let window_rate = match self.has_long_round_trip() {
+            true => window as f64 / (measurement.base_round_trip_time + MIN_HEARTBEAT_INTERVAL).as_secs_f64(),
+            false => f64::INFINITY,
+        };
+        let relay_count = (feedback.count_serving_relays() + self.unreported_count) as f64;
+        let rate_limit = self.get_site_limit().map_or(window_rate, |limit| window_rate.min(limit / relay_count));
+        self.get_rate_control_mut().handle_feedback(now, feedback, rate_limit);
     }
 
-    /// Returns the capacity for all relays of this site, or during the startup the rate that they have reached.
+    /// See [`RateControl::estimate_capacity`].
     pub fn estimate_capacity(&self) -> f64 {
-        self.slow_capacity.unwrap_or_else(|| self.controller.estimate_capacity())
+        self.get_rate_control().estimate_capacity()
     }
 
     /// Returns `max_rate` without the packet headers.
@@ -278,23 +239,19 @@ impl LinkEstimate {
         self.max_rate.map(|rate| rate * efficiency)
     }
 
-    /// Returns this relay's part of `max_rate`, for bulk frames and routed control frames together. During a handover to a
-    /// sibling, the pacing rate is more than an equal part.
+    /// Returns this relay's part of `max_rate`, for bulk frames and routed control frames together.
     pub fn get_rate_cap(&self) -> Option<f64> {
         let relay_count = self.controller.get_serving_count() + self.unreported_count;
-        self.get_site_limit().map(|limit| self.get_rate().max(limit / relay_count as f64))
+        self.get_site_limit().map(|limit| limit / relay_count as f64)
     }
 
     /// Returns this relay's pacing rate.
     pub fn get_rate(&self) -> f64 {
-        let limit = self.get_site_limit().unwrap_or(f64::INFINITY);
-        match self.slow_capacity {
-            Some(capacity) => (SLOW_UTILIZATION * capacity).min(limit) / self.source_count as f64,
-            None => {
-                let serving_count = self.controller.get_serving_count() as f64;
-                self.controller.get_rate(limit * (serving_count / (serving_count + self.unreported_count as f64)))
-            }
-        }
+        let limit = match self.is_slow() {
+            true => self.get_site_limit().map(|limit| limit / self.source_count as f64),
+            false => self.get_rate_cap(),
+        };
+        self.get_rate_control().get_rate().min(limit.unwrap_or(f64::INFINITY))
     }
 
     /// Only `max_rate` limits the control lane until the capacity is measured.
@@ -308,9 +265,8 @@ impl LinkEstimate {
     }
 
     pub fn get_chunk_length(&self) -> u64 {
-        if let Some(capacity) = self.slow_capacity {
-            return ((capacity.max(self.peak_capacity) * SLOW_CHUNK_DURATION.as_secs_f64()) as u64)
-                .clamp(MIN_SLOW_CHUNK_LENGTH, MIN_CHUNK_LENGTH);
+        if let Some(controller) = &self.slow_controller {
+            return controller.get_chunk_length().min(MIN_CHUNK_LENGTH);
         }
         self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length.min(MAX_CHUNK_LENGTH))
     }
@@ -332,7 +288,7 @@ impl LinkEstimate {
     pub fn get_heartbeat_period(&self) -> Duration {
         let compute_period =
             |capacity: f64| Duration::from_secs_f64(MIN_HEARTBEAT_SPACING * self.pair_count as f64 / capacity);
-        match (self.slow_capacity, self.controller.get_capacity()) {
+        match (self.get_slow_capacity(), self.controller.get_capacity()) {
             (Some(capacity), _) => {
                 compute_period(capacity).clamp(MIN_SLOW_HEARTBEAT_INTERVAL, MAX_SLOW_HEARTBEAT_INTERVAL)
             }
@@ -383,44 +339,5 @@ impl LinkEstimate {
     pub fn get_measurement_window(&self) -> Duration {
         let round_trip_time = self.measurement.round_trip_time.clamp(MIN_RATE_WINDOW, MAX_RATE_WINDOW);
         (3 * self.get_active_heartbeat_interval()).max(round_trip_time)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the estimate after `frame_count` chunks on a link of `rate` bytes per second.
-    fn measure_slow_link(rate: f64, frame_count: usize) -> LinkEstimate {
-        let mut estimate = LinkEstimate::new(&Context::create_example(), 1);
-        estimate.start_slow_state(false);
-        for _ in 0..frame_count {
-            let length = estimate.get_chunk_length();
-            estimate.handle_transit(Time(0), length, Duration::from_secs_f64(length as f64 / rate));
-        }
-        estimate
-    }
-
-    #[test]
-    fn three_frames_show_that_a_link_is_fast() {
-        assert!(measure_slow_link(1e9, 2).is_rate_low() && !measure_slow_link(1e9, 3).is_rate_low());
-    }
-
-    #[test]
-    fn quick_probes_raise_the_least_estimate_and_those_of_64_kbps_do_not_exceed_it() {
-        for (delay_milliseconds, expected_capacity) in [(1, SLOW_CAPACITY), (25, 6e3)] {
-            let mut estimate = measure_slow_link(MIN_CAPACITY, 20);
-            (0..3).for_each(|_| estimate.handle_probe(Duration::from_millis(delay_milliseconds)));
-            assert_eq!(estimate.estimate_capacity().round(), expected_capacity);
-        }
-    }
-
-    #[test]
-    fn slow_link_gets_short_chunks_and_less_than_its_rate() {
-        for rate in [8e3, 25e3, 125e3] {
-            let estimate = measure_slow_link(rate, 20);
-            assert!(estimate.is_rate_low() && (estimate.estimate_capacity() / rate - 1.0).abs() < 0.01);
-            assert!(estimate.get_chunk_length() as f64 / rate < 0.15 && 4.0 * estimate.get_rate() < rate);
-        }
     }
 }

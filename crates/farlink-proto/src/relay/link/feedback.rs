@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::estimate::{LinkEstimate, Measurement};
-use super::peer::Peer;
+use super::peer::{Peer, Session};
 use super::rate::Feedback;
 use crate::Time;
 use crate::relay::context::Context;
@@ -14,6 +14,21 @@ use crate::wire::hop::PeerHeartbeat;
 const SETTLING_DURATION: Duration = Duration::from_millis(700);
 /// A stream without progress for more rounds is in TCP's backoff. A lower rate would not release its bytes.
 const MAX_PROGRESS_ROUND_COUNT: u32 = 4;
+/// A peer's last bulk bytes and its last heartbeat count for this long.
+const MAX_INPUT_AGE: Duration = Duration::from_millis(30);
+
+/// Returns the queueing delay that the peer at `index` shares with its sending siblings. The heartbeats of an idle peer are
+/// too rare to count.
+pub(super) fn measure_link_queue(now: Time, peers: &[Peer], index: usize) -> Duration {
+    let is_sending = |session: &&Session| session.get_bulk_input_time().is_some_and(|time| now - time < MAX_INPUT_AGE);
+    let sessions = peers.iter().map(Peer::get_session).filter(is_sending).filter(|session| is_current(now, session));
+    sessions.map(Session::get_queue_delay).fold(peers[index].get_session().get_queue_delay(), Duration::min)
+}
+
+/// A full queue drops heartbeats, so an older one may date from before the queue.
+fn is_current(now: Time, session: &Session) -> bool {
+    session.get_heartbeat_time().is_some_and(|time| now - time < MAX_INPUT_AGE)
+}
 
 pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkEstimate, peers: &mut [Peer]) {
     let own_index = context.get_own_index();
@@ -23,10 +38,15 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
     let heartbeats = || current_peers().filter_map(|peer| peer.get_session().get_heartbeat());
     let siblings =
         || heartbeats().map(|heartbeat| heartbeat.sources.iter().enumerate().filter(|(index, _)| *index != own_index));
-    let sibling_count = siblings().map(|sources| sources.filter(|(_, source)| source.is_serving).count()).max();
-    let [own_rate, site_rate] =
-        [0, 1].map(|index| current_peers().map(|peer| peer.get_session().get_delivery_rates()[index]).sum());
+    let serving_siblings = siblings().map(|sources| sources.filter(|(_, source)| source.is_serving));
+    let serving_siblings = serving_siblings.max_by_key(|sources| sources.clone().count()).into_iter().flatten();
+    let sum_rate = |index| current_peers().map(|peer| peer.get_session().get_delivery_rate(index)).sum::<f64>();
+    let (own_rate, site_rate) =
+        (sum_rate(own_index), (0..context.job.sites[context.site].relays.len()).map(sum_rate).sum());
     let queue_delay = heartbeats().map(|heartbeat| heartbeat.queue_delay).min().unwrap_or_default();
+    let sessions = current_peers().map(Peer::get_session).filter(|session| is_current(now, session));
+    let link_queue_delay =
+        sessions.filter_map(Session::get_heartbeat).map(|heartbeat| heartbeat.link_queue_delay).min();
     let round_duration = estimate.get_round_duration();
     let streams = live_peers().flat_map(|peer| peer.get_streams().iter_streams()).map(|(_, stream)| stream);
     let moving_streams =
@@ -34,12 +54,13 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
     let moving_bytes: u64 = moving_streams.map(|stream| stream.get_unconfirmed_bytes()).sum();
     let feedback = Feedback {
         queue_delay: queue_delay.saturating_sub(context.get_scheduling_delay()),
+        link_queue_delay: link_queue_delay.unwrap_or(queue_delay).saturating_sub(context.get_scheduling_delay()),
         round_duration,
+        window: estimate.get_measurement_window(),
         own_rate,
         unconfirmed_bytes: moving_bytes.saturating_sub(4 * estimate.get_chunk_length()),
         site_rate,
-        serving_count: 1 + sibling_count.unwrap_or(0),
-        peer_count: live_peers().count(),
+        sibling_rates: serving_siblings.map(|(index, _)| sum_rate(index)).collect(),
         sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
     };
     let settled_peers =
@@ -59,7 +80,7 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
     }
 }
 
-/// Returns the number of sending siblings that `Feedback::serving_count` omits, because no single peer hears them all.
+/// Returns the number of sending siblings that `Feedback::sibling_rates` omits, because no single peer hears them all.
 /// `senders` has the relay index and the live peers of each sibling.
 ///
 /// A sibling's own report counts only if it has no live peer in common with this relay: a peer notices its failure sooner.

@@ -8,6 +8,8 @@ use crate::Time;
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
 /// many rounds. That also opens the streams' congestion windows before the first exchange.
 const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
+/// The capacity is known sooner than this, but the streams that it calls for are dialed and filled later.
+const MIN_WARM_UP_ROUND_COUNT: u32 = 35;
 /// The longest padding that an operator can request.
 const MAX_REQUESTED_DURATION: Duration = Duration::from_secs(10);
 /// An idle slow link is measured by one frame at this interval, and at once after a frame that was much faster.
@@ -74,11 +76,10 @@ impl PaddingSchedule {
     }
 
     pub fn update_warm_up(&mut self, now: Time, estimate: &mut LinkEstimate) {
-        let max_duration = MAX_WARM_UP_ROUND_COUNT * estimate.get_round_duration();
-        let is_overdue = self.warm_up_start.is_some_and(|start| now - start > max_duration);
-        if self.is_warming_up() && (is_overdue || estimate.get_controller().has_converged()) {
+        let is_complete = estimate.get_controller().has_converged();
+        let round_count = if is_complete { MIN_WARM_UP_ROUND_COUNT } else { MAX_WARM_UP_ROUND_COUNT };
+        if self.warm_up_start.is_some_and(|start| now - start > round_count * estimate.get_round_duration()) {
             self.is_warmed_up = true;
-            estimate.get_controller_mut().take_equal_share();
         }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::control_lane::ControlLane;
 use super::estimate::{LinkEstimate, MIN_SLOW_HEARTBEAT_INTERVAL};
+use super::feedback::measure_link_queue;
 use super::peer::Peer;
 use crate::Time;
 use crate::relay::context::Context;
@@ -78,7 +79,14 @@ impl Reporter<'_> {
                 if sources.is_empty() {
                     sources = describe_sources(now, peers);
                 }
-                self.send_heartbeat(&mut peers[index], &sources, period.max(interval / 2), needs_report);
+                let link_queue_delay = measure_link_queue(now, peers, index);
+                self.send_heartbeat(
+                    &mut peers[index],
+                    &sources,
+                    link_queue_delay,
+                    period.max(interval / 2),
+                    needs_report,
+                );
                 if needs_report {
                     self.send_report(&peers[index]);
                 }
@@ -88,7 +96,14 @@ impl Reporter<'_> {
     }
 
     /// With `is_complete`, the heartbeat has the counts of all streams, in case an earlier one was lost.
-    fn send_heartbeat(&mut self, peer: &mut Peer, sources: &[SourceReport], period: Duration, is_complete: bool) {
+    fn send_heartbeat(
+        &mut self,
+        peer: &mut Peer,
+        sources: &[SourceReport],
+        link_queue_delay: Duration,
+        period: Duration,
+        is_complete: bool,
+    ) {
         let Self { now, estimate, local, .. } = *self;
         let budget = &self.context.budget;
         let window = budget
@@ -108,6 +123,7 @@ impl Reporter<'_> {
             is_rate_low: estimate.is_slow() && estimate.is_rate_low(),
             is_overflowing: self.control.get_overflow_time().is_some_and(|time| now - time < 2 * period),
             queue_delay: session.get_queue_delay().saturating_sub(self.context.get_scheduling_delay()),
+            link_queue_delay: link_queue_delay.saturating_sub(self.context.get_scheduling_delay()),
             stream_counts,
             is_complete,
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),

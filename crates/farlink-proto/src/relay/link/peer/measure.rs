@@ -20,7 +20,8 @@ impl DelayFilter {
     /// A queue must last this long to count. Shorter delays come from scheduling.
     const WINDOW: Duration = Duration::from_millis(12);
 
-    pub fn add_sample(&mut self, now: Time, send_time: Time) {
+    /// Adds a heartbeat that may have waited for `stall_duration` in this relay, which is no queue of the path.
+    pub fn add_sample(&mut self, now: Time, send_time: Time, stall_duration: Duration) {
         let delay = now.0.wrapping_sub(send_time.0) as i64;
         let minima = self.minima.get_or_insert([delay; 2]);
         if now - self.period_start >= Self::PERIOD {
@@ -31,7 +32,7 @@ impl DelayFilter {
         while self.samples.len() > 1 && now - self.samples[0].0 > Self::WINDOW {
             self.samples.pop_front();
         }
-        self.samples.push_back((now, Duration::from_nanos(delay.abs_diff(base))));
+        self.samples.push_back((now, Duration::from_nanos(delay.abs_diff(base)).saturating_sub(stall_duration)));
     }
 
     pub fn get_queue_delay(&self) -> Duration {
@@ -70,23 +71,24 @@ impl StableDelayFilter {
 /// Derives rates from a peer's byte counters, in the peer's clock.
 #[derive(Default)]
 pub(super) struct DeliveryFilter {
-    /// The counts of this relay and of the whole site.
-    samples: VecDeque<(Time, [u64; 2])>,
+    /// The count of each relay of this site.
+    samples: VecDeque<(Time, Vec<u64>)>,
 }
 
 impl DeliveryFilter {
-    pub fn add_sample(&mut self, peer_time: Time, counts: [u64; 2], window: Duration) {
+    pub fn add_sample(&mut self, peer_time: Time, counts: Vec<u64>, window: Duration) {
         while self.samples.len() > 1 && peer_time - self.samples[1].0 >= window {
             self.samples.pop_front();
         }
         self.samples.push_back((peer_time, counts));
     }
 
-    /// Returns the rates of this relay and of the whole site, in bytes per second.
-    pub fn get_rates(&self) -> [f64; 2] {
-        let (Some(first), Some(last)) = (self.samples.front(), self.samples.back()) else { return [0.0; 2] };
-        let seconds = (last.0 - first.0).as_secs_f64().max(0.01);
-        [0, 1].map(|index| last.1[index].saturating_sub(first.1[index]) as f64 / seconds)
+    /// Returns the rate of the relay with `source_index` in its site, in bytes per second.
+    pub fn get_rate(&self, source_index: usize) -> f64 {
+        let (Some(first), Some(last)) = (self.samples.front(), self.samples.back()) else { return 0.0 };
+        let counts = first.1.get(source_index).zip(last.1.get(source_index));
+        counts.map_or(0, |(first, last)| last.saturating_sub(*first)) as f64
+            / (last.0 - first.0).as_secs_f64().max(0.01)
     }
 }
 
@@ -132,7 +134,7 @@ mod tests {
         let convert = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
         let mut filter = DelayFilter::default();
         let mut add_sample = |arrival: u64, delay: u64| {
-            filter.add_sample(convert(arrival), convert(9_000 + arrival - delay));
+            filter.add_sample(convert(arrival), convert(9_000 + arrival - delay), Duration::ZERO);
             filter.get_queue_delay().as_millis()
         };
         assert_eq!([add_sample(100, 20), add_sample(105, 29), add_sample(110, 20)], [0, 0, 0]);

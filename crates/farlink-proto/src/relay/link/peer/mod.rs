@@ -396,10 +396,8 @@ impl Peer {
         estimate: &LinkEstimate,
         heartbeat: PeerHeartbeat,
     ) -> Result<Confirmation, WireError> {
-        let own_source =
-            heartbeat.sources.get(context.get_own_index()).ok_or(WireError("a heartbeat lacks a source"))?;
-        let site_count = heartbeat.sources.iter().fold(0u64, |sum, source| sum.wrapping_add(source.read_bytes));
-        let (counts, old_cost) = ([own_source.read_bytes, site_count], self.compute_path_cost(estimate));
+        heartbeat.sources.get(context.get_own_index()).ok_or(WireError("a heartbeat lacks a source"))?;
+        let (old_cost, stall_duration) = (self.compute_path_cost(estimate), context.measure_stall(now));
         if !self.is_live() {
             self.live_since = Some(now);
             self.connections.streams.restart_timeouts(now);
@@ -418,7 +416,9 @@ impl Peer {
         let mut confirmation = self.connections.streams.confirm_bytes(now, &heartbeat);
         self.is_unverified &= confirmation.stream_length < estimate.get_chunk_length().min(MIN_CHUNK_LENGTH);
         self.session.observe_timestamp(&context.clock, &heartbeat.timestamp);
-        if let Some(sample) = self.session.record_heartbeat(now, heartbeat, counts, estimate.get_measurement_window()) {
+        if let Some(sample) =
+            self.session.record_heartbeat(now, heartbeat, stall_duration, estimate.get_measurement_window())
+        {
             let smooth = |old: Duration| (7 * old + sample.min(2 * old + SUSPICION_TIMEOUT / 10)) / 8;
             self.round_trip_time =
                 Some(self.round_trip_time.map_or(sample.min(INITIAL_ROUND_TRIP_TIME * 3 / 2), smooth));

@@ -82,9 +82,9 @@ impl Session {
         self.delay.get_queue_delay()
     }
 
-    /// Returns the delivery rates of this relay and of its whole site.
-    pub fn get_delivery_rates(&self) -> [f64; 2] {
-        self.delivery.get_rates()
+    /// Returns the delivery rate of the relay with `source_index` in this relay's site.
+    pub fn get_delivery_rate(&self, source_index: usize) -> f64 {
+        self.delivery.get_rate(source_index)
     }
 
     pub fn get_weight(&self) -> f64 {
@@ -105,18 +105,20 @@ impl Session {
         self.bulk_input_time
     }
 
-    /// Stores `heartbeat`, whose byte `counts` are averaged over `window`. Returns a sample of the round trip.
+    /// Stores `heartbeat`, whose byte counts are averaged over `window`, and which a stall of this relay may have
+    /// delayed by `stall_duration`. Returns a sample of the round trip.
     pub fn record_heartbeat(
         &mut self,
         now: Time,
         heartbeat: PeerHeartbeat,
-        counts: [u64; 2],
+        stall_duration: Duration,
         window: Duration,
     ) -> Option<Duration> {
         let timestamp = heartbeat.timestamp;
+        let counts = heartbeat.sources.iter().map(|source| source.read_bytes).collect();
         self.delivery.add_sample(timestamp.sender_time, counts, window);
         // No queue is longer than the round trip through it. A longer delay is a step of one of the two clocks.
-        self.delay.add_sample(now, timestamp.sender_time);
+        self.delay.add_sample(now, timestamp.sender_time, stall_duration);
         if heartbeat.echo_time.is_some_and(|time| self.delay.get_queue_delay() > now - time) {
             self.delay = DelayFilter::default();
         }
@@ -160,7 +162,7 @@ mod tests {
             session.record_heartbeat(
                 now,
                 PeerHeartbeat { timestamp, echo_time, ..Default::default() },
-                [0; 2],
+                Duration::ZERO,
                 millisecond,
             );
             assert_eq!(session.get_queue_delay(), Duration::ZERO, "step {step}");

@@ -9,6 +9,10 @@ const MIN_PACKET_COUNT: u64 = 20;
 /// Random loss spares a period that expects this many losses about once in 400 times.
 const MIN_GAP_LOSS_COUNT: f64 = 6.0;
 
+/// An overflow adds at least this fraction to the loss of a period, and loses at least that many packets.
+const MIN_EXCESS_LOSS: f64 = 0.02;
+const MIN_EXCESS_LOSS_COUNT: u64 = 8;
+
 /// The packets of one sampling period.
 #[derive(Clone, Copy, Default)]
 pub(in crate::relay::link) struct PacketCounts {
@@ -48,6 +52,14 @@ impl LossFilter {
             self.random_loss = if self.has_gaps(loss) { 0.0 } else { loss };
         }
         true
+    }
+
+    /// Returns whether the packets to every busy peer have far more losses than the random loss explains. The loss
+    /// toward only some peers is their failure.
+    pub fn is_overflow(&self, peer_counts: &[PacketCounts]) -> bool {
+        let mut busy_peers = peer_counts.iter().filter(|counts| counts.sent >= MIN_PACKET_COUNT);
+        busy_peers.clone().map(|counts| counts.lost).sum::<u64>() >= MIN_EXCESS_LOSS_COUNT
+            && busy_peers.all(|counts| counts.compute_loss() > 2.0 * self.random_loss + MIN_EXCESS_LOSS)
     }
 
     /// Returns whether the loss pauses, as that of a shallow queue does and a random `loss` would not.

@@ -248,15 +248,20 @@ impl LinkTransport {
     }
 
     /// Ends a sampling period, and requests the samples of the next one.
-    fn sample_streams(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate, peers: &mut [Peer]) {
+    fn sample_streams(&mut self, now: Time, context: &mut Context, estimate: &mut LinkEstimate, peers: &mut [Peer]) {
         self.sample_time = now;
-        let counts = peers.iter_mut().map(|peer| {
+        let peer_counts = Vec::from_iter(peers.iter_mut().map(|peer| peer.get_streams_mut().request_samples(context)));
+        let counts = peers.iter().zip(peer_counts.iter().copied()).map(|(peer, counts)| {
             // The packets toward a silent peer are lost in an outage.
-            let counts = peer.get_streams_mut().request_samples(context);
             if peer.is_live() && has_current_feedback(now, estimate, peer) { counts } else { PacketCounts::default() }
         });
         let counts = counts.fold(PacketCounts::default(), PacketCounts::add_counts);
-        if now - self.congestion_time > QUEUE_HOLD_DURATION && self.loss.add_period(counts) {
+        // The controller already responds to the delay of a long queue.
+        let has_short_queue = now - self.congestion_time > QUEUE_HOLD_DURATION;
+        if has_short_queue && self.loss.is_overflow(&peer_counts) {
+            estimate.get_controller_mut().handle_overflow(now);
+        }
+        if has_short_queue && self.loss.add_period(counts) {
             let has_bbr = self.get_congestion_control() == Some(CongestionControl::Bbr);
             let is_lossy = self.loss.get_random_loss() >= if has_bbr { MAX_BBR_LOSS } else { MAX_LOSS_BASED_LOSS };
             self.loss_hold_count = if is_lossy { LOSS_HOLD_COUNT } else { self.loss_hold_count.saturating_sub(1) };
