@@ -1,5 +1,7 @@
 # Rate control
 
+This entry describes the first controller, which [a model](rate-controller-model.md) has replaced.
+
 **Problem.** Control messages cannot pass the bottleneck queue, so the relays must fill the link and keep that queue
 empty, without being told the rate, on top of kernel TCP with its own control loop.
 
