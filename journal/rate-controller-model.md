@@ -98,7 +98,9 @@ Simulated, with two or three seeds, unless marked otherwise.
   400 Mbps and at 5 Mbps, and tests of drains and floods then saw resends. The gain is 2, and 1.6 below 10 MB/s. It still overflows that queue at times: `sensor-power-loss`, whose
   drain falls into the startup, resends in 2 of 30 seeds, against none before.
 - *The warm-up can end once the capacity is known.* That was now before the last streams had been dialed and filled, and in 3 of 8 seeds a later message of 1 MiB
-  took 2.6 times its floor instead of 1.2. The warm-up now lasts at least 35 rounds. The tables precede that change.
+  took 2.6 times its floor instead of 1.2. The warm-up now lasts at least 35 rounds. The tables precede that change, and three smaller ones: an overflow costs 10% instead of 5%,
+  probing starts from 98.5% and 0.2% instead of 99% and 0.3%, and beside a queue 0.2% of loss are an overflow, which stays out of the random loss. The startup's overflows had looked random, and moved a shallow link to UDP.
+  Leaving every period with a queue out of the random loss failed instead: from a queue of 2 ms a lossy link changed to UDP late, and from 3 ms the shallow one still did.
 - *A sibling that delivers less leaves its share.* After a tail drop it is repairing losses, and taking its share prolonged the overflow.
 - *The loss signal solves the shallow queue.* It arrives 100 to 200 ms late. Avoiding the overflow (step 8) gained far more.
 - A change of the timing exposed an older race, in 12 of 1,500 seeds of `suspended-gateway-meets-a-new-relay`. A new relay ignored the run time in a rank's first heartbeat, so a suspended

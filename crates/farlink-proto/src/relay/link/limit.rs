@@ -74,6 +74,11 @@ impl SiteLink {
     pub(crate) fn update_limit(&mut self, now: Time, context: &mut Context, has_demand: bool) {
         let interval = now - std::mem::replace(&mut self.limit_meter.sample_time, now);
         if !self.estimate.is_transferring(now) {
+            // The last samples of the warm-up would dilute the first period of the payload.
+            if !self.bulk.padding.has_carried_payload() {
+                self.limit_meter =
+                    LimitMeter { sample_time: now, limit: self.limit_meter.limit, ..LimitMeter::default() };
+            }
             return;
         }
         let duration = interval.min(self.estimate.get_heartbeat_interval(now));

@@ -8,7 +8,8 @@ use crate::Time;
 /// After its first connection to a site, a relay fills idle time with padding until it knows the capacity, or for this
 /// many rounds. That also opens the streams' congestion windows before the first exchange.
 const MAX_WARM_UP_ROUND_COUNT: u32 = 50;
-/// The capacity is known sooner than this, but the streams that it calls for are dialed and filled later.
+/// The capacity is known sooner than this, but the streams that it calls for are dialed and filled later. Payload
+/// fills them too, so this applies only before any.
 const MIN_WARM_UP_ROUND_COUNT: u32 = 35;
 /// The longest padding that an operator can request.
 const MAX_REQUESTED_DURATION: Duration = Duration::from_secs(10);
@@ -28,6 +29,10 @@ pub(super) struct PaddingSchedule {
 impl PaddingSchedule {
     pub fn needs_padding(&self, now: Time, estimate: &LinkEstimate) -> bool {
         now < self.request_end || if estimate.is_slow() { now >= self.slow_frame_time } else { self.is_warming_up() }
+    }
+
+    pub fn has_carried_payload(&self) -> bool {
+        self.has_carried_payload
     }
 
     fn is_warming_up(&self) -> bool {
@@ -77,7 +82,8 @@ impl PaddingSchedule {
 
     pub fn update_warm_up(&mut self, now: Time, estimate: &mut LinkEstimate) {
         let is_complete = estimate.get_controller().has_converged();
-        let round_count = if is_complete { MIN_WARM_UP_ROUND_COUNT } else { MAX_WARM_UP_ROUND_COUNT };
+        let min_round_count = if self.has_carried_payload { 0 } else { MIN_WARM_UP_ROUND_COUNT };
+        let round_count = if is_complete { min_round_count } else { MAX_WARM_UP_ROUND_COUNT };
         if self.warm_up_start.is_some_and(|start| now - start > round_count * estimate.get_round_duration()) {
             self.is_warmed_up = true;
         }

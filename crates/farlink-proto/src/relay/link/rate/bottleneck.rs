@@ -16,7 +16,7 @@ use super::MIN_RATE;
 use crate::Time;
 
 /// The gain after a measurement of the capacity, and the gain of the startup.
-const MIN_GAIN: f64 = 0.99;
+const MIN_GAIN: f64 = 0.985;
 const MAX_GAIN: f64 = 2.0;
 /// Below this capacity the heartbeats are rare, so more than that gain would overflow a queue of one round trip.
 const MIN_QUICK_CAPACITY: f64 = 1e7;
@@ -26,7 +26,7 @@ const MAX_CAUTIOUS_GAIN: f64 = 1.25;
 /// The delivery rate has a plateau if it has grown by less than this factor in two rounds.
 const PLATEAU_FACTOR: f64 = 1.1;
 /// The first increase of the gain after a measurement, and the factor by which each further one is larger.
-const INITIAL_STEP: f64 = 0.003;
+const INITIAL_STEP: f64 = 0.002;
 const STEP_FACTOR: f64 = 1.15;
 /// The steps double once the capacity has grown by this factor since the measurement.
 const MIN_GROWTH_FACTOR: f64 = 1.03;

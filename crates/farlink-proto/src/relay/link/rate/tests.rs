@@ -68,7 +68,7 @@ fn overflow_lowers_the_rate_to_the_earlier_delivery_rate() {
     assert!(fixture.get_rate() < 0.5 * CAPACITY, "the retransmissions have no room");
     fixture.run_rounds(1, 1.3 * CAPACITY, 0);
     fixture.run_rounds(4, 0.98 * CAPACITY, 0);
-    fixture.assert_rate_is_below_capacity(0.93);
+    fixture.assert_rate_is_below_capacity(0.87);
 }
 
 #[test]

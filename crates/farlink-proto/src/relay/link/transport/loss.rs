@@ -12,6 +12,8 @@ const MIN_GAP_LOSS_COUNT: f64 = 6.0;
 /// An overflow adds at least this fraction to the loss of a period, and loses at least that many packets.
 const MIN_EXCESS_LOSS: f64 = 0.02;
 const MIN_EXCESS_LOSS_COUNT: u64 = 8;
+/// The fraction beside a queue. TCP's windows keep the loss of a shallow one low, and it would otherwise last and look random.
+const MIN_QUEUE_EXCESS_LOSS: f64 = 0.002;
 
 /// The packets of one sampling period.
 #[derive(Clone, Copy, Default)]
@@ -56,10 +58,11 @@ impl LossFilter {
 
     /// Returns whether the packets to every busy peer have far more losses than the random loss explains. The loss
     /// toward only some peers is their failure.
-    pub fn is_overflow(&self, peer_counts: &[PacketCounts]) -> bool {
+    pub fn is_overflow(&self, peer_counts: &[PacketCounts], has_queue: bool) -> bool {
+        let max_loss = 2.0 * self.random_loss + if has_queue { MIN_QUEUE_EXCESS_LOSS } else { MIN_EXCESS_LOSS };
         let mut busy_peers = peer_counts.iter().filter(|counts| counts.sent >= MIN_PACKET_COUNT);
         busy_peers.clone().map(|counts| counts.lost).sum::<u64>() >= MIN_EXCESS_LOSS_COUNT
-            && busy_peers.all(|counts| counts.compute_loss() > 2.0 * self.random_loss + MIN_EXCESS_LOSS)
+            && busy_peers.all(|counts| counts.compute_loss() > max_loss)
     }
 
     /// Returns whether the loss pauses, as that of a shallow queue does and a random `loss` would not.

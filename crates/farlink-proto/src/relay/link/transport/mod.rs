@@ -43,6 +43,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(3);
 /// The loss within `QUEUE_HOLD_DURATION` of a queue of this length is that queue's overflow.
 const MIN_OVERFLOW_DELAY: Duration = Duration::from_millis(10);
 const QUEUE_HOLD_DURATION: Duration = Duration::from_millis(200);
+/// A queue of this length can be a full one.
+const MIN_FULL_DELAY: Duration = Duration::from_millis(2);
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const DEFAULT_STREAM_WINDOW: f64 = 2e6;
 pub(super) const MAX_UNSCALED_WINDOW: u64 = 65_535;
@@ -91,6 +93,8 @@ pub(super) struct LinkTransport {
     /// When the link last had a queue of `MIN_OVERFLOW_DELAY` or delayed heartbeats, and when it was last idle.
     congestion_time: Time,
     idle_time: Time,
+    /// When the link last had a queue of `MIN_FULL_DELAY`.
+    full_time: Time,
     slow_start: SlowStart,
 }
 
@@ -117,6 +121,7 @@ impl LinkTransport {
             sample_time: Time(0),
             congestion_time: Time(0),
             idle_time: Time(0),
+            full_time: Time(0),
             slow_start: SlowStart::default(),
         }
     }
@@ -171,6 +176,9 @@ impl LinkTransport {
         let is_congested = is_delayed || queue_delay > MAX_QUEUE_DELAY;
         if is_delayed || queue_delay > MIN_OVERFLOW_DELAY {
             self.congestion_time = now;
+        }
+        if queue_delay > MIN_FULL_DELAY {
+            self.full_time = now;
         }
         // A peer that QUIC does not reach gets TCP in any case.
         let needs_tcp = !self.uses_udp || iter_live_peers(peers).any(|peer| peer.is_udp_blocked(now));
@@ -258,10 +266,13 @@ impl LinkTransport {
         let counts = counts.fold(PacketCounts::default(), PacketCounts::add_counts);
         // The controller already responds to the delay of a long queue.
         let has_short_queue = now - self.congestion_time > QUEUE_HOLD_DURATION;
-        if has_short_queue && self.loss.is_overflow(&peer_counts) {
+        let is_full = now - self.full_time < QUEUE_HOLD_DURATION;
+        let is_overflow = has_short_queue && self.loss.is_overflow(&peer_counts, is_full);
+        if is_overflow {
             estimate.get_controller_mut().handle_overflow(now);
         }
-        if has_short_queue && self.loss.add_period(counts) {
+        // Without a queue, a high loss may be random.
+        if has_short_queue && !(is_overflow && is_full) && self.loss.add_period(counts) {
             let has_bbr = self.get_congestion_control() == Some(CongestionControl::Bbr);
             let is_lossy = self.loss.get_random_loss() >= if has_bbr { MAX_BBR_LOSS } else { MAX_LOSS_BASED_LOSS };
             self.loss_hold_count = if is_lossy { LOSS_HOLD_COUNT } else { self.loss_hold_count.saturating_sub(1) };
