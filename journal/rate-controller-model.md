@@ -56,6 +56,8 @@ last one. The first controller ran before the selection of the transport existed
 
 The model was kept. It loses in a shallow queue, where both controllers vary by 0.2 from seed to seed, and by 0.05 s after a cut.
 
+Twelve rows ran again after the last changes. Most moved by under 0.01. Descheduled relays took up to 1.11, a queue of 5 ms up to 1.38, and with UDP up to 1.55, which is worse than the first controller's 1.23.
+
 On sockets, with the Rust API and 12 + 12 ranks on 32 idle cores. There is one run each, of a version with a startup gain of 2.5 and without the least share.
 
 | Link | First controller | Model | Control p99 (ms) | Other flows (Mbps) |
@@ -70,7 +72,7 @@ On sockets, with the Rust API and 12 + 12 ranks on 32 idle cores. There is one r
 In the last row the host took 17 s of processor time from the model's runs, and 2 s from the others. A trace of that link on 8 cores, where the ranks
 delivered half of its rate, showed the estimate at 3,088 MB/s throughout, and the pacer almost never as the limit.
 
-The final version ran once on 8 cores of a busy machine. At 1 Gbps beside unlimited TCP in a queue of 5 ms, five exchanges took 1.9, 2.5, 3.0, 3.4 and 4.2, and the other
+A later version ran once on 8 cores of a busy machine. At 1 Gbps beside unlimited TCP in a queue of 5 ms, five exchanges took 1.9, 2.5, 3.0, 3.4 and 4.2, and the other
 flows kept 557 Mbps. The first controller took 2.6 to 2.9, and left them 529 Mbps. With all relays stopped for 30 ms in 100 ms, a step took 0.88 of the floor of 70% of the
 link, against 2.5: the queue carries a part of each stall.
 
