@@ -8,7 +8,8 @@
 //!
 //! The algorithms are hierarchical. Data is combined inside a site, crosses each wide-area link once, and is
 //! distributed inside the destination site, so no result depends on two consecutive crossings, unless the sites could
-//! compute it differently. Large data is cut into pieces that cross through different leaders. The order of a reduction
+//! compute it differently. Large data is cut into pieces, which follow each other through these stages and cross
+//! through different leaders. Inputs and outputs may stay in the caller's [`Memory`]. The order of a reduction
 //! depends only on the group, and it runs in the default floating-point environment.
 //!
 //! Values inside a schedule are little-endian. The executor converts inputs, outputs and reduction operands with
@@ -19,6 +20,7 @@
 mod algorithms;
 mod call_sequence;
 mod context;
+mod data;
 mod executor;
 mod float_environment;
 mod group;
@@ -29,6 +31,7 @@ mod trailer;
 pub use algorithms::{Participant, Reduction, Root};
 pub use call_sequence::CallSequence;
 pub use context::{ContextAllocator, WORLD_CONTEXT, get_collective_context};
+pub use data::{Data, Memory};
 pub use executor::{Action, CollectiveError, Executor, Reducer, StepId};
 pub use farlink_codec::request_huge_pages;
 pub use group::Group;

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use farlink_codec::Layout;
 use rustc_hash::FxHashMap;
 
+use crate::data::Data;
 use crate::trailer::WholeData;
 
 /// The low bits of a tag number the messages between two ranks within one call. The high bits number the call.
@@ -15,20 +15,20 @@ pub(crate) const MESSAGE_INDEX_BITS: u32 = 12;
 #[derive(Clone, Debug)]
 pub struct Payload {
     /// The packed elements.
-    pub data: Bytes,
+    pub data: Data,
     /// The layout of one element.
     pub layout: Layout,
 }
 
 impl Payload {
     /// Creates a payload of untyped bytes, which are never converted.
-    pub fn from_bytes(data: impl Into<Bytes>) -> Self {
+    pub fn from_bytes(data: Vec<u8>) -> Self {
         Self { data: data.into(), layout: Layout::BYTES }
     }
 
     /// Returns the length and the layout.
     pub fn get_block(&self) -> Block {
-        Block { length: self.data.len(), layout: self.layout.clone() }
+        Block { length: self.data.get_length(), layout: self.layout.clone() }
     }
 }
 
@@ -50,7 +50,7 @@ pub struct Schedule {
     pub(crate) steps: Vec<Step>,
     /// The length of each step's value.
     pub(crate) lengths: Vec<usize>,
-    pub(crate) outputs: Vec<(Vec<usize>, Layout)>,
+    pub(crate) outputs: Vec<Output>,
     /// The number of further call indexes whose tags the call takes. It is the same at every member.
     extra_call_count: u32,
 }
@@ -60,6 +60,15 @@ impl Schedule {
     pub fn count_call_indexes(&self) -> u32 {
         1 + self.extra_call_count
     }
+}
+
+/// The concatenation of the values of `steps`.
+#[derive(Debug)]
+pub(crate) struct Output {
+    pub steps: Vec<usize>,
+    pub layout: Layout,
+    /// Whether each of those values consists of whole elements.
+    pub has_whole_elements: bool,
 }
 
 #[derive(Debug)]
@@ -84,6 +93,8 @@ pub(crate) enum Step {
         actual_length: usize,
     },
     Concatenate(Vec<Value>),
+    /// Has the value of this step, outside the caller's memory.
+    Copy(usize),
     /// Has the value of the first of these steps to finish.
     SelectFirst(Vec<usize>),
     Reduce {
@@ -108,6 +119,21 @@ impl Value {
     }
 }
 
+/// Returns the parts of consecutive `pieces` within `range` of their concatenation. An empty range has one empty part,
+/// so that it still depends on a piece.
+pub(crate) fn slice_pieces(pieces: &[Value], range: Range<usize>) -> Vec<Value> {
+    if range.is_empty() {
+        return vec![pieces[0].get_slice(0..0)];
+    }
+    let mut start = 0;
+    let slice_piece = |piece: &Value| {
+        let overlap = range.start.saturating_sub(start)..range.end.saturating_sub(start).min(piece.length);
+        start += piece.length;
+        (!overlap.is_empty()).then(|| piece.get_slice(overlap))
+    };
+    pieces.iter().filter_map(slice_piece).collect()
+}
+
 /// Builds a schedule. Every member runs the same algorithm, and the builder keeps the steps of one rank.
 ///
 /// An algorithm passes `Option<Value>`s, which are `Some` at the ranks that hold the data. Both ends of a message
@@ -120,7 +146,7 @@ pub(crate) struct Builder {
     extra_call_count: u32,
     steps: Vec<Step>,
     lengths: Vec<usize>,
-    outputs: Vec<(Vec<usize>, Layout)>,
+    outputs: Vec<Output>,
     send_counts: FxHashMap<u32, u32>,
     receive_counts: FxHashMap<u32, u32>,
 }
@@ -136,18 +162,18 @@ impl Builder {
     }
 
     pub fn add_input(&mut self, payload: Payload) -> Value {
-        let length = payload.data.len();
+        let length = payload.data.get_length();
         self.add_step(Step::Input(payload), length)
     }
 
     pub fn add_output(&mut self, value: Value, layout: Layout) {
-        self.add_output_pieces(vec![value], layout);
+        self.add_output_pieces(vec![value], layout, true);
     }
 
-    /// Adds the concatenation of `pieces`, which consist of whole elements, without computing it.
-    pub fn add_output_pieces(&mut self, pieces: Vec<Value>, layout: Layout) {
+    /// Adds the concatenation of `pieces` without computing it.
+    pub fn add_output_pieces(&mut self, pieces: Vec<Value>, layout: Layout, has_whole_elements: bool) {
         let steps = pieces.into_iter().map(|piece| self.materialize_value(piece)).collect();
-        self.outputs.push((steps, layout));
+        self.outputs.push(Output { steps, layout, has_whole_elements });
     }
 
     /// Moves `length` bytes from `source`, where `value` is `Some`, to `destination`, where the result is `Some`.
@@ -206,6 +232,12 @@ impl Builder {
         }
         let length = merged.iter().map(|part| part.length).sum();
         self.add_step(Step::Concatenate(merged), length)
+    }
+
+    /// Returns a copy of `value`, after which the caller's memory of `value` may change.
+    pub fn copy_value(&mut self, value: Value) -> Value {
+        let operand = self.materialize_value(value);
+        self.add_step(Step::Copy(operand), value.length)
     }
 
     /// Returns `left` ⊕ `right`, element by element.

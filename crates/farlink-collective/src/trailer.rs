@@ -8,18 +8,19 @@ pub type Trailer = [u8; 8];
 pub(crate) struct WholeData {
     pub length: usize,
     /// Members that disagree on it have different messages.
-    pub piece_count: u8,
+    pub piece_count: u16,
 }
 
 impl WholeData {
     /// Stands in a notice from a member that knows of such a disagreement. No member has this piece count.
-    pub const CONFLICT: Self = Self { length: 0, piece_count: u8::MAX };
+    pub const CONFLICT: Self = Self { length: 0, piece_count: u16::MAX };
 
     pub fn encode_trailer(self) -> Trailer {
-        ((self.length as u64) << 8 | u64::from(self.piece_count)).to_le_bytes()
+        ((self.length as u64) << 16 | u64::from(self.piece_count)).to_le_bytes()
     }
 
     pub fn decode_trailer(trailer: Trailer) -> Self {
-        Self { length: (u64::from_le_bytes(trailer) >> 8) as usize, piece_count: trailer[0] }
+        let word = u64::from_le_bytes(trailer);
+        Self { length: (word >> 16) as usize, piece_count: word as u16 }
     }
 }

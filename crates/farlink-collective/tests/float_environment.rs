@@ -18,9 +18,10 @@ fn reducer_runs_in_the_default_environment() {
         is_commutative: true,
         is_deferred: false,
         is_portable: true,
+        is_in_place: false,
     };
     let participant = Participant::new(0, Group::new(vec![0, 1], |rank| rank as usize), None);
-    let schedule = participant.plan_all_reduce(Bytes::from_static(&[1]), &reduction);
+    let schedule = participant.plan_all_reduce(vec![1].into(), &reduction);
     let mut executor = Executor::<String>::new(schedule, 0, ByteOrder::NATIVE);
 
     let default_mode = fegetround();
@@ -32,7 +33,7 @@ fn reducer_runs_in_the_default_environment() {
         match action {
             Action::Send { id, .. } => executor.handle_sent(id, Ok(())),
             Action::Receive { id, .. } => {
-                executor.handle_received(id, Ok(Bytes::from_static(&[2, 1, 1, 0, 0, 0, 0, 0, 0])))
+                executor.handle_received(id, Ok(Bytes::from_static(&[2, 1, 0, 1, 0, 0, 0, 0, 0])))
             }
         }
     }

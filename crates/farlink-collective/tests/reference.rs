@@ -4,12 +4,11 @@ mod network;
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 use farlink_collective::{
-    Action, Block, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, Schedule,
+    Action, Block, CollectiveError, Data, Executor, Group, Participant, Payload, Reduction, Root, Schedule,
 };
-use network::{Job, Run, combine_words};
+use network::{Job, Run, TestMemory, combine_words};
 use rand::Rng;
 
 const SEED_COUNT: u64 = 300;
@@ -19,7 +18,14 @@ fn describe_words(word_count: usize) -> Block {
 }
 
 fn describe_reduction(is_commutative: bool, is_deferred: bool) -> Reduction {
-    Reduction { layout: Layout::primitive(8), element_size: 8, is_commutative, is_deferred, is_portable: true }
+    Reduction {
+        layout: Layout::primitive(8),
+        element_size: 8,
+        is_commutative,
+        is_deferred,
+        is_portable: true,
+        is_in_place: false,
+    }
 }
 
 /// Returns the words that `source` contributes for `destination`.
@@ -36,9 +42,29 @@ fn reduce_naively(members: &[u32], word_count: usize, is_commutative: bool) -> V
     operands.reduce(combine).unwrap()
 }
 
+/// Runs `check_outputs` on owned buffers, and then on the callers' memory.
+fn check_collective(
+    job: &mut Job,
+    reduction: Option<&Reduction>,
+    plan: impl Fn(&Job, u32) -> Option<Schedule>,
+    get_expected: impl Fn(&Job, u32) -> Vec<Vec<u64>>,
+) -> Run {
+    let run = check_outputs(job, reduction, &plan, &get_expected);
+    for &rank in run.outcomes.keys() {
+        let outputs = get_expected(job, rank);
+        let create_memory =
+            |words: &Vec<u64>| TestMemory::new(vec![0xaa; words.len() * 8], job.random.random_bool(0.7));
+        let memories = outputs.iter().map(create_memory).collect();
+        job.destinations.insert(rank, memories);
+    }
+    check_outputs(job, reduction, &plan, &get_expected);
+    job.destinations.clear();
+    run
+}
+
 /// Checks every rank's outputs. Then fails one rank's transport, and checks that every other rank still finishes,
 /// with the right outputs or with the cause.
-fn check_collective(
+fn check_outputs(
     job: &mut Job,
     reduction: Option<&Reduction>,
     plan: impl Fn(&Job, u32) -> Option<Schedule>,
@@ -200,7 +226,7 @@ fn neighbor_exchange_matches_repeated_edges_in_order() {
 /// Calls `check` with a job, a reduction, a word count, and a function that returns a rank's operand.
 fn check_reductions(
     allows_intercommunicator: bool,
-    check: impl Fn(&mut Job, &Reduction, usize, &dyn Fn(&Job, u32) -> Bytes),
+    check: impl Fn(&mut Job, &Reduction, usize, &dyn Fn(&Job, u32) -> Data),
 ) {
     for seed in 0..SEED_COUNT * 2 {
         let mut job = Job::generate(seed, allows_intercommunicator);
@@ -239,6 +265,27 @@ fn all_reduce_combines_in_group_order() {
             },
         );
     });
+}
+
+#[test]
+fn all_reduce_in_place_overwrites_no_operand_that_is_still_needed() {
+    for seed in 0..SEED_COUNT * 2 {
+        let mut job = Job::generate(seed, false);
+        let word_count = job.random.random_range(0..40);
+        let reduction = Reduction { is_in_place: true, ..describe_reduction(seed % 2 == 0, seed % 3 == 0) };
+        let member = job.select_member();
+        let members = Vec::from_iter(job.list_peers(member));
+        for &rank in &members {
+            let operand = job.encode_words(rank, &generate_words(rank, 0, word_count)).data.into_bytes();
+            job.destinations.insert(rank, vec![TestMemory::new(operand.into(), true)]);
+        }
+        let run = job.run_collective(Some(&reduction), None, |job, rank| {
+            let operand = Data::borrow_memory(job.destinations[&rank][0].clone());
+            Some(job.get_participant(rank).plan_all_reduce(operand, &reduction))
+        });
+        let expected = Ok(vec![reduce_naively(&members, word_count, reduction.is_commutative)]);
+        assert!(run.outcomes.values().all(|outcome| *outcome == expected), "seed {seed}");
+    }
 }
 
 #[test]
@@ -312,10 +359,10 @@ fn reduction_order_depends_only_on_the_group() {
 }
 
 #[test]
-fn large_all_reduce_crosses_once_through_eight_leaders_a_site() {
+fn large_all_reduce_crosses_once_through_a_leader_for_each_piece() {
     let mut job = Job::create_two_sites(480);
     let reduction = describe_reduction(true, false);
-    for (word_count, expected_sender_count) in [(1, 2), (1024, 16)] {
+    for (word_count, expected_sender_count) in [(1, 2), (256, 16), (1024, 64)] {
         let run = job.run_collective(Some(&reduction), None, |job, rank| {
             let operand = job.encode_words(rank, &generate_words(rank, 0, word_count)).data;
             Some(job.get_participant(rank).plan_all_reduce(operand, &reduction))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 use farlink_collective::{
-    Action, Block, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, StepId,
+    Action, Block, CollectiveError, Data, Executor, Group, Participant, Payload, Reduction, Root, StepId,
 };
 use farlink_config::Job;
 use rustc_hash::FxHashMap;
@@ -53,13 +53,19 @@ impl Collective {
             (0..call.value_count).flat_map(|index| encode_value(compute(index), byte_order)).collect()
         };
         let create_data = |source| encode_values(&|index| compute_value(source, index));
-        let payload = Payload { data: create_data(rank), layout: layout.clone() };
+        let payload = Payload { data: Data::Owned(create_data(rank)), layout: layout.clone() };
         let block: Block = payload.get_block();
         let root = call.index % ranks.end;
         let (schedule, expected) = match call.index % 3 {
             0 => {
-                let reduction =
-                    Reduction { layout, element_size: 8, is_commutative: true, is_deferred: false, is_portable: true };
+                let reduction = Reduction {
+                    layout,
+                    element_size: 8,
+                    is_commutative: true,
+                    is_deferred: false,
+                    is_portable: true,
+                    is_in_place: false,
+                };
                 let sum = |index| ranks.clone().map(|source| compute_value(source, index)).fold(0, u64::wrapping_add);
                 (participant.plan_all_reduce(payload.data, &reduction), vec![encode_values(&sum)])
             }

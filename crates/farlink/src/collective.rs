@@ -1,7 +1,7 @@
 //! Collective operations.
 
 use bytes::Bytes;
-use farlink_collective::{Block, Payload, Reducer, Reduction, Root, Schedule, request_huge_pages};
+use farlink_collective::{Block, Data, Payload, Reducer, Reduction, Root, Schedule, request_huge_pages};
 
 use crate::assembler::unpack_message;
 use crate::element::{pack_elements, unpack_elements};
@@ -105,7 +105,7 @@ impl Communicator {
         &self,
         values: &[T],
         operation: O,
-        plan: impl FnOnce(Bytes, &Reduction) -> Schedule,
+        plan: impl FnOnce(Data, &Reduction) -> Schedule,
     ) -> Result<Vec<T>> {
         let Payload { data, layout } = pack_payload(values)?;
         let reduction = Reduction {
@@ -114,6 +114,7 @@ impl Communicator {
             is_commutative: O::IS_COMMUTATIVE,
             is_deferred: false,
             is_portable: O::IS_PORTABLE,
+            is_in_place: false,
         };
         let mut reducer = |left: &[u8], right: &mut [u8]| {
             for (left, right) in unpack_elements(left).zip(right.chunks_exact_mut(T::PACKED_SIZE)) {
@@ -123,7 +124,7 @@ impl Communicator {
         Ok(unpack_outputs(&self.run_schedule(plan(data, &reduction), Some(&mut reducer))?))
     }
 
-    /// Returns the pieces of all outputs. Only the result of an allreduce has more than one.
+    /// Returns the pieces of all outputs. Only the result of a reduction has more than one.
     fn run_schedule(&self, schedule: Schedule, reducer: Option<&mut Reducer<'_>>) -> Result<Vec<Bytes>> {
         let endpoint = self.get_endpoint();
         let outputs = self.0.channel.start_call(schedule).wait_outputs(endpoint, reducer);

@@ -43,6 +43,7 @@ test_libraries!(communicators, |mpi| {
     Fixture::new([mpi; 2], "communicators.c", &[]).expect_success(RETURNED_REFUSALS, &[]);
 });
 test_libraries!(collectives, |mpi| expect_success(mpi, "collectives.c", &[]));
+test_libraries!(long_collectives, |mpi| expect_success(mpi, "long_collectives.c", &[]));
 test_libraries!(topologies, |mpi| expect_success(mpi, "topologies.c", &[]));
 test_libraries!(subgrid_without_dimensions, |mpi| expect_success(mpi, "empty_subgrid.c", &[]));
 test_libraries!(threads, |mpi| expect_success(mpi, "threads.c", &[]));

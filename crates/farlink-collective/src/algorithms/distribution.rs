@@ -1,11 +1,12 @@
 //! Operations that move data without combining it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use super::tree::{broadcast_in_tree, gather_in_tree, scatter_in_tree};
-use super::{MAX_PIECE_COUNT, Participant, Root, RootedCall, compute_ranges, select_leader};
+use super::{MAX_MESSAGES_PER_PIECE, MAX_PIECE_COUNT, Participant, Root, RootedCall, compute_ranges, select_leader};
 use crate::group::{Group, SiteMembers};
-use crate::schedule::{Block, Builder, Payload, Schedule, Value};
+use crate::schedule::{Block, Builder, Payload, Schedule, Value, slice_pieces};
 
 /// An all-to-all goes through leaders while each block is at most this long...
 const MAX_AGGREGATED_BLOCK_LENGTH: usize = 1 << 10;
@@ -18,10 +19,9 @@ impl Participant {
         let call = self.resolve_root(root);
         let mut builder = self.create_builder();
         let value = (call.root == self.rank).then(|| builder.add_input(payload.expect("the root has a payload")));
-        if let Some(value) = self.broadcast_value(&mut builder, &call, value, block.length)
-            && call.root != self.rank
-        {
-            builder.add_output(value, block.layout);
+        let pieces = self.broadcast_value(&mut builder, &call, value, block.length, 0);
+        if !pieces.is_empty() && call.root != self.rank {
+            builder.add_output_pieces(pieces, block.layout, false);
         }
         builder.finish_schedule()
     }
@@ -48,31 +48,36 @@ impl Participant {
         assert_eq!(blocks.len(), peers.get_size(), "blocks must have one entry for each peer");
         let mut builder = self.create_builder();
         let input = builder.add_input(payload);
+        builder
+            .reserve_messages(self.group.get_size().max(peers.get_size()) * MAX_PIECE_COUNT * MAX_MESSAGES_PER_PIECE);
         if self.is_intercommunicator() {
             // A member does not know the lengths in its own group, so it broadcasts its data itself.
-            builder.reserve_messages(self.group.get_size().max(peers.get_size()) * MAX_PIECE_COUNT);
-            self.broadcast_value(&mut builder, &self.resolve_root(Root::ThisRank), Some(input), input.length);
+            let call = self.resolve_root(Root::ThisRank);
+            self.broadcast_value(&mut builder, &call, Some(input), input.length, 0);
             for (index, block) in blocks.into_iter().enumerate() {
-                let value =
-                    self.broadcast_value(&mut builder, &self.resolve_root(Root::Peer(index)), None, block.length);
-                builder.add_output(value.expect("every member receives a broadcast"), block.layout);
+                let pieces =
+                    self.broadcast_value(&mut builder, &self.resolve_root(Root::Peer(index)), None, block.length, 0);
+                builder.add_output_pieces(pieces, block.layout, false);
             }
             return builder.finish_schedule();
         }
         let input = builder.check_length(input, blocks[self.get_index()].length);
-        let mut values = vec![None; blocks.len()];
+        let mut outputs = vec![Vec::new(); blocks.len()];
         for site in peers.get_sites() {
             let indexes = list_indexes(peers, site);
             let lengths: Vec<usize> = indexes.iter().map(|&index| blocks[index].length).collect();
-            let gathered = gather_in_tree(&mut builder, &site.members, Some(input), &lengths);
-            let call = RootedCall { root: site.members[0], root_site: site, group: peers };
-            let whole = self.broadcast_value(&mut builder, &call, gathered, lengths.iter().sum());
-            for (index, range) in indexes.into_iter().zip(compute_ranges(lengths)) {
-                values[index] = whole.map(|whole| whole.get_slice(range));
+            for (batch_index, batch) in cut_batches(&lengths, self.piece_length).into_iter().enumerate() {
+                let (members, lengths) = (&site.members[batch.clone()], &lengths[batch.clone()]);
+                let gathered = gather_in_tree(&mut builder, members, Some(input), lengths);
+                let call = RootedCall { root: members[0], root_site: site, group: peers };
+                let pieces = self.broadcast_value(&mut builder, &call, gathered, lengths.iter().sum(), batch_index);
+                for (&index, range) in indexes[batch].iter().zip(compute_ranges(lengths.iter().copied())) {
+                    outputs[index] = slice_pieces(&pieces, range);
+                }
             }
         }
-        for (value, block) in values.into_iter().zip(blocks) {
-            builder.add_output(value.expect("every member receives a broadcast"), block.layout);
+        for (pieces, block) in outputs.into_iter().zip(blocks) {
+            builder.add_output_pieces(pieces, block.layout, false);
         }
         builder.finish_schedule()
     }
@@ -151,15 +156,14 @@ impl Participant {
     /// Posts every message at once. They share a tag, so the transport keeps them in order for each pair of ranks.
     fn plan_transfers(&self, sends: Vec<(u32, Payload)>, receives: Vec<(u32, Block)>) -> Schedule {
         let mut builder = self.create_builder();
-        let mut own_inputs = VecDeque::new();
-        for (destination, payload) in sends.into_iter().filter(|(_, payload)| !payload.data.is_empty()) {
+        let sends = sends.into_iter().filter(|(_, payload)| payload.data.get_length() > 0);
+        let (own_sends, sends): (Vec<_>, Vec<_>) = sends.partition(|(destination, _)| *destination == self.rank);
+        for (destination, payload) in sends {
             let input = builder.add_input(payload);
-            if destination == self.rank {
-                own_inputs.push_back(input);
-            } else {
-                builder.add_send(destination, 0, input);
-            }
+            builder.add_send(destination, 0, input);
         }
+        // These come last, so that their copies delay no message.
+        let mut own_inputs = VecDeque::from_iter(own_sends.into_iter().map(|(_, payload)| builder.add_input(payload)));
         for (source, block) in receives {
             let value = if block.length == 0 {
                 builder.concatenate_values([])
@@ -174,35 +178,56 @@ impl Participant {
         builder.finish_schedule()
     }
 
-    /// Copies `value` from the root to every member of the call's group.
+    /// Copies `value` from the root to every member of the call's group, and returns its pieces there. `leader_offset`
+    /// selects other leaders at the receiving sites.
     pub(super) fn broadcast_value(
         &self,
         builder: &mut Builder,
         call: &RootedCall,
         value: Option<Value>,
         length: usize,
-    ) -> Option<Value> {
-        let local_members = call.group.get_site_members(call.root_site.site);
+        leader_offset: usize,
+    ) -> Vec<Value> {
         let is_root_member = call.group.find_index(call.root).is_some();
+        let local_members =
+            if is_root_member { call.group.get_site_members(call.root_site.site) } else { &[call.root] };
+        let other_members = Vec::from_iter(local_members.iter().copied().filter(|member| *member != call.root));
         let mut pieces = Vec::new();
         for (piece_index, range) in self.cut_pieces(builder, length, 1) {
-            let length = range.len();
-            let mut held = value.map(|value| value.get_slice(range));
-            let mut sender = call.root;
-            if is_root_member {
-                sender = select_leader(local_members, Some(call.root), piece_index);
-                held = broadcast_in_tree(builder, local_members, call.root, held, length);
-                pieces.extend(held);
-            }
+            // The root sends most pieces only once, to their leader.
+            let (length, own_piece) = (range.len(), value.map(|value| value.get_slice(range)));
+            let sender = select_leader(local_members, Some(call.root), piece_index);
+            let held = builder.transfer_value(call.root, sender, own_piece, length);
             for site in call.group.get_sites().iter().filter(|site| !is_root_member || site.site != call.root_site.site)
             {
-                let leader = select_leader(&site.members, None, piece_index);
+                let leader = select_leader(&site.members, None, leader_offset + piece_index);
                 let received = builder.transfer_value(sender, leader, held, length);
                 pieces.extend(broadcast_in_tree(builder, &site.members, leader, received, length));
             }
+            if is_root_member {
+                let members = if sender == call.root { local_members } else { &other_members };
+                let received = broadcast_in_tree(builder, members, sender, held, length);
+                pieces.extend(received.or(own_piece));
+            }
         }
-        (!pieces.is_empty()).then(|| builder.concatenate_values(pieces))
+        pieces
     }
+}
+
+/// Cuts the indexes of `lengths` into consecutive batches. A block of `piece_length` or more is alone in its batch, and
+/// leaves from its owner. Shorter blocks are gathered until they reach `piece_length` together.
+fn cut_batches(lengths: &[usize], piece_length: usize) -> Vec<Range<usize>> {
+    let (mut batches, mut batch_length): (Vec<Range<usize>>, _) = (Vec::new(), 0);
+    for (index, &length) in lengths.iter().enumerate() {
+        match batches.last_mut().filter(|_| batch_length < piece_length && length < piece_length) {
+            Some(batch) => (batch.end, batch_length) = (index + 1, batch_length + length),
+            None => {
+                batches.push(index..index + 1);
+                batch_length = length;
+            }
+        }
+    }
+    batches
 }
 
 /// Returns the index in `group` of each member of `site`.

@@ -14,7 +14,13 @@ use crate::trailer::WholeData;
 
 /// Data is cut into pieces of at least this many bytes, each of which crosses the link through its own leaders.
 const DEFAULT_PIECE_LENGTH: usize = 256 << 10;
-const MAX_PIECE_COUNT: usize = 8;
+/// A stage waits for one piece of its predecessor, which then is a negligible part of the whole.
+const MAX_PIECE_COUNT: usize = 256;
+/// The leaders of this many consecutive pieces are spread evenly over a site.
+const LEADER_CYCLE_LENGTH: usize = 8;
+/// The most messages from one rank to another for each piece and each site: a reduce-scatter reduces each site's part
+/// in a tree, passes it to the leader that folds it, then to the site's first member, and scatters it.
+const MAX_MESSAGES_PER_PIECE: usize = 4;
 
 /// One rank's view of a communicator. Its methods build that rank's [`Schedule`](crate::Schedule) for a call.
 ///
@@ -84,7 +90,10 @@ impl Participant {
     }
 
     fn create_builder(&self) -> Builder {
-        Builder::new(self.rank)
+        let mut builder = Builder::new(self.rank);
+        let site_count = self.group.get_sites().len().max(self.get_peers().get_sites().len());
+        builder.reserve_messages(site_count * MAX_PIECE_COUNT * MAX_MESSAGES_PER_PIECE);
+        builder
     }
 
     fn resolve_root(&self, root: Root) -> RootedCall<'_> {
@@ -96,7 +105,7 @@ impl Participant {
     }
 
     fn describe_whole_data(&self, length: usize, alignment: usize) -> WholeData {
-        WholeData { length, piece_count: (length / self.piece_length.max(alignment)).clamp(1, MAX_PIECE_COUNT) as u8 }
+        WholeData { length, piece_count: (length / self.piece_length.max(alignment)).clamp(1, MAX_PIECE_COUNT) as u16 }
     }
 
     /// Cuts `length` bytes into one or more numbered pieces, on multiples of `alignment`, for the next messages.
@@ -122,8 +131,13 @@ impl Participant {
 /// Leaders are spread evenly over `members`, because launchers put consecutive ranks on the same node.
 fn select_leader(members: &[u32], first_choice: Option<u32>, piece_index: usize) -> u32 {
     let first_index = first_choice.and_then(|rank| members.iter().position(|&member| member == rank)).unwrap_or(0);
-    let stride = (members.len() / MAX_PIECE_COUNT).max(1);
-    members[(first_index + piece_index * stride) % members.len()]
+    let stride = (members.len() / LEADER_CYCLE_LENGTH).max(1);
+    // Each further cycle starts one member later, so that many pieces use every member.
+    let offset = match stride {
+        1 => piece_index,
+        _ => piece_index % LEADER_CYCLE_LENGTH * stride + piece_index / LEADER_CYCLE_LENGTH,
+    };
+    members[(first_index + offset) % members.len()]
 }
 
 /// Returns the consecutive ranges that have `lengths`.

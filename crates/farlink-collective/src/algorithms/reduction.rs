@@ -4,12 +4,12 @@
 //! consecutive members otherwise. A tree reduces each segment, and the partial results are folded in segment order.
 //! The order therefore depends neither on timing, nor on the root, nor on the leaders.
 
-use bytes::Bytes;
 use farlink_codec::Layout;
 
 use super::distribution::list_indexes;
 use super::tree::{broadcast_in_tree, combine_in_tree, scatter_in_tree};
 use super::{Participant, Root, RootedCall, compute_ranges, select_leader};
+use crate::data::Data;
 use crate::group::Group;
 use crate::schedule::{Builder, Payload, Schedule, Value};
 
@@ -31,6 +31,8 @@ pub struct Reduction {
     /// Whether the function gives the same bits at every rank. The program's own function need not, because sites differ
     /// in executable and processor. An allreduce then distributes the result of one rank, which costs a further crossing.
     pub is_portable: bool,
+    /// Whether the result of an allreduce replaces its borrowed operand. Each piece is then copied before its use.
+    pub is_in_place: bool,
 }
 
 impl Participant {
@@ -42,6 +44,7 @@ impl Participant {
             is_commutative: true,
             is_deferred: false,
             is_portable: true,
+            is_in_place: false,
         };
         let mut builder = self.create_builder();
         let input = builder.concatenate_values([]);
@@ -50,35 +53,34 @@ impl Participant {
     }
 
     /// Combines each member's `data` of `length` bytes. The output, at the root, is the result.
-    pub fn plan_reduce(&self, root: Root, data: Option<Bytes>, length: usize, reduction: &Reduction) -> Schedule {
+    pub fn plan_reduce(&self, root: Root, data: Option<Data>, length: usize, reduction: &Reduction) -> Schedule {
         let call = self.resolve_root(root);
         let mut builder = self.create_builder();
         let input =
             (root != Root::ThisRank).then(|| add_operand(&mut builder, data.expect("a member has data"), reduction));
         // Only members of the reducing group take part, so an intercommunicator's root folds every piece itself.
         let reducers = if self.is_intercommunicator() { &[call.root][..] } else { &call.root_site.members };
-        if let Some(result) =
-            self.reduce_to_root(&mut builder, call.group, input, length, (call.root, reducers), reduction)
-        {
-            builder.add_output(result, reduction.layout.clone());
+        let pieces = self.reduce_to_root(&mut builder, call.group, input, length, (call.root, reducers), reduction);
+        if !pieces.is_empty() {
+            builder.add_output_pieces(pieces, reduction.layout.clone(), true);
         }
         builder.finish_schedule()
     }
 
     /// Combines the `data` of every peer. The output is the result, which is identical at every member.
-    pub fn plan_all_reduce(&self, data: Bytes, reduction: &Reduction) -> Schedule {
+    pub fn plan_all_reduce(&self, data: Data, reduction: &Reduction) -> Schedule {
         let mut builder = self.create_builder();
         let input = add_operand(&mut builder, data, reduction);
         let pieces = self.reduce_to_all(&mut builder, input, reduction);
-        builder.add_output_pieces(pieces, reduction.layout.clone());
+        builder.add_output_pieces(pieces, reduction.layout.clone(), true);
         builder.finish_schedule()
     }
 
     /// Combines the `data` of every peer, and cuts the result into `lengths`, one for each member of this rank's
     /// group. The output is this rank's part.
-    pub fn plan_reduce_scatter(&self, data: Bytes, lengths: &[usize], reduction: &Reduction) -> Schedule {
+    pub fn plan_reduce_scatter(&self, data: Data, lengths: &[usize], reduction: &Reduction) -> Schedule {
         assert_eq!(lengths.len(), self.group.get_size(), "lengths must have one entry for each member");
-        assert_eq!(lengths.iter().sum::<usize>(), data.len(), "lengths must add up to the length of data");
+        assert_eq!(lengths.iter().sum::<usize>(), data.get_length(), "lengths must add up to the length of data");
         let ranges = compute_ranges(lengths.iter().copied());
         let mut builder = self.create_builder();
         let input = add_operand(&mut builder, data, reduction);
@@ -90,9 +92,9 @@ impl Participant {
         } else if reduction.is_deferred {
             for (&member, range) in self.group.get_members().iter().zip(ranges) {
                 let part = input.get_slice(range);
-                output = self
-                    .reduce_to_root(&mut builder, &self.group, Some(part), part.length, (member, &[]), reduction)
-                    .or(output);
+                let root = (member, &[][..]);
+                let pieces = self.reduce_to_root(&mut builder, &self.group, Some(part), part.length, root, reduction);
+                output = pieces.first().copied().or(output);
             }
         } else {
             for site in self.group.get_sites() {
@@ -100,7 +102,8 @@ impl Participant {
                 let part =
                     builder.concatenate_values(indexes.iter().map(|&index| input.get_slice(ranges[index].clone())));
                 let root = (site.members[0], &site.members[..]);
-                let result = self.reduce_to_root(&mut builder, &self.group, Some(part), part.length, root, reduction);
+                let pieces = self.reduce_to_root(&mut builder, &self.group, Some(part), part.length, root, reduction);
+                let result = (!pieces.is_empty()).then(|| builder.concatenate_values(pieces));
                 let site_lengths: Vec<usize> = indexes.iter().map(|&index| lengths[index]).collect();
                 output = scatter_in_tree(&mut builder, &site.members, result, &site_lengths).or(output);
             }
@@ -111,7 +114,7 @@ impl Participant {
 
     /// Combines the `data` of the members before this rank, and its own if `is_inclusive`. The output is the result;
     /// the first member of an exclusive scan has none. A scan is not defined on an intercommunicator.
-    pub fn plan_scan(&self, data: Bytes, is_inclusive: bool, reduction: &Reduction) -> Schedule {
+    pub fn plan_scan(&self, data: Data, is_inclusive: bool, reduction: &Reduction) -> Schedule {
         assert!(!self.is_intercommunicator(), "a scan is not defined on an intercommunicator");
         let mut builder = self.create_builder();
         let input = add_operand(&mut builder, data, reduction);
@@ -137,8 +140,7 @@ impl Participant {
             }
         }
         if !pieces.is_empty() {
-            let result = builder.concatenate_values(pieces);
-            builder.add_output(result, reduction.layout.clone());
+            builder.add_output_pieces(pieces, reduction.layout.clone(), true);
         }
         builder.finish_schedule()
     }
@@ -187,10 +189,13 @@ impl Participant {
     /// Reduces `input` over the peers, for every member. Returns the consecutive pieces of the result.
     fn reduce_to_all(&self, builder: &mut Builder, input: Value, reduction: &Reduction) -> Vec<Value> {
         let mut pieces = Vec::new();
+        let detach_value =
+            |builder: &mut Builder, value| if reduction.is_in_place { builder.copy_value(value) } else { value };
         for (sources, destinations) in self.list_directions() {
             let is_source = sources.find_index(self.rank).is_some();
             if reduction.is_deferred {
                 builder.whole = self.describe_whole_data(input.length, 1);
+                let input = detach_value(builder, input);
                 if let Some(operands) = share_operands(builder, sources, destinations.get_members(), input) {
                     let result = reduce_locally(builder, sources, &operands, reduction);
                     pieces.push(if reduction.is_portable { result } else { self.agree_on_result(builder, result) });
@@ -198,7 +203,7 @@ impl Participant {
                 continue;
             }
             for (piece_index, range) in self.cut_pieces(builder, input.length, reduction.element_size) {
-                let (length, piece) = (range.len(), is_source.then(|| input.get_slice(range)));
+                let (length, piece) = (range.len(), is_source.then(|| detach_value(builder, input.get_slice(range))));
                 let partials = reduce_segments(builder, sources, piece, length, None, piece_index, reduction);
                 let mut first_fold = None;
                 for site in destinations.get_sites() {
@@ -227,7 +232,8 @@ impl Participant {
             let candidates = members.iter().filter_map(receive).collect();
             builder.select_first(candidates)
         });
-        let choice = self.broadcast_value(builder, &call, choice, result.length).expect("this rank is a member");
+        let pieces = self.broadcast_value(builder, &call, choice, result.length, 0);
+        let choice = builder.concatenate_values(pieces);
         if self.rank != call.root {
             let candidate = builder.select_first(vec![result, choice]);
             builder.transfer_value(self.rank, call.root, Some(candidate), result.length);
@@ -242,7 +248,8 @@ impl Participant {
         directions
     }
 
-    /// Reduces `input` over `group` to `root`. The `reducers`, which include the root, fold one piece each.
+    /// Reduces `input` over `group` to `root`, and returns the pieces of the result there. The `reducers`, which include
+    /// the root, take turns in folding a piece.
     fn reduce_to_root(
         &self,
         builder: &mut Builder,
@@ -251,11 +258,11 @@ impl Participant {
         length: usize,
         (root, reducers): (u32, &[u32]),
         reduction: &Reduction,
-    ) -> Option<Value> {
+    ) -> Vec<Value> {
         if reduction.is_deferred {
             let transfer = |&member: &u32| builder.transfer_value(member, root, input, length);
             let operands: Vec<Value> = group.get_members().iter().filter_map(transfer).collect();
-            return (root == self.rank).then(|| reduce_locally(builder, group, &operands, reduction));
+            return Vec::from_iter((root == self.rank).then(|| reduce_locally(builder, group, &operands, reduction)));
         }
         let mut pieces = Vec::new();
         for (piece_index, range) in self.cut_pieces(builder, length, reduction.element_size) {
@@ -265,11 +272,11 @@ impl Participant {
             let result = fold_partials(builder, &partials, leader, length, reduction);
             pieces.extend(builder.transfer_value(leader, root, result, length));
         }
-        (root == self.rank).then(|| builder.concatenate_values(pieces))
+        pieces
     }
 }
 
-fn add_operand(builder: &mut Builder, data: Bytes, reduction: &Reduction) -> Value {
+fn add_operand(builder: &mut Builder, data: Data, reduction: &Reduction) -> Value {
     builder.add_input(Payload { data, layout: reduction.layout.clone() })
 }
 

@@ -1,7 +1,8 @@
 //! Binomial trees over the members at one site.
 //!
 //! A tree halves the member list recursively, so its shape depends only on the member count. Each subtree is held by
-//! the root if it contains the root, and otherwise by its first member.
+//! the root if it contains the root, and otherwise by the member at the root's offset in the other half. Trees with
+//! different roots therefore have different inner nodes, which spreads the work of many pieces.
 
 use std::ops::Range;
 
@@ -28,10 +29,11 @@ fn list_levels(members: &[u32], root: u32, rank: u32) -> Vec<Level> {
         let is_child_first = parent_index >= middle;
         let (first, second) = (range.start..middle, middle..range.end);
         let (child_range, parent_range) = if is_child_first { (first, second) } else { (second, first) };
-        let (parent, child) = (members[parent_index], members[child_range.start]);
+        let child_index = child_range.start + (parent_index - parent_range.start).min(child_range.len() - 1);
+        let (parent, child) = (members[parent_index], members[child_index]);
         levels.push(Level { parent, child, child_range: child_range.clone(), is_child_first });
         (parent_index, range) =
-            if child_range.contains(&index) { (child_range.start, child_range) } else { (parent_index, parent_range) };
+            if child_range.contains(&index) { (child_index, child_range) } else { (parent_index, parent_range) };
     }
     levels
 }

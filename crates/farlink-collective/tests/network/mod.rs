@@ -1,15 +1,20 @@
 //! An in-memory transport that runs all members' executors in a seeded random order.
 
+mod memory;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 use farlink_collective::{
-    Action, CollectiveError, Executor, Group, Participant, Payload, Reduction, Root, Schedule, StepId,
+    Action, CollectiveError, Data, Executor, Group, Participant, Payload, Reduction, Root, Schedule, StepId, Trailer,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+pub use self::memory::TestMemory;
 
 /// A communicator over ranks that each have a site and a byte order.
 pub struct Job {
@@ -19,6 +24,8 @@ pub struct Job {
     pub is_associative: bool,
     /// If true, the reduction's result depends on the rank that computes it.
     pub is_rank_dependent: bool,
+    /// By rank, the memory that gets each output. Outputs without one are returned.
+    pub destinations: BTreeMap<u32, Vec<Arc<TestMemory>>>,
     sites: Vec<usize>,
     byte_orders: Vec<ByteOrder>,
     participants: BTreeMap<u32, Participant>,
@@ -36,8 +43,9 @@ pub struct Run {
 
 #[derive(Default)]
 struct Channel {
-    sends: VecDeque<(StepId, Bytes)>,
-    receives: VecDeque<StepId>,
+    /// Borrowed data is read at its delivery, the latest time at which a transport may read it.
+    sends: VecDeque<(StepId, Data, Trailer)>,
+    receives: VecDeque<(StepId, Option<Data>)>,
 }
 
 /// Adds, or composes the affine maps whose 32-bit coefficients are the two halves of each word.
@@ -80,7 +88,16 @@ impl Job {
         let (first, second) = (create_group(members), second.map(create_group));
         let mut participants = create_participants(&first, second.as_ref(), 24);
         participants.extend(second.iter().flat_map(|second| create_participants(second, Some(&first), 24)));
-        Self { seed, random, is_associative: true, is_rank_dependent: false, sites, byte_orders, participants }
+        Self {
+            seed,
+            random,
+            is_associative: true,
+            is_rank_dependent: false,
+            destinations: BTreeMap::new(),
+            sites,
+            byte_orders,
+            participants,
+        }
     }
 
     pub fn create_two_sites(site_size: usize) -> Self {
@@ -93,6 +110,7 @@ impl Job {
             random: ChaCha8Rng::seed_from_u64(0),
             is_associative: true,
             is_rank_dependent: false,
+            destinations: BTreeMap::new(),
             sites,
             byte_orders,
             participants,
@@ -127,7 +145,9 @@ impl Job {
     }
 
     pub fn encode_words(&self, rank: u32, words: &[u64]) -> Payload {
-        let data = encode_words(words.iter().copied(), self.byte_orders[rank as usize]).into();
+        let bytes = encode_words(words.iter().copied(), self.byte_orders[rank as usize]);
+        let data =
+            if self.destinations.is_empty() { bytes.into() } else { Data::borrow_memory(TestMemory::new(bytes, true)) };
         Payload { data, layout: Layout::primitive(8) }
     }
 
@@ -145,6 +165,11 @@ impl Job {
             |&rank: &u32| Some((rank, Executor::new(plan(self, rank)?, u32::MAX, self.byte_orders[rank as usize])));
         let live_ranks = self.participants.keys().filter(|&&rank| Some(rank) != failed_rank);
         let mut executors: BTreeMap<u32, Executor<String>> = live_ranks.filter_map(create_executor).collect();
+        for (rank, executor) in &mut executors {
+            for (index, memory) in self.destinations.get(rank).into_iter().flatten().enumerate() {
+                executor.set_destination(index, memory.clone());
+            }
+        }
         let mut channels: BTreeMap<(u32, u32, u32), Channel> = BTreeMap::new();
         let mut run = Run::default();
         let mut can_reduce = reduction.is_some_and(|reduction| !reduction.is_deferred);
@@ -177,12 +202,11 @@ impl Job {
                             executor.handle_received(id, Err(get_error(source)));
                         }
                         Action::Send { id, destination, tag, data, trailer } => {
-                            let data = [&data[..], &trailer].concat().into();
                             assert_ne!(destination, rank);
-                            channels.entry((rank, destination, tag)).or_default().sends.push_back((id, data));
+                            channels.entry((rank, destination, tag)).or_default().sends.push_back((id, data, trailer));
                         }
-                        Action::Receive { id, source, tag, .. } => {
-                            channels.entry((source, rank, tag)).or_default().receives.push_back(id);
+                        Action::Receive { id, source, tag, destination, .. } => {
+                            channels.entry((source, rank, tag)).or_default().receives.push_back((id, destination));
                         }
                     }
                 }
@@ -208,22 +232,33 @@ impl Job {
             for key @ (source, destination, _) in keys {
                 let channel = channels.get_mut(&key).unwrap();
                 while !channel.sends.is_empty() && !channel.receives.is_empty() {
-                    let ((send_id, data), receive_id) =
+                    let ((send_id, data, trailer), (receive_id, memory)) =
                         (channel.sends.pop_front().unwrap(), channel.receives.pop_front().unwrap());
                     if is_wide_area {
-                        // Each message may have a trailer of 8 bytes.
-                        run.wide_area_bytes += data.len() - 8;
+                        run.wide_area_bytes += data.get_length();
                         run.wide_area_senders.insert(source);
                     }
                     executors.get_mut(&source).unwrap().handle_sent(send_id, Ok(()));
-                    executors.get_mut(&destination).unwrap().handle_received(receive_id, Ok(data));
+                    let (receiver, data) = (executors.get_mut(&destination).unwrap(), data.into_bytes());
+                    match memory.filter(|memory| memory.get_length() == data.len()) {
+                        Some(memory) => {
+                            memory.write_range(0, &data);
+                            receiver.handle_stored(receive_id, trailer);
+                        }
+                        None => receiver.handle_received(receive_id, Ok([&data[..], &trailer].concat().into())),
+                    }
                 }
             }
         }
         for (rank, mut executor) in executors {
             assert!(executor.is_finished(), "seed {}: rank {rank} waits forever", self.seed);
             let decode = |outputs: Vec<Bytes>| {
-                outputs.iter().map(|data| decode_words(data, self.byte_orders[rank as usize])).collect()
+                let decode_output = |(index, data): (usize, &Bytes)| {
+                    let memory = self.destinations.get(&rank).filter(|_| data.is_empty());
+                    let stored = memory.map(|memories| memories[index].bytes.lock().unwrap().clone());
+                    decode_words(stored.as_deref().unwrap_or(data), self.byte_orders[rank as usize])
+                };
+                outputs.iter().enumerate().map(decode_output).collect()
             };
             run.outcomes.insert(rank, executor.take_outputs().map(decode));
         }

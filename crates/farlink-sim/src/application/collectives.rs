@@ -67,7 +67,7 @@ impl Application {
         let is_local = |peer| self.job.find_site_of_rank(peer) == self.job.find_site_of_rank(self.rank);
         match action {
             Action::Send { id, destination, tag, data, trailer } if is_local(destination) => {
-                let data = [&data[..], &trailer].concat().into();
+                let data = [&data.into_bytes()[..], &trailer].concat().into();
                 environment.local_messages.insert((self.run_id, self.rank, destination, tag), data);
                 environment.timers.push_event(now, Host::Rank(destination));
                 collective.executor.handle_sent(id, Ok(()));
@@ -76,7 +76,7 @@ impl Application {
                 collective.local_receives.push((id, source, tag))
             }
             Action::Send { id, destination, tag, data, trailer } => {
-                let data = [&data[..], &trailer].concat();
+                let data = [&data.into_bytes()[..], &trailer].concat();
                 let (length, digest) = (data.len() as u64, compute_digest(&data));
                 let send = Operation::Send { destination, context, tag, length, digest, is_synchronous: false };
                 let operation = recorder.record_post(now, self.rank, send);

@@ -8,7 +8,7 @@ use crate::abi::error::Result;
 use crate::abi::{Address, Count, Counts, Datatype, Slot};
 use crate::objects::communicator::{Communicator, Spanning};
 use crate::objects::datatype::Buffer;
-use crate::transfer::collective::{Collective, describe_block, is_root, pack_payload, resolve_root};
+use crate::transfer::collective::{Collective, create_payload, describe_block, is_root, may_overlap, resolve_root};
 
 pub fn enter_barrier(communicator: Spanning) -> Result<Collective> {
     Ok(Collective::new(communicator, Vec::new(), Participant::plan_barrier))
@@ -25,7 +25,7 @@ pub fn broadcast_buffer(
     let (buffer, is_root) =
         (Uniform(address, count, datatype).create_buffer(&communicator, 0)?, is_root(&communicator, root));
     Ok(Collective::new(communicator, vec![buffer.clone()], move |participant| {
-        participant.plan_broadcast(root, is_root.then(|| pack_payload(&buffer)), describe_block(&buffer))
+        participant.plan_broadcast(root, is_root.then(|| create_payload(&buffer, false)), describe_block(&buffer))
     })
     .with_root_source(root))
 }
@@ -219,8 +219,9 @@ fn gather_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spannin
     let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
     let (input, outputs) = list_rooted_buffers(&communicator, root, input, output)?;
     let blocks: Vec<_> = outputs.iter().map(describe_block).collect();
+    let overlaps = may_overlap(&input, &outputs);
     Ok(Collective::new(communicator, outputs, move |participant| {
-        participant.plan_gather(root, input.as_ref().map(pack_payload), blocks.clone())
+        participant.plan_gather(root, input.as_ref().map(|input| create_payload(input, overlaps)), blocks.clone())
     })
     .with_sources(0..))
 }
@@ -228,9 +229,13 @@ fn gather_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spannin
 fn scatter_blocks(input: Blocks, output: Blocks, root: i32, communicator: Spanning) -> Result<Collective> {
     let Some(root) = resolve_root(&communicator, root)? else { return Ok(Collective::create_empty(communicator)) };
     let (output, inputs) = list_rooted_buffers(&communicator, root, output, input)?;
-    let block = output.as_ref().map(describe_block);
+    let (block, overlaps) = (output.as_ref().map(describe_block), may_overlap(&inputs, output.as_slice()));
     Ok(Collective::new(communicator, Vec::from_iter(output), move |participant| {
-        participant.plan_scatter(root, inputs.iter().map(pack_payload).collect(), block.clone())
+        participant.plan_scatter(
+            root,
+            inputs.iter().map(|input| create_payload(input, overlaps)).collect(),
+            block.clone(),
+        )
     })
     .with_root_source(root))
 }
@@ -243,8 +248,9 @@ fn all_gather_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> R
         create_own_buffer(&communicator, input, 0, &outputs)?
     };
     let blocks: Vec<_> = outputs.iter().map(describe_block).collect();
+    let overlaps = may_overlap([&input], &outputs);
     Ok(Collective::new(communicator, outputs, move |participant| {
-        participant.plan_all_gather(pack_payload(&input), blocks.clone())
+        participant.plan_all_gather(create_payload(&input, overlaps), blocks.clone())
     })
     .with_sources(0..))
 }
@@ -257,9 +263,10 @@ fn exchange_blocks(input: Blocks, output: Blocks, communicator: Spanning) -> Res
         create_own_buffer(&communicator, input, communicator.rank.min(outputs.len() - 1), &outputs)?;
         input.list_buffers(&communicator)?
     };
+    let overlaps = may_overlap(&inputs, &outputs);
     let (blocks, is_uniform) = (Vec::from_iter(outputs.iter().map(describe_block)), matches!(output, Uniform(..)));
     Ok(Collective::new(communicator, outputs, move |participant| {
-        let payloads = inputs.iter().map(pack_payload).collect();
+        let payloads = inputs.iter().map(|input| create_payload(input, overlaps)).collect();
         if is_uniform {
             participant.plan_all_to_all(payloads, blocks[0].clone())
         } else {

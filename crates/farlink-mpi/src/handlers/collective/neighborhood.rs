@@ -5,7 +5,7 @@ use crate::abi::error::Result;
 use crate::abi::{Address, Count, Counts, Datatype, Slot};
 use crate::objects::communicator::Spanning;
 use crate::objects::topology;
-use crate::transfer::collective::{Collective, describe_block, pack_payload};
+use crate::transfer::collective::{Collective, create_payload, describe_block, may_overlap};
 
 pub fn gather_uniform(
     input: Address,
@@ -103,8 +103,9 @@ fn exchange_with_neighbors(
         .collect::<Result<Vec<_>>>()?;
     let receives: Vec<_> =
         sources.iter().map(|neighbor| neighbor.rank).zip(outputs.iter().map(describe_block)).collect();
+    let overlaps = may_overlap(inputs.iter().map(|(_, input)| input), &outputs);
     Ok(Collective::new(communicator, outputs, move |participant| {
-        let sends = inputs.iter().map(|(rank, input)| (*rank, pack_payload(input))).collect();
+        let sends = inputs.iter().map(|(rank, input)| (*rank, create_payload(input, overlaps))).collect();
         participant.plan_neighbor_exchange(sends, receives.clone())
     })
     .with_sources(sources.iter().map(|neighbor| neighbor.rank)))

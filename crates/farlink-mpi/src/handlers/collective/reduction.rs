@@ -1,7 +1,6 @@
 //! The collectives that combine data (MPI 4.0, sections 6.9 to 6.11).
 
-use bytes::Bytes;
-use farlink_collective::{Participant, Reduction, Root, Schedule};
+use farlink_collective::{Data, Participant, Reduction, Root, Schedule};
 
 use super::blocks::Blocks::Uniform;
 use super::blocks::{check_aliasing, create_empty_buffer};
@@ -10,7 +9,7 @@ use crate::abi::{Address, Count, Counts, Datatype, ErrorClass, Op, get_abi};
 use crate::objects::communicator::Spanning;
 use crate::objects::datatype::{Buffer, get_type_map};
 use crate::objects::operator::Operator;
-use crate::transfer::collective::{Collective, is_root, resolve_root, select_layout};
+use crate::transfer::collective::{Collective, is_root, may_overlap, read_input, resolve_root, select_layout};
 
 pub fn reduce_to_root(
     input: Address,
@@ -31,7 +30,7 @@ pub fn reduce_to_root(
         _ => (create_buffer(input)?, create_empty_buffer()?),
     };
     let length = input.get_size().max(output.get_size()) as usize;
-    create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
+    create_reduction(communicator, (input, output, false), datatype, op, move |participant, data, reduction| {
         participant.plan_reduce(root, Some(data), length, reduction)
     })
 }
@@ -44,9 +43,10 @@ pub fn reduce_to_all(
     op: Op,
     communicator: Spanning,
 ) -> Result<Collective> {
+    let is_in_place = input == get_abi().in_place;
     let input = create_input(&communicator, input, output, count, datatype)?;
     let output = Uniform(output, count, datatype).create_buffer(&communicator, 0)?;
-    create_reduction(communicator, input, output, datatype, op, Participant::plan_all_reduce)
+    create_reduction(communicator, (input, output, is_in_place), datatype, op, Participant::plan_all_reduce)
 }
 
 pub fn reduce_scatter_uniform(
@@ -105,7 +105,7 @@ fn reduce_scatter_blocks(
     let counts = counts.collect::<Result<Vec<usize>>>()?;
     let input = create_input(&communicator, input, output, Count(counts.iter().sum::<usize>() as i64), datatype)?;
     let output = Uniform(output, Count(counts[communicator.rank] as i64), datatype).create_buffer(&communicator, 0)?;
-    create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
+    create_reduction(communicator, (input, output, false), datatype, op, move |participant, data, reduction| {
         let lengths: Vec<usize> = counts.iter().map(|count| count * reduction.element_size).collect();
         participant.plan_reduce_scatter(data, &lengths, reduction)
     })
@@ -130,7 +130,7 @@ fn scan_buffer(
     } else {
         create_empty_buffer()?
     };
-    create_reduction(communicator, input, output, datatype, op, move |participant, data, reduction| {
+    create_reduction(communicator, (input, output, false), datatype, op, move |participant, data, reduction| {
         participant.plan_scan(data, is_inclusive, reduction)
     })
 }
@@ -151,13 +151,13 @@ fn create_input(
     Ok(buffer)
 }
 
+/// `is_in_place` is `Reduction::is_in_place`.
 fn create_reduction(
     communicator: Spanning,
-    input: Buffer,
-    output: Buffer,
+    (input, output, is_in_place): (Buffer, Buffer, bool),
     datatype: Datatype,
     op: Op,
-    plan: impl Fn(&Participant, Bytes, &Reduction) -> Schedule + Send + Sync + 'static,
+    plan: impl Fn(&Participant, Data, &Reduction) -> Schedule + Send + Sync + 'static,
 ) -> Result<Collective> {
     let element_size = get_type_map(datatype)?.shape.get_size() as usize;
     let operator = Operator::new(op, datatype)?;
@@ -168,9 +168,11 @@ fn create_reduction(
         is_commutative: operator.is_commutative(),
         is_deferred: false,
         is_portable: operator.get_kernel().is_some(),
+        is_in_place,
     };
+    let overlaps = !is_in_place && may_overlap([&input], std::slice::from_ref(&output));
     let plan = Box::new(move |participant: &Participant, is_deferred| {
-        plan(participant, input.pack_bytes().into(), &Reduction { is_deferred, ..reduction.clone() })
+        plan(participant, read_input(&input, overlaps), &Reduction { is_deferred, ..reduction.clone() })
     });
     Ok(Collective { communicator, plan, outputs: vec![output], operator: Some(operator) })
 }

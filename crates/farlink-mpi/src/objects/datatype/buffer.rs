@@ -1,6 +1,8 @@
 //! Reads and writes the program's memory through a datatype.
 #![allow(unsafe_code)]
 
+use std::ops::Range;
+
 use farlink_codec::{ByteOrder, Layout, copy_to_cold_memory};
 use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
 
@@ -107,6 +109,18 @@ impl Buffer {
         self.shape.find_contiguous_start().filter(|_| self.get_size() > 0).map(|start| self.locate_run(start) as usize)
     }
 
+    /// Returns the smallest range of addresses that contains the buffer, which is not empty.
+    pub fn find_address_range(&self) -> Range<usize> {
+        let (mut start, mut end) = (usize::MAX, 0);
+        self.shape.visit_runs(0, self.get_size(), &mut |runs| {
+            for displacement in [runs.start, runs.start.wrapping_add(runs.stride * (runs.count as i64 - 1))] {
+                let address = self.locate_run(displacement) as usize;
+                (start, end) = (start.min(address), end.max(address + runs.length));
+            }
+        });
+        start..end
+    }
+
     pub fn get_layout(&self) -> &Layout {
         &self.layout
     }
@@ -191,6 +205,24 @@ impl SendBuffer for Buffer {
         // SAFETY: `range` is part of the program's buffer, which nothing writes during the send.
         visit(unsafe { std::slice::from_raw_parts(start, length) });
         true
+    }
+}
+
+impl farlink_collective::Memory for Buffer {
+    fn get_length(&self) -> usize {
+        self.get_size() as usize
+    }
+
+    fn read_range(&self, offset: usize, destination: &mut [u8]) {
+        SendBuffer::read_range(self, offset as u64, destination);
+    }
+
+    fn write_range(&self, offset: usize, source: &[u8]) {
+        self.store_range(offset as u64, source);
+    }
+
+    fn is_plain(&self) -> bool {
+        self.find_contiguous_address().is_some()
     }
 }
 

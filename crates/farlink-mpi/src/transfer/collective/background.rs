@@ -1,7 +1,7 @@
 //! The thread that advances non-blocking collectives while the program computes or blocks in the native library.
 //!
-//! Other members depend on this rank to forward and reduce data. The thread touches only the endpoint and packed
-//! copies: never the native library, the program's buffers or its callbacks.
+//! Other members depend on this rank to forward and reduce data. The thread touches only the endpoint and the
+//! call's buffers: never the native library or the program's callbacks.
 
 use std::sync::{Arc, Once, Weak};
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use farlink_codec::Layout;
-use farlink_collective::{Block, CollectiveError, Participant, Payload, Root, Schedule};
+use farlink_collective::{Block, CollectiveError, Data, Participant, Payload, Root, Schedule};
 use farlink_runtime::{CollectiveCall, CollectiveChannel};
 
 use self::background::SharedCall;
@@ -22,6 +22,9 @@ use crate::state::session::get_session;
 
 /// Marks the context of a [`SiteVote`]. No other context has exactly these two bits.
 const VOTE_CONTEXT_BITS: u64 = REQUEST_CONTEXT_BIT | SITE_CONTEXT_BIT;
+
+/// A shorter buffer is packed at the start of the call and unpacked at its end, which costs less than sharing it.
+const MIN_BORROWED_SIZE: u64 = 32 << 10;
 
 /// Packs the inputs and builds the schedule. The flag is `Reduction::is_deferred`.
 type Planner = Box<dyn Fn(&Participant, bool) -> Schedule + Send + Sync>;
@@ -94,6 +97,11 @@ impl Collective {
 
     fn start_call(&self, channel: &CollectiveChannel, is_deferred: bool) -> CollectiveCall {
         let mut call = channel.start_call((self.plan)(&self.communicator.collectives.participant, is_deferred));
+        for (index, output) in
+            self.outputs.iter().enumerate().filter(|(_, output)| output.get_size() >= MIN_BORROWED_SIZE)
+        {
+            call.set_destination(index, Arc::new(output.clone()));
+        }
         if let Some(Operator::Rejected(_)) = self.operator {
             call.reject_call(format!("the MPI library of rank {} does not define op for datatype", get_session().rank));
         }
@@ -169,8 +177,27 @@ pub fn select_layout(buffer: &Buffer) -> Layout {
     if get_session().get_agreement().byte_orders_differ { buffer.get_layout().clone() } else { Layout::BYTES }
 }
 
-pub fn pack_payload(buffer: &Buffer) -> Payload {
-    Payload { data: buffer.pack_bytes().into(), layout: select_layout(buffer) }
+/// Returns the data of `input`. It stays in the program's memory, unless it is short or `may_be_overwritten` by the call.
+pub fn read_input(input: &Buffer, may_be_overwritten: bool) -> Data {
+    if may_be_overwritten || input.get_size() < MIN_BORROWED_SIZE {
+        input.pack_bytes().into()
+    } else {
+        Data::borrow_memory(Arc::new(input.clone()))
+    }
+}
+
+pub fn create_payload(input: &Buffer, may_be_overwritten: bool) -> Payload {
+    Payload { data: read_input(input, may_be_overwritten), layout: select_layout(input) }
+}
+
+/// Returns whether the addresses of a long one of `inputs` may overlap those of one of `outputs`.
+pub fn may_overlap<'a>(inputs: impl IntoIterator<Item = &'a Buffer>, outputs: &[Buffer]) -> bool {
+    let find_hull = |buffers: &mut dyn Iterator<Item = &Buffer>| {
+        let ranges = buffers.filter(|buffer| buffer.get_size() >= MIN_BORROWED_SIZE).map(Buffer::find_address_range);
+        ranges.reduce(|first, second| first.start.min(second.start)..first.end.max(second.end))
+    };
+    let hulls = find_hull(&mut inputs.into_iter()).and_then(|inputs| Some((inputs, find_hull(&mut outputs.iter())?)));
+    hulls.is_some_and(|(inputs, outputs)| inputs.start < outputs.end && outputs.start < inputs.end)
 }
 
 pub fn describe_block(buffer: &Buffer) -> Block {

@@ -1,14 +1,15 @@
 //! Runs collective schedules on an endpoint.
 
+mod buffers;
+
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
-use farlink_collective::{
-    Action, CallSequence, CollectiveError, Executor, Reducer, Schedule, StepId, Trailer, request_huge_pages,
-};
-use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendBuffer, SendMode, SendRequest};
+use farlink_collective::{Action, CallSequence, CollectiveError, Executor, Memory, Reducer, Schedule, StepId};
+use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendMode, SendRequest};
 
+use self::buffers::{IncomingMessage, Loan, Message, OutgoingMessage};
 use crate::{CompletionQueue, Endpoint, Request};
 
 /// The collective traffic of one communicator.
@@ -42,13 +43,20 @@ impl CollectiveChannel {
     }
 }
 
-/// A collective call in progress.
+/// A posted send or receive. Dropping it ends the endpoint's access to the caller's memory.
+struct Operation {
+    id: StepId,
+    request: Request,
+    loan: Option<Loan>,
+}
+
+/// A collective call in progress. Once it has finished or is dropped, nothing accesses the caller's memory.
 pub struct CollectiveCall {
     executor: Executor<Error>,
     context: u64,
     members: Arc<RankSet>,
-    sends: CompletionQueue<(StepId, Request)>,
-    receives: CompletionQueue<(StepId, Request)>,
+    sends: CompletionQueue<Operation>,
+    receives: CompletionQueue<Operation>,
 }
 
 impl CollectiveCall {
@@ -57,19 +65,30 @@ impl CollectiveCall {
         self.executor.reject_call(cause);
     }
 
+    /// See [`Executor::set_destination`].
+    pub fn set_destination(&mut self, output_index: usize, memory: Arc<dyn Memory>) {
+        self.executor.set_destination(output_index, memory);
+    }
+
     /// Advances the call without blocking, and returns whether it has finished. It is a valid condition for
     /// [`Endpoint::wait_until`]. Without a `reducer`, the reductions wait for a later poll.
     pub fn poll_completion(&mut self, endpoint: &Endpoint, mut reducer: Option<&mut Reducer<'_>>) -> bool {
         loop {
-            if let Some(action) = self.executor.poll_action(reducer.as_deref_mut()) {
-                self.post_action(endpoint, action);
-            } else if let Some((id, request)) = self.receives.pop_completed() {
+            // Completions come first, because they continue the earliest pieces.
+            if let Some(Operation { id, request, .. }) = self.receives.pop_completed() {
                 let completion = request.take_completion().expect("the request has completed");
-                let data = completion.buffer.downcast::<Vec<u8>>().expect("the endpoint returns the posted buffer");
-                self.executor.handle_received(id, completion.result.map(|_| Bytes::from(*data)));
-            } else if let Some((id, request)) = self.sends.pop_completed() {
+                let buffer = completion.buffer.downcast::<IncomingMessage>().expect("the endpoint returns the buffer");
+                match completion.result.map(|_| buffer.into_message()) {
+                    Ok(Message::Stored(trailer)) => self.executor.handle_stored(id, trailer),
+                    Ok(Message::Buffered(data)) => self.executor.handle_received(id, Ok(data.into())),
+                    Err(error) => self.executor.handle_received(id, Err(error)),
+                }
+            } else if let Some(Operation { id, request, loan }) = self.sends.pop_completed() {
+                loan.into_iter().for_each(Loan::release_memory);
                 let completion = request.take_completion().expect("the request has completed");
                 self.executor.handle_sent(id, completion.result.map(drop));
+            } else if let Some(action) = self.executor.poll_action(reducer.as_deref_mut()) {
+                self.post_action(endpoint, action);
             } else if !self.abandon_failed_operations(endpoint) {
                 return self.executor.is_finished();
             }
@@ -113,10 +132,10 @@ impl CollectiveCall {
             let Err(error) = endpoint.check_group(&self.members) else { return false };
             error
         };
-        for (id, _) in std::mem::take(&mut self.sends).iter_values() {
+        for Operation { id, .. } in std::mem::take(&mut self.sends).iter_values() {
             self.executor.handle_sent(*id, Err(error.clone()));
         }
-        for (id, request) in std::mem::take(&mut self.receives).iter_values() {
+        for Operation { id, request, .. } in std::mem::take(&mut self.receives).iter_values() {
             endpoint.cancel_receive(request);
             self.executor.handle_received(*id, Err(error.clone()));
         }
@@ -129,33 +148,18 @@ impl CollectiveCall {
             Action::Send { id, destination, tag, data, trailer } => {
                 // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
                 let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
-                let (layout, buffer) = (Layout::BYTES, Box::new(SharedBytes(data, trailer)));
+                let (message, loan) = OutgoingMessage::new(data, trailer);
+                let (layout, buffer) = (Layout::BYTES, Box::new(message));
                 let request = endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });
-                self.sends.insert_request(&request.clone(), (id, request));
+                self.sends.insert_request(&request.clone(), Operation { id, request, loan });
             }
-            Action::Receive { id, source, tag, expected_length } => {
+            Action::Receive { id, source, tag, expected_length, destination } => {
                 let pattern = Pattern { source: Some(source), context, tag: Some(tag) };
-                let (group, buffer) = (
-                    Some(self.members.clone()),
-                    Box::new(request_huge_pages(Vec::<u8>::with_capacity(expected_length))),
-                );
+                let (message, loan) = IncomingMessage::new(expected_length, destination);
+                let (group, buffer) = (Some(self.members.clone()), Box::new(message));
                 let request = endpoint.post_receive(ReceiveRequest { pattern, group, gate: None, buffer });
-                self.receives.insert_request(&request.clone(), (id, request));
+                self.receives.insert_request(&request.clone(), Operation { id, request, loan });
             }
         }
-    }
-}
-
-struct SharedBytes(Bytes, Trailer);
-
-impl SendBuffer for SharedBytes {
-    fn get_length(&self) -> u64 {
-        (self.0.len() + self.1.len()) as u64
-    }
-
-    fn read_range(&self, offset: u64, destination: &mut [u8]) {
-        let mut message = Buf::chain(&self.0[..], &self.1[..]);
-        message.advance(offset as usize);
-        message.copy_to_slice(destination);
     }
 }
