@@ -1,7 +1,6 @@
 //! Runs collective schedules on an endpoint.
 
 mod buffers;
-mod send_window;
 
 use std::sync::Arc;
 
@@ -11,7 +10,6 @@ use farlink_collective::{Action, CallSequence, CollectiveError, Executor, Memory
 use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendMode, SendRequest};
 
 use self::buffers::{IncomingMessage, Loan, Message, OutgoingMessage};
-use self::send_window::{Send, SendWindow};
 use crate::{CompletionQueue, Endpoint, Request};
 
 /// The collective traffic of one communicator.
@@ -40,7 +38,6 @@ impl CollectiveChannel {
             context,
             members: self.members.clone(),
             sends: CompletionQueue::default(),
-            local_window: SendWindow::default(),
             receives: CompletionQueue::default(),
         }
     }
@@ -58,9 +55,7 @@ pub struct CollectiveCall {
     executor: Executor<Error>,
     context: u64,
     members: Arc<RankSet>,
-    /// Each with its destination and its length.
-    sends: CompletionQueue<(Operation, u32, usize)>,
-    local_window: SendWindow,
+    sends: CompletionQueue<Operation>,
     receives: CompletionQueue<Operation>,
 }
 
@@ -88,14 +83,10 @@ impl CollectiveCall {
                     Ok(Message::Buffered(data)) => self.executor.handle_received(id, Ok(data.into())),
                     Err(error) => self.executor.handle_received(id, Err(error)),
                 }
-            } else if let Some((Operation { id, request, loan }, destination, length)) = self.sends.pop_completed() {
+            } else if let Some(Operation { id, request, loan }) = self.sends.pop_completed() {
                 loan.into_iter().for_each(Loan::release_memory);
                 let completion = request.take_completion().expect("the request has completed");
                 self.executor.handle_sent(id, completion.result.map(drop));
-                self.local_window
-                    .finish_send(destination, length)
-                    .into_iter()
-                    .for_each(|send| self.post_send(endpoint, send));
             } else if let Some(action) = self.executor.poll_action(reducer.as_deref_mut()) {
                 self.post_action(endpoint, action);
             } else if !self.abandon_failed_operations(endpoint) {
@@ -141,10 +132,7 @@ impl CollectiveCall {
             let Err(error) = endpoint.check_group(&self.members) else { return false };
             error
         };
-        for id in std::mem::take(&mut self.local_window).into_waiting_ids() {
-            self.executor.handle_sent(id, Err(error.clone()));
-        }
-        for (Operation { id, .. }, ..) in std::mem::take(&mut self.sends).iter_values() {
+        for Operation { id, .. } in std::mem::take(&mut self.sends).iter_values() {
             self.executor.handle_sent(*id, Err(error.clone()));
         }
         for Operation { id, request, .. } in std::mem::take(&mut self.receives).iter_values() {
@@ -154,22 +142,16 @@ impl CollectiveCall {
         true
     }
 
-    fn post_send(&mut self, endpoint: &Endpoint, Send { id, destination, tag, data, trailer }: Send) {
-        // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
-        let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
-        let (length, (message, loan)) = (data.get_length(), OutgoingMessage::new(data, trailer));
-        let (context, layout, buffer) = (self.context, Layout::BYTES, Box::new(message));
-        let request = endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });
-        self.sends.insert_request(&request.clone(), (Operation { id, request, loan }, destination, length));
-    }
-
     fn post_action(&mut self, endpoint: &Endpoint, action: Action) {
         let context = self.context;
         match action {
             Action::Send { id, destination, tag, data, trailer } => {
-                let send = Send { id, destination, tag, data, trailer };
-                let send = if endpoint.is_local(destination) { self.local_window.admit_send(send) } else { Some(send) };
-                send.into_iter().for_each(|send| self.post_send(endpoint, send));
+                // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
+                let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
+                let (message, loan) = OutgoingMessage::new(data, trailer);
+                let (layout, buffer) = (Layout::BYTES, Box::new(message));
+                let request = endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });
+                self.sends.insert_request(&request.clone(), Operation { id, request, loan });
             }
             Action::Receive { id, source, tag, expected_length, destination } => {
                 let pattern = Pattern { source: Some(source), context, tag: Some(tag) };
