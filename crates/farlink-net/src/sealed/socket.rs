@@ -291,7 +291,8 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
     fn write_section(&mut self, records: &[u8]) -> io::Result<usize> {
         loop {
             let Some(section) = &mut self.unsent_section else {
-                return Ok(rustix::net::send(&*self.socket, records, SendFlags::NOSIGNAL)?);
+                // Through the C library, whose `send` the tests of signal handlers intercept.
+                return socket2::SockRef::from(&*self.socket).send_with_flags(records, libc::MSG_NOSIGNAL);
             };
             if let Some(pipe) = section.pipe.as_mut().filter(|pipe| !pipe.is_empty()) {
                 if section.head.is_empty() {
