@@ -20,6 +20,13 @@ Decisions:
 - [The resend timer](resend-timer.md)
 - [A million short messages through eight relays](short-frames.md)
 - [A link that becomes very slow](slow-link.md)
+- [Windows that follow the link](windows-that-follow-the-link.md)
+- [A model-based rate controller](rate-controller-model.md)
+- [A relay's processor time for each byte](forwarding-cost.md)
+- [What a payload costs its sender and its receiver](payload-cost.md)
+- [The processor cost of a small message](small-message-cost.md)
+- [Short messages overtake a backlog](overtaking.md)
+- [Bursts on the control lane](control-lane-bursts.md)
 
 Bugs:
 
@@ -169,6 +176,7 @@ Decisions:
 - [Reporting a start that never became a run](failed-starts.md)
 - [Which submissions form a run](run-labels.md)
 - [Diagnosing a job that does not start](startup-diagnosis.md)
+- [Restarting all sites together](campaigns.md)
 
 Bugs:
 
@@ -298,6 +306,7 @@ Decisions:
 
 - [Collectives as dataflow over packed copies](collectives.md)
 - [Comparing datatype formats between sites](datatype-formats.md)
+- [Long collectives: buffers in place, and many pieces](long-collectives.md)
 
 Bugs:
 

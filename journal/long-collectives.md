@@ -1,0 +1,49 @@
+# Long collectives: buffers in place, and many pieces
+
+## The problem
+
+A collective packed each input, received into new vectors, concatenated the pieces and unpacked the result, all one after another. With 4 + 4
+ranks at 10 Gbps and 45 ms, a broadcast of 256 MiB took 2.2 to 3.0 floors, an allgatherv 4.3 to 5.1, and a rank grew by up to 1 GiB. The eight pieces passed each
+stage together, so the stages hardly overlapped.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A pool for the packed copies | Not built. It removes page faults of later calls only, and keeps several operands resident |
+| Pack and unpack piece by piece in the calling thread | Not built. It needs no shared access to the program's memory, but a window of packed pieces must cover the link's round trip, and a gather's blocks would have to be cut, which turns a length mismatch from an error into a wait |
+| Values that refer to the program's memory | Chosen |
+
+A value is now owned bytes or a range of the caller's memory. A receive whose value is an output goes straight there, and a rank forwards from there if the
+datatype is contiguous. Three hazards shaped the rest:
+
+- **A failed call returns before its sends end.** Letting them read zeros would give a peer wrong data under a valid trailer. Each borrowed send is copied when it is abandoned, and each receive discards.
+- **An allreduce in place.** A result piece depends on the rank's own operand piece, so overwriting it looked safe. It is not: the only member of a site folds its piece while
+  the send of that piece is still in progress. Each piece is therefore copied just before its use. Any other overlap copies the whole input.
+- **Lengths that disagree.** A message of another length, such as a failure notice, is buffered instead.
+
+The algorithms changed too: up to 256 pieces, the earliest step first, trees whose inner nodes move with the leader, a root that sends most pieces once, and allgather
+blocks that leave from their owners. These were measured only together.
+
+## Measured
+
+Idle 32-core machine, three alternating runs of three calls, multiples of the floor at 256 MiB. The old code's first broadcast and allgatherv of one run, 8.1 and 11.6, are left out:
+the link's rate estimate was still low. At 16 MiB that spoiled three of the nine runs, of both old and windowed code.
+
+| Call | Before | In place | With a window on local sends |
+| --- | --- | --- | --- |
+| Broadcast | 2.16–2.95 | 1.04–1.12 | 1.08–1.28 |
+| Allgatherv | 4.33–5.12 | 1.91–2.04 | 1.91–2.10 |
+| Gatherv | 1.38–1.71 | 1.12–1.18 | 1.13–1.27 |
+| Alltoallv | 1.43–1.63 | 1.06–1.15 | 1.06–1.18 |
+| Allreduce | 3.25–3.77 | 2.42–2.58 | 2.47–2.76 |
+| A rank's peak growth, before the reductions | 789–1,024 MiB | 81–90 MiB | 86–94 MiB |
+| … with an allreduce | 805–1,024 MiB | 259–280 MiB | 107–108 MiB |
+
+## The wrong guess
+
+The allreduce stayed at 2.5. The local path sends in order, so the results of early pieces seemed to wait behind the later operands. A window of 1 MiB for each local peer
+let early pieces pass. It saved memory and no time, and was removed; the commit "Limit the local sends of a collective" has it.
+
+A trace of one rank on a busy machine shows two other costs. Posting 64 MiB across the link took 77 to 113 ms, because a blocking send is copied into new memory. And the last local
+piece of an allgatherv arrived 200 ms after the last of those posts: each rank moves about 450 MiB in and out through the rings, on one thread. Both remain.
