@@ -75,7 +75,7 @@ fn the_exchange_keeps_every_promise() {
         .iter()
         .find(|promise_result| promise_result.promise == Promise::BitExactValues)
         .unwrap();
-    assert!(failure.checked_count > 100, "{failure:?}");
+    assert!(promise_result.checked_count > 100, "{promise_result:?}");
     assert!(report.faults.iter().all(|fault| fault.hit_traffic == Some(true)), "{:#?}", report.faults);
 }
 
