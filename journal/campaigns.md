@@ -78,3 +78,10 @@ The default grace period of 3 s is what the target of 5 s leaves. A launcher tha
 
 Each of the two seeded tests passes 10,000 seeds (`FARLINK_CAMPAIGN_SEEDS`), and CI runs 300. They fail if origins are ignored, or if a site finishes without the others' reports.
 They did not notice a leftover checkpoint that keeps its old origin, which matters only after an incomplete listing, so that has a scripted test.
+
+## Found by an independent test
+
+- **The late checkpoint was reachable with the example.** A rank that paused before it opened its partial file, and that its launcher could not kill, later renamed that file over
+  the next attempt's checkpoint. Both sites then finished from mismatched checkpoints. Removing partial files covers only a pause after the open. Each attempt now has a directory, which it creates once.
+- **A wrong listing deleted data.** If one site listed only 0 during the first attempt, the other discarded all its checkpoints: only those from which an attempt had started were protected.
+  A discard now removes at most two. The campaign still starts from 0, which is the greatest common number.

@@ -3,12 +3,14 @@
  *
  *   mpicc -O2 -o coupled_model coupled_model.c
  *   coupled_model ocean|atmosphere STEP_COUNT */
+#include <errno.h>
 #include <inttypes.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { VALUE_COUNT = 4096, CHECKPOINT_INTERVAL = 20, STEP_MICROSECONDS = 10000 };
@@ -43,6 +45,15 @@ static void read_checkpoint(long step) {
     free(fields);
 }
 
+/* Each attempt writes into a directory of its own, which it creates only once, before its first exchange. After
+ * discard_checkpoints.sh has removed it, a rank that returns from a pause cannot complete a checkpoint. */
+static char partial_directory[256];
+
+static void create_partial_directory(void) {
+    snprintf(partial_directory, sizeof partial_directory, "checkpoints/%s/%s.part", component, getenv("FARLINK_ATTEMPT"));
+    require_success(mkdir(partial_directory, 0777) == 0 || errno == EEXIST, partial_directory);
+}
+
 /* The file gets the name that list_checkpoints.sh prints only once it is complete. */
 static void write_checkpoint(long step) {
     uint64_t *fields = component_rank == 0 ? malloc(component_size * sizeof field) : NULL;
@@ -50,7 +61,7 @@ static void write_checkpoint(long step) {
     if (component_rank != 0) return;
     char path[256], partial_path[300];
     snprintf(path, sizeof path, "checkpoints/%s/%ld", component, step);
-    snprintf(partial_path, sizeof partial_path, "%s.%s.part", path, getenv("FARLINK_ATTEMPT"));
+    snprintf(partial_path, sizeof partial_path, "%s/%ld", partial_directory, step);
     FILE *file = fopen(partial_path, "wb");
     require_success(file && fwrite(fields, component_size * sizeof field, 1, file) == 1, partial_path);
     require_success(fflush(file) == 0 && fsync(fileno(file)) == 0 && fclose(file) == 0, partial_path);
@@ -92,6 +103,7 @@ int main(int argument_count, char **arguments) {
     long step = checkpoint ? atol(checkpoint) : 0;
     const long step_count = atol(arguments[2]);
     for (int index = 0; index < VALUE_COUNT; index++) field[index] = (uint64_t)rank * VALUE_COUNT + index;
+    if (checkpoint && component_rank == 0) create_partial_directory();
     if (step > 0) read_checkpoint(step);
     while (step < step_count && !must_stop) {
         advance_field(++step, rank, size);

@@ -3,4 +3,4 @@
 set -eu
 mkdir -p "checkpoints/$FARLINK_SITE"
 echo 0
-find "checkpoints/$FARLINK_SITE" -type f ! -name '*.part' -printf '%f\n'
+find "checkpoints/$FARLINK_SITE" -maxdepth 1 -type f -printf '%f\n'

@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use farlink_config::RunLabel;
 use serde::{Deserialize, Serialize};
 
+/// A site is at most this many checkpoints ahead of another, unless the listing of that one is wrong.
+const MAX_DISCARDED_COUNT: usize = 2;
+
 /// One start of every site's command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {
@@ -66,7 +69,9 @@ impl History {
     /// cost the other sites their data.
     pub(crate) fn find_protected_checkpoint(&self, listing: &BTreeSet<u64>) -> u64 {
         let supplied = listing.iter().rfind(|checkpoint| self.find_origin(**checkpoint) == Origin::Supplied);
-        self.protected_checkpoint.max(supplied.copied().unwrap_or(0))
+        let usable = listing.iter().filter(|checkpoint| self.find_origin(**checkpoint) != Origin::Ambiguous);
+        let retained = usable.rev().nth(MAX_DISCARDED_COUNT);
+        supplied.into_iter().chain(retained).copied().fold(self.protected_checkpoint, u64::max)
     }
 
     /// Records that `attempt` starts while the site has the checkpoints of `listing`.

@@ -256,6 +256,17 @@ fn supplied_checkpoint_is_never_discarded() {
 }
 
 #[test]
+fn empty_listing_of_one_site_discards_nothing_at_another() {
+    let mut world = World::start_campaign(1, |world| world.sites[0].settings.can_discard = true);
+    world.run_until(|world| world.sites[0].disk.contains_key(&15));
+    world.kill_ranks(1);
+    world.sites[1].disk.retain(|checkpoint, _| *checkpoint == 0);
+    world.run_until(|world| world.runs.len() == 2);
+    assert_eq!(world.list_start_checkpoints(), [0, 0]);
+    assert!([5, 10, 15].iter().all(|checkpoint| world.sites[0].disk.contains_key(checkpoint)));
+}
+
+#[test]
 fn listing_is_repeated_after_a_long_wait_for_another_site() {
     let mut world = World::new(1, 2);
     world.submit_site(0);
