@@ -25,6 +25,21 @@ impl Attempt {
         let Self { number, id, checkpoint } = self;
         format!("attempt-{number}-checkpoint-{checkpoint}-{id:016x}").parse().expect("the label is short and printable")
     }
+
+    /// Returns the attempt whose label is `label`, if there is one.
+    pub fn parse_label(label: &RunLabel) -> Option<Self> {
+        let ["attempt", number, "checkpoint", checkpoint, id] = Vec::from_iter(label.as_str().split('-'))[..] else {
+            return None;
+        };
+        let (number, checkpoint, id) =
+            (number.parse().ok()?, checkpoint.parse().ok()?, u64::from_str_radix(id, 16).ok()?);
+        Some(Self { number, id, checkpoint }).filter(|attempt| attempt.create_label() == *label)
+    }
+
+    /// Returns the environment variables of the attempt's ranks, apart from the label.
+    pub fn list_variables(&self) -> [(&'static str, String); 2] {
+        [("FARLINK_ATTEMPT", self.number.to_string()), ("FARLINK_CHECKPOINT", self.checkpoint.to_string())]
+    }
 }
 
 /// What wrote a checkpoint.

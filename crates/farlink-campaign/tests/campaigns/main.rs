@@ -266,6 +266,25 @@ fn empty_listing_of_one_site_discards_nothing_at_another() {
     assert!([5, 10, 15].iter().all(|checkpoint| world.sites[0].disk.contains_key(checkpoint)));
 }
 
+/// It should exit once its own notice has had time to reach the other site's relays.
+#[test]
+fn known_issue_finished_launch_waits_for_failure_timeout_if_the_last_notice_is_lost() {
+    let measure_wait = |seed| {
+        let mut world = World::new(seed, 2);
+        world.submit_all_sites();
+        world.run_until(|world| world.runs.first().is_some_and(|run| run.step == crate::model::LAST_STEP));
+        let restart_time = world.now + Duration::from_millis(20 * seed);
+        world
+            .run_until(|world| world.now >= restart_time || world.processes.iter().all(|process| !process.is_active()));
+        world.network.restart_times[..crate::network::RELAYS_PER_SITE].fill(world.now + Duration::from_secs(1));
+        world.run_until(|world| world.processes.iter().any(|process| process.outcome.is_some()));
+        let first_exit_time = world.now;
+        world.expect_outcome(Finished, "attempt 1");
+        world.now - first_exit_time
+    };
+    assert!((0..100).any(|seed| measure_wait(seed) > FAILURE_TIMEOUT));
+}
+
 #[test]
 fn listing_is_repeated_after_a_long_wait_for_another_site() {
     let mut world = World::new(1, 2);

@@ -22,6 +22,7 @@ use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
+use farlink_campaign::Attempt;
 use farlink_config::limits::{FILE_SIZE, FiniteLimits, MEMORY_LIMITS, THREAD_LIMITS, add_limits};
 use farlink_config::preload::{
     JOIN_MARKER_VARIABLE, JoinStage, LAUNCH_TIME_VARIABLE, find_finalized_process, get_lock_path,
@@ -143,6 +144,8 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         let marker = library::create_join_marker(&library_path)?;
         command.envs(list_guarded_variables()).env(JOIN_MARKER_VARIABLE, marker.path());
         command.envs(identity.label.as_ref().map(|label| (LABEL_VARIABLE, label.as_str())));
+        // A launcher may have passed on only the label, and this rank would then start from another checkpoint.
+        command.envs(identity.label.as_ref().and_then(Attempt::parse_label).iter().flat_map(Attempt::list_variables));
         command.env(LAUNCH_TIME_VARIABLE, start_time.0.to_string());
         command.env("ASAN_OPTIONS", &sanitizer_options);
         lock_files.push(TempPath::try_from_path(get_lock_path(marker.path()))?);

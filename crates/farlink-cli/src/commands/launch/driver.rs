@@ -150,8 +150,7 @@ impl<'a> Driver<'a> {
         let mut command = Command::new(program);
         command.env("FARLINK_CONFIG", &self.arguments.config).env("FARLINK_SITE", &self.arguments.site);
         if let Some(attempt) = attempt {
-            command.env("FARLINK_ATTEMPT", attempt.number.to_string());
-            command.env("FARLINK_CHECKPOINT", attempt.checkpoint.to_string());
+            command.envs(attempt.list_variables());
             command.env(LABEL_VARIABLE, attempt.create_label().as_str());
         }
         command
