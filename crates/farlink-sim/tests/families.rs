@@ -130,3 +130,12 @@ fn known_issue_lasting_corruption_of_a_pair_is_reported_late_with_a_long_timeout
     };
     assert!(has_late_error(78) || (8..108).into_par_iter().any(has_late_error));
 }
+
+/// Correct: a pause of all gateways that is shorter than `failure_timeout` only delays. One seed in 1,000 has the error.
+#[test]
+fn known_issue_pause_of_almost_the_timeout_after_a_black_hole_ends_the_job() {
+    let (family, seed) = (Family::find_by_name("black-hole-impaired").unwrap(), 920_173);
+    let scenario = family.create_scenario(seed, Some(Duration::from_secs(20)));
+    let violation = format!("{:?}", simulate_scenario(&scenario).unwrap().check.promise_results);
+    assert!(violation.contains("reached no relay"), "{violation}");
+}

@@ -439,5 +439,5 @@ fn label_of_an_attempt_gives_each_rank_its_checkpoint() {
     let fixture = Fixture::new();
     let mut command = fixture.build_command(&["--", "sh", "-c", "echo $FARLINK_ATTEMPT $FARLINK_CHECKPOINT"]);
     command.env("FARLINK_LABEL", "attempt-7-checkpoint-120-6eb4556df4f0510e").env("PMIX_RANK", "0");
-    assert_eq!(expect_exit(&mut command, 0, ""), ["7 120"]);
+    assert_eq!(expect_exit(&mut command, 1, "without joining the job"), ["7 120"]);
 }
