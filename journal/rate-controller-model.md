@@ -118,3 +118,11 @@ Simulated, with two or three seeds, unless marked otherwise.
 | A queue of 1 ms at 1 Gbps | About 1.9 with either controller. A chunk takes 2 ms at the pacing rate, so the chunks of two relays probably overflow it |
 | Loss-based flows in a shallow queue | The site yields down to a quarter of the link, where the first controller kept over a third |
 | Other traffic that comes and goes every 0.5 s | Probing starts cautiously, and has not found the free quarter when the traffic returns |
+
+## A blocked path that only route tests use
+
+After this change, `check_reports_lost_large_packets_of_a_gateway_whose_link_is_slow` failed in 9 of 24 copies on an overloaded machine, and once in CI: the link never became slow.
+A replaced stream leaves the backlog sample, so a path that loses one frame at a time counts as blocked only if the sample and the frame begin within one heartbeat.
+Why that was rarer before is not traced. A second stall of padding without progress now counts as a blockage.
+
+Applying that rule to payload too failed four engine tests: the report of a payload stall started again from zero, probably because the short frames of a slow link pass.

@@ -70,6 +70,8 @@ pub(crate) struct Peer {
     quarantine_end: Option<Time>,
     /// Whether no chunk is known to have reached the peer since its connections were lost or stalled.
     is_unverified: bool,
+    /// Whether padding has stalled on the fast link, and no full segment has been confirmed since.
+    has_stalled: bool,
     is_sole_dialer: bool,
     /// Since when either side has requested QUIC streams, and none exists.
     udp_request_time: Option<Time>,
@@ -95,6 +97,7 @@ impl Peer {
             live_since: None,
             quarantine_end: None,
             is_unverified: false,
+            has_stalled: false,
             is_sole_dialer: false,
             udp_request_time: None,
             udp_suspension: UdpSuspension::default(),
@@ -414,6 +417,7 @@ impl Peer {
         }
         self.has_fast_path = estimate.estimate_capacity() > MIN_FAST_PATH_CAPACITY;
         let mut confirmation = self.connections.streams.confirm_bytes(now, &heartbeat);
+        self.has_stalled &= confirmation.stream_length < u64::from(crate::SMALL_SEGMENT_SIZE);
         self.is_unverified &= confirmation.stream_length < estimate.get_chunk_length().min(MIN_CHUNK_LENGTH);
         self.session.observe_timestamp(&context.clock, &heartbeat.timestamp);
         if let Some(sample) =
@@ -442,7 +446,16 @@ impl Peer {
         let timeout = self.compute_stall_timeout(estimate);
         let mut stalled = self.connections.streams.list_stalled_streams(time, timeout);
         let streams = &mut self.connections.streams;
-        let is_blocked = if estimate.is_slow() { !stalled.is_empty() } else { streams.check_backlog(time, timeout) };
+        let is_blocked = if estimate.is_slow() {
+            !stalled.is_empty()
+        } else {
+            // The backlog omits a replaced stream, so it misses a path that loses the single frames of route tests.
+            let has_only_padding =
+                || streams.iter_streams().all(|(_, stream)| stream.get_unconfirmed().iter_routes().next().is_none());
+            let is_repeated =
+                !stalled.is_empty() && has_only_padding() && std::mem::replace(&mut self.has_stalled, true);
+            streams.check_backlog(time, timeout) || is_repeated
+        };
         if is_blocked && estimate.is_slow() {
             // The one control connection may be what has failed.
             stalled.extend(self.connections.iter_control_ids());
