@@ -658,6 +658,8 @@ test_resubmission_beside_the_survivors_of_an_mpi_site() {
   mpirun.mpich -disable-auto-cleanup -np 2 "${rank[@]}" > first.log 2>&1 &
   wait_for_output 'waiting to join: .*atmosphere' cat first.log
   kill -KILL "$(< pid-1)"
+  # A submission that starts before the relays know of the exit has waited for this one, and fails with it.
+  wait_for_output '^FAILED: rank 1 of site ocean ended .* submit it again' run_farlink ocean-compute1 status --site ocean
   start_site atmosphere
   wait_for_output '^FAILED: rank 1 of site ocean ended .* submit it again' run_farlink ocean-compute1 status --site ocean
   mpirun.mpich -np 2 "${rank[@]}" > ocean.log 2>&1 &
