@@ -1,6 +1,7 @@
 //! What the local path and the wide-area path of a rank share: the options of the join, requests, wildcard receives,
-//! the wake-up of waiting threads, and the start of progress threads.
+//! the wake-up of waiting threads, the tracking of calls, and the start of progress threads.
 
+pub mod calls;
 mod notifier;
 mod options;
 mod request;

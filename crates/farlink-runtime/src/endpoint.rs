@@ -19,6 +19,7 @@ use farlink_local::{Listeners, LocalEndpoint};
 use farlink_runtime_core::Notifier;
 use farlink_runtime_core::Path;
 use farlink_runtime_core::SendFailures;
+use farlink_runtime_core::calls::CallTracker;
 use farlink_runtime_core::{Target, split_receive};
 
 /// A message that [`Endpoint::claim_message`] removed from matching.
@@ -61,6 +62,7 @@ pub struct Endpoint {
     local: LocalEndpoint,
     wide_area: WideAreaEndpoint,
     notifier: Arc<Notifier>,
+    call_tracker: Arc<CallTracker>,
     /// Wildcard receives that one path has claimed, and that the other may still hold.
     decided_wildcards: (Sender<Request>, Mutex<Receiver<Request>>),
     send_failures: Arc<SendFailures>,
@@ -82,7 +84,7 @@ impl Endpoint {
         farlink_config::preload::set_finalized(false)?;
         let site_ranks = job.sites[job.find_site_of_rank(rank)].ranks.clone();
         let recorder = RunRecorder::begin_run(options.supervisor, rank - site_ranks.start)?;
-        let notifier = Arc::new(Notifier::default());
+        let (notifier, call_tracker) = (Arc::new(Notifier::default()), Arc::new(CallTracker::new()?));
         let listeners = Listeners::bind_sockets(&options)?;
         let (contact, contact_options) = (listeners.encode_contact(), options.clone());
         let shared_listeners = Arc::new(Mutex::new(Some(listeners)));
@@ -115,6 +117,7 @@ impl Endpoint {
             local,
             wide_area,
             notifier,
+            call_tracker,
             decided_wildcards,
             send_failures,
             has_site_outcome: AtomicBool::new(false),
@@ -147,6 +150,12 @@ impl Endpoint {
     #[inline]
     pub fn get_ranks_per_processor(&self) -> u32 {
         self.local.get_ranks_per_processor()
+    }
+
+    /// Returns the tracker in which the front end records this rank's calls.
+    #[inline]
+    pub fn get_call_tracker(&self) -> &Arc<CallTracker> {
+        &self.call_tracker
     }
 
     /// Returns the wide-area path, for its declared failures and for probes that skip the local path.
