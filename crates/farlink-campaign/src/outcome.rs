@@ -54,7 +54,9 @@ impl Outcome {
         let blame_rank = |rank| OutcomeKind::SiteFailed { site: find_site(rank) };
         let kind = match &failure.cause {
             Cause::Aborted { rank, .. } => OutcomeKind::Aborted { site: find_site(*rank) },
-            Cause::Exited { rank, .. } | Cause::Revoked { rank, .. } => blame_rank(*rank),
+            Cause::Exited { rank, .. } | Cause::Revoked { rank, .. } | Cause::Deadlock { rank, .. } => {
+                blame_rank(*rank)
+            }
             Cause::Silent { ranks, .. } | Cause::ManyFailed { ranks, .. } => {
                 blame_rank(ranks.iter_ranks().next().unwrap_or(0))
             }

@@ -19,6 +19,10 @@ pub struct Job {
     pub failure_timeout: Duration,
     /// How long a rank that its own site cannot reach is tolerated, if that is less than `failure_timeout`.
     pub rank_timeout: Option<Duration>,
+    /// The duration of a deadlock at which the relays fail the run, which frees its allocation. Off by default, because
+    /// the failure is permanent, and a program may be waiting for a signal. Set it for an unattended job. See
+    /// `journal/waits.md`.
+    pub deadlock_timeout: Option<Duration>,
     /// How long a rank waits for all other ranks to start.
     pub join_timeout: Duration,
     /// The bytes that one relay may use for queues and socket buffers. Without a value, a relay uses
@@ -217,6 +221,7 @@ impl Job {
             secret_file: secret_file.into(),
             failure_timeout: Duration::from_mins(10),
             rank_timeout: None,
+            deadlock_timeout: None,
             join_timeout: Duration::from_hours(12),
             relay_memory: None,
             send_buffer: None,

@@ -25,6 +25,7 @@ mod time;
 mod totals;
 mod transport_sample;
 mod unreceived;
+pub mod waits;
 mod wire;
 
 pub use contacts::{ContactTable, Contacts};

@@ -36,6 +36,8 @@ pub enum Cause {
     /// `destination` of `site` finalized without receiving a message from `source` with `tag` and `length` bytes, which is
     /// above 64 KiB.
     Unreceived { source: u32, destination: u32, site: String, tag: u32, length: u64 },
+    /// Every rank was blocked for `deadlock_timeout`. `description` says so, with the wait of `rank` as an example.
+    Deadlock { rank: u32, description: String },
 }
 
 impl fmt::Display for Cause {
@@ -55,6 +57,7 @@ impl fmt::Display for Cause {
                 write!(formatter, "the message of {length} bytes with tag {tag} from rank {source}")?;
                 return write!(formatter, " to rank {destination} of site {site:?} was never received");
             }
+            Cause::Deadlock { description, .. } => return formatter.write_str(description),
             Cause::LinkStalled { sites: [first, second], duration } => {
                 write!(formatter, "the link between sites {first:?} and {second:?} passed small packets")?;
                 return write!(formatter, " but no full-size packet for {duration:?}");

@@ -208,6 +208,7 @@ impl Recorder {
             Cause::Unreachable { .. } => "failure.unreachable",
             Cause::Aborted { .. } => "failure.aborted",
             Cause::Revoked { .. } => "failure.revoked",
+            Cause::Deadlock { .. } => "failure.deadlock",
             Cause::Unreceived { .. } => "failure.unreceived",
         };
         self.add_count(name, 1);

@@ -16,6 +16,8 @@ use crate::{Address, BitRate, BulkTransport, ConfigError, Job, Link, format_dura
 const MAX_NAME_LENGTH: usize = 63;
 const TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(30 * 24);
 const RELAY_MEMORY_RANGE: RangeInclusive<u64> = 16 << 20..=1 << 40;
+/// Twice the outage that a passive rank overlooks.
+const MIN_DEADLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const RANK_BUFFER_RANGE: RangeInclusive<u64> = 1 << 20..=1 << 40;
 const RANK_SIGNALS: [(&str, i32); 6] = [
     ("SIGUSR1", libc::SIGUSR1),
@@ -45,6 +47,7 @@ struct JobTable {
     secret_file: Spanned<String>,
     failure_timeout: Option<Spanned<Timeout>>,
     rank_timeout: Option<Spanned<Timeout>>,
+    deadlock_timeout: Option<Spanned<Timeout>>,
     join_timeout: Option<Spanned<Timeout>>,
     relay_memory: Option<Spanned<Size>>,
     send_buffer: Option<Spanned<Size>>,
@@ -121,6 +124,10 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
     if let Some(value) = &table.rank_timeout {
         let (key, range) = ("rank_timeout (at most failure_timeout)", *TIMEOUT_RANGE.start()..=job.failure_timeout);
         job.rank_timeout = Some(validator.check_range(key, value, value.get_ref().0, range, format_duration)?);
+    }
+    if let Some(value) = &table.deadlock_timeout {
+        let (key, range) = ("deadlock_timeout", MIN_DEADLOCK_TIMEOUT..=*TIMEOUT_RANGE.end());
+        job.deadlock_timeout = Some(validator.check_range(key, value, value.get_ref().0, range, format_duration)?);
     }
     if let Some(value) = &table.receive_buffer {
         job.receive_buffer =
@@ -291,6 +298,7 @@ pub(crate) fn format_job(job: &Job) -> String {
         secret_file: add_span(job.secret_file.to_string_lossy().into_owned()),
         failure_timeout: Some(add_span(Timeout(job.failure_timeout))),
         rank_timeout: job.rank_timeout.map(|timeout| add_span(Timeout(timeout))),
+        deadlock_timeout: job.deadlock_timeout.map(|timeout| add_span(Timeout(timeout))),
         join_timeout: Some(add_span(Timeout(job.join_timeout))),
         relay_memory: job.relay_memory.map(|size| add_span(Size(size))),
         send_buffer: job.send_buffer.map(|size| add_span(Size(size))),

@@ -187,6 +187,7 @@ impl RankEngine {
                 (self.run_state.get_run_log(), &subscription, &totals),
                 &acknowledgment_ages,
             );
+            self.send_activity_report(relay_index);
         }
     }
 

@@ -6,6 +6,7 @@
 //! Message bytes are touched only in `outbound`, `arrival`, `sink`, `deferred_cache` and `compression`, and long ones in
 //! a [`Task`] or an [`EncodingJob`].
 
+mod activity;
 pub(crate) mod api;
 mod budgets;
 mod compression;
@@ -73,6 +74,7 @@ pub struct RankEngine {
     finalizer: Option<Finalizer>,
     next_operation: u64,
     meter: RunMeter,
+    activity: activity::ActivityTracker,
 }
 
 impl RankEngine {
@@ -98,6 +100,7 @@ impl RankEngine {
             finalizer: None,
             next_operation: 0,
             meter: RunMeter::default(),
+            activity: Default::default(),
             identity,
         }
     }

@@ -365,6 +365,8 @@ pub struct RunStatus {
     pub totals: Option<RunTotals>,
     /// The last totals of each of those ranks. Empty unless the request was [`OperatorRequest::GetRankTotals`].
     pub rank_totals: Vec<(u32, RunTotals)>,
+    /// The waits of each site of which the relay knows any. A route test brings those of other relays up to date.
+    pub waits: Vec<crate::waits::SiteWaits>,
 }
 
 /// Everything that a relay reports to an operator.

@@ -33,6 +33,7 @@ mod siblings;
 mod succession;
 mod timers;
 mod unconfirmed;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -275,6 +276,7 @@ impl RelayEngine {
                 self.routes.rank_reports.record_stall(now, &self.context, [rank, peer], duration)?
             }
             RankInput::Padding => {}
+            RankInput::Activity(report) => self.record_activity(now, rank, *report),
             RankInput::LoanRequest { site, count } => self.answer_loan_request(now, rank, site, count)?,
         }
         Ok(())
@@ -457,6 +459,7 @@ impl RelayEngine {
     /// Recomputes the reports and the views, and sends those that have changed.
     fn refresh_membership(&mut self, now: Time) {
         self.release_ranks_if_replaced(now);
+        self.check_waits(now);
         self.membership.lan.check_silence(now, self.context.clock.get_resume_time());
         let refresh = self.membership.refresh_reports(now, &mut self.context, &mut self.attachments);
         self.context.is_serving = !self.drain.is_requested()

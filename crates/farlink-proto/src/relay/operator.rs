@@ -75,6 +75,7 @@ impl RelayEngine {
                 label: run.label.clone(),
                 is_superseded: run.is_superseded,
                 rank_totals: Vec::new(),
+                waits: run.waits.describe_sites(now, &self.context.job, self.context.relay),
                 age: self
                     .membership
                     .runs

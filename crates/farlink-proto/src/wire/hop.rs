@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rank_times::RankAges;
 use crate::time::Timestamp;
+use crate::waits::{ActivityReport, SiteWaits};
 use crate::wire::launch::{LabelMismatch, LaunchReport, StartFailure};
 use crate::wire::{INITIAL_BYTE_COUNT, MAX_PAYLOAD_LENGTH};
 use crate::{ConnectError, Frame, Lane, RankSet, RouteRow, RunLog, RunTotals, Time};
@@ -63,6 +64,8 @@ pub(crate) enum RankMessage {
     Padding,
     /// On the control connection: `count` pairs toward `site` wait for a turn in the rank's control window.
     LoanRequest { site: usize, count: u32 },
+    /// On the control connection, after every other heartbeat.
+    Activity(Box<ActivityReport>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -270,12 +273,13 @@ pub(crate) enum PeerMessage {
     PaddingRequest(Duration),
 }
 
-/// Between peers and between siblings. See `relay::routes` and `relay::campaigns`.
+/// Between peers and between siblings. See `relay::routes`, `relay::campaigns` and `relay::waits`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RouteMessage {
     Request { test_id: u32 },
     Row { version: RowVersion, row: Box<RouteRow> },
     Notice(Box<crate::Notice>),
+    Waits { run_id: u64, view: Box<SiteWaits> },
 }
 
 /// Orders the rows of one relay, which may arrive on several paths.

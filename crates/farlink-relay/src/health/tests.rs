@@ -59,6 +59,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         site_end: None,
         campaign: None,
         runs: vec![RunStatus {
+            waits: Vec::new(),
             run_id: 1,
             label: None,
             is_superseded: false,

@@ -39,6 +39,10 @@ impl EarlyMatcher {
         self.ids.insert((envelope.source, sequence), id);
     }
 
+    pub fn inspect_queues(&self, queues: &mut crate::waits::MessageQueues) {
+        queues.add_matcher(&self.messages);
+    }
+
     /// Returns whether the message was present.
     #[inline]
     pub fn remove_message(&mut self, source: u32, sequence: u64) -> bool {

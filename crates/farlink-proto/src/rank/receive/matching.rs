@@ -6,6 +6,7 @@ use crate::defect::Defect;
 use crate::rank::api::{Claim, Error, OperationId, RankEvent, ReceiveBuffer, ReceiveRequest};
 use crate::rank::receive::early_matcher::EarlyMatcher;
 use crate::rank::receive::inbound::Order;
+use crate::waits::MessageQueues;
 use crate::{Envelope, Matcher, Pattern};
 
 /// A message and the receive that takes it.
@@ -49,6 +50,16 @@ impl Matching {
 
     pub fn iter_receives(&self) -> impl Iterator<Item = (OperationId, &ReceiveRequest)> {
         self.matcher.iter_receives().map(|(id, _, request)| (OperationId(id), request))
+    }
+
+    pub fn inspect_queues(&self, queues: &mut MessageQueues) {
+        queues.add_matcher(&self.matcher);
+        self.early.inspect_queues(queues);
+    }
+
+    /// Returns the number of messages that have arrived before their receives.
+    pub fn count_unexpected_messages(&self) -> u64 {
+        self.next_message_id
     }
 
     /// Returns the match of a new receive. Without one, the receive is posted or has failed.

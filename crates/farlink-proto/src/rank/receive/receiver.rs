@@ -35,6 +35,10 @@ impl Receiver {
         &self.unreceived
     }
 
+    pub fn get_matching(&self) -> &Matching {
+        &self.matching
+    }
+
     pub fn has_blocked_peers(&self) -> bool {
         !self.blocked_peers.is_empty()
     }

@@ -184,6 +184,7 @@ impl RelayEngine {
                 Vec::from_iter(rows).iter().for_each(|(version, row)| self.send_row(sender, *version, row));
             }
             RouteMessage::Notice(notice) => self.handle_notice(now, sender, &notice),
+            RouteMessage::Waits { run_id, view } => self.record_wait_view(now, sender, run_id, *view)?,
             RouteMessage::Row { version, row } => {
                 self.check_row(&row)?;
                 let is_known = self.routes.rows.get(&row.relay).is_some_and(|(_, known, _)| {
@@ -223,6 +224,7 @@ impl RelayEngine {
         }
         if self.routes.test.is_none() && !self.routes.queued_ids.is_empty() {
             self.routes.test = Some(self.start_test(now));
+            self.send_new_wait_views(now);
         }
         let Some(RouteTest { lan, links, row, .. }) = &mut self.routes.test else { return };
         lan.advance_test(now, &mut self.context, (&self.attachments, &self.routes.trunks), row);

@@ -10,3 +10,4 @@ pub(crate) mod startup;
 #[cfg(test)]
 mod startup_tests;
 pub(crate) mod views;
+pub(crate) mod waits;

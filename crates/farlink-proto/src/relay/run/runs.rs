@@ -9,6 +9,7 @@ use crate::relay::api::RelayEvent;
 use crate::relay::context::Context;
 use crate::relay::run::site_end::{SiteEnd, WaitingRanks};
 use crate::relay::run::startup::LAUNCHER_DELAY;
+use crate::relay::run::waits::RunWaits;
 use crate::run_clock::RelayRunClock;
 use crate::summary::HeardTimes;
 use crate::wire::hop::{MemberState, RunReport};
@@ -38,6 +39,7 @@ pub(crate) struct RunState {
     pub clock: Option<RelayRunClock>,
     /// The last totals of each rank of this site.
     pub totals: BTreeMap<u32, RunTotals>,
+    pub waits: RunWaits,
     /// By index into `Job::relays`, the last state that each relay has reported.
     member_states: BTreeMap<usize, MemberState>,
     /// When another relay last reported `MemberState::Present`.
@@ -80,6 +82,10 @@ impl Runs {
 
     pub fn iter_runs(&self) -> impl Iterator<Item = (u64, &RunState)> + Clone {
         self.runs.iter().map(|(run_id, run)| (*run_id, run))
+    }
+
+    pub fn get_waits_mut(&mut self, run_id: u64) -> Option<&mut RunWaits> {
+        self.runs.get_mut(&run_id).map(|run| &mut run.waits)
     }
 
     pub fn find_active_time(&self) -> Option<Time> {

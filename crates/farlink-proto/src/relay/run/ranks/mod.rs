@@ -150,6 +150,7 @@ pub(crate) enum RankInput {
         duration: Duration,
     },
     Padding,
+    Activity(Box<crate::waits::ActivityReport>),
     LoanRequest {
         site: usize,
         count: u32,
@@ -326,6 +327,7 @@ impl Attachments {
                 Ok(RankInput::Backlog)
             }
             RankMessage::Stall { peer, duration } => Ok(RankInput::Stall { peer, duration }),
+            RankMessage::Activity(report) => Ok(RankInput::Activity(report)),
             RankMessage::Padding => Ok(RankInput::Padding),
             RankMessage::LoanRequest { site, count } => Ok(RankInput::LoanRequest { site, count }),
         }
