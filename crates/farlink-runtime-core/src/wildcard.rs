@@ -108,6 +108,10 @@ impl ReceiveBuffer for Branch {
     fn write_range(&mut self, offset: u64, source: &[u8]) {
         self.lock_buffer().write_range(offset, source);
     }
+
+    fn find_memory(&self, length: u64) -> Option<usize> {
+        self.lock_buffer().find_memory(length)
+    }
 }
 
 /// Where a path reports the outcome of a receive.

@@ -158,6 +158,12 @@ impl Endpoint {
         &self.call_tracker
     }
 
+    /// Returns the local path, for its native channel.
+    #[inline]
+    pub fn get_local(&self) -> &LocalEndpoint {
+        &self.local
+    }
+
     /// Returns the wide-area path, for its declared failures and for probes that skip the local path.
     pub fn get_wide_area(&self) -> &WideAreaEndpoint {
         &self.wide_area

@@ -33,6 +33,16 @@ pub trait SendBuffer: Any + Send + Sync {
         self.read_range(offset, destination);
     }
 
+    /// Returns whether `lend_memory` would succeed now, and the send may wait for its receive.
+    fn can_lend_memory(&self) -> bool {
+        false
+    }
+
+    /// Returns the address of the whole message, if it is contiguous and may be read there until the send completes.
+    fn lend_memory(&self) -> Option<usize> {
+        None
+    }
+
     /// Returns whether the program has provided a buffer for the message, so that it may stay unreceived at any length.
     fn is_buffered(&self) -> bool {
         false
@@ -49,6 +59,12 @@ pub trait ReceiveBuffer: Any + Send {
 
     /// Stores verified bytes in native byte order. Ranges arrive in any order, each exactly once.
     fn write_range(&mut self, offset: u64, source: &[u8]);
+
+    /// Returns the address at which a site-local message of `length` bytes may be stored instead of by `write_range`, until
+    /// the receive completes.
+    fn find_memory(&self, _length: u64) -> Option<usize> {
+        None
+    }
 
     /// Returns another handle of the same memory, if several threads may write disjoint ranges at once. It is dropped
     /// before the receive completes.
@@ -69,6 +85,10 @@ impl SendBuffer for Vec<u8> {
     fn visit_range(&self, range: Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
         visit(&self[range.start as usize..range.end as usize]);
         true
+    }
+
+    fn lend_memory(&self) -> Option<usize> {
+        Some(self.as_ptr() as usize)
     }
 }
 

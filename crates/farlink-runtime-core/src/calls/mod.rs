@@ -154,6 +154,11 @@ impl CallTracker {
         }
     }
 
+    /// Returns whether any thread is in a blocking call. It makes no system call.
+    pub fn has_blocking_call(&self) -> bool {
+        self.records.has_call()
+    }
+
     /// Samples the threads. If all calls are those of the previous sample, it asks the kernel about each other thread.
     pub fn sample_activity(&self) -> RankActivity {
         let (mut history, now) = (self.history.lock(), Instant::now());

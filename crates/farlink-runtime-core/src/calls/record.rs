@@ -179,6 +179,10 @@ impl RecordTable {
         self.find_own_record().expect("pthread_setspecific has the memory for the value")
     }
 
+    pub fn has_call(&self) -> bool {
+        self.records.lock().iter().any(|record| record.function.load().is_some())
+    }
+
     /// Returns the calls in the order of their thread ids.
     pub fn list_calls(&self) -> Vec<Snapshot> {
         let mut calls = Vec::from_iter(self.records.lock().iter().filter_map(|record| record.take_snapshot()));

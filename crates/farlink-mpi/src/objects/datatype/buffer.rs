@@ -206,6 +206,14 @@ impl SendBuffer for Buffer {
         visit(unsafe { std::slice::from_raw_parts(start, length) });
         true
     }
+
+    fn can_lend_memory(&self) -> bool {
+        self.lend_memory().is_some()
+    }
+
+    fn lend_memory(&self) -> Option<usize> {
+        self.find_contiguous_address()
+    }
 }
 
 impl farlink_collective::Memory for Buffer {
@@ -245,6 +253,10 @@ impl ReceiveBuffer for Buffer {
             }
             None => self.store_range(offset, source),
         }
+    }
+
+    fn find_memory(&self, length: u64) -> Option<usize> {
+        self.find_contiguous_address().filter(|_| length <= self.get_size())
     }
 
     fn share_buffer(&self) -> Option<Box<dyn ReceiveBuffer>> {
