@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use sha2::{Digest, Sha256};
+
 /// The context id of the world communicator.
 pub const WORLD_CONTEXT: u64 = 0;
 
@@ -20,6 +22,14 @@ pub const fn get_collective_context(context: u64) -> u64 {
 /// equals a given context of another communicator with a probability of about 2^-60.
 pub(crate) const fn derive_epoch_context(context: u64, epoch: u64) -> u64 {
     context ^ (epoch.wrapping_mul(0x9e37_79b9_7f4a_7c15) % (1 << (RANK_BITS + COUNTER_BITS)))
+}
+
+/// Returns a context id that every rank computes from the id `parent` and `words`, without communication. It equals a
+/// given other id with a probability of 2^-60.
+pub fn derive_context(parent: u64, words: impl IntoIterator<Item = u32>) -> u64 {
+    let bytes = Vec::from_iter(parent.to_le_bytes().into_iter().chain(words.into_iter().flat_map(u32::to_le_bytes)));
+    let digest = *Sha256::digest(bytes).first_chunk().expect("a digest has 32 bytes");
+    u64::from_le_bytes(digest) % (1 << (RANK_BITS + COUNTER_BITS))
 }
 
 /// Issues context ids that are unique in the job, without communication: an id is a world rank and a counter.

@@ -27,13 +27,15 @@ static void run_exhausted_contexts(void) {
 
 /* Only the first site has no context id left. Each constructor fails at every rank, and later calls still match. */
 static void run_one_exhausted_site(void) {
-    MPI_Comm result, site, intercomm;
+    MPI_Comm result, site, intercomm, interleaved, interleaved_intercomm;
     MPI_Group group;
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
     MPI_Comm_group(MPI_COMM_WORLD, &group);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
     MPI_Intercomm_create(site, 0, MPI_COMM_WORLD, rank < 2 ? 2 : 0, 0, &intercomm);
+    MPI_Comm_split(MPI_COMM_WORLD, rank % 2, 0, &interleaved);
+    MPI_Intercomm_create(interleaved, 0, MPI_COMM_WORLD, 1 - rank % 2, 0, &interleaved_intercomm);
     while (rank < 2 && MPI_Comm_dup(MPI_COMM_SELF, &result) == MPI_SUCCESS) continue;
     CHECK(MPI_Comm_dup(MPI_COMM_WORLD, &result) != MPI_SUCCESS && result == MPI_COMM_NULL);
     CHECK(MPI_Comm_split(MPI_COMM_WORLD, rank == 3 ? MPI_UNDEFINED : 0, 0, &result) != MPI_SUCCESS);
@@ -41,6 +43,8 @@ static void run_one_exhausted_site(void) {
     CHECK(MPI_Comm_create_group(MPI_COMM_WORLD, group, 0, &result) != MPI_SUCCESS);
     CHECK(MPI_Intercomm_create(site, 0, MPI_COMM_WORLD, rank < 2 ? 2 : 0, 0, &result) != MPI_SUCCESS);
     CHECK(MPI_Intercomm_merge(intercomm, 0, &result) != MPI_SUCCESS);
+    CHECK(MPI_Comm_split(intercomm, 0, 0, &result) != MPI_SUCCESS);
+    CHECK(MPI_Comm_split(interleaved_intercomm, 0, 0, &result) != MPI_SUCCESS);
     long values[4];
     CHECK(MPI_Allgather(&(long){rank}, 1, MPI_LONG, values, 1, MPI_LONG, MPI_COMM_WORLD) == MPI_SUCCESS);
     for (int index = 0; index < 4; index++) CHECK(values[index] == index);

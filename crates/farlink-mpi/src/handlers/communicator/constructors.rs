@@ -1,13 +1,10 @@
-//! Creates communicators from one that spans sites.
-//!
-//! The members first agree across sites, which fails if one of them has died. Only then do the members of each site
-//! create the native communicator, as `native_creation` describes. Last, all agree on the outcome.
+//! Creates communicators from one that spans sites. The blocking calls communicate as `agreement` describes.
 
 use std::sync::Arc;
 
-use farlink_collective::Group;
-use farlink_proto::Pattern;
+use farlink_collective::{Group, derive_context};
 
+use super::agreement::{Agreement, Proposal, free_unconfirmed_handle, read_context};
 use super::creation_tag::CreationTag;
 use crate::abi::error::{Error, Result};
 use crate::abi::native::{self, Variable};
@@ -20,12 +17,8 @@ use crate::objects::retention::Retained;
 use crate::state::session::get_session;
 use crate::transfer::collective::{self, PendingBytes};
 use crate::transfer::point_to_point::check_tag;
-use crate::transfer::point_to_point::operations::{receive_bytes, send_bytes};
 use crate::transfer::progress;
 use crate::transfer::request::{self, Completion, NativeOperation, Operation};
-
-/// Marks the context in which the members of `MPI_Comm_create_group` agree. No allocated context has this bit.
-const CREATE_GROUP_BIT: u64 = 1 << 62;
 
 /// Converts an error that the native library has returned on a private communicator, so that the call reports it.
 fn convert_private_error(error: Error) -> Error {
@@ -82,40 +75,6 @@ fn adopt_handle(parent: Comm, communicator: Communicator) -> Result<Comm> {
     Ok(handle)
 }
 
-/// Returns `created` if the native creation has succeeded at every member of `parent`, and otherwise frees it and fails.
-/// A site's library can fail alone, as when it has no context id left, and the members' next calls would then differ.
-fn confirm_creation(parent: &Communicator, created: Result<Comm>) -> Result<Comm> {
-    let votes = collective::start_allgather_bytes(parent, &[created.is_ok().into()]).wait_for_bytes();
-    let (votes, handle) = (collective::confirm_within_site(parent, votes), created?);
-    let error = match votes.map(|votes| votes.iter().position(|vote| *vote == 0)) {
-        Ok(None) => return Ok(handle),
-        Ok(Some(index)) => {
-            let member = parent.all_members.get_members()[index];
-            Error::new(ErrorClass::Other, format!("world rank {member} cannot create the communicator"))
-        }
-        Err(error) => error,
-    };
-    if handle != get_abi().comm_null {
-        crate::objects::communicator::free_handle(handle)?;
-    }
-    Err(error)
-}
-
-/// Like `create_communicator`, for a call of all members of `parent`. `groups` is `None` if this one gets no communicator.
-pub(super) fn create_child(parent: &Communicator, groups: Option<(u64, Group, Option<Group>)>) -> Result<Comm> {
-    let create = |(context, group, remote_group)| create_communicator(parent.handle, context, group, remote_group);
-    confirm_creation(parent, groups.map_or(Ok(get_abi().comm_null), create))
-}
-
-/// Returns this member's part in an allgather, from whose result `read_context` takes a new context id.
-fn propose_context() -> [u8; 8] {
-    get_session().contexts.allocate_context().to_le_bytes()
-}
-
-pub(super) fn read_context(bytes: &[u8]) -> u64 {
-    u64::from_le_bytes(*bytes.first_chunk().expect("a context id has 8 bytes"))
-}
-
 fn register_duplicate(parent: &Communicator, handle: Comm, context: u64) {
     let duplicate = Communicator::new(handle, context, parent.group.clone(), parent.remote_group.clone());
     duplicate.collectives.inherit_topology(&parent.collectives);
@@ -135,17 +94,16 @@ fn forward_creation(call: &Call, parent: &Communicator, output: Slot<Comm>) -> R
     output.read()
 }
 
-/// Applies `confirm_creation` to a handle that is already in `output`.
-fn confirm_output(parent: &Communicator, created: Result<Comm>, output: Slot<Comm>) -> Result<()> {
-    confirm_creation(parent, created).map(drop).or_else(|error| output.write(get_abi().comm_null).and(Err(error)))
-}
-
 /// The native call copies the attributes, the hints and the error handler.
 pub fn duplicate_communicator(call: &Call, parent: Spanning, output: Slot<Comm>) -> Result<()> {
-    let proposals = collective::start_allgather_bytes(&parent, &propose_context()).wait_for_bytes();
-    let context = read_context(&collective::confirm_within_site(&parent, proposals)?);
+    let agreement = Agreement::enter_constructor(&parent, 0, 0)?;
     let created = forward_creation(call, &parent, output);
-    confirm_output(&parent, created.inspect(|handle| register_duplicate(&parent, *handle, context)), output)
+    let proposals = agreement.exchange_outcomes(&created);
+    output.write(get_abi().comm_null)?;
+    let handle = created?;
+    // Also after an error, the delete callbacks of the copied attributes must get a communicator that spans sites.
+    register_duplicate(&parent, handle, proposals.as_ref().unwrap_or(&agreement.site_proposals)[0].context);
+    output.write(free_unconfirmed_handle(handle, proposals)?.0)
 }
 
 pub fn duplicate_with_info(call: &Call, parent: Spanning, _info: Info, output: Slot<Comm>) -> Result<()> {
@@ -192,6 +150,7 @@ impl Operation for Duplication {
 
 pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, request: Slot<Request>) -> Result<()> {
     call.forward_natively()?;
+    let context = get_session().contexts.allocate_context();
     let operation = Duplication {
         parent: parent.clone(),
         _parent_handle: Retained::new(parent.handle),
@@ -199,7 +158,7 @@ pub fn start_duplicate(call: &Call, parent: Spanning, output: Slot<Comm>, reques
         native: NativeOperation::new(request.read()?),
         native_result: None,
         parent_token: Some(parent.duplication_token.clone()),
-        agreement: collective::start_duplication_allgather(&parent, &propose_context()),
+        agreement: collective::start_duplication_allgather(&parent, &context.to_le_bytes()),
         context: None,
     };
     request::create_request(parent, Box::new(operation), request)
@@ -215,41 +174,59 @@ pub fn start_duplicate_with_info(
     start_duplicate(call, parent, output, request)
 }
 
-/// One member's arguments of a split.
-#[derive(Clone, Copy)]
-pub(super) struct Choice {
-    pub member: u32,
-    pub color: i32,
-    pub key: i32,
-    /// The id that the member offers for its new communicator.
-    pub context: u64,
+/// Returns the proposals that have `color`, in the order of their new communicator.
+fn select_proposals(proposals: &[Proposal], color: i32) -> Vec<Proposal> {
+    let is_selected = |proposal: &&Proposal| proposal.color == color && color != get_abi().undefined;
+    let mut selected = Vec::from_iter(proposals.iter().filter(is_selected).copied());
+    selected.sort_by_key(|proposal| proposal.key);
+    selected
 }
 
-/// Returns the choices of `parent.all_members`.
-pub(super) fn gather_choices(parent: &Communicator, color: i32, key: i32) -> Result<Vec<Choice>> {
-    let context = get_session().contexts.allocate_context();
-    let record = [context.to_le_bytes(), (u64::from(color as u32) << 32 | u64::from(key as u32)).to_le_bytes()];
-    let records = collective::start_allgather_bytes(parent, record.as_flattened()).wait_for_bytes();
-    let records = collective::confirm_within_site(parent, records)?;
-    let read_choice = |(record, &member): (&[u8; 16], &u32)| {
-        let (context, arguments) = (read_context(record), read_context(&record[8..]));
-        Choice { member, color: (arguments >> 32) as i32, key: arguments as i32, context }
-    };
-    Ok(records.as_chunks().0.iter().zip(parent.all_members.get_members()).map(read_choice).collect())
+fn share_site(group: &Group, remote_group: &Group) -> bool {
+    let has_both = |site| [group, remote_group].iter().all(|group| !group.get_site_members(site).is_empty());
+    (0..get_session().endpoint.get_job().sites.len()).any(has_both)
 }
 
 /// Does the work of `MPI_Comm_split`. The result may be null, native or spanning.
 pub fn create_split(parent: &Communicator, color: i32, key: i32) -> Result<Comm> {
-    let mut choices = gather_choices(parent, color, key)?;
-    choices.retain(|choice| choice.color == color && color != get_abi().undefined);
-    choices.sort_by_key(|choice| choice.key);
+    split_groups(parent, &parent.group, parent.remote_group.as_ref(), color, key)
+}
+
+/// Splits the members of `parent` as if they formed `group` and `remote_group`.
+pub(super) fn split_groups(
+    parent: &Communicator,
+    group: &Group,
+    remote_group: Option<&Group>,
+    color: i32,
+    key: i32,
+) -> Result<Comm> {
+    let (agreement, null) = (Agreement::enter_constructor(parent, color, key)?, get_abi().comm_null);
+    // If a site has members of both groups, the kind and the order of its native communicator depend on the other sites.
+    let needs_all_proposals = remote_group.is_some_and(|remote_group| share_site(group, remote_group));
+    let site_proposals = select_proposals(&agreement.site_proposals, color);
+    let site_members = Vec::from_iter(site_proposals.iter().map(|proposal| proposal.member));
+    let first_proposal = site_proposals.first().filter(|_| !needs_all_proposals);
+    let created = first_proposal.map_or(Ok(null), |first| create_native_comm(&site_members, first.context));
+    let (handle, proposals) = agreement.confirm_creation(created)?;
+
+    let proposals = select_proposals(&proposals, color);
     let select_members = |group: &Group| {
-        let members = choices.iter().map(|choice| choice.member).filter(|member| group.find_index(*member).is_some());
-        get_session().create_group(members.collect())
+        let members = proposals.iter().map(|proposal| proposal.member);
+        get_session().create_group(members.filter(|member| group.find_index(*member).is_some()).collect())
     };
-    let (group, remote_group) = (select_members(&parent.group), parent.remote_group.as_ref().map(select_members));
+    let (group, remote_group) = (select_members(group), remote_group.map(select_members));
     let is_member = group.get_size() > 0 && remote_group.as_ref().is_none_or(|group| group.get_size() > 0);
-    create_child(parent, is_member.then(|| (choices[0].context, group, remote_group)))
+    if needs_all_proposals {
+        let created = is_member.then(|| create_communicator(parent.handle, proposals[0].context, group, remote_group));
+        return Ok(agreement.confirm_creation(created.unwrap_or(Ok(null)))?.0);
+    }
+    if is_member {
+        return adopt_handle(parent.handle, Communicator::new(handle, proposals[0].context, group, remote_group));
+    }
+    if handle != null {
+        communicator::free_handle(handle)?;
+    }
+    Ok(null)
 }
 
 pub fn split_by_color(_call: &Call, parent: Spanning, color: i32, key: i32, output: Slot<Comm>) -> Result<()> {
@@ -268,16 +245,18 @@ pub fn split_by_type(
     _info: Info,
     output: Slot<Comm>,
 ) -> Result<()> {
-    collective::wait_for_members(&parent)?;
+    let agreement = Agreement::enter_constructor(&parent, 0, 0)?;
     if kind > get_abi().last_hardware_split_type {
         let cause = format!("not supported with split_type {kind} on a communicator that spans sites");
         return Err(Error::new(ErrorClass::Unsupported, cause));
     }
-    confirm_output(&parent, forward_creation(call, &parent, output), output)?;
+    let created = forward_creation(call, &parent, output);
+    output.write(get_abi().comm_null)?;
+    let (handle, _) = agreement.confirm_creation(created)?;
     if parent.remote_group.is_none() {
-        return Ok(());
+        return output.write(handle);
     }
-    let (mut color, handle) = (get_abi().undefined, output.read()?);
+    let mut color = get_abi().undefined;
     if handle != get_abi().comm_null {
         color = super::find_groups(&AnyCommunicator { handle, spanning: None })?
             .map_or(color, |(group, _)| group.get_members()[0] as i32);
@@ -328,42 +307,16 @@ pub fn create_among_group(
     if group.find_index(session.rank).is_none() {
         return output.write(get_abi().comm_null);
     }
-    let (leader, others) = group.get_members().split_first().expect("the group contains this process");
-    // A call that fails may leave its message behind, which a later call with another group must not take.
-    let agreement_tag = farlink_codec::compute_crc(&Vec::from_iter(
-        group.get_members().iter().chain([&(tag as u32)]).flat_map(|word| word.to_le_bytes()),
-    ));
-    let agreement_context = parent.context | CREATE_GROUP_BIT;
-    let context = if *leader == session.rank {
-        let context = session.contexts.allocate_context();
-        others.iter().try_for_each(|member| {
-            send_bytes(*member, agreement_context, agreement_tag, context.to_le_bytes().into())
-        })?;
-        context
-    } else {
-        let pattern = Pattern { source: Some(*leader), context: agreement_context, tag: Some(agreement_tag) };
-        read_context(&receive_bytes(pattern, group.get_members())?)
-    };
-    output.write(create_among_members(context, &group, None, || {
-        // Open MPI creates communicators in the order of their parents. With the private parent, this call would deadlock
-        // against an MPI_Comm_idup that only some members have started. MPICH 4.0 needs the parent's group to exist.
-        group::free_native_group(native::get_comm_group(parent.handle)?)?;
-        let handle = create_native_subset(parent.handle, group.get_site_members(session.site), tag)?;
-        adopt_handle(parent.handle, Communicator::new(handle, context, group.clone(), None))
-    })?)
-}
-
-/// Runs `create` once the members of a new communicator have all heard from each other, and confirms its outcome.
-pub(super) fn create_among_members(
-    context: u64,
-    group: &Group,
-    remote_group: Option<&Group>,
-    create: impl FnOnce() -> Result<Comm>,
-) -> Result<Comm> {
-    let provisional = Communicator::new(get_abi().comm_null, context, group.clone(), remote_group.cloned());
-    if !provisional.all_members.spans_sites() {
-        return create();
-    }
-    collective::wait_for_members(&provisional)?;
-    confirm_creation(&provisional, create())
+    // Calls with the same arguments share this context. They cannot be concurrent, so their messages match in order.
+    let words = group.get_members().iter().copied().chain([tag as u32]);
+    let provisional =
+        Communicator::new(get_abi().comm_null, derive_context(parent.context, words), group.clone(), None);
+    let agreement = Agreement::enter_constructor(&provisional, 0, 0)?;
+    // Open MPI creates communicators in the order of their parents. With the private parent, this call would deadlock
+    // against an MPI_Comm_idup that only some members have started. MPICH 4.0 needs the parent's group to exist.
+    let created = native::get_comm_group(parent.handle)
+        .and_then(group::free_native_group)
+        .and_then(|()| create_native_subset(parent.handle, group.get_site_members(session.site), tag));
+    let (handle, proposals) = agreement.confirm_creation(created)?;
+    output.write(adopt_handle(parent.handle, Communicator::new(handle, proposals[0].context, group, None))?)
 }

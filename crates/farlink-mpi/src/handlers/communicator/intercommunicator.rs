@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use farlink_collective::Group;
 
-use super::constructors::{
-    create_among_members, create_child, create_communicator, create_native_comm, gather_choices,
-};
+use super::agreement::Agreement;
+use super::constructors::{create_communicator, create_native_comm, split_groups};
 use super::find_groups;
 use crate::abi::error::{Error, Result};
 use crate::abi::native::{self, Variable};
@@ -98,22 +97,21 @@ fn exchange_descriptions(group: Option<&Group>, peer_comm: Comm, remote_leader: 
     let peer = AnyCommunicator { handle: peer_comm, spanning: find_communicator(peer_comm) };
     let Some(groups) = find_groups(&peer)? else { return Ok(vec![FORWARD_NATIVELY, 0]) };
     let (peer, remote_leader) = open_leader_channel(&peer, groups, remote_leader, tag)?;
-    let exchange_words = |words: &[u64], incoming_count: usize| -> Result<Vec<u64>> {
-        let mut outgoing: Vec<[u8; 8]> = words.iter().map(|word| word.to_le_bytes()).collect();
-        let mut incoming = vec![[0; 8]; incoming_count];
-        let mut send = post_send(STANDARD, describe_words(&mut outgoing), remote_leader, tag, &peer, false)?;
-        let received = post_receive(describe_words(&mut incoming), remote_leader, tag, &peer)
-            .and_then(|mut receive| wait_operation(&mut *receive).result);
-        wait_operation(&mut *send).result.and(received)?;
-        Ok(incoming.into_iter().map(u64::from_le_bytes).collect())
-    };
-    let members = Vec::from_iter(group.iter().flat_map(|group| group.get_members()).copied().map(u64::from));
+    let members = group.map_or(&[][..], Group::get_members);
     let context = group.map_or(FORWARD_NATIVELY, |_| get_session().contexts.allocate_context());
-    let mut description = exchange_words(&[context, members.len() as u64], 2)?;
-    if group.is_none() || description == [FORWARD_NATIVELY, 0] {
+    let words = [context, members.len() as u64].into_iter().chain(members.iter().copied().map(u64::from));
+    let world_size = get_session().endpoint.get_job().get_world_size();
+    let (mut outgoing, mut incoming) =
+        (Vec::from_iter(words.map(u64::to_le_bytes)), vec![[0; 8]; 2 + world_size as usize]);
+    let mut send = post_send(STANDARD, describe_words(&mut outgoing), remote_leader, tag, &peer, false)?;
+    let received = post_receive(describe_words(&mut incoming), remote_leader, tag, &peer)
+        .and_then(|mut receive| wait_operation(&mut *receive).result);
+    wait_operation(&mut *send).result.and(received)?;
+    let mut description = Vec::from_iter(incoming.into_iter().map(u64::from_le_bytes));
+    if group.is_none() || description[..2] == [FORWARD_NATIVELY, 0] {
         description = vec![FORWARD_NATIVELY, 0];
-    } else if (1..=get_session().endpoint.get_job().get_world_size().into()).contains(&description[1]) {
-        description.extend(exchange_words(&members, description[1] as usize)?);
+    } else if (1..=world_size.into()).contains(&description[1]) {
+        description.truncate(2 + description[1] as usize);
         description[0] = description[0].min(context);
     } else {
         return Err(Error::new(ErrorClass::Tag, format!("another message with tag {tag} was pending on peer_comm")));
@@ -247,13 +245,15 @@ pub fn create_intercommunicator(
     }
     let remote_group = session.create_group(members);
     let create = || create_communicator(local.handle, description[0], group.clone(), Some(remote_group.clone()));
-    output.write(create_among_members(description[0], &group, Some(&remote_group), create)?)
+    let provisional = Communicator::new(get_abi().comm_null, description[0], group.clone(), Some(remote_group.clone()));
+    if !provisional.all_members.spans_sites() {
+        return output.write(create()?);
+    }
+    let agreement = Agreement::enter_constructor(&provisional, 0, 0)?;
+    output.write(agreement.confirm_creation(create())?.0)
 }
 
 pub fn merge_intercommunicator(_call: &Call, parent: Spanning, is_high: i32, output: Slot<Comm>) -> Result<()> {
     parent.get_remote_group()?;
-    let mut choices = gather_choices(&parent, 0, (is_high != 0).into())?;
-    choices.sort_by_key(|choice| choice.key);
-    let group = get_session().create_group(choices.iter().map(|choice| choice.member).collect());
-    output.write(create_child(&parent, Some((choices[0].context, group, None)))?)
+    output.write(split_groups(&parent, &parent.all_members, None, 0, (is_high != 0).into())?)
 }

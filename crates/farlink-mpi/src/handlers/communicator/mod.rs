@@ -1,5 +1,6 @@
 //! The functions that describe and free communicators.
 
+mod agreement;
 pub mod attribute;
 pub mod constructors;
 mod creation_tag;

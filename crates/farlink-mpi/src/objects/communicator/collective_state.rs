@@ -20,6 +20,8 @@ const AGREEMENT_CONTEXT_BITS: u64 = 5 << 60;
 const DUPLICATION_CONTEXT_BIT: u64 = 1 << 62;
 /// Marks the context in which they agree on that of a persistent collective. No other collective context has exactly these bits.
 const PERSISTENT_CONTEXT_BITS: u64 = 6 << 60;
+/// Marks the context in which the members of a site enter a constructor. No other collective context has all three bits.
+const ENTRY_CONTEXT_BITS: u64 = 7 << 60;
 
 /// The collective state of one communicator.
 pub struct State {
@@ -38,6 +40,8 @@ pub struct State {
     /// The part of `all_members` at this site. A failure elsewhere does not affect its calls.
     pub site_members: Participant,
     pub site_channel: CollectiveChannel,
+    /// That of `gather_within_site`. Unlike `site_channel`, it fails with any member of `all_members`.
+    pub entry_channel: CollectiveChannel,
     pub topology: OnceLock<Arc<Topology>>,
 }
 
@@ -54,6 +58,7 @@ impl State {
         Self {
             site_members: Participant::new(rank, session.create_group(site_members.to_vec()), None),
             site_channel: CollectiveChannel::new(context | SITE_CONTEXT_BIT, Arc::new(create_rank_set(site_members))),
+            entry_channel: CollectiveChannel::new(context | ENTRY_CONTEXT_BITS, member_set.clone()),
             request_channel: CollectiveChannel::new(context | REQUEST_CONTEXT_BIT, member_set.clone()),
             agreement_channel: CollectiveChannel::new(context | AGREEMENT_CONTEXT_BITS, member_set.clone()),
             duplication_channel: CollectiveChannel::new(context | DUPLICATION_CONTEXT_BIT, member_set.clone()),

@@ -255,7 +255,7 @@ pub fn start_varying_allgather(communicator: &Communicator, bytes: &[u8], length
 }
 
 fn start_allgather(participant: &Participant, channel: &CollectiveChannel, bytes: &[u8]) -> PendingBytes {
-    start_blocks_allgather(participant, channel, bytes, &vec![bytes.len(); channel.get_members().count_ranks()])
+    start_blocks_allgather(participant, channel, bytes, &vec![bytes.len(); participant.get_group().get_size()])
 }
 
 fn start_blocks_allgather(
@@ -284,6 +284,16 @@ fn broadcast_on_channel(state: &State, channel: &CollectiveChannel, root: usize,
 /// Waits until every member of both groups has called this function, and confirms that within the site.
 pub fn wait_for_members(communicator: &Communicator) -> Result<()> {
     confirm_within_site(communicator, run_internal_call(communicator, Participant::plan_barrier).map(drop))
+}
+
+/// Gathers `bytes` from the members at this site, and confirms that. A failure at any site ends the wait, because a member
+/// that knows of it may never enter the call.
+pub fn gather_within_site(communicator: &Communicator, bytes: &[u8]) -> Result<Vec<u8>> {
+    let state = &communicator.collectives;
+    confirm_within_site(
+        communicator,
+        start_allgather(&state.site_members, &state.entry_channel, bytes).wait_for_bytes(),
+    )
 }
 
 /// Starts to gather one byte from each member of `channel`: 1 if it approves, and otherwise 0.
@@ -316,7 +326,7 @@ impl SiteVote {
 /// Returns `result` if it is a success at every member of this site, and an error otherwise. A declared failure can fail a call
 /// at one member after it has succeeded at another.
 ///
-/// `result` must be that of a call that succeeds only if every member has entered it.
+/// `result` must be that of a call that succeeds only if every member at this site has entered it.
 pub fn confirm_within_site<T>(communicator: &Communicator, result: Result<T>) -> Result<T> {
     let state = &communicator.collectives;
     let votes = start_vote(&state.site_members, &state.site_channel, result.is_ok());

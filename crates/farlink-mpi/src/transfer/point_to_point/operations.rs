@@ -216,8 +216,12 @@ fn connect_to_self() {
     CONNECTED.call_once(|| {
         let (rank, context) = (get_session().rank, get_session().contexts.allocate_context());
         // The program's send reports a failure.
-        let _ = send_bytes(rank, context, 0, Vec::new())
-            .and_then(|()| receive_bytes(Pattern { source: Some(rank), context, tag: None }, &[]));
+        let _ = send_bytes(rank, context, 0, Vec::new()).map(|()| {
+            let (pattern, buffer) = (Pattern { source: Some(rank), context, tag: None }, Box::new(Vec::new()));
+            let request =
+                get_session().endpoint.post_receive(ReceiveRequest { pattern, group: None, gate: None, buffer });
+            wait_until(false, || request.take_completion())
+        });
     });
 }
 
@@ -232,20 +236,4 @@ pub fn send_bytes(destination: u32, context: u64, tag: u32, bytes: Vec<u8>) -> R
         buffer: Box::new(bytes),
     };
     Ok(get_session().endpoint.post_checked_send(request).map(drop)?)
-}
-
-/// Waits for an internal message. A failure among `members` ends the wait, because the sender may know of it.
-pub fn receive_bytes(pattern: Pattern, members: &[u32]) -> Result<Vec<u8>> {
-    let request = get_session().endpoint.post_receive(ReceiveRequest {
-        pattern,
-        group: None,
-        gate: None,
-        buffer: Box::new(Vec::new()),
-    });
-    let (endpoint, members) = (&get_session().endpoint, crate::objects::group::create_rank_set(members));
-    let find_failure = || endpoint.check_group(&members).err().map(Err);
-    let completion = wait_until(false, || request.take_completion().map(Ok).or_else(find_failure))
-        .inspect_err(|_| endpoint.cancel_receive(&request))?;
-    completion.result?;
-    Ok(*completion.buffer.downcast().expect("the endpoint returns the posted buffer"))
 }
