@@ -7,6 +7,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The run has a permanent failure. `farlink status` names the cause.
+      - alert: FarlinkDeadlock
+        expr: max(farlink_deadlock_seconds) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Every rank is blocked, and no message is in flight. `farlink status --ranks` shows who waits for whom.
       - alert: FarlinkLinkStalled
         expr: >
           min by (local_site, site) (

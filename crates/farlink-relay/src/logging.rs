@@ -7,7 +7,7 @@ use std::time::Duration;
 use farlink_config::{Job, RunLabel, Secret};
 use farlink_proto::{RankSet, RelayEvent, RunStatus, RunTotals};
 
-use crate::health::Surveyor;
+use crate::health::{FunctionHealth, Surveyor, WaitHealth};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -77,6 +77,24 @@ impl SummaryLogger {
         totals.filter(|totals| totals.sent_bytes >= own_totals.sent_bytes).unwrap_or(own_totals)
     }
 
+    /// Logs why the ranks of `run` have waited, and this site's calls. Each takes one line, which the rate limit passes.
+    fn log_waits(&self, run: &RunStatus) {
+        let (job, label) = (&self.surveyor.job, run.label.as_ref().map(RunLabel::as_str));
+        let waits = WaitHealth::summarize_run(job, &run.waits, &[]);
+        if !waits.delays.is_empty() {
+            let causes = Vec::from_iter(waits.delays.iter().map(|delay| &*delay.message)).join(". ");
+            tracing::info!(label, causes, "why the run's ranks waited");
+        }
+        let own_functions = waits.functions.iter().filter(|entry| job.find_site(&entry.site) == self.surveyor.site);
+        let describe_function = |FunctionHealth { function, total, .. }: &FunctionHealth| {
+            format!("{function}: {} calls, {:.3} s", total.call_count, total.microseconds as f64 / 1e6)
+        };
+        let calls = Vec::from_iter(own_functions.map(describe_function)).join("; ");
+        if !calls.is_empty() {
+            tracing::info!(label, calls, "the most calls and waiting time of a rank on communicators that span sites");
+        }
+    }
+
     pub(crate) fn log_ended_runs(&mut self, runs: &[RunStatus]) {
         let world = RankSet::from(0..self.surveyor.job.get_world_size());
         self.logged_run_ids.retain(|run_id| runs.iter().any(|run| run.run_id == *run_id));
@@ -101,6 +119,7 @@ impl SummaryLogger {
                 unreceived_messages = totals.unreceived_messages,
                 "the run ended"
             );
+            self.log_waits(run);
         }
     }
 }

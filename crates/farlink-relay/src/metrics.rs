@@ -153,6 +153,12 @@ impl Snapshot {
                 Some(path_findings.count() as u64),
             ),
             ("local_stall_seconds", "Longest wait of messages between ranks of this site.", Some(local_stall_seconds)),
+            (
+                "message_age_seconds",
+                "Time since a message of the running program passed between sites.",
+                health.waits.message_age_seconds,
+            ),
+            ("deadlock_seconds", "Duration of the run's deadlock, or 0.", health.waits.deadlock_seconds.or(Some(0))),
             ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.run_log.failures.len() as u64))),
             ("start_failed", "1 if ranks ended before they joined.", Some(has_start_failed.into())),
             ("failure_timeout_seconds", "The job's failure_timeout.", Some(job.failure_timeout.as_secs())),

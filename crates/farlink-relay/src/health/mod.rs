@@ -1,5 +1,6 @@
 //! The health of a job, derived from the answers of whichever relays can be reached.
 
+mod delays;
 mod drain;
 mod launches;
 mod limit;
@@ -12,6 +13,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod waits;
 
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use farlink_proto::{
     compute_stall_timeout,
 };
 
+pub use delays::{Delay, DelayCause};
 pub use drain::find_dependent_ranks;
 pub use launches::RunIdentity;
 pub use limit::LinkLimit;
@@ -30,6 +33,7 @@ use routes::{RouteTable, find_attached_ranks};
 use survey::describe_dial_error;
 pub use survey::{Answer, RequestError, Surveyor};
 pub use transport::TransportHealth;
+pub use waits::{FunctionHealth, WaitHealth};
 
 /// Relays probe an idle link four times a second, so this long without progress is an outage.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
@@ -71,6 +75,7 @@ impl JobHealth {
         let sites = (0..job.sites.len()).filter(|_| !matches!(ranks.phase, "joining" | "not started"));
         let totals = sites.filter_map(|site| evaluator.find_totals(site)).collect();
 
+        let waits = evaluator.evaluate_waits(&ranks);
         let runs = evaluator.list_identities();
         let mut findings = evaluator.findings;
         sort_findings(&mut findings);
@@ -88,7 +93,7 @@ impl JobHealth {
                 )
             }
         };
-        Self { condition, summary, findings, has_route_table, runs, ranks, relays, links, totals }
+        Self { condition, summary, findings, has_route_table, runs, ranks, relays, links, totals, waits }
     }
 
     /// Adds a finding that the relays' answers do not show.
@@ -282,7 +287,9 @@ impl<'a> Evaluator<'a> {
             |status: &&'a RelayStatus| Some((status.relay, status.peers.iter().find(|peer| peer.relay == relay)?));
         let views: Vec<_> = self.statuses.iter().filter_map(find_view).collect();
         let live_view = views.iter().map(|(_, view)| view).find(|view| view.is_live);
-        let status = answer.clone().and_then(Result::ok);
+        let mut status = answer.clone().and_then(Result::ok);
+        // `JobHealth::waits` has them once for all relays.
+        status.iter_mut().flat_map(|status| &mut status.runs).for_each(|run| run.waits.clear());
         let state = match (status.as_ref().map(|status| status.drain_state), live_view) {
             (Some(DrainState::Drained), _) => "drained",
             (Some(DrainState::Draining), _) | (None, Some(PeerStatus { is_draining: true, .. })) => "draining",

@@ -11,7 +11,7 @@ pub enum Condition {
     Healthy,
     /// Messages flow, with less redundancy.
     Degraded,
-    /// Some messages cannot flow. The job fails if this lasts for `failure_timeout`.
+    /// Some messages cannot flow. The job fails if this lasts for `failure_timeout`, unless it is a deadlock.
     Stalled,
     /// No relay answers, so nothing is known.
     Unknown,
@@ -138,4 +138,6 @@ pub struct JobHealth {
     pub links: Vec<LinkHealth>,
     /// The totals of the sites that have a relay that answered.
     pub totals: Vec<SiteTotals>,
+    /// Who waits for whom.
+    pub waits: super::WaitHealth,
 }

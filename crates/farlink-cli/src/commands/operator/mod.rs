@@ -8,6 +8,7 @@ pub mod signal;
 pub mod status;
 mod throughput;
 mod totals;
+mod wait_tables;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use farlink_config::{Job, RunLabel, format_duration};
 use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, RunIdentity, SiteTotals};
 
+use super::wait_tables::{append_delays, append_functions, append_waits};
 use super::{ConnectionArguments, escape_controls, format_rate};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,9 +19,10 @@ Examples:
   farlink status --config job.toml
   farlink status --config job.toml --site ocean --watch
   farlink status --config job.toml --site ocean --label step-40
+  farlink status --config job.toml --site ocean --ranks
 
-Exit status: 0 if the job is healthy or degraded; 1 if it is stalled or has failed, if no relay answers, or if
-the relays know nothing with the given label.";
+Exit status: 0 if the job is healthy or degraded; 1 if it is stalled, is deadlocked or has failed, if no relay
+answers, or if the relays know nothing with the given label.";
 
 /// Show the health of a job's relays, links and ranks
 #[derive(clap::Args)]
@@ -31,6 +33,9 @@ pub struct Arguments {
     /// Report only on the latest run or submission with this label
     #[arg(long, value_name = "TEXT")]
     label: Option<RunLabel>,
+    /// Also list the ranks that have waited longest, their unmatched messages, and the calls of each MPI function
+    #[arg(long)]
+    ranks: bool,
     /// Repeat every second
     #[arg(long)]
     watch: bool,
@@ -45,8 +50,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let answers = if arguments.watch { surveyor.monitor_routes() } else { surveyor.test_routes() };
         let mut health = JobHealth::evaluate_label(&surveyor.job, answers, arguments.label.as_ref());
         super::totals::complete_totals(&surveyor, &mut health);
-        let report =
-            if arguments.json { serde_json::to_string(&health)? } else { format_report(&surveyor.job, &health) };
+        let report = if arguments.json {
+            serde_json::to_string(&health)?
+        } else {
+            format_report(&surveyor.job, &health, arguments.ranks)
+        };
         let prefix = if arguments.watch && !arguments.json && io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         let is_closed = match writeln!(io::stdout(), "{prefix}{report}") {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => true,
@@ -59,7 +67,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn format_report(job: &Job, health: &JobHealth) -> String {
+fn format_report(job: &Job, health: &JobHealth, lists_ranks: bool) -> String {
     let mut lines = vec![format!("{}: {}", format!("{:?}", health.condition).to_uppercase(), health.summary)];
     lines.extend(health.findings.iter().skip(1).map(|finding| format!("  - {}", finding.message)));
 
@@ -68,6 +76,9 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
         let counts = format!("{} of {} connected", ranks.connected.count_ranks(), job.get_world_size());
         let age = ranks.idle_seconds.map(|seconds| format!(" {} ago", format_duration(Duration::from_secs(seconds))));
         lines.extend([String::new(), format!("Ranks: {}{}, {counts}", ranks.phase, age.unwrap_or_default())]);
+    }
+    if let Some(seconds) = health.waits.message_age_seconds {
+        lines.push(format!("  last message between sites: {} ago", format_duration(Duration::from_secs(seconds))));
     }
     for (label, set) in [
         ("missing", &ranks.missing),
@@ -88,9 +99,16 @@ fn format_report(job: &Job, health: &JobHealth) -> String {
         };
         lines.push(format!("  {advice}"));
     }
+    if lists_ranks && health.waits.message_age_seconds.is_some() {
+        append_waits(&mut lines, job, &health.waits);
+    }
     append_table(&mut lines, ["Run", "Label", "Started", "State"], health.runs.iter().map(format_run).collect());
     let titles = ["Site", "Run time", "Waiting", "Messages", "Sent", "Saved", "Resent", "Disruptions", "Unreceived"];
     append_table(&mut lines, titles, health.totals.iter().map(format_totals).collect());
+    append_delays(&mut lines, &health.waits);
+    if lists_ranks || ranks.idle_seconds.is_some() {
+        append_functions(&mut lines, &health.waits);
+    }
     let titles = ["Relay", "State", "Uptime", "Sent", "Delivered", "Held", "Dropped frames"];
     append_table(&mut lines, titles, health.relays.iter().map(format_relay).collect());
     let titles = ["Link", "Round trip", "Rate", "Capacity", "Backlog", "Last progress"];
@@ -158,7 +176,7 @@ fn format_link(link: &LinkHealth) -> [String; 6] {
     ]
 }
 
-fn append_table<const N: usize>(lines: &mut Vec<String>, titles: [&str; N], mut rows: Vec<[String; N]>) {
+pub(super) fn append_table<const N: usize>(lines: &mut Vec<String>, titles: [&str; N], mut rows: Vec<[String; N]>) {
     if rows.is_empty() {
         return;
     }
