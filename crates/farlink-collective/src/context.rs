@@ -16,6 +16,11 @@ pub const fn get_collective_context(context: u64) -> u64 {
     context | COLLECTIVE_BIT
 }
 
+/// Returns the id of the communicator from which `context` is derived. After the first epoch, it is another number.
+pub const fn find_communicator_context(context: u64) -> u64 {
+    context % (1 << (RANK_BITS + COUNTER_BITS))
+}
+
 /// Returns the context that continues the collective context `context` once `epoch` ranges of tags are used up.
 ///
 /// The multiplier is odd, so no two epochs have one context. An id has no spare bits for the epoch, so the result

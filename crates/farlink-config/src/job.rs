@@ -167,6 +167,8 @@ impl Job {
     pub const BASE_RELAY_MEMORY: u64 = 256 << 20;
     /// The most memory of a relay without a `relay_memory`. A relay's machine can lower this limit.
     pub const MAX_DEFAULT_RELAY_MEMORY: u64 = 4 << 30;
+    /// The least `deadlock_timeout`: twice the outage that a passive rank overlooks.
+    pub const MIN_DEADLOCK_TIMEOUT: Duration = Duration::from_secs(10);
     /// The most ranks in one job.
     pub const MAX_WORLD_SIZE: u32 = 1 << 20;
     /// The most relays in one job.

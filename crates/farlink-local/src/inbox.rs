@@ -227,6 +227,16 @@ impl Inbox {
         self.matcher.has_receives()
     }
 
+    /// Returns whether a payload has been requested or pushed, and has not arrived or been unpacked.
+    pub(crate) fn has_incomplete_payload(&self) -> bool {
+        let is_expected = |message: &&IncomingMessage| !matches!(message.destination, Destination::Sender);
+        self.messages.values().filter(is_expected).any(|message| !message.is_complete())
+    }
+
+    pub(crate) fn inspect_queues(&self, queues: &mut farlink_proto::waits::MessageQueues) {
+        queues.add_matcher(&self.matcher);
+    }
+
     pub(crate) fn has_incomplete_receive(&self) -> bool {
         self.has_posted_receive() || !self.completion_order.is_empty() || self.is_unpacking()
     }

@@ -56,6 +56,7 @@ use self::directory::Directory;
 use self::inbox::{MessageKey, Receive};
 use self::progress::{ProgressThread, WAKER_TOKEN};
 use self::protocol::Protocol;
+pub use self::protocol::inspection::PathInspector;
 pub use self::stall_reporter::StallHandler;
 pub use self::state::FailureReporter;
 use self::state::{FailureHandler, State};

@@ -19,7 +19,8 @@ pub fn classify_cause(cause: &Cause, job: &Job, rank: u32, peer: Option<u32>) ->
             job.find_site(first).zip(job.find_site(second)).map(|(first, second)| FailureCause::Link(first, second))
         }
         Cause::Revoked { .. } => Some(FailureCause::Revoked),
-        Cause::Aborted { .. } | Cause::Unreceived { .. } | Cause::Deadlock { .. } => None,
+        Cause::Deadlock { .. } => Some(FailureCause::Deadlock),
+        Cause::Aborted { .. } | Cause::Unreceived { .. } => None,
     };
     named_cause.unwrap_or(FailureCause::Other)
 }

@@ -139,6 +139,8 @@ pub enum FailureCause {
     Finalized(u32),
     /// The join did not complete within `join_timeout`.
     JoinTimeout,
+    /// Every rank was blocked for `deadlock_timeout`.
+    Deadlock,
     /// Anything else. No fault justifies it.
     Other,
 }

@@ -100,6 +100,9 @@ impl Scenario {
         check_version(self.version)?;
         check_range("failure_timeout", self.failure_timeout, Duration::from_millis(1), MAX_TIME)?;
         check_range("join_timeout", self.join_timeout, Duration::from_millis(1), MAX_TIME)?;
+        if let Some(timeout) = self.deadlock_timeout {
+            check_range("deadlock_timeout", timeout, farlink_config::Job::MIN_DEADLOCK_TIMEOUT, MAX_TIME)?;
+        }
         let sizes = [
             ("relay_memory", self.relay_memory.map(ByteSize)),
             ("send_buffer", self.send_buffer.map(ByteSize)),

@@ -45,6 +45,9 @@ pub struct Scenario {
     /// The job's `join_timeout`.
     #[serde(with = "humantime_serde")]
     pub join_timeout: Duration,
+    /// The job's `deadlock_timeout`.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub deadlock_timeout: Option<Duration>,
     /// The job's `relay_memory` in bytes.
     #[serde(with = "farlink_config::optional_size")]
     pub relay_memory: Option<u64>,
@@ -183,6 +186,9 @@ pub struct OperationMix {
     /// A random rank calls `revoke` at this time.
     #[serde(with = "humantime_serde")]
     pub revoke_at: Option<Duration>,
+    /// Whether the first and the last rank each have one more receive, from the other, which no message matches.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub deadlock: bool,
 }
 
 /// The outcome that a scenario requires.
@@ -220,6 +226,7 @@ impl Scenario {
         let mut job = Job::new(&self.name, secret_file);
         (job.failure_timeout, job.join_timeout) = (self.failure_timeout, self.join_timeout);
         (job.relay_memory, job.send_buffer) = (self.relay_memory, self.send_buffer);
+        job.deadlock_timeout = self.deadlock_timeout;
         job.receive_buffer = self.receive_buffer;
         job.compression = self.compression;
         job.compression_history = self.compression_history.map(|size| size.as_u64());
@@ -334,6 +341,7 @@ impl Default for Scenario {
             expect: ExpectedOutcome::default(),
             failure_timeout: Duration::from_secs(10),
             join_timeout: Duration::from_secs(120),
+            deadlock_timeout: None,
             relay_memory: None,
             send_buffer: None,
             receive_buffer: 128 << 20,
@@ -386,6 +394,7 @@ impl Default for OperationMix {
             fields: false,
             collectives: 0,
             revoke_at: None,
+            deadlock: false,
         }
     }
 }

@@ -200,6 +200,7 @@ impl Generator {
             late_receive: self.draw_probability(),
             fields: u64::from(messages) * max_length < 20 << 20 && self.draw_bool(0.05),
             collectives: if self.draw_bool(0.1) { self.choose(&[1, 3, 10]) } else { 0 },
+            deadlock: false,
             revoke_at: self.draw_bool(0.03).then(|| self.draw_time(duration)),
         }
     }

@@ -17,7 +17,8 @@ use crate::{Random, RandomStream, create_random};
 /// The most bytes that a rank contributes to a collective call.
 const MAX_COLLECTIVE_LENGTH: u64 = 32 << 10;
 
-/// What every rank does between its join and its finalize. Without faults it has no deadlock and no unmatched message.
+/// What every rank does between its join and its finalize. Without faults it has no unmatched message, and no deadlock
+/// unless the scenario asks for one.
 pub struct Program {
     /// The threads of each rank. A thread runs its steps in order, and only a probe blocks it.
     pub ranks: Vec<Vec<Vec<Step>>>,
@@ -142,6 +143,14 @@ fn generate_program(scenario: &Scenario, mix: &OperationMix) -> Program {
     if let Some(offset) = mix.revoke_at {
         let rank = random.random_range(0..ranks.len());
         ranks[rank].push(vec![Step { offset, call: Call::Revoke }]);
+    }
+    if mix.deadlock {
+        let last_rank = scenario.get_world_size() - 1;
+        for (rank, source) in [(0, last_rank), (last_rank, 0)] {
+            let pattern = Pattern { source: Some(source), context: mix.communicators.into(), tag: Some(0) };
+            let call = Call::Receive { pattern, metric: Metric::None };
+            ranks[rank as usize].push(vec![Step { offset: mix.duration, call }]);
+        }
     }
     let first_index = random.random_range(0..1000);
     let create_call = |count| CollectiveCall {

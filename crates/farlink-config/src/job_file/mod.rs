@@ -16,8 +16,6 @@ use crate::{Address, BitRate, BulkTransport, ConfigError, Job, Link, format_dura
 const MAX_NAME_LENGTH: usize = 63;
 const TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(30 * 24);
 const RELAY_MEMORY_RANGE: RangeInclusive<u64> = 16 << 20..=1 << 40;
-/// Twice the outage that a passive rank overlooks.
-const MIN_DEADLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const RANK_BUFFER_RANGE: RangeInclusive<u64> = 1 << 20..=1 << 40;
 const RANK_SIGNALS: [(&str, i32); 6] = [
     ("SIGUSR1", libc::SIGUSR1),
@@ -126,7 +124,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
         job.rank_timeout = Some(validator.check_range(key, value, value.get_ref().0, range, format_duration)?);
     }
     if let Some(value) = &table.deadlock_timeout {
-        let (key, range) = ("deadlock_timeout", MIN_DEADLOCK_TIMEOUT..=*TIMEOUT_RANGE.end());
+        let (key, range) = ("deadlock_timeout", Job::MIN_DEADLOCK_TIMEOUT..=*TIMEOUT_RANGE.end());
         job.deadlock_timeout = Some(validator.check_range(key, value, value.get_ref().0, range, format_duration)?);
     }
     if let Some(value) = &table.receive_buffer {

@@ -1,6 +1,7 @@
 //! The local path's protocol between the ranks of a site. It performs no I/O, and reads no clock to decide anything.
 
 mod budgets;
+pub(crate) mod inspection;
 mod push_credit;
 mod site;
 

@@ -296,17 +296,24 @@ impl Protocol {
         (self.has_new_failures, self.has_new_summary) = (false, false);
     }
 
-    /// Announces that this rank is closed, and then that it is settled. Returns whether it has settled.
-    pub(super) fn advance_finalize(&mut self) -> bool {
-        let (mut is_flushed, mut send_count) = (true, 0);
+    /// Returns whether every live peer has processed this rank's messages, and otherwise asks it to confirm that.
+    pub(super) fn poll_flushes(&mut self) -> bool {
+        let mut is_flushed = true;
         for (rank, peer) in self.peers.iter_mut().filter(|entry| !self.membership.has_failed(*entry.0)) {
             is_flushed &= peer.outbox.poll_flush();
-            send_count += peer.outbox.count_sends();
             if peer.outbox.has_output() {
                 peer.enter_backlog(*rank, &mut self.backlog);
             }
         }
-        let is_settled = is_flushed && send_count == 0 && !self.waits_for_other_sites && !self.is_unpacking();
+        is_flushed
+    }
+
+    /// Announces that this rank is closed, and then that it is settled. Returns whether it has settled.
+    pub(super) fn advance_finalize(&mut self) -> bool {
+        let is_flushed = self.poll_flushes();
+        let has_sends =
+            self.peers.iter().any(|(rank, peer)| !self.membership.has_failed(*rank) && peer.outbox.count_sends() > 0);
+        let is_settled = is_flushed && !has_sends && !self.waits_for_other_sites && !self.is_unpacking();
         if is_settled {
             self.phase = Phase::Settled { failure: self.membership.get_first_failure().cloned() };
         }

@@ -30,11 +30,14 @@ pub struct MessageDescription {
     pub communicator: String,
     /// Whether it belongs to a collective call.
     pub is_collective: bool,
+    /// Whether the site's own MPI library serves the communicator. `peer` is then a rank of that communicator.
+    pub is_site_local: bool,
 }
 
 impl fmt::Display for MessageDescription {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self.peer, self.is_collective) {
+            (Some(peer), _) if self.is_site_local => write!(formatter, "rank {peer} of the communicator, ")?,
             (Some(peer), _) => write!(formatter, "rank {peer}, ")?,
             (None, false) => write!(formatter, "any rank, ")?,
             (None, true) => {}
@@ -44,7 +47,7 @@ impl fmt::Display for MessageDescription {
             (Some(tag), false) => write!(formatter, "tag {tag}")?,
             (None, false) => write!(formatter, "any tag")?,
         }
-        write!(formatter, " on {:?}", self.communicator)
+        write!(formatter, " on {}{:?}", if self.is_site_local { "site-local " } else { "" }, self.communicator)
     }
 }
 

@@ -25,8 +25,10 @@ pub fn check_deadlines(
 ) {
     let mut first_errors: FxHashMap<(u32, u32), &Record> = FxHashMap::default();
     for record in records.iter_all() {
-        if let (Some(peer), Some(FailureCause::Rank(_) | FailureCause::Link(..) | FailureCause::Revoked)) =
-            (record.get_named_peer(), record.get_cause())
+        if let (
+            Some(peer),
+            Some(FailureCause::Rank(_) | FailureCause::Link(..) | FailureCause::Revoked | FailureCause::Deadlock),
+        ) = (record.get_named_peer(), record.get_cause())
         {
             let first = first_errors.entry((record.rank, peer)).or_insert(record);
             *first = if record.get_end() < first.get_end() { record } else { first };

@@ -30,6 +30,7 @@ pub fn check_errors(
         joins: records.list_last(&Operation::Join),
         finalizes: records.list_last(&Operation::Finalize),
         first_revoke: revokes.map(|record| record.begin).min().unwrap_or(NEVER),
+        deadlock_time: find_deadlock_time(scenario, records),
         group_cache: FxHashMap::default(),
     };
     for record in records.iter_all().filter(|record| record.completion.is_some()) {
@@ -43,6 +44,18 @@ pub fn check_errors(
     }
 }
 
+/// Returns the time from which a deadlock may be reported: only in a program that has one, and `deadlock_timeout` after the
+/// last call or success before the first such error.
+fn find_deadlock_time(scenario: &Scenario, records: &Records) -> Duration {
+    let has_deadlock = scenario.operations.as_ref().is_some_and(|mix| mix.deadlock);
+    let Some(timeout) = scenario.deadlock_timeout.filter(|_| has_deadlock) else { return NEVER };
+    let errors = records.iter_all().filter(|record| record.get_cause() == Some(FailureCause::Deadlock));
+    let error_time = errors.map(Record::get_end).min().unwrap_or(NEVER);
+    let times =
+        records.iter_all().flat_map(|record| [Some(record.begin), record.has_succeeded().then(|| record.get_end())]);
+    times.flatten().filter(|time| *time < error_time).max().unwrap_or_default() + timeout
+}
+
 struct Checker<'a> {
     scenario: &'a Scenario,
     has_label: bool,
@@ -51,6 +64,7 @@ struct Checker<'a> {
     joins: Vec<Option<&'a Record<'a>>>,
     finalizes: Vec<Option<&'a Record<'a>>>,
     first_revoke: Duration,
+    deadlock_time: Duration,
     /// The earliest time at which each cause is justified for some pair of ranks.
     group_cache: FxHashMap<FailureCause, Duration>,
 }
@@ -64,6 +78,7 @@ impl Checker<'_> {
         match (cause, record.get_named_peer()) {
             (FailureCause::Other | FailureCause::JoinTimeout, _) => false,
             (FailureCause::Revoked, _) => !is_local && self.first_revoke <= time,
+            (FailureCause::Deadlock, _) => self.deadlock_time <= time,
             // After a revoke the job may end before the notification has crossed the link. The peer then sees only the exit.
             (FailureCause::Rank(peer), _)
                 if !is_local

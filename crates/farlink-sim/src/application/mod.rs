@@ -1,5 +1,6 @@
 //! One rank's process: runs its part of the program on a rank engine and records what it sees.
 
+mod activity;
 mod collectives;
 
 use std::any::Any;
@@ -80,6 +81,9 @@ pub struct Application {
     /// When the current round started, once that is known.
     round_start: Option<Duration>,
     wake_time: Option<Duration>,
+    /// The number of times that the program has advanced.
+    progress_count: u64,
+    next_sample_time: Duration,
     run_id: u64,
     /// The call in progress, and the number of finished calls.
     collective: Option<Collective>,
@@ -134,6 +138,8 @@ impl Application {
             has_lost_wildcard: false,
             round_start: None,
             wake_time: None,
+            progress_count: 0,
+            next_sample_time: Duration::ZERO,
             run_id: 0,
             collective: None,
             collective_count: 0,
@@ -150,6 +156,7 @@ impl Application {
     pub fn run_until_idle(&mut self, environment: &mut Environment, recorder: &mut Recorder) {
         loop {
             let mut has_progressed = self.advance_program(environment, recorder);
+            self.progress_count += u64::from(has_progressed);
             self.process.flush_output(environment);
             has_progressed |= self.encoder.run_jobs(environment, self.rank, &mut self.process);
             recorder.observe_rank(self.rank, &self.process);
@@ -159,7 +166,7 @@ impl Application {
                 has_event = true;
             }
             if !has_progressed && !has_event {
-                return;
+                return self.sample_activity(environment);
             }
         }
     }

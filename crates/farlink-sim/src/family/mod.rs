@@ -6,6 +6,7 @@
 mod black_holes;
 mod builder;
 mod cases;
+mod deadlocks;
 mod fast_links;
 mod large_jobs;
 mod overlaps;
@@ -18,6 +19,7 @@ use farlink_scenario::Scenario;
 use self::black_holes::*;
 use self::builder::Builder;
 use self::cases::*;
+use self::deadlocks::*;
 use self::fast_links::*;
 use self::large_jobs::*;
 use self::overlaps::*;
@@ -171,6 +173,9 @@ pub static FAMILIES: &[Family] = &[
     define_family("100gbps-drain", "The same while a relay drains", |builder| {
         add_relay_fault_at_100_gbps(builder, "drain", "relay")
     }),
+    define_family("deadlock", "A deadlock under deadlock_timeout, beside an outage or a lost relay", add_deadlock),
+    define_family("long-wait", "No deadlock, but a fault or a computation of almost T", add_long_wait),
+    define_family("long-wait-faults", "No deadlock, but generated faults", add_faults_without_deadlock),
     define_family("seed-447738", "A slow direction, competing traffic and a cut gateway", |builder| {
         load_file(builder, include_str!("../../scenarios/seed-447738.toml"))
     }),
