@@ -53,7 +53,7 @@ Every launcher requests the deadline's signal for every site, under one id, so a
 - **Ranks that outlive their attempt.** Slurm kills ranks together with their `exec`, so no failure was declared. Stopped ranks that resumed then dialed for as long as the test ran, 60 s.
   A launcher now tells its relays which attempt has ended.
 - **A late checkpoint.** In 1 of the first 7,715 seeds with a duplicate launch and no working lock, a run combined two attempts. Each site now lists again just before it starts, and the lock is inherited by the command.
-  A process that completes an old checkpoint after that remains invisible in a list of numbers, so the simulation excludes it, and the example removes its partial file.
+  A process that completes an old checkpoint after that remains invisible in a list of numbers, so the simulation excludes it for duplicates without locks. [Late writers](late-writers.md) has the general case.
 - A cancellation just before the command's exit asked to end a command that was gone. The first seed found it.
 - A lost link was blamed on the other site, because the link counted as working for as long as the shortest timeout lasts.
 
@@ -74,7 +74,8 @@ A link adds one round trip, for the offers and the proposals.
 | A whole site is paused, and its launcher waits for `--grace-period`; one run, from the declared failure | MPICH's `mpiexec` | 3.6 s | 0.18 s |
 
 The last two rows precede the declaration of an ended attempt, which fails the other site's ranks without that wait.
-The default grace period of 3 s is what the target of 5 s leaves. A launcher that ignores SIGTERM adds 10 s.
+The default grace period of 3 s is what the target of 5 s leaves. A launcher that ignored SIGTERM added 10 s, so SIGKILL now follows after 0.5 s if
+another attempt is due. With 1 s, the simulated restart took 5.4 s. Open MPI has not signaled its ranks by then, so SIGKILL also goes to the command's descendants.
 
 Each of the two seeded tests passes 10,000 seeds (`FARLINK_CAMPAIGN_SEEDS`), and CI runs 300. They fail if origins are ignored, or if a site finishes without the others' reports.
 They did not notice a leftover checkpoint that keeps its old origin, which matters only after an incomplete listing, so that has a scripted test.
@@ -85,3 +86,7 @@ They did not notice a leftover checkpoint that keeps its old origin, which matte
   the next attempt's checkpoint. Both sites then finished from mismatched checkpoints. Removing partial files covers only a pause after the open. Each attempt now has a directory, which it creates once.
 - **A wrong listing deleted data.** If one site listed only 0 during the first attempt, the other discarded all its checkpoints: only those from which an attempt had started were protected.
   A discard now removes at most two. The campaign still starts from 0, which is the greatest common number.
+- **No site passed the label on.** The ranks joined without one, ignored the checkpoint, and the campaign ended as finished. Open MPI was the likely cause, so the label is also
+  exported with the prefix `OMPI_`, which `mpirun` forwards. For other causes, relays list the labels of their runs, and an unlabelled one that begins during an attempt stops every site.
+  Requiring a join for success was rejected: a restarted relay forgets a short run.
+- **A lost last notice** held a finished launch for `failure_timeout`. It now exits once it has been linked to every site for 8 s, in which its own notice is repeated eight times.

@@ -1,10 +1,15 @@
 //! A site's durable record of which attempt wrote which checkpoint.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use farlink_config::RunLabel;
 use serde::{Deserialize, Serialize};
 
+use crate::late_writer::LateWriter;
+
+/// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
+pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
 /// A site is at most this many checkpoints ahead of another, unless the listing of that one is wrong.
 const MAX_DISCARDED_COUNT: usize = 2;
 
@@ -53,6 +58,7 @@ pub(crate) enum Origin {
         id: u64,
     },
     /// An attempt started from an earlier checkpoint, and may have overwritten all, a part or none of this one.
+    /// Or a late writer may have.
     Ambiguous,
 }
 
@@ -66,12 +72,40 @@ pub struct History {
     /// The greatest checkpoint that the user has supplied, or from which an attempt has started.
     protected_checkpoint: u64,
     origins: BTreeMap<u64, Origin>,
+    /// The late writers that no attempt has passed, and their attempts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    late_writer: Option<(LateWriter, Vec<Attempt>)>,
+}
+
+/// What is known of the ranks of [`History::iter_recent_attempts`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EarlierRanks {
+    /// Those of the last attempt may still run.
+    MayRun,
+    /// Those of the last attempt have ended, and those of earlier ones may still run.
+    LastEnded,
+    /// All have ended.
+    AllEnded,
 }
 
 impl History {
     /// Returns the attempt that this site has started last.
     pub fn get_last_attempt(&self) -> Option<Attempt> {
         self.last_attempt
+    }
+
+    /// Iterates over the attempts whose ranks may still write a checkpoint that matters.
+    pub(crate) fn iter_recent_attempts(&self) -> impl Iterator<Item = Attempt> {
+        self.late_writer.iter().flat_map(|(_, attempts)| attempts).chain(&self.last_attempt).copied()
+    }
+
+    /// Returns whether the first new checkpoint of the last attempt is unusable, because an earlier rank may write it.
+    pub fn has_late_writer(&self) -> bool {
+        self.late_writer.is_some()
+    }
+
+    pub(crate) fn get_late_writer(&self) -> Option<LateWriter> {
+        self.late_writer.as_ref().map(|(writer, _)| *writer)
     }
 
     pub(crate) fn find_origin(&self, checkpoint: u64) -> Origin {
@@ -89,17 +123,41 @@ impl History {
         supplied.into_iter().chain(retained).copied().fold(self.protected_checkpoint, u64::max)
     }
 
-    /// Records that `attempt` starts while the site has the checkpoints of `listing`.
-    pub(crate) fn begin_attempt(&mut self, attempt: Attempt, listing: &BTreeSet<u64>) {
+    /// Records that `attempt` starts while the site has the checkpoints of `listing`. No site has offered one after
+    /// `newest_checkpoint` that an attempt has written.
+    pub(crate) fn begin_attempt(
+        &mut self,
+        attempt: Attempt,
+        listing: &BTreeSet<u64>,
+        newest_checkpoint: u64,
+        earlier_ranks: EarlierRanks,
+    ) {
         self.protected_checkpoint = self.find_protected_checkpoint(listing).max(attempt.checkpoint);
-        let find_origin = |checkpoint: &u64| match *checkpoint > attempt.checkpoint {
-            true => (*checkpoint, Origin::Ambiguous),
-            false => (*checkpoint, self.find_origin(*checkpoint)),
+        let listed = BTreeSet::from_iter(listing.iter().map(|checkpoint| (*checkpoint, self.find_origin(*checkpoint))));
+        let is_ambiguous = |entry: (u64, Origin)| match entry.0.cmp(&attempt.checkpoint) {
+            Ordering::Greater => true,
+            Ordering::Equal => false,
+            Ordering::Less => self.get_late_writer().is_some_and(|writer| writer.may_write(entry, &listed)),
         };
-        let listed_origins = Vec::from_iter(listing.iter().map(find_origin));
+        let listed_origins = Vec::from_iter(
+            listed.iter().map(|&entry| if is_ambiguous(entry) { (entry.0, Origin::Ambiguous) } else { entry }),
+        );
+        self.update_late_writer(attempt, newest_checkpoint, earlier_ranks);
         // An earlier checkpoint that is no longer listed may return from an archive.
         self.origins.retain(|checkpoint, _| *checkpoint <= attempt.checkpoint);
         self.origins.extend(listed_origins);
         self.last_attempt = Some(attempt);
+    }
+
+    fn update_late_writer(&mut self, attempt: Attempt, newest_checkpoint: u64, earlier_ranks: EarlierRanks) {
+        self.late_writer.take_if(|(writer, _)| {
+            earlier_ranks == EarlierRanks::AllEnded || attempt.checkpoint > writer.newest_checkpoint
+        });
+        if let Some(last_attempt) = self.last_attempt.filter(|_| earlier_ranks == EarlierRanks::MayRun) {
+            let new_writer = LateWriter { attempt_number: last_attempt.number, newest_checkpoint };
+            let (writer, attempts) = self.late_writer.get_or_insert((new_writer, Vec::new()));
+            writer.newest_checkpoint = writer.newest_checkpoint.max(newest_checkpoint);
+            attempts.push(last_attempt);
+        }
     }
 }

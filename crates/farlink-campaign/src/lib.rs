@@ -11,12 +11,13 @@
 //! two attempts into one run: at worst a site starts alone, and ends that attempt when it sees the others' notices.
 
 mod history;
+mod late_writer;
 mod launcher;
 mod offer;
 mod outcome;
 mod peers;
 mod status;
 
-pub use history::{Attempt, History};
-pub use launcher::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, Listing, Settings};
+pub use history::{Attempt, FORWARDED_LABEL_VARIABLE, History};
+pub use launcher::{Action, CommandExit, DEADLINE_SIGNAL_ID, FINAL_KILL_DELAY, Launcher, Listing, Settings};
 pub use outcome::{Outcome, OutcomeKind};

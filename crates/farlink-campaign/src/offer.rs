@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::history::Origin;
+use crate::late_writer::LateWriter;
 use crate::{Attempt, History, Listing, Outcome, OutcomeKind};
 
 /// An offer has the initial state and this many of the newest checkpoints, which bounds its notice.
@@ -22,6 +23,7 @@ pub(crate) struct Offer {
     /// The number of the last attempt in the site's history, or 0.
     pub last_attempt_number: u64,
     pub checkpoints: Result<BTreeMap<Origin, Vec<u64>>, Outcome>,
+    pub late_writer: Option<LateWriter>,
     /// The outcome if the common checkpoint is not after this one, from which too many attempts have failed.
     pub exhausted_checkpoint: Option<(u64, Outcome)>,
 }
@@ -52,6 +54,8 @@ pub(crate) struct Proposal {
     /// The launcher of each site.
     pub launcher_ids: Vec<u64>,
     pub decision: Result<Attempt, Outcome>,
+    /// The greatest offered checkpoint that the user has not supplied, or the checkpoint of the attempt.
+    pub newest_checkpoint: u64,
 }
 
 impl Proposal {
@@ -68,7 +72,12 @@ impl Proposal {
                 None => Ok(Attempt { number: last_number.saturating_add(1), id, checkpoint }),
             }
         });
-        Self { id, launcher_ids: offers.iter().map(|offer| offer.launcher_id).collect(), decision }
+        let groups = offers.iter().flat_map(|offer| &offer.checkpoints).flatten();
+        let written =
+            groups.filter(|(origin, _)| **origin != Origin::Supplied).flat_map(|(_, checkpoints)| checkpoints);
+        let newest_checkpoint =
+            written.copied().fold(decision.as_ref().map_or(0, |attempt| attempt.checkpoint), u64::max);
+        Self { id, launcher_ids: offers.iter().map(|offer| offer.launcher_id).collect(), decision, newest_checkpoint }
     }
 }
 
@@ -81,6 +90,17 @@ fn select_checkpoint(job: &Job, offers: &[&Offer]) -> Result<u64, Outcome> {
             .collect())
     };
     let origins: Vec<BTreeSet<(u64, Origin)>> = offers.iter().map(list_origins).collect::<Result<_, _>>()?;
+    let known_checkpoints = BTreeSet::from_iter(origins.iter().flatten().copied());
+    let apply_late_writers = |entry: (u64, Origin)| {
+        let mut writers = offers.iter().flat_map(|offer| offer.late_writer);
+        if writers.any(|writer| writer.may_write(entry, &known_checkpoints)) {
+            (entry.0, Origin::Ambiguous)
+        } else {
+            entry
+        }
+    };
+    let origins =
+        Vec::from_iter(origins.into_iter().map(|set| BTreeSet::from_iter(set.into_iter().map(apply_late_writers))));
     // An attempt writes a checkpoint only after its ranks have joined, and so after every site has saved its history.
     for (offer, site) in offers.iter().zip(&job.sites) {
         for (checkpoint, origin) in origins.iter().flatten() {
@@ -111,7 +131,7 @@ fn describe_checkpoints(origins: &BTreeSet<(u64, Origin)>) -> String {
     let describe_checkpoint = |(checkpoint, origin): &(u64, Origin)| match origin {
         Origin::Supplied => checkpoint.to_string(),
         Origin::Attempt { number, .. } => format!("{checkpoint} (from attempt {number})"),
-        Origin::Ambiguous => format!("{checkpoint} (unusable: a later attempt may have overwritten it)"),
+        Origin::Ambiguous => format!("{checkpoint} (unusable: another attempt may have overwritten it)"),
     };
     let shown = Vec::from_iter(origins.iter().rev().take(SHOWN_CHECKPOINT_COUNT).map(describe_checkpoint)).join(", ");
     match origins.len() {

@@ -24,7 +24,7 @@ pub enum OutcomeKind {
     Cancelled { site: usize },
     /// Two sites could not communicate.
     LinkFailed,
-    /// The sites have no usable common checkpoint, or one cannot tell which it has.
+    /// The sites have no usable common checkpoint, one cannot tell which it has, or its ranks have not got it.
     NoCheckpoint,
     /// Another launcher runs for this site.
     Duplicate,
@@ -37,6 +37,15 @@ pub struct Outcome {
     pub kind: OutcomeKind,
     /// The description for the user. It may contain the output of a command.
     pub message: String,
+}
+
+/// Returns whether `failure` is that of a rank that no longer answers, and whose exit nobody has seen.
+pub(crate) fn has_silent_rank(failure: &Failure) -> bool {
+    match &failure.cause {
+        Cause::Silent { .. } => true,
+        Cause::Unreachable { sites: [first, second], .. } => first == second,
+        _ => false,
+    }
 }
 
 impl Outcome {

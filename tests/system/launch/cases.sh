@@ -206,6 +206,58 @@ unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
   expect_outcomes 7 '"attempt":2,[^{]*$'
 }
 
+# The model has no defense of its own. In attempt 1, a process of the ocean leaves the command's process group. It replaces
+# checkpoint 20 of attempt 2, which then fails. Attempt 3 passes that checkpoint, and leaves no process.
+checkpoint_of_a_late_writer_is_not_used() {
+  mkdir ocean atmosphere
+  mkfifo resume resumed
+  cat > model <<'END'
+#!/bin/bash
+cd "$FARLINK_SITE"
+write_checkpoint() { echo "$FARLINK_ATTEMPT" > "$1"; }
+case $FARLINK_SITE-$FARLINK_ATTEMPT-$FARLINK_RANK in
+  *-1) exit ;;
+  ocean-1-0) write_checkpoint 10; set -m; { read -r < ../resume; write_checkpoint 20; echo > ../resumed; } & ;;
+  *-1-0) write_checkpoint 10 ;;
+  ocean-2-0) write_checkpoint 20; echo > ../resume; read -r < ../resumed ;;
+  *-2-0) write_checkpoint 20 ;;
+  *-3-0) write_checkpoint 20; write_checkpoint 30 ;;
+esac
+END
+  chmod +x model
+  start_launches --grace-period 1m --list-checkpoints 'echo 0; ls "$FARLINK_SITE"' \
+    --discard-checkpoints 'rm -f "$FARLINK_SITE/$((FARLINK_CHECKPOINT + 10))"' -- sh -c \
+    '[ "$FARLINK_ATTEMPT" = 4 ] || farlink exec -n 2 -- ./model'
+  expect_outcomes 0 '"attempt":2,"checkpoint":10,.*"attempt":3,"checkpoint":10,.*"attempt":4,"checkpoint":30,'
+  wait_for_output '^2$' grep -c 'may still write a checkpoint' ocean.log
+  expect_status 1 grep 'may still write a checkpoint' atmosphere.log
+}
+
+# Open MPI starts the ranks through a stand-in for ssh, which clears the environment.
+label_reaches_other_nodes_and_its_loss_stops_every_site() {
+  mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
+  cp "$examples"/*.sh .
+  printf '#!/bin/sh\nshift\nexec env -i PATH="$PATH" TMPDIR="$TMPDIR" sh -c "$*"\n' > remote_shell
+  chmod +x remote_shell
+  local model='farlink exec --config job.toml --site "$FARLINK_SITE" -- ./coupled_model "$FARLINK_SITE" 1 >&2'
+  start_launches --list-checkpoints ./list_checkpoints.sh -- sh -c \
+    "./run_ranks --mca plm_rsh_agent $PWD/remote_shell --mca oob_tcp_if_include lo --mca btl self,vader --host node:2 $model"
+  expect_outcomes 0 '"attempt":1,'
+  wait_for_output '^ocean has written checkpoint 1$' cat ocean.log
+  start_launches --list-checkpoints ./list_checkpoints.sh -- sh -c "env -i PATH=\"\$PATH\" ./run_ranks $model"
+  expect_outcomes 6 'ranks have joined with no label during attempt 2'
+}
+
+# SIGKILL would come 10 s after SIGTERM if no attempt followed. `timeout` starts another process group, as mpirun does.
+command_that_ignores_sigterm_is_killed_before_a_restart() {
+  start_launch ocean --grace-period 100ms -- sh -c \
+    '[ "$FARLINK_ATTEMPT" = 2 ] || { trap "sleep 8; touch survived" TERM; timeout 1h sh -c "touch started; exec tail -f /dev/null" & wait; }'
+  start_launch atmosphere -- sh -c 'until [ -e started ]; do sleep 0.1; done; [ "$FARLINK_ATTEMPT" = 2 ]'
+  expect_outcomes 0 '"attempt":2,'
+  [[ ! -e survived ]]
+  wait_for_output '^0$' pgrep --count --runstates R,S,D -x tail
+}
+
 # failure_timeout is 10 minutes.
 rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut() {
   sed -i '1i rank_timeout = "5s"' job.toml

@@ -14,6 +14,9 @@ test_cases!(
     abort_ends_the_campaign,
     killed_launch_ends_its_ranks_and_its_successor_continues,
     unreachable_node_neither_delays_nor_disturbs_the_next_attempt,
+    checkpoint_of_a_late_writer_is_not_used,
+    label_reaches_other_nodes_and_its_loss_stops_every_site,
+    command_that_ignores_sigterm_is_killed_before_a_restart,
     rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut,
     lost_link_is_named,
     bad_usage_is_refused

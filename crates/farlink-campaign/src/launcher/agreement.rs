@@ -7,6 +7,7 @@ use farlink_proto::Time;
 
 use super::attempt::AttemptState;
 use super::{Action, Launcher, Listing, Phase};
+use crate::history::EarlierRanks;
 use crate::offer::{Offer, Proposal, describe_listing_error, group_checkpoints};
 use crate::peers::Peer;
 use crate::{Attempt, Outcome, OutcomeKind};
@@ -22,7 +23,37 @@ pub(super) struct Agreement {
     proposal: Option<Proposal>,
 }
 
+/// An attempt on which the sites have agreed.
+#[derive(Clone, Copy)]
+pub(super) struct Preparation {
+    attempt: Attempt,
+    /// See [`Proposal::newest_checkpoint`].
+    newest_checkpoint: u64,
+    /// Absent until the result of [`Action::FindRunningAttempts`].
+    earlier_ranks: Option<EarlierRanks>,
+    must_discard: bool,
+}
+
 impl Launcher {
+    /// Handles the result of [`Action::FindRunningAttempts`].
+    pub fn handle_running_attempts(&mut self, attempts: &[Attempt]) {
+        let Phase::Preparing(preparation) = &mut self.phase else { return };
+        let is_last_running = self.history.get_last_attempt().is_some_and(|attempt| attempts.contains(&attempt));
+        // A file system drops the locks of a silent node, which may still return. That doubt ends with the allocation:
+        // a model that writes one checkpoint in each would otherwise never progress.
+        preparation.earlier_ranks = Some(if is_last_running || self.has_silent_rank {
+            EarlierRanks::MayRun
+        } else if attempts.is_empty() && self.started_count == 0 {
+            EarlierRanks::AllEnded
+        } else {
+            EarlierRanks::LastEnded
+        });
+        self.actions.push_back(match preparation.must_discard {
+            true => Action::DiscardCheckpoints(preparation.attempt),
+            false => Action::ListCheckpoints,
+        });
+    }
+
     /// Handles the result of [`Action::ListCheckpoints`] or [`Action::DiscardCheckpoints`].
     pub fn handle_listing(&mut self, now: Time, listing: Listing) {
         let site_name = &self.settings.job.sites[self.settings.site].name;
@@ -35,6 +66,7 @@ impl Launcher {
                     started_count: self.started_count,
                     last_attempt_number: self.history.get_last_attempt().map_or(0, |attempt| attempt.number),
                     checkpoints: group_checkpoints(site_name, &self.history, &listing),
+                    late_writer: self.history.get_late_writer(),
                     exhausted_checkpoint: exhausted.map(|(checkpoint, count, fault)| {
                         let reason = format!(
                             "--max-repeated-failures ({count}) is reached without a common checkpoint after {checkpoint}"
@@ -44,8 +76,8 @@ impl Launcher {
                 });
                 (agreement.is_listing, agreement.listing) = (false, Some((now, listing.unwrap_or_default())));
             }
-            &mut Phase::Preparing(attempt) => match listing {
-                Ok(listing) if listing.contains(&attempt.checkpoint) => self.start_attempt(attempt, &listing),
+            &mut Phase::Preparing(preparation @ Preparation { attempt, .. }) => match listing {
+                Ok(listing) if listing.contains(&attempt.checkpoint) => self.start_attempt(now, preparation, &listing),
                 result => {
                     let error = result.err().unwrap_or_else(|| {
                         format!(
@@ -118,19 +150,26 @@ impl Launcher {
             Ok(_) if self.is_deadline_near(now) => self.stop_launch(now, self.describe_deadline()),
             Ok(attempt) => {
                 let is_protected = attempt.checkpoint < self.history.find_protected_checkpoint(&listing);
-                (self.phase, self.ended_attempt) = (Phase::Preparing(attempt), self.history.get_last_attempt());
-                self.actions.push_back(match self.settings.can_discard && !is_protected {
-                    true => Action::DiscardCheckpoints(attempt),
-                    false => Action::ListCheckpoints,
+                self.phase = Phase::Preparing(Preparation {
+                    attempt,
+                    newest_checkpoint: proposal.newest_checkpoint,
+                    earlier_ranks: None,
+                    must_discard: self.settings.can_discard && !is_protected,
                 });
+                self.ended_attempt = self.history.get_last_attempt();
+                // This precedes the listing, which then has all checkpoints of the ranks that have ended.
+                self.actions.push_back(Action::FindRunningAttempts(self.history.iter_recent_attempts().collect()));
             }
         }
     }
 
-    fn start_attempt(&mut self, attempt: Attempt, listing: &BTreeSet<u64>) {
-        self.history.begin_attempt(attempt, listing);
+    fn start_attempt(&mut self, now: Time, preparation: Preparation, listing: &BTreeSet<u64>) {
+        let Preparation { attempt, newest_checkpoint, earlier_ranks, .. } = preparation;
+        let earlier_ranks = earlier_ranks.expect("`handle_running_attempts` has requested the listing");
+        self.history.begin_attempt(attempt, listing, newest_checkpoint, earlier_ranks);
+        self.has_silent_rank = false;
         (self.started_count, self.status.is_running) = (self.started_count + 1, true);
-        self.phase = Phase::Attempting(AttemptState::new(attempt));
+        self.phase = Phase::Attempting(AttemptState::new(now, attempt));
         self.actions.push_back(Action::StartAttempt(attempt, self.history.clone()));
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farlink_config::{Job, RunLabel};
+use farlink_config::{Job, LABEL_VARIABLE, RunLabel, describe_label};
 use farlink_proto::{RunLog, Time};
 
 use super::agreement::Agreement;
@@ -13,9 +13,14 @@ use crate::{Attempt, Outcome, OutcomeKind};
 
 /// After the command's exit, the longest wait for a relay's answer, whose run log has the cause.
 const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time between SIGTERM and SIGKILL before a restart. With the default grace period, that begins within 5 s.
+const RESTART_KILL_DELAY: Duration = Duration::from_millis(500);
+/// The same if no attempt follows. A site's launcher may need it to end its ranks on other nodes.
+pub const FINAL_KILL_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct AttemptState {
     pub attempt: Attempt,
+    start_time: Time,
     has_joined: bool,
     /// The first declared failure of the run.
     run_failure: Option<Outcome>,
@@ -32,9 +37,10 @@ pub(super) struct AttemptState {
 }
 
 impl AttemptState {
-    pub fn new(attempt: Attempt) -> Self {
+    pub fn new(now: Time, attempt: Attempt) -> Self {
         Self {
             attempt,
+            start_time: now,
             has_joined: false,
             run_failure: None,
             stop_request: None,
@@ -50,10 +56,7 @@ impl AttemptState {
         self.has_joined && self.fault.is_none() && self.stop_request.is_none()
     }
 
-    pub fn record_run_log(&mut self, job: &Job, label: &RunLabel, run_log: &RunLog) {
-        if *label != self.attempt.create_label() {
-            return;
-        }
+    pub fn record_run_log(&mut self, job: &Job, run_log: &RunLog) {
         self.has_joined = true;
         if self.run_failure.is_none() {
             self.run_failure = run_log.failures.first().map(|failure| Outcome::from_failure(job, failure));
@@ -65,6 +68,21 @@ impl AttemptState {
                 let message = format!("`farlink signal` has sent signal {} to the ranks", signal.number);
                 self.stop_request = Some(Outcome::new(OutcomeKind::Signaled, message));
             }
+        }
+    }
+
+    /// Cancels the attempt if a run with `label`, which began at `start_time`, shows that the ranks lack its variables.
+    pub fn check_run_label(&mut self, start_time: Time, label: Option<&RunLabel>) {
+        if start_time > self.start_time && label.and_then(Attempt::parse_label).is_none() {
+            let message = format!(
+                "ranks have joined with {} during attempt {}, so they may not have started from checkpoint {}. Pass \
+                 {LABEL_VARIABLE} on to every `farlink exec`, give that no --label, and remove what they have written",
+                describe_label(label),
+                self.attempt.number,
+                self.attempt.checkpoint
+            );
+            let outcome = Outcome::new(OutcomeKind::NoCheckpoint, message);
+            (self.stop_request, self.cancellation) = (Some(outcome.clone()), Some(outcome));
         }
     }
 
@@ -86,6 +104,17 @@ impl Launcher {
     /// Returns whether the ranks of the current attempt are known to have joined.
     pub fn has_joined(&self) -> bool {
         matches!(&self.phase, Phase::Attempting(state) if state.has_joined)
+    }
+
+    /// Returns the time between SIGTERM and SIGKILL for the processes that a failed command has left.
+    pub fn compute_leftover_kill_delay(&self) -> Duration {
+        self.compute_grace_period() + RESTART_KILL_DELAY
+    }
+
+    fn compute_grace_period(&self) -> Duration {
+        let job = &self.settings.job;
+        let abort_grace_period = job.abort_signal.filter(|_| self.has_joined()).map(|_| job.abort_grace_period);
+        self.settings.grace_period + abort_grace_period.unwrap_or_default()
     }
 
     pub(super) fn advance_attempt(&mut self, now: Time) {
@@ -111,17 +140,17 @@ impl Launcher {
         let fault = state.run_failure.clone().or_else(|| self.iter_members().find_map(find_fault));
         let deadline_stop = self.is_deadline_near(now).then(|| self.describe_deadline());
         let is_overdue = self.find_deadline().is_some_and(|deadline| now >= deadline);
+        let grace_period = self.compute_grace_period();
         let Phase::Attempting(state) = &mut self.phase else { return };
         state.fault = state.fault.take().or(fault.map(|fault| (now, fault)));
         state.stop_request = state.stop_request.take().or(deadline_stop.clone());
-        let job = &self.settings.job;
-        let abort_grace_period = job.abort_signal.filter(|_| state.has_joined).map(|_| job.abort_grace_period);
-        let grace_period = self.settings.grace_period + abort_grace_period.unwrap_or_default();
         let expired_fault = state.fault.clone().filter(|(time, _)| now - *time >= grace_period);
         let reason = state.cancellation.clone().or(expired_fault.map(|(_, fault)| fault));
         if let Some(reason) = reason.or(deadline_stop.filter(|_| is_overdue)).filter(|_| !state.is_terminated) {
             state.is_terminated = true;
-            self.actions.push_back(Action::TerminateAttempt(reason));
+            let is_final = state.stop_request.is_some() || !reason.permits_restart();
+            let kill_delay = if is_final { FINAL_KILL_DELAY } else { RESTART_KILL_DELAY };
+            self.actions.push_back(Action::TerminateAttempt { reason, kill_delay });
         }
     }
 

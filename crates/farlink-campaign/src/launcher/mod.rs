@@ -10,8 +10,10 @@ use std::time::Duration;
 use farlink_config::{Job, format_duration};
 use farlink_proto::{CampaignRequest, CampaignView, Notice, SignalRequest, Time};
 
-use self::agreement::Agreement;
+use self::agreement::{Agreement, Preparation};
 use self::attempt::AttemptState;
+pub use self::attempt::FINAL_KILL_DELAY;
+use crate::outcome::has_silent_rank;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
 use crate::{Attempt, History, Outcome, OutcomeKind};
@@ -24,7 +26,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const STEADY_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 /// A link or a relay counts as lost after this time without an answer that shows it. It is below the shortest timeout.
 const LINK_THRESHOLD: Duration = Duration::from_secs(3);
-/// The longest wait until the other launchers have an outcome other than `Finished`.
+/// The longest wait until the other launchers have the outcome. For `Finished`, only time with a working link counts.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// What an outage that the ranks survive may last beyond `failure_timeout`, with the time for a notice after it.
 const OUTAGE_SLACK: Duration = Duration::from_secs(5);
@@ -64,12 +66,19 @@ pub struct Settings {
 pub enum Action {
     /// List the checkpoints, and call [`Launcher::handle_listing`].
     ListCheckpoints,
+    /// Call [`Launcher::handle_running_attempts`] with those of these attempts that may still have a process at the site.
+    FindRunningAttempts(Vec<Attempt>),
     /// Remove what follows the attempt's checkpoint, and then continue as for `ListCheckpoints`.
     DiscardCheckpoints(Attempt),
     /// Save the history durably, then start the command, and call [`Launcher::handle_exit`] once it has ended.
     StartAttempt(Attempt, History),
-    /// End the command, for this reason.
-    TerminateAttempt(Outcome),
+    /// End the command.
+    TerminateAttempt {
+        /// Why it must end.
+        reason: Outcome,
+        /// The time between SIGTERM and SIGKILL.
+        kill_delay: Duration,
+    },
     /// Tell the user that the attempt has failed, and that the sites try to agree on another.
     ReportRestart(Outcome),
     /// Exit. No command of an attempt is running.
@@ -90,11 +99,14 @@ pub enum CommandExit {
 enum Phase {
     Agreeing(Agreement),
     /// The sites have agreed, and the owner lists the checkpoints that the attempt may overwrite.
-    Preparing(Attempt),
+    Preparing(Preparation),
     /// From the start of the command until the sites' reports decide what follows.
     Attempting(AttemptState),
-    /// The outcome is known since this time, and the other launchers may still need it.
-    Lingering(Time),
+    /// The other launchers may still need the outcome. All sites have been linked since `link_time`.
+    Lingering {
+        stop_time: Time,
+        link_time: Time,
+    },
     Exited,
 }
 
@@ -114,6 +126,8 @@ pub struct Launcher {
     started_count: u32,
     /// The last attempt that is known to be over at this site, also if an earlier launcher has started it.
     ended_attempt: Option<Attempt>,
+    /// Whether a rank of this launcher's last attempt was declared silent.
+    has_silent_rank: bool,
     /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
     /// The last notice, its status and when it was made.
@@ -140,6 +154,7 @@ impl Launcher {
             member_ids: Vec::new(),
             started_count: 0,
             ended_attempt: None,
+            has_silent_rank: false,
             repeated_failures: None,
             publication: None,
             stored_sequence: 0,
@@ -163,8 +178,14 @@ impl Launcher {
         for site in view.linked_sites.iter().chain([&self.settings.site]) {
             self.link_times.get_mut(*site).into_iter().for_each(|time| *time = Some(now));
         }
-        if let (Phase::Attempting(state), Some((label, run_log))) = (&mut self.phase, &view.run) {
-            state.record_run_log(&self.settings.job, label, run_log);
+        let Phase::Attempting(state) = &mut self.phase else { return };
+        if let Some((_, run_log)) = view.run.as_ref().filter(|(label, _)| *label == state.attempt.create_label()) {
+            state.record_run_log(&self.settings.job, run_log);
+            self.has_silent_rank |= run_log.failures.iter().any(has_silent_rank);
+        }
+        // An answer that has waited during a pause of this process makes an earlier run seem recent.
+        if now - self.poll_time <= NOTICE_INTERVAL {
+            view.run_labels.iter().for_each(|(age, label)| state.check_run_label(now - *age, label.as_ref()));
         }
     }
 
@@ -172,7 +193,7 @@ impl Launcher {
     pub fn handle_cancellation(&mut self, now: Time, cause: &str) {
         let message =
             format!("the launch of site {:?} was cancelled by {cause}", self.get_site_name(self.settings.site));
-        if let Phase::Lingering(stop_time) = &mut self.phase {
+        if let Phase::Lingering { stop_time, .. } = &mut self.phase {
             *stop_time = Time(0);
         }
         self.cancel_launch(now, Outcome::new(OutcomeKind::Cancelled { site: self.settings.site }, message));
@@ -187,7 +208,7 @@ impl Launcher {
     fn cancel_launch(&mut self, now: Time, outcome: Outcome) {
         match &mut self.phase {
             Phase::Attempting(state) if self.status.is_running => state.cancel_attempt(outcome),
-            Phase::Lingering(_) | Phase::Exited => {}
+            Phase::Lingering { .. } | Phase::Exited => {}
             _ => self.stop_launch(now, outcome),
         }
     }
@@ -205,7 +226,7 @@ impl Launcher {
                     self.find_stop_reason(now).into_iter().for_each(|end| self.stop_launch(now, end))
                 }
                 Phase::Attempting(_) => self.advance_attempt(now),
-                Phase::Lingering(stop_time) => self.advance_linger(now, stop_time),
+                Phase::Lingering { stop_time, link_time } => self.advance_linger(now, stop_time, link_time),
                 Phase::Exited => {}
             }
         }
@@ -328,10 +349,13 @@ impl Launcher {
             self.member_ids.clear();
         }
         (self.status.offer, self.status.stop) = (None, Some((outcome, self.member_ids.clone())));
-        self.phase = Phase::Lingering(now);
+        self.phase = Phase::Lingering { stop_time: now, link_time: now };
     }
 
-    fn advance_linger(&mut self, now: Time, stop_time: Time) {
+    fn advance_linger(&mut self, now: Time, stop_time: Time, link_time: Time) {
+        let is_linked = (0..self.link_times.len()).all(|site| self.is_linked(now, site));
+        let link_time = if is_linked { link_time.max(self.wait_start_time) } else { now };
+        self.phase = Phase::Lingering { stop_time, link_time };
         let (outcome, _) = self.status.stop.as_ref().expect("a lingering launcher has stopped");
         // A site that misses the end of a finished campaign would be submitted again, and wait for the others in vain.
         let timeout = match outcome.kind {
@@ -345,6 +369,8 @@ impl Launcher {
         };
         if (is_stored && self.iter_members().all(knows_stop))
             || now - stop_time > timeout
+            // The notice has reached the other sites' relays, and the last notice of a launcher that has exited was lost.
+            || now - link_time > LINGER_TIMEOUT + LINK_THRESHOLD
             || self.settings.deadline.is_some_and(|deadline| now >= deadline && now - stop_time > NOTICE_INTERVAL)
         {
             self.actions.push_back(Action::Exit(outcome.clone()));

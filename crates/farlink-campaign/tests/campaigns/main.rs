@@ -5,6 +5,7 @@ mod network;
 mod random_faults;
 mod world;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_campaign::OutcomeKind::{self, *};
@@ -67,6 +68,72 @@ fn restart_begins_within_five_seconds_although_no_other_command_ends_by_itself()
     for process in &world.processes {
         assert!(process.attempts[1].0 - failure_time <= Duration::from_secs(5));
     }
+}
+
+#[test]
+fn command_that_ignores_sigterm_gets_the_grace_period_and_restarts_within_five_seconds() {
+    for abort_grace_period in [Duration::ZERO, Duration::from_secs(30)] {
+        let mut world = World::start_campaign(14, |world| {
+            // The limit excludes the time of the user's scripts.
+            world.max_script_seconds = 0.01;
+            for site in &mut world.sites {
+                let job = Arc::make_mut(&mut site.settings.job);
+                (job.abort_signal, job.abort_grace_period, site.ignores_termination) =
+                    (Some(10), abort_grace_period, true);
+            }
+        });
+        world.fail_run(0, Cause::Exited { rank: 1, site: String::new(), status: String::new() });
+        let abort_time = world.now + abort_grace_period;
+        world.expect_outcome(Finished, "attempt 2");
+        for process in &world.processes {
+            let delay = process.attempts[1].0 - abort_time;
+            assert!((3.0..=5.0).contains(&delay.as_secs_f64()), "{delay:?}");
+        }
+    }
+}
+
+#[test]
+fn checkpoint_that_a_late_writer_may_replace_is_never_used() {
+    for (has_lock, can_discard) in [(true, false), (true, true), (false, false), (false, true)] {
+        for (failure_step, expected) in [(14, [0, 5, 5]), (19, [0, 5, 15])] {
+            let mut world = World::start_campaign(9, |world| {
+                world.sites.iter_mut().for_each(|site| site.settings.can_discard = can_discard)
+            });
+            world.pause_rank(0, Time(u64::MAX), has_lock);
+            world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == failure_step));
+            world.sites[0].paused_ranks[0].resume_time = world.now;
+            world.kill_ranks(1);
+            world.expect_outcome(Finished, "attempt 3");
+            assert_eq!(world.list_start_checkpoints(), expected);
+        }
+    }
+}
+
+#[test]
+fn late_writer_is_remembered_in_the_next_allocation_only_while_it_has_its_lock() {
+    for (has_lock, expected) in [(true, [0, 5, 5, 5]), (false, [0, 5, 5, 10])] {
+        let mut world = World::start_campaign(9, |world| {
+            world.sites.iter_mut().for_each(|site| (site.settings.can_discard, site.settings.max_attempts) = (true, 2))
+        });
+        world.pause_rank(0, Time(u64::MAX), has_lock);
+        for run in [1, 2] {
+            world.run_until(|world| world.runs.get(run).is_some_and(|run| run.step == 14));
+            world.kill_ranks(world.runs[run].processes[1]);
+            if run == 1 {
+                world.expect_outcome(SiteFailed { site: 1 }, "--max-attempts (2)");
+                world.submit_all_sites();
+            }
+        }
+        world.expect_outcome(Finished, "attempt 4");
+        assert_eq!(world.list_start_checkpoints(), expected);
+    }
+}
+
+#[test]
+fn run_without_the_label_stops_every_site() {
+    let mut world = World::start_campaign(0, |world| world.sites.iter_mut().for_each(|site| site.passes_label = false));
+    world.expect_outcome(NoCheckpoint, "ranks have joined with no label during attempt 1");
+    assert!(world.sites.iter().all(|site| site.disk.len() == 1));
 }
 
 #[test]
@@ -266,11 +333,28 @@ fn empty_listing_of_one_site_discards_nothing_at_another() {
     assert!([5, 10, 15].iter().all(|checkpoint| world.sites[0].disk.contains_key(checkpoint)));
 }
 
-/// It should exit once its own notice has had time to reach the other site's relays.
 #[test]
-fn known_issue_finished_launch_waits_for_failure_timeout_if_the_last_notice_is_lost() {
+fn finished_launch_outlasts_a_cut_that_hides_its_report() {
+    let mut world = World::start_campaign(crate::model::LAST_STEP, |world| {
+        for site in &mut world.sites {
+            Arc::make_mut(&mut site.settings.job).failure_timeout = Duration::from_mins(2);
+        }
+    });
+    world.processes[0].command.as_mut().unwrap().exit = Some((Time(u64::MAX), CommandExit::Success));
+    let cut_time = world.now + Duration::from_secs(5);
+    world.run_until(|world| world.now >= cut_time);
+    world.network.cut_ends[0] = world.now + Duration::from_secs(40);
+    world.processes[0].command.as_mut().unwrap().exit = Some((world.now, CommandExit::Success));
+    world.expect_outcome(Finished, "attempt 1");
+}
+
+#[test]
+fn finished_launch_exits_within_seconds_if_the_last_notice_is_lost() {
     let measure_wait = |seed| {
         let mut world = World::new(seed, 2);
+        for site in &mut world.sites {
+            Arc::make_mut(&mut site.settings.job).failure_timeout = Duration::from_mins(2);
+        }
         world.submit_all_sites();
         world.run_until(|world| world.runs.first().is_some_and(|run| run.step == crate::model::LAST_STEP));
         let restart_time = world.now + Duration::from_millis(20 * seed);
@@ -282,7 +366,8 @@ fn known_issue_finished_launch_waits_for_failure_timeout_if_the_last_notice_is_l
         world.expect_outcome(Finished, "attempt 1");
         world.now - first_exit_time
     };
-    assert!((0..100).any(|seed| measure_wait(seed) > FAILURE_TIMEOUT));
+    let longest_wait = (0..100).map(measure_wait).max().unwrap();
+    assert!((5.0..10.0).contains(&longest_wait.as_secs_f64()), "{longest_wait:?}");
 }
 
 #[test]

@@ -47,11 +47,26 @@ impl Command {
         self.pending_checkpoint = Some((step, end_time));
     }
 
+    /// Returns the step of the checkpoint that the ranks, which have reached `step`, are writing or will write next.
+    pub fn find_next_checkpoint(&self, step: u64) -> u64 {
+        self.pending_checkpoint.map_or((step + 1).next_multiple_of(CHECKPOINT_INTERVAL), |(step, _)| step)
+    }
+
     pub fn advance_checkpoint(&mut self, now: Time, disk: &mut Disk) {
         if let Some((step, _)) = self.pending_checkpoint.take_if(|(_, time)| *time <= now) {
             disk.insert(step, Content::WrittenBy(self.attempt.id));
         }
     }
+}
+
+/// A rank on a paused node, which no signal ends.
+pub struct PausedRank {
+    pub attempt: Attempt,
+    /// The step of the checkpoint that it writes when it resumes.
+    pub step: u64,
+    pub resume_time: Time,
+    /// Whether the file system keeps its lock.
+    pub has_lock: bool,
 }
 
 /// The ranks of one attempt, after their join.
@@ -60,6 +75,7 @@ pub struct Run {
     /// By site, the index of the process whose command has joined.
     pub processes: Vec<usize>,
     pub step: u64,
+    pub start_time: Time,
     pub step_time: Time,
     pub run_log: RunLog,
     /// Whether the ranks have failed, or have begun their last checkpoint.

@@ -18,6 +18,8 @@ enum Fault {
     CutLink,
     RestartRelays,
     FailFinalize,
+    /// A rank outlives its attempt, keeps its lock, and writes a checkpoint during a later attempt or allocation.
+    PauseRank,
     /// The file system has no locks between nodes.
     SubmitDuplicate,
     LoseRecord,
@@ -39,6 +41,10 @@ fn inject_fault(world: &mut World, fault: Fault) {
     let process = world.processes.iter().rposition(|process| process.site == site && process.launcher.is_some());
     match (fault, process) {
         (Fault::KillRanks, Some(process)) => world.kill_ranks(process),
+        (Fault::PauseRank, Some(process)) => {
+            let resume_time = world.draw_time(60.0);
+            world.pause_rank(process, resume_time, true);
+        }
         (Fault::KillLauncher, Some(process)) => world.kill_launcher(process),
         (Fault::PauseLauncher, Some(process)) => world.processes[process].resume_time = end_time,
         (Fault::CancelLauncher, Some(process)) => {
@@ -109,6 +115,15 @@ fn campaign_finishes_from_matching_checkpoints_under_every_fault() {
         kind_names.extend(outcomes.iter().map(|kind| format!("{kind:?}").split(' ').next().unwrap().to_owned()));
     }
     assert!(kind_names.iter().eq(["Cancelled", "Deadline", "Finished", "LinkFailed", "SiteFailed"]), "{kind_names:?}");
+}
+
+#[test]
+fn late_writers_never_combine_checkpoints() {
+    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::PauseRank; 3]].concat();
+    for seed in list_seeds() {
+        let outcomes = run_campaign(seed, &faults);
+        assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use farlink_proto::{CampaignRequest, CampaignView, Cause, Time};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::model::{CHECKPOINT_INTERVAL, Command, Content, Disk, LAST_STEP, Run, STEP_DURATION};
+use crate::model::{CHECKPOINT_INTERVAL, Command, Content, Disk, LAST_STEP, PausedRank, Run, STEP_DURATION};
 use crate::network::{Message, Network, RELAYS_PER_SITE};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -21,6 +21,11 @@ pub struct Site {
     pub disk: Disk,
     pub record: History,
     pub listing_error: Option<String>,
+    pub paused_ranks: Vec<PausedRank>,
+    /// Whether only SIGKILL ends the site's commands after a failure.
+    pub ignores_termination: bool,
+    /// Whether the site's launcher passes `FARLINK_LABEL` on.
+    pub passes_label: bool,
 }
 
 /// One `farlink launch`.
@@ -53,6 +58,8 @@ pub struct World {
     pub runs: Vec<Run>,
     /// The site at which the next finalize fails, although it succeeds at the others.
     pub failing_finalize: Option<usize>,
+    /// The longest time of a site's script, and of a command's exit after SIGTERM.
+    pub max_script_seconds: f64,
     attempts_by_id: BTreeMap<u64, Attempt>,
 }
 
@@ -79,6 +86,9 @@ impl World {
             disk: [(0, Content::Initial)].into(),
             record: History::default(),
             listing_error: None,
+            paused_ranks: Vec::new(),
+            ignores_termination: false,
+            passes_label: true,
         };
         Self {
             now: Time(0) + Duration::from_hours(1),
@@ -88,6 +98,7 @@ impl World {
             network: Network::new(site_count),
             runs: Vec::new(),
             failing_finalize: None,
+            max_script_seconds: 0.2,
             attempts_by_id: BTreeMap::new(),
         }
     }
@@ -121,12 +132,37 @@ impl World {
         self.processes[process].command.iter_mut().for_each(|command| command.schedule_failure(self.now));
     }
 
+    /// Pauses a rank of `process` until `resume_time`, if it is in a healthy run. With `has_lock`, the batch system ends the
+    /// command at once. Without, the node is silent for so long that its lock is lost and its rank is declared failed.
+    pub fn pause_rank(&mut self, process: usize, resume_time: Time, has_lock: bool) {
+        let Some(index) = self.runs.iter().position(|run| !run.has_ended && run.processes.contains(&process)) else {
+            return;
+        };
+        let (run, site) = (&self.runs[index], self.processes[process].site);
+        let Some(command) = self.processes[process].command.as_mut().filter(|command| command.attempt == run.attempt)
+        else {
+            return;
+        };
+        let step = command.find_next_checkpoint(run.step);
+        command.pending_checkpoint = None;
+        self.sites[site].paused_ranks.push(PausedRank { attempt: run.attempt, step, resume_time, has_lock });
+        if has_lock {
+            return self.kill_ranks(process);
+        }
+        let (ranks, site) = ((site as u32).into(), String::new());
+        self.fail_run(index, Cause::Silent { ranks, site, timeout: FAILURE_TIMEOUT });
+    }
+
     /// Runs until `is_done` holds, which it must within 20 minutes.
     pub fn run_until(&mut self, mut is_done: impl FnMut(&mut Self) -> bool) {
         let deadline = self.now + Duration::from_mins(20);
         while !is_done(self) {
             assert!(self.now < deadline, "the campaign hangs");
             self.now = self.now + TICK;
+            for Site { paused_ranks, disk, .. } in &mut self.sites {
+                let resumed = paused_ranks.extract_if(.., |rank| rank.resume_time <= self.now);
+                disk.extend(resumed.map(|rank| (rank.step, Content::WrittenBy(rank.attempt.id))));
+            }
             self.deliver_messages();
             self.join_commands();
             (0..self.runs.len()).for_each(|run| self.advance_run(run));
@@ -152,7 +188,10 @@ impl World {
 
     fn answer_request(&mut self, relay: usize, request: CampaignRequest) -> CampaignView {
         self.network.handle_notice(self.now, &mut self.random, relay, relay, &request.notice);
-        let run = self.runs.iter_mut().find(|run| Some(run.attempt.create_label()) == request.label).map(|run| {
+        let has_labels = self.sites.iter().any(|site| site.passes_label);
+        let find_label = |run: &Run| has_labels.then(|| run.attempt.create_label());
+        let run_labels = self.runs.iter().map(|run| (self.now - run.start_time, find_label(run))).collect();
+        let run = self.runs.iter_mut().find(|run| has_labels && find_label(run) == request.label).map(|run| {
             let new_signals = request.signals.iter().filter(|signal| !run.run_log.signals.contains(signal));
             run.run_log.signals.extend(Vec::from_iter(new_signals));
             (run.attempt.create_label(), run.run_log.clone())
@@ -162,6 +201,7 @@ impl World {
             notices: self.network.tables[relay].list_notices(self.now),
             linked_sites: (0..self.sites.len()).filter(is_linked).collect(),
             run,
+            run_labels,
             relay_time_left: None,
         }
     }
@@ -186,6 +226,7 @@ impl World {
                 attempt,
                 processes,
                 step: attempt.checkpoint,
+                start_time: self.now,
                 step_time: self.now,
                 run_log: Default::default(),
                 has_ended: false,
@@ -200,7 +241,9 @@ impl World {
         self.runs[index].add_failure(cause);
         for process in self.runs[index].processes.clone() {
             let (end_time, attempt) = (self.draw_time(8.0), self.runs[index].attempt);
-            let command = self.processes[process].command.as_mut().filter(|command| command.attempt == attempt);
+            let Process { site, command, .. } = &mut self.processes[process];
+            let command =
+                command.as_mut().filter(|command| command.attempt == attempt && !self.sites[*site].ignores_termination);
             command.into_iter().for_each(|command| command.schedule_failure(end_time));
         }
     }
@@ -286,15 +329,20 @@ impl World {
     }
 
     fn apply_action(&mut self, index: usize, action: Action) {
-        let (end_time, site_count) = (self.draw_time(0.2), self.sites.len());
+        let (end_time, site_count) = (self.draw_time(self.max_script_seconds), self.sites.len());
         let process = &mut self.processes[index];
         let site = &mut self.sites[process.site];
         assert!(
-            process.command.is_none() || matches!(action, Action::TerminateAttempt(_)),
+            process.command.is_none() || matches!(action, Action::TerminateAttempt { .. }),
             "{action:?} beside a command"
         );
         match action {
             Action::ListCheckpoints => process.listing_time = Some(end_time),
+            Action::FindRunningAttempts(mut attempts) => {
+                attempts
+                    .retain(|attempt| site.paused_ranks.iter().any(|rank| rank.has_lock && rank.attempt == *attempt));
+                process.launcher.as_mut().expect("it has requested the action").handle_running_attempts(&attempts);
+            }
             Action::DiscardCheckpoints(attempt) => {
                 site.disk.retain(|step, _| *step <= attempt.checkpoint);
                 process.listing_time = Some(end_time);
@@ -304,13 +352,16 @@ impl World {
                 assert!(process.attempts.iter().all(|(_, earlier)| earlier.number < attempt.number));
                 (site.record, process.command) = (history, Some(Command::new(attempt)));
                 process.attempts.push((self.now, attempt));
-                // No listing can tell which attempt completes a checkpoint from now on, so only the lock excludes that.
+                // Two commands of a site overlap only without locks between nodes, and then nothing shows a late writer.
                 let site = process.site;
                 let commands =
                     self.processes.iter_mut().filter(|other| other.site == site).flat_map(|other| &mut other.command);
                 commands.for_each(|command| command.pending_checkpoint = None);
             }
-            Action::TerminateAttempt(_) => process.command.as_mut().expect("a command runs").schedule_failure(end_time),
+            Action::TerminateAttempt { kill_delay, .. } => {
+                let end_time = if site.ignores_termination { self.now + kill_delay } else { end_time };
+                process.command.as_mut().expect("a command runs").schedule_failure(end_time);
+            }
             Action::ReportRestart(_) => {}
             Action::Exit(outcome) => {
                 let has_finished = |run: &Run| run.step == LAST_STEP && run.success_count == site_count;

@@ -3,6 +3,7 @@
 //! An error exits with status 2 if a `ConfigError` is among its causes, and otherwise with status 1.
 
 mod allocation;
+mod attempt_lock;
 mod bench;
 mod completions;
 mod demo;

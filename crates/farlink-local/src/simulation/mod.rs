@@ -7,6 +7,7 @@ mod known_issues;
 mod network;
 mod partitions;
 mod program;
+mod rank_timeout;
 mod scenario;
 mod site;
 mod wide_area;

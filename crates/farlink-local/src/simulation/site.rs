@@ -48,9 +48,14 @@ pub(super) struct Site<'a> {
 impl<'a> Site<'a> {
     /// The ranks use `failure_timeout`, which differs from the scenario's only in the tests of the checker.
     pub(super) fn new(scenario: &'a Scenario, failure_timeout: u64) -> Self {
+        let failure_timeout = Duration::from_millis(failure_timeout);
+        Self::from_job(scenario, Job { failure_timeout, ..Job::new("test", "job.secret") })
+    }
+
+    /// `job` has the timeouts, and no site.
+    pub(super) fn from_job(scenario: &'a Scenario, mut job: Job) -> Self {
         let (rank_count, origin) = (scenario.hosts.len() as u32, Instant::now());
-        let mut job = Job::new("test", "job.secret");
-        (job.failure_timeout, job.receive_buffer) = (Duration::from_millis(failure_timeout), RECEIVE_BUFFER);
+        job.receive_buffer = RECEIVE_BUFFER;
         job.add_site("ocean", rank_count);
         let table = ContactTable::new(0, scenario.hosts.iter().map(|host| vec![*host as u8; 160]).collect());
         let max_complete_length = if scenario.has_partial_contacts { 0 } else { usize::MAX };

@@ -71,8 +71,17 @@ impl RelayEngine {
             notices: self.campaigns.notices.list_notices(now),
             linked_sites: linked.map(|link| link.get_site()).collect(),
             run,
+            run_labels: self.list_run_labels(now),
             relay_time_left: self.campaigns.end_time.map(|time| time - now),
         }
+    }
+
+    fn list_run_labels(&self, now: Time) -> Vec<(Duration, Option<RunLabel>)> {
+        let runs = &self.membership.runs;
+        // A heartbeat sets both the totals and the label. Before one, a labelled run may seem to have none.
+        let heard = runs.iter_runs().filter(|(_, run)| !run.totals.is_empty());
+        let find_age = |run_id| runs.find_run_time(&self.context, Some(run_id), now);
+        heard.filter_map(|(run_id, run)| Some((find_age(run_id)?, run.label.clone()))).collect()
     }
 
     /// Returns the latest run with `label`. A script may start several in one attempt.

@@ -42,6 +42,8 @@ pub struct CampaignView {
     pub linked_sites: Vec<usize>,
     /// The request's label and the log of that run, if its ranks have joined.
     pub run: Option<(RunLabel, RunLog)>,
+    /// The age and the label of each run of which the relay has had a rank.
+    pub run_labels: Vec<(Duration, Option<RunLabel>)>,
     /// The time until the relay's own batch job ends, if the relay knows it.
     pub relay_time_left: Option<Duration>,
 }

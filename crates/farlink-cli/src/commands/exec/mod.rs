@@ -22,7 +22,8 @@ use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
-use farlink_campaign::Attempt;
+use anyhow::Context;
+use farlink_campaign::{Attempt, FORWARDED_LABEL_VARIABLE};
 use farlink_config::limits::{FILE_SIZE, FiniteLimits, MEMORY_LIMITS, THREAD_LIMITS, add_limits};
 use farlink_config::preload::{
     JOIN_MARKER_VARIABLE, JoinStage, LAUNCH_TIME_VARIABLE, find_finalized_process, get_lock_path,
@@ -36,6 +37,7 @@ use self::exit_report::{ExitReporter, PendingStart};
 use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
 use self::supervisor::Supervisor;
+use super::attempt_lock::acquire_attempt_lock;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -97,10 +99,11 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let reporter = &ExitReporter::new(&job, &secret, site);
     let mut identity = LaunchIdentity { supervisor_id, submission: None, label: None, start_time };
-    let label = arguments.label.as_deref().map(RunLabel::parse_argument).transpose();
+    let label_text = arguments.label.or_else(|| env::var_os(FORWARDED_LABEL_VARIABLE));
+    let label = label_text.as_deref().map(RunLabel::parse_argument).transpose();
     let launch = label.and_then(|label| {
         identity.label = label;
-        check_attempt_label(arguments.label.as_deref())?;
+        check_attempt_label(label_text.as_deref())?;
         launcher::plan_launch(&job.sites[site], arguments.rank_count)
     });
     let launch = launch.inspect_err(|error| {
@@ -128,6 +131,11 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
 
     let mut outcome = LaunchOutcome::new(&library_path, supervisor_id, job.sites[site].ranks.start)?;
     let (mut join_markers, mut lock_files) = (BTreeMap::new(), Vec::new());
+    let attempt = identity.label.as_ref().and_then(Attempt::parse_label);
+    let attempt_lock = attempt.map(|attempt| acquire_attempt_lock(&job.secret_file, site, attempt)).transpose();
+    let attempt_lock = attempt_lock.with_context(|| {
+        format!("cannot lock {:?} for `farlink launch`; move secret_file to a file system with locks", job.secret_file)
+    })?;
     for rank in launch.ranks.clone() {
         let environment = RankEnvironment {
             config: config.clone(),
@@ -145,7 +153,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         command.envs(list_guarded_variables()).env(JOIN_MARKER_VARIABLE, marker.path());
         command.envs(identity.label.as_ref().map(|label| (LABEL_VARIABLE, label.as_str())));
         // A launcher may have passed on only the label, and this rank would then start from another checkpoint.
-        command.envs(identity.label.as_ref().and_then(Attempt::parse_label).iter().flat_map(Attempt::list_variables));
+        command.envs(attempt.iter().flat_map(Attempt::list_variables));
         command.env(LAUNCH_TIME_VARIABLE, start_time.0.to_string());
         command.env("ASAN_OPTIONS", &sanitizer_options);
         lock_files.push(TempPath::try_from_path(get_lock_path(marker.path()))?);
@@ -162,6 +170,8 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
             return Ok((start.exit_code, None));
         }
     }
+    // The signal observers must not inherit it: they outlive a killed rank.
+    drop(attempt_lock);
 
     let lock_paths: Vec<_> =
         lock_files.iter().map(|path| CString::new(path.as_os_str().as_encoded_bytes())).collect::<Result<_, _>>()?;
@@ -242,7 +252,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
 
 /// Refuses a `label` that replaces the one of `farlink launch`, which alone keeps the ranks of two attempts apart.
 fn check_attempt_label(label: Option<&OsStr>) -> Result<(), ConfigError> {
-    match env::var_os("FARLINK_ATTEMPT").and(env::var_os(LABEL_VARIABLE)) {
+    match env::var_os(FORWARDED_LABEL_VARIABLE).or(env::var_os("FARLINK_ATTEMPT").and(env::var_os(LABEL_VARIABLE))) {
         Some(expected) if label != Some(&expected) => {
             Err(ConfigError::new(format!("`farlink launch` has chosen the label {expected:?}; omit --label")))
         }

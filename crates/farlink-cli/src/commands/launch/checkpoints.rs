@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use farlink_campaign::Listing;
+use farlink_campaign::{FINAL_KILL_DELAY, Listing};
 use farlink_config::format_duration;
 
 use super::process_group::ProcessGroup;
@@ -35,7 +35,7 @@ impl CheckpointCommand {
 
     /// Returns the standard output once the command has succeeded. After an error, dropping `self` ends the command.
     pub fn poll_output(&mut self) -> anyhow::Result<Option<String>> {
-        let status = self.group.poll_exit()?;
+        let status = self.group.poll_exit(FINAL_KILL_DELAY)?;
         let output_length = self.stdout.metadata()?.len() + self.stderr.metadata()?.len();
         ensure!(output_length <= MAX_OUTPUT_LENGTH, "it has printed more than {MAX_OUTPUT_LENGTH} bytes");
         let Some(status) = status else {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use farlink_campaign::{Action, Attempt, CommandExit, History, Launcher, Outcome, Settings};
+use farlink_campaign::{Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Outcome, Settings};
 use farlink_config::{Job, LABEL_VARIABLE, Secret};
 use farlink_net::read_clock;
 use farlink_proto::Time;
@@ -20,6 +20,7 @@ use super::process_group::ProcessGroup;
 use super::record::CampaignRecord;
 use super::relays::RelayClients;
 use super::summary::AttemptSummary;
+use crate::commands::attempt_lock::is_attempt_locked;
 use crate::commands::operator::escape_controls;
 
 /// The longest delay until the exit of a child or a signal is noticed.
@@ -38,6 +39,7 @@ enum CheckpointStep {
 pub struct Driver<'a> {
     arguments: &'a Arguments,
     job: Arc<Job>,
+    site: usize,
     record: &'a CampaignRecord,
     /// Why the record is unusable. The other sites get that error in place of a listing.
     record_error: Option<String>,
@@ -71,6 +73,7 @@ impl<'a> Driver<'a> {
         Ok(Self {
             arguments,
             job: settings.job.clone(),
+            site: settings.site,
             record,
             record_error: history.as_ref().err().map(|error| format!("{error:#}")),
             relays: RelayClients::start_threads(&settings.job, secret, settings.site)?,
@@ -90,13 +93,17 @@ impl<'a> Driver<'a> {
             while let Some(action) = self.launcher.poll_action(read_clock()) {
                 match action {
                     Action::ListCheckpoints => self.start_checkpoint_step(CheckpointStep::List, None),
+                    Action::FindRunningAttempts(mut attempts) => {
+                        attempts.retain(|attempt| self.may_be_running(*attempt));
+                        self.launcher.handle_running_attempts(&attempts);
+                    }
                     Action::DiscardCheckpoints(attempt) => {
                         self.start_checkpoint_step(CheckpointStep::Discard, Some(attempt))
                     }
                     Action::StartAttempt(attempt, history) => self.start_attempt(attempt, history),
-                    Action::TerminateAttempt(reason) => {
+                    Action::TerminateAttempt { reason, kill_delay } => {
                         tracing::warn!("ending the command: {}", escape_controls(&reason.message));
-                        self.attempt_command.iter_mut().for_each(ProcessGroup::terminate_group);
+                        self.attempt_command.iter_mut().for_each(|group| group.terminate_group(kill_delay));
                         self.is_terminated = true;
                     }
                     Action::ReportRestart(failure) => {
@@ -110,7 +117,9 @@ impl<'a> Driver<'a> {
             }
             self.exchange_notices()?;
             self.poll_checkpoint_command();
-            if let Some(status) = self.attempt_command.as_mut().map(ProcessGroup::poll_exit).transpose()?.flatten() {
+            if let Some(group) = &mut self.attempt_command
+                && let Some(status) = group.poll_exit(self.launcher.compute_leftover_kill_delay())?
+            {
                 let exit = self.classify_exit(status);
                 self.attempt_command = None;
                 self.launcher.handle_exit(read_clock(), exit);
@@ -146,12 +155,24 @@ impl<'a> Driver<'a> {
         if self.attempts.is_empty() { self.relays.check_configuration() } else { Ok(()) }
     }
 
+    fn may_be_running(&self, attempt: Attempt) -> bool {
+        is_attempt_locked(&self.job.secret_file, self.site, attempt).unwrap_or_else(|error| {
+            tracing::warn!(
+                "cannot test the locks of attempt {} on {:?}: {error}",
+                attempt.number,
+                self.job.secret_file
+            );
+            true
+        })
+    }
+
     fn create_command(&self, program: impl AsRef<OsStr>, attempt: Option<Attempt>) -> Command {
         let mut command = Command::new(program);
         command.env("FARLINK_CONFIG", &self.arguments.config).env("FARLINK_SITE", &self.arguments.site);
         if let Some(attempt) = attempt {
             command.envs(attempt.list_variables());
-            command.env(LABEL_VARIABLE, attempt.create_label().as_str());
+            let label = attempt.create_label();
+            command.envs([LABEL_VARIABLE, FORWARDED_LABEL_VARIABLE].map(|name| (name, label.as_str())));
         }
         command
     }
@@ -201,6 +222,11 @@ impl<'a> Driver<'a> {
             );
         }
         tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
+        if history.has_late_writer() {
+            tracing::warn!(
+                "a rank of an earlier attempt may still write a checkpoint, so no restart will use the first new one"
+            );
+        }
         self.attempts.push(attempt.into());
         self.nodes.request_query();
         let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");

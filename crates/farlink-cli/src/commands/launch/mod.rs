@@ -35,10 +35,10 @@ Examples:
       -- srun farlink exec --config job.toml --site ocean -- ./run_ocean.sh
 
 Run it once for each site. Before each attempt, the sites agree on the greatest checkpoint that all have from one
-attempt. The command gets FARLINK_CHECKPOINT, FARLINK_ATTEMPT and FARLINK_LABEL, which must reach every rank.
+attempt. The command gets FARLINK_CHECKPOINT, FARLINK_ATTEMPT and FARLINK_LABEL; the label must reach every rank.
 
 Exit status:
-   0  finished at every site              6  no common checkpoint, or a failed listing
+   0  finished at every site              6  no common checkpoint, a failed listing, or no label
    1  a duplicate, or another error       7  stopped after `farlink signal`
    2  bad usage or a bad file             8  cancelled by SIGTERM or SIGINT
    3  this site failed                   75  stopped for a deadline: submit again
@@ -84,7 +84,7 @@ pub struct Arguments {
     /// The signal that asks this site's ranks to write a checkpoint and to end
     #[arg(long, value_name = "SIGNAL", default_value = "SIGUSR1", value_parser = parse_signal)]
     deadline_signal: i32,
-    /// The time between a failure and SIGTERM for the command; with abort_signal, abort_grace_period is added
+    /// The time between a failure and SIGTERM for the command, which SIGKILL follows after 0.5 s; with abort_signal, abort_grace_period is added
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = parse_interval)]
     grace_period: Duration,
     /// The longest wait for a silent site after an attempt [default: join_timeout, at most 1h]

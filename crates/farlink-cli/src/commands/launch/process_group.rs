@@ -1,15 +1,13 @@
 //! A command in a process group of its own, which does not outlive this process.
 
-use std::io;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use farlink_campaign::FINAL_KILL_DELAY;
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions, kill_process_group, waitpgid};
-
-/// The time between SIGTERM and SIGKILL. A launcher needs it to end its ranks on other nodes.
-const KILL_DELAY: Duration = Duration::from_secs(10);
+use rustix::process::{Pid, Signal, WaitOptions, getpgid, getpid, kill_process, kill_process_group, waitpgid};
 
 /// Ends the group `$1` when standard input closes, and kills it after `$2` seconds. A parent-death signal would reach
 /// only a script, and not the launcher that the script has started.
@@ -22,7 +20,8 @@ pub struct ProcessGroup {
     leader_status: Option<ExitStatus>,
     /// Runs `GUARD_SCRIPT` until the group has ended.
     guard: Option<Child>,
-    termination_time: Option<Instant>,
+    /// When SIGKILL is due. Present after SIGTERM.
+    kill_time: Option<Instant>,
 }
 
 impl ProcessGroup {
@@ -30,24 +29,25 @@ impl ProcessGroup {
     pub fn spawn_command(command: &mut Command) -> io::Result<Self> {
         #[allow(clippy::zombie_processes, reason = "`poll_exit` reaps the whole group")]
         let leader = Pid::from_child(&command.stdin(Stdio::null()).process_group(0).spawn()?);
-        let mut group = Self { leader, leader_status: None, guard: None, termination_time: None };
+        let mut group = Self { leader, leader_status: None, guard: None, kill_time: None };
         let mut guard = Command::new("/bin/sh");
-        guard.args(["-c", GUARD_SCRIPT, "farlink-guard", &leader.to_string(), &KILL_DELAY.as_secs().to_string()]);
+        guard.args(["-c", GUARD_SCRIPT, "farlink-guard", &leader.to_string(), &FINAL_KILL_DELAY.as_secs().to_string()]);
         guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         group.guard = Some(guard.spawn().inspect_err(|_| group.send_signal(Signal::KILL))?);
         Ok(group)
     }
 
-    /// Asks the group to end. `poll_exit` kills it after `KILL_DELAY`.
-    pub fn terminate_group(&mut self) {
-        if self.termination_time.is_none() {
-            self.termination_time = Some(Instant::now());
+    /// Asks the group to end. `poll_exit` kills it after `kill_delay`, or when an earlier call has chosen.
+    pub fn terminate_group(&mut self, kill_delay: Duration) {
+        if self.kill_time.is_none() {
             [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| self.send_signal(signal));
         }
+        self.kill_time = self.kill_time.into_iter().chain([Instant::now() + kill_delay]).min();
     }
 
-    /// Returns the command's status once it has succeeded, or has failed and its whole group has ended.
-    pub fn poll_exit(&mut self) -> io::Result<Option<ExitStatus>> {
+    /// Returns the command's status once it has succeeded, or has failed and its whole group has ended. The processes
+    /// that a failed command has left are terminated with `leftover_kill_delay`.
+    pub fn poll_exit(&mut self, leftover_kill_delay: Duration) -> io::Result<Option<ExitStatus>> {
         let is_empty = loop {
             match waitpgid(self.leader, WaitOptions::NOHANG) {
                 Ok(Some((pid, status))) if pid == self.leader => {
@@ -60,18 +60,22 @@ impl ProcessGroup {
             }
         };
         match self.leader_status {
-            Some(status) if is_empty || (status.success() && self.termination_time.is_none()) => {
+            Some(status) if is_empty || (status.success() && self.kill_time.is_none()) => {
                 if let Some(mut guard) = self.guard.take() {
                     guard.kill()?;
                     guard.wait()?;
                 }
                 return Ok(Some(status));
             }
-            Some(_) => self.terminate_group(),
-            None => {}
+            Some(_) if self.kill_time.is_none() => self.terminate_group(leftover_kill_delay),
+            _ => {}
         }
-        if self.termination_time.is_some_and(|time| time.elapsed() > KILL_DELAY) {
+        if self.kill_time.is_some_and(|time| Instant::now() >= time) {
+            // Open MPI gives each rank a process group, and may not have signaled those yet.
+            let members = list_children(getpid()).into_iter().filter(|pid| getpgid(Some(*pid)) == Ok(self.leader));
+            let descendants = Vec::from_iter(members.flat_map(list_descendants));
             self.send_signal(Signal::KILL);
+            descendants.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
         }
         Ok(None)
     }
@@ -80,4 +84,14 @@ impl ProcessGroup {
         // The group may have ended.
         let _ = kill_process_group(self.leader, signal);
     }
+}
+
+fn list_children(parent: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten();
+    let text = String::from_iter(threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))));
+    text.split_whitespace().filter_map(|word| Pid::from_raw(word.parse().ok()?)).collect()
+}
+
+fn list_descendants(parent: Pid) -> Vec<Pid> {
+    list_children(parent).into_iter().flat_map(|child| [vec![child], list_descendants(child)].concat()).collect()
 }

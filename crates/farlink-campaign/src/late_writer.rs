@@ -1,0 +1,32 @@
+//! The checkpoints that a *late writer* may complete or overwrite: a rank that outlives its attempt, as on a paused node.
+//!
+//! Such a rank gets no further message, so it can write at most one checkpoint after the newest that any site has listed.
+//! The number of that checkpoint is unknown until a later attempt has passed it. See `journal/late-writers.md`.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::Origin;
+
+/// The limit of the late writers of one or more consecutive attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LateWriter {
+    /// The number of the first of those attempts.
+    pub attempt_number: u64,
+    /// The newest checkpoint of any site after the last of them.
+    pub newest_checkpoint: u64,
+}
+
+impl LateWriter {
+    /// Returns whether a late writer may have written `checkpoint`, which seems to have `origin`. `known_checkpoints` has
+    /// the checkpoints of any sites.
+    pub fn may_write(&self, (checkpoint, origin): (u64, Origin), known_checkpoints: &BTreeSet<(u64, Origin)>) -> bool {
+        // An attempt's last checkpoint may follow a signal, and precede the late writer's. No other one does.
+        let is_passed = |(earlier, earlier_origin): &(u64, Origin)| {
+            *earlier_origin == origin && self.newest_checkpoint < *earlier && *earlier < checkpoint
+        };
+        matches!(origin, Origin::Attempt { number, .. } if number > self.attempt_number)
+            && !known_checkpoints.iter().any(is_passed)
+    }
+}

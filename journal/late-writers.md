@@ -1,0 +1,35 @@
+# Ranks that write a checkpoint after their attempt
+
+## Problem
+
+A rank on a paused or cut-off node survives its launcher's SIGKILL. When it returns, it writes checkpoint 40 over the next attempt's, and a later restart combines that file with the
+other site's 40. A listing of numbers looks the same either way. An independent test reached this with the example, and the simulation excluded it.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| Option | Result |
+| --- | --- |
+| A kernel timer kills a rank whose lease expires | It does not run on a frozen node, and does not stop cached writes. Nobody can renew the lease while ranks outlast their relays and their launcher |
+| The returning `exec` reports itself | The batch system may kill it between the write and the report, and a restart may already have read the file |
+| Wait until every rank is known to have ended | A dead node never answers, and a file system takes minutes to drop its locks |
+| Distrust the first new checkpoint after every failure | A model that writes one checkpoint for each attempt never progresses |
+| **Distrust it only if a rank may have survived** | Built. No restart waits |
+
+## The rule
+
+A survivor gets no more messages, so it reaches at most one checkpoint after the newest that any site has listed. Its number is unknown. The next attempt's first checkpoint is no bound
+by itself: after a signal it can be 33, while the survivor writes 40. So a checkpoint is safe once some site lists an earlier one of the same attempt that is also beyond that newest one.
+Any site's listing counts, so the rule needs no longer retention, and no listing during a run.
+
+Two kinds of evidence show a survivor. A declared silence covers a node whose locks the file system has dropped. A lock covers an attempt that ended for another reason, and a later launch.
+The lock is on the secret file, because `exec` knows that path without a further variable, and needs no write access. The signal observers do not hold it, since they outlive a killed rank.
+Its cost with 15,360 ranks on a parallel file system is not measured.
+
+The rule costs one checkpoint interval if a second failure comes between the first two new checkpoints.
+
+## What failed
+
+The seeded test found that a late checkpoint can seem to be from an attempt that only its site has started. The other site's record then looked outdated, and the campaign stopped.
+That check now ignores the checkpoints that a late writer may have written. The test passes 3,000 seeds.
