@@ -25,6 +25,7 @@ Decisions:
 - [A relay's processor time for each byte](forwarding-cost.md)
 - [What a payload costs its sender and its receiver](payload-cost.md)
 - [The processor cost of a small message](small-message-cost.md)
+- [A queue for bursts of posts](post-queue.md)
 - [Short messages overtake a backlog](overtaking.md)
 - [Bursts on the control lane](control-lane-bursts.md)
 

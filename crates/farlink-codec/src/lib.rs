@@ -7,7 +7,7 @@ mod memory;
 
 pub use checksum::{compute_canonical_crc, compute_crc, fill_with_crc};
 pub use layout::{Layout, LayoutError};
-pub use memory::{copy_to_cold_memory, request_huge_pages, trim_heap};
+pub use memory::{copy_to_cold_memory, prefetch_value, request_huge_pages, trim_heap};
 
 /// The order in which a machine stores the bytes of a primitive value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]

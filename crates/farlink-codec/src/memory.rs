@@ -1,4 +1,4 @@
-//! Huge pages and stores for buffers that exceed the caches.
+//! Huge pages, prefetches and stores for buffers that exceed the caches.
 #![allow(unsafe_code)]
 
 use rustix::mm::{Advice, madvise};
@@ -21,6 +21,19 @@ pub fn request_huge_pages<T>(mut vector: Vec<T>) -> Vec<T> {
         unsafe { madvise(start.wrapping_sub(page_offset).cast(), page_offset + size, Advice::LinuxHugepage) }.ok();
     }
     vector
+}
+
+/// Starts to load the first and the last cache line of `value`, so that the cache misses of a batch overlap.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    for _address in [start, start.wrapping_add(size_of_val(value).saturating_sub(1))] {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch has no effect on the program, and every x86-64 processor has SSE.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
+        }
+    }
 }
 
 /// Returns the heap's free pages to the kernel. By itself, glibc returns only those at the end of an arena.

@@ -130,16 +130,6 @@ impl<E: Engine> Driver<E> {
         result
     }
 
-    /// Returns whether another thread holds the engine's lock, and does not release it within about a microsecond.
-    pub fn is_engine_busy(&self) -> bool {
-        self.shared.is_state_busy()
-    }
-
-    /// Makes the control thread run the hook soon. It does not wait for the engine's lock.
-    pub fn request_hook(&self) {
-        self.shared.request_hook();
-    }
-
     /// Makes `epilogue` run after each access to the engine, once the lock is released. A thread that the hook woke
     /// could preempt the holder of the lock, and then wait for it.
     pub fn set_epilogue(&self, epilogue: impl Fn() + Send + Sync + 'static) {

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -27,9 +26,6 @@ pub(crate) const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 
 /// A worker interrupts a task after this time, because a long copy would stop its heartbeats.
 const TASK_SLICE_DURATION: Duration = Duration::from_millis(4);
-
-/// A held lock is tested this many times before it counts as busy.
-const BUSY_SPIN_COUNT: usize = 48;
 
 pub(crate) type Hook<E> = Box<dyn FnMut(&mut E, Time) + Send>;
 
@@ -155,7 +151,6 @@ pub(crate) struct Shared<E> {
     /// Runs after each access, without the lock.
     pub epilogue: OnceLock<Box<dyn Fn() + Send + Sync>>,
     state: Mutex<State<E>>,
-    is_hook_requested: AtomicBool,
     wakers: Vec<Waker>,
     /// A `timerfd`, because pacing needs a finer resolution than the milliseconds of `epoll_wait`, and because any
     /// thread can advance it without waking the control worker.
@@ -184,7 +179,6 @@ impl<E: Engine> Shared<E> {
                 inboxes: polls.iter().map(|_| Inbox::default()).collect(),
                 timer_deadline: None,
             }),
-            is_hook_requested: AtomicBool::new(false),
             wakers: polls.iter().map(|poll| Waker::new(poll.registry(), WAKER_TOKEN)).collect::<io::Result<_>>()?,
             timer,
         })
@@ -262,20 +256,8 @@ impl<E: Engine> Shared<E> {
         result
     }
 
-    pub fn is_state_busy(&self) -> bool {
-        (0..BUSY_SPIN_COUNT).all(|_| self.state.is_locked().then(std::hint::spin_loop).is_some())
-    }
-
-    pub fn request_hook(&self) {
-        self.is_hook_requested.store(true, Ordering::Release);
-        self.wakers[CONTROL_WORKER].wake().expect("an eventfd accepts a write");
-    }
-
     /// Moves the worker's commands to the empty `commands`. If there are none and the worker `is_idle`, it may block.
     pub fn take_commands(&self, worker: usize, is_idle: bool, commands: &mut Vec<Command>) {
-        if worker == CONTROL_WORKER && self.is_hook_requested.swap(false, Ordering::Acquire) {
-            self.access_state(Some(worker), |_, _| ());
-        }
         let inbox = &mut self.state.lock().inboxes[worker];
         std::mem::swap(&mut inbox.commands, commands);
         inbox.is_waiting = is_idle && commands.is_empty();

@@ -1,6 +1,8 @@
 //! Matching of messages with receives, by MPI's non-overtaking rule.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
 
 /// The identity and size of a message, as its receiver sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +44,7 @@ const MAX_SCAN_LENGTH: usize = 32;
 const MAX_IDLE_CAPACITY: usize = 4096;
 /// A pattern names its source or not, and its tag or not.
 const PATTERN_KIND_COUNT: usize = 4;
+const NO_POSITION: usize = usize::MAX;
 
 /// The key of a queue's entry, or a query.
 trait Key {
@@ -62,11 +65,39 @@ impl Key for Envelope {
     }
 }
 
-/// The entries below `end_id`, under their patterns of one kind. Only a query of that kind extends it.
+/// For each pattern of one kind, a linked list of the positions of its entries. Only a query of that kind extends the index,
+/// or unlinks the entries that were removed.
 #[derive(Debug, Default)]
 struct Index {
-    entries: BTreeSet<(Pattern, u64)>,
-    end_id: u64,
+    /// The first and the last position of each list.
+    lists: FxHashMap<Pattern, (usize, usize)>,
+    /// For each position from `start_position`, the next one of its list.
+    next_positions: Vec<usize>,
+    start_position: usize,
+}
+
+impl Index {
+    /// Appends the next position, whose entry has `pattern` in this index.
+    fn push_position(&mut self, pattern: Option<Pattern>) {
+        let position = self.start_position + self.next_positions.len();
+        self.next_positions.push(NO_POSITION);
+        let Some(pattern) = pattern else { return };
+        let (first, last) = self.lists.entry(pattern).or_insert((NO_POSITION, position));
+        if *first == NO_POSITION {
+            *first = position;
+        } else {
+            self.next_positions[*last - self.start_position] = position;
+        }
+        *last = position;
+    }
+
+    fn find_position(&mut self, pattern: &Pattern, is_occupied: impl Fn(usize) -> bool) -> Option<usize> {
+        let (first, _) = self.lists.get_mut(pattern)?;
+        while *first != NO_POSITION && !is_occupied(*first) {
+            *first = self.next_positions[*first - self.start_position];
+        }
+        Some(*first).filter(|position| *position != NO_POSITION)
+    }
 }
 
 /// Entries in ascending order of their ids. Those that match in that order are never indexed.
@@ -75,33 +106,44 @@ struct Queue<K, V> {
     /// A removed entry leaves its id, except in the first slot. At most half of the slots are empty.
     slots: VecDeque<(u64, Option<(K, V)>)>,
     empty_count: usize,
-    indexes: [Index; PATTERN_KIND_COUNT],
+    /// The position of the first slot. Positions are valid until the indexes are cleared.
+    first_position: usize,
+    /// The offset in `slots` of the last entry that was found, which is usually the next to be removed.
+    found_offset: usize,
+    indexes: Option<Box<[Index; PATTERN_KIND_COUNT]>>,
 }
 
 impl<K, V> Default for Queue<K, V> {
     fn default() -> Self {
-        Self { slots: VecDeque::new(), empty_count: 0, indexes: Default::default() }
+        Self { slots: VecDeque::new(), empty_count: 0, first_position: 0, found_offset: 0, indexes: None }
     }
 }
 
 impl<K: Key, V> Queue<K, V> {
     #[inline]
     fn insert_entry(&mut self, id: u64, key: K, value: V) {
-        for (kind, index) in self.indexes.iter_mut().enumerate().filter(|(_, index)| id < index.end_id) {
-            index.entries.extend(key.get_pattern(kind).map(|pattern| (pattern, id)));
-        }
         if self.slots.back().is_none_or(|(last_id, _)| *last_id < id) {
             self.slots.push_back((id, Some((key, value))));
         } else {
+            self.clear_indexes();
             self.slots.insert(self.slots.partition_point(|(other_id, _)| *other_id < id), (id, Some((key, value))));
         }
     }
 
     #[inline]
-    fn find_position(&self, id: u64) -> Option<usize> {
+    fn clear_indexes(&mut self) {
+        (self.indexes, self.first_position) = (None, 0);
+    }
+
+    #[inline]
+    fn find_offset(&self, id: u64) -> Option<usize> {
         // Ids are often consecutive.
         let offset = id.checked_sub(self.slots.front()?.0)?.min(self.slots.len() as u64 - 1) as usize;
-        if self.slots[offset].0 == id { Some(offset) } else { self.slots.binary_search_by_key(&id, |slot| slot.0).ok() }
+        let has_id = |offset: &usize| self.slots.get(*offset).is_some_and(|slot| slot.0 == id);
+        [self.found_offset, offset]
+            .into_iter()
+            .find(has_id)
+            .or_else(|| self.slots.binary_search_by_key(&id, |slot| slot.0).ok())
     }
 
     /// Returns the earliest entry whose key satisfies `is_match`. Those keys share a pattern with `query`.
@@ -109,46 +151,47 @@ impl<K: Key, V> Queue<K, V> {
     fn find_entry(&mut self, query: &impl Key, is_match: impl Fn(&K) -> bool) -> Option<(u64, &K, &V)> {
         let is_short = self.slots.len() <= MAX_SCAN_LENGTH;
         let mut slots = self.slots.iter().take(if is_short { MAX_SCAN_LENGTH } else { 1 });
-        let position = match slots.position(|(_, entry)| entry.as_ref().is_some_and(|(key, _)| is_match(key))) {
-            Some(position) => position,
+        self.found_offset = match slots.position(|(_, entry)| entry.as_ref().is_some_and(|(key, _)| is_match(key))) {
+            Some(offset) => offset,
             None if is_short => return None,
             None => self.search_indexes(query)?,
         };
-        let (id, entry) = &self.slots[position];
+        let (id, entry) = &self.slots[self.found_offset];
         entry.as_ref().map(|(key, value)| (*id, key, value))
     }
 
-    /// Returns the position of the earliest entry that shares a pattern with `query`.
+    /// Returns the offset of the earliest entry that shares a pattern with `query`.
     fn search_indexes(&mut self, query: &impl Key) -> Option<usize> {
-        let last_id = self.slots.back()?.0;
-        let ids = self.indexes.iter_mut().enumerate().filter_map(|(kind, index)| {
+        let (slots, first_position) = (&self.slots, self.first_position);
+        let is_occupied = |position: usize| position >= first_position && slots[position - first_position].1.is_some();
+        let positions = self.indexes.get_or_insert_default().iter_mut().enumerate().filter_map(|(kind, index)| {
             let pattern = query.get_pattern(kind)?;
-            if index.end_id <= last_id {
-                let new_slots = self.slots.range(self.slots.partition_point(|(id, _)| *id < index.end_id)..);
-                index
-                    .entries
-                    .extend(new_slots.filter_map(|(id, entry)| Some((entry.as_ref()?.0.get_pattern(kind)?, *id))));
-                index.end_id = last_id.saturating_add(1);
+            if index.start_position + index.next_positions.len() < first_position {
+                *index = Index { start_position: first_position, ..Index::default() };
             }
-            index.entries.range((pattern, 0)..).next().filter(|entry| entry.0 == pattern).map(|(_, id)| *id)
+            for (_, entry) in slots.range(index.start_position + index.next_positions.len() - first_position..) {
+                index.push_position(entry.as_ref().and_then(|(key, _)| key.get_pattern(kind)));
+            }
+            index.find_position(&pattern, is_occupied)
         });
-        ids.min().and_then(|id| self.find_position(id))
+        positions.min().map(|position| position - first_position)
     }
 
     #[inline]
     fn remove_entry(&mut self, id: u64) -> Option<V> {
-        let position = self.find_position(id)?;
-        let (key, value) = self.slots[position].1.take()?;
-        for (kind, index) in self.indexes.iter_mut().enumerate().filter(|(_, index)| id < index.end_id) {
-            key.get_pattern(kind).inspect(|pattern| _ = index.entries.remove(&(*pattern, id)));
-        }
+        let offset = self.find_offset(id)?;
+        let (_, value) = self.slots[offset].1.take()?;
         self.empty_count += 1;
         while self.slots.pop_front_if(|(_, entry)| entry.is_none()).is_some() {
-            self.empty_count -= 1;
+            (self.empty_count, self.first_position) = (self.empty_count - 1, self.first_position + 1);
         }
         if 2 * self.empty_count > self.slots.len() {
             self.slots.retain(|(_, entry)| entry.is_some());
             self.empty_count = 0;
+            self.clear_indexes();
+        } else if self.first_position > 2 * self.slots.len() + MAX_SCAN_LENGTH {
+            // Most of their memory is that of removed entries.
+            self.clear_indexes();
         }
         if self.slots.capacity() > MAX_IDLE_CAPACITY.max(8 * self.slots.len()) {
             self.slots.shrink_to(2 * self.slots.len());
@@ -161,7 +204,7 @@ impl<K: Key, V> Queue<K, V> {
     }
 }
 
-/// Posted receives of type `R` and unmatched messages of type `M`. Every operation takes amortized logarithmic time.
+/// Posted receives of type `R` and unmatched messages of type `M`. Every operation takes at most amortized logarithmic time.
 ///
 /// The caller assigns ids, in ascending order of posting and of arrival. The lowest id matches first.
 #[derive(Debug)]
@@ -198,7 +241,13 @@ impl<R, M> Matcher<R, M> {
 
     /// Returns the receive `id`.
     pub fn get_receive(&self, id: u64) -> Option<&R> {
-        self.receives.slots[self.receives.find_position(id)?].1.as_ref().map(|(_, receive)| receive)
+        self.receives.slots[self.receives.find_offset(id)?].1.as_ref().map(|(_, receive)| receive)
+    }
+
+    /// Returns the receive that was posted `distance` after the one that was last found, which it often follows in matching.
+    #[inline]
+    pub fn peek_receive(&self, distance: usize) -> Option<&R> {
+        self.receives.slots.get(self.receives.found_offset + distance)?.1.as_ref().map(|(_, receive)| receive)
     }
 
     /// Returns whether any receive is posted.

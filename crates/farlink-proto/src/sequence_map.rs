@@ -86,6 +86,9 @@ impl<V> SequenceMap<V> {
             self.ring.reserve_exact(1);
             self.ring_start = key;
         }
+        if self.ring.len() == self.ring.capacity() {
+            self.grow_ring();
+        }
         self.ring.resize_with((key - self.ring_start) as usize, || None);
         self.ring.push_back(Some(value));
         self.ring_entry_count += 1;
@@ -116,6 +119,14 @@ impl<V> SequenceMap<V> {
             self.ring_start = key;
         }
         may_extend
+    }
+
+    /// The page faults of a long ring would cost as much as the rest of its insertions.
+    #[cold]
+    fn grow_ring(&mut self) {
+        let mut slots = Vec::from(std::mem::take(&mut self.ring));
+        slots.reserve(1);
+        self.ring = farlink_codec::request_huge_pages(slots).into();
     }
 
     fn compute_max_ring_length(&self) -> usize {

@@ -103,6 +103,13 @@ impl Request {
         Self(Arc::new(Shared { is_complete, is_exhausted, receive_ids, send_sequence, outcome }))
     }
 
+    /// See [`farlink_codec::prefetch_value`].
+    #[inline]
+    pub fn prefetch_state(&self) {
+        farlink_codec::prefetch_value(&*self.0);
+        farlink_codec::prefetch_value(&self.0.is_complete);
+    }
+
     /// Returns whether the operation has completed. It is one atomic load.
     #[inline]
     pub fn is_complete(&self) -> bool {

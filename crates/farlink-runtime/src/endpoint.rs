@@ -9,7 +9,7 @@ use std::time::Instant;
 use farlink_config::{ConfigError, Job};
 use farlink_proto::{
     Cause, Envelope, Error, Failure, FinalizeReport, Pattern, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest,
-    SendHeader, SendMode, SendRequest, ShortSend,
+    SendHeader, SendMode, SendRequest,
 };
 use parking_lot::Mutex;
 
@@ -248,7 +248,7 @@ impl Endpoint {
     pub fn try_send(&self, header: SendHeader, fill: impl FnOnce(&mut [u8])) -> bool {
         let SendHeader { destination, context, tag, mode, length, .. } = header;
         if !self.is_local(destination) {
-            return ShortSend::copy_message(header, fill).is_some_and(|send| self.wide_area.try_send(send));
+            return self.wide_area.try_send(header, fill);
         }
         mode != SendMode::Synchronous
             && self.local.try_send(destination, &Envelope { source: self.rank, context, tag, length }, fill)
@@ -347,6 +347,7 @@ impl Endpoint {
     /// [`notify_waiters`](Self::notify_waiters). No lock is held meanwhile, so it may call the endpoint.
     #[inline]
     pub fn wait_until(&self, deadline: Option<Instant>, condition: impl FnMut() -> bool) -> bool {
+        self.wide_area.flush_posts();
         self.local.wait_until(deadline, condition)
     }
 
@@ -387,6 +388,7 @@ impl Endpoint {
     /// whether anything has moved.
     #[inline]
     pub fn poll_progress(&self) -> bool {
+        self.wide_area.flush_posts();
         self.local.poll_progress()
     }
 

@@ -4,20 +4,21 @@ use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
+use std::vec::Drain;
 
-use farlink_codec::ByteOrder;
+use farlink_codec::{ByteOrder, prefetch_value};
 use farlink_config::print_diagnostic;
 use farlink_net::{Driver, DriverOptions, read_clock};
 use farlink_proto::{
-    ClaimedMessage, Envelope, Error, Failure, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, OperationId, Pattern,
-    RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest, SendBuffer,
-    SendRequest, SequenceMap, ShortSend, Time, UnreceivedMessages,
+    ClaimedMessage, Envelope, Error, Failure, FinalizeReport, JoinError, MAX_UNRECEIVED_LENGTH, MessageBudgets,
+    OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest,
+    SendBuffer, SendHeader, SendMode, SendRequest, SequenceMap, ShortSend, Time, UnreceivedMessages,
 };
 use parking_lot::Mutex;
 
 use crate::encoder::EncoderThread;
+use crate::post_queue::{MAX_ENTRY_COUNT, PostQueue};
 use crate::probe_cache::ProbeCache;
-use crate::receive_queue::ReceiveQueue;
 use crate::{JoinOptions, StartError};
 use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
 use farlink_runtime_core::Notifier;
@@ -33,9 +34,12 @@ const LOCKED_READ_LENGTH: u64 = 64 << 10;
 
 const MIN_PAGE_SIZE: usize = 4096;
 
-/// With this many pending operations, a receive does not wait for the engine's lock. Otherwise one whose message has
-/// arrived is complete when its posting call returns.
+/// With fewer pending operations, no request is queued. One that can complete at once is then complete when its posting call
+/// returns.
 const MIN_QUEUEING_OPERATION_COUNT: usize = 256;
+
+/// The memory of an operation is prefetched this many operations ahead.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// What join agrees on.
 pub(crate) struct Run {
@@ -50,11 +54,61 @@ enum PendingOperation {
     Receive(Target),
 }
 
+/// By [`OperationId`].
+type PendingOperations = SequenceMap<PendingOperation>;
+
+fn add_receive(operations: &mut PendingOperations, id: OperationId, target: Target) {
+    target.get_request().set_receive_id(Path::WideArea, id.0);
+    operations.insert(id.0, PendingOperation::Receive(target));
+}
+
+/// Operations mostly complete in the order of their posting.
+fn take_operation(operations: &mut PendingOperations, id: OperationId) -> Option<PendingOperation> {
+    if let Some(PendingOperation::Send(request, _) | PendingOperation::Receive(Target::Request(request))) =
+        operations.get(&(id.0 + PREFETCH_DISTANCE as u64))
+    {
+        request.prefetch_state();
+    }
+    operations.remove(&id.0)
+}
+
+/// An operation on its way to the engine.
+enum Post {
+    ShortSend(ShortSend),
+    Send(SendRequest, Request, Envelope),
+    Receive(ReceiveRequest, Request),
+}
+
+impl Post {
+    fn prefetch_state(&self) {
+        match self {
+            Self::ShortSend(_) => {}
+            Self::Send(send, ..) => prefetch_value(&*send.buffer),
+            Self::Receive(_, request) => request.prefetch_state(),
+        }
+    }
+
+    #[inline]
+    fn post_operation(self, engine: &mut RankEngine, now: Time, operations: &mut PendingOperations) {
+        match self {
+            Self::ShortSend(send) => engine.post_short_send(now, send),
+            Self::Send(send, request, envelope) => {
+                if envelope.length > MAX_UNRECEIVED_LENGTH {
+                    request.set_send_sequence(engine.get_next_sequence(send.destination));
+                }
+                operations.insert(engine.post_send(now, send).0, PendingOperation::Send(request, envelope));
+            }
+            Self::Receive(receive, request) => {
+                add_receive(operations, engine.post_receive(now, receive), Target::Request(request));
+            }
+        }
+    }
+}
+
 /// The results of the engine's events.
 #[derive(Default)]
 struct Outcomes {
-    /// By [`OperationId`].
-    operations: SequenceMap<PendingOperation>,
+    operations: PendingOperations,
     join_obstacle: Option<String>,
     join_result: Option<Result<Run, JoinError>>,
     failures: Vec<Failure>,
@@ -67,7 +121,7 @@ struct Shared {
     outcomes: Mutex<Outcomes>,
     /// The length of `Outcomes::operations`.
     operation_count: AtomicUsize,
-    receive_queue: ReceiveQueue<(ReceiveRequest, Request)>,
+    post_queue: PostQueue<Post>,
     failure_count: AtomicUsize,
     /// Whether a thread waits for a relay to confirm its abort.
     is_aborting: AtomicBool,
@@ -92,19 +146,28 @@ impl Shared {
         }
     }
 
-    fn add_operation(&self, id: OperationId, operation: PendingOperation) {
-        if let PendingOperation::Receive(target) = &operation {
-            target.get_request().set_receive_id(Path::WideArea, id.0);
-        }
+    /// Calls `update` with the pending operations.
+    #[inline]
+    fn update_operations(&self, update: impl FnOnce(&mut PendingOperations)) {
         let operations = &mut self.outcomes.lock().operations;
-        operations.insert(id.0, operation);
+        update(operations);
         self.operation_count.store(operations.len(), Ordering::Relaxed);
     }
 
-    fn post_queued_receives(&self, engine: &mut RankEngine, now: Time) {
-        self.receive_queue.drain_entries(|(receive, request)| {
-            self.add_operation(engine.post_receive(now, receive), PendingOperation::Receive(Target::Request(request)));
+    fn post_batch(&self, engine: &mut RankEngine, now: Time, mut batch: Drain<Post>) {
+        self.update_operations(|operations| {
+            batch.as_slice().iter().take(PREFETCH_DISTANCE).for_each(Post::prefetch_state);
+            while let Some(post) = batch.next() {
+                batch.as_slice().get(PREFETCH_DISTANCE - 1).inspect(|post| post.prefetch_state());
+                post.post_operation(engine, now, operations);
+            }
         });
+    }
+
+    fn drain_post_queue(&self, engine: &mut RankEngine, now: Time) {
+        if let Some(deadline) = self.post_queue.drain_entries(now, |batch| self.post_batch(engine, now, batch)) {
+            engine.request_timeout(deadline);
+        }
     }
 
     fn drain_events(&self, engine: &mut RankEngine) {
@@ -130,14 +193,15 @@ impl Shared {
                 RankEvent::Joined { run_id, contacts } => outcomes.join_result = Some(Ok(Run { id: run_id, contacts })),
                 RankEvent::JoinFailed(error) => outcomes.join_result = Some(Err(error)),
                 RankEvent::SendCompleted { operation, result, buffer } => {
-                    let Some(PendingOperation::Send(request, envelope)) = outcomes.operations.remove(&operation.0)
+                    let Some(PendingOperation::Send(request, envelope)) =
+                        take_operation(&mut outcomes.operations, operation)
                     else {
                         unreachable!("a send completes once")
                     };
                     request.set_completion_at(*time, result.map(|()| envelope), buffer);
                 }
                 RankEvent::ReceiveCompleted { operation, result, buffer } => {
-                    match outcomes.operations.remove(&operation.0) {
+                    match take_operation(&mut outcomes.operations, operation) {
                         Some(PendingOperation::Receive(Target::Request(request))) => {
                             request.set_completion_at(*time, result, buffer)
                         }
@@ -182,6 +246,8 @@ fn touch_pages(buffer: &dyn SendBuffer, length: u64) {
 /// Both block all signals, and call nothing of the application's but its buffers, gates and wakers.
 pub struct WideAreaEndpoint {
     rank: u32,
+    world_size: u32,
+    budgets: Arc<MessageBudgets>,
     driver: Arc<Driver<RankEngine>>,
     shared: Arc<Shared>,
 }
@@ -207,12 +273,13 @@ impl WideAreaEndpoint {
         farlink_config::preload::remove_join_marker()?;
         let mut engine = RankEngine::new(read_clock(), job.clone(), rank_options);
         engine.set_contact_source(contact_source);
+        let budgets = engine.get_budgets();
         let (outcomes, failure_count, is_aborting, needs_notification, has_encoding_job, encoder, probe_cache) =
             Default::default();
         let shared = Arc::new(Shared {
             outcomes,
             operation_count: AtomicUsize::new(0),
-            receive_queue: ReceiveQueue::default(),
+            post_queue: PostQueue::default(),
             failure_count,
             is_aborting,
             is_job_closed: AtomicBool::new(false),
@@ -224,7 +291,7 @@ impl WideAreaEndpoint {
         });
         let hook_shared = shared.clone();
         let hook = move |engine: &mut RankEngine, now: Time| {
-            hook_shared.post_queued_receives(engine, now);
+            hook_shared.drain_post_queue(engine, now);
             hook_shared.drain_events(engine);
         };
         let driver_options = DriverOptions::new(job.clone(), &secret);
@@ -255,7 +322,7 @@ impl WideAreaEndpoint {
         if job.compression {
             shared.encoder.start_thread(driver.clone())?;
         }
-        Ok((Self { rank, driver, shared }, run))
+        Ok((Self { rank, world_size: job.get_world_size(), budgets, driver, shared }, run))
     }
 
     pub(crate) fn create_relay_lookup(&self) -> RelayLookup {
@@ -278,13 +345,20 @@ impl WideAreaEndpoint {
         Arc::new(move |report| driver.with_engine(|engine, _| report(engine)))
     }
 
-    pub(crate) fn get_budgets(&self) -> Arc<farlink_proto::MessageBudgets> {
-        self.with_engine(|engine, _| engine.get_budgets())
+    pub(crate) fn get_budgets(&self) -> Arc<MessageBudgets> {
+        self.budgets.clone()
     }
 
-    /// See [`RankEngine::try_send`].
-    pub(crate) fn try_send(&self, send: ShortSend) -> bool {
-        self.with_engine(|engine, now| engine.try_send(now, send))
+    /// See [`Endpoint::try_send`](crate::Endpoint::try_send).
+    #[inline]
+    pub(crate) fn try_send(&self, header: SendHeader, fill: impl FnOnce(&mut [u8])) -> bool {
+        let may_queue = self.may_queue_send() && header.destination < self.world_size;
+        let Some(send) = ShortSend::copy_message(&self.budgets, header, fill) else { return false };
+        if may_queue && let Some(mut entries) = self.shared.post_queue.lock_entries() {
+            entries.push(Post::ShortSend(send));
+            return true;
+        }
+        self.post_directly(|engine, now| engine.try_send(now, send))
     }
 
     /// Posts a send to a rank of another site.
@@ -296,37 +370,65 @@ impl WideAreaEndpoint {
             // The handler of a page fault may run for any time. Under the lock, it would stop the heartbeats.
             touch_pages(&*send.buffer, length);
         }
-        self.with_engine(|engine, now| {
-            if length > MAX_UNRECEIVED_LENGTH {
-                request.set_send_sequence(engine.get_next_sequence(send.destination));
-            }
-            let operation = engine.post_send(now, send);
-            self.shared.add_operation(operation, PendingOperation::Send(request.clone(), envelope));
-        });
+        // The caller needs the sequence number of a long send, and waits for a blocking one.
+        let may_queue = length <= MAX_UNRECEIVED_LENGTH && send.mode != SendMode::Blocking && self.may_queue_send();
+        self.post_request(Post::Send(send, request.clone(), envelope), may_queue);
         request
     }
 
     /// Posts a receive for messages from other sites.
     pub fn post_receive(&self, receive: ReceiveRequest) -> Request {
         let request = Request::new();
-        let Shared { receive_queue, operation_count, .. } = &*self.shared;
-        let is_queued = receive.gate.is_none()
-            && (receive_queue.is_in_use()
-                || (operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT
-                    && self.driver.is_engine_busy()));
-        if !is_queued {
-            self.post_targeted_receive(receive, Target::Request(request.clone()));
-        } else if receive_queue.push_entry((receive, request.clone())) {
-            self.driver.request_hook();
-        }
+        let may_queue = receive.gate.is_none();
+        self.post_request(Post::Receive(receive, request.clone()), may_queue);
         request
+    }
+
+    /// Returns whether a send cannot get an error that its posting call must report.
+    #[inline]
+    fn may_queue_send(&self) -> bool {
+        // Beside the queue's entries, the engine may lack those of a running drain.
+        self.shared.post_queue.is_open()
+            && self.get_failure_count() == 0
+            && self.budgets.has_room_for_sends(2 * MAX_ENTRY_COUNT + 1)
+    }
+
+    #[inline]
+    fn post_request(&self, post: Post, may_queue: bool) {
+        let Shared { post_queue, operation_count, .. } = &*self.shared;
+        let may_queue = may_queue && operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT;
+        if may_queue && let Some(mut entries) = post_queue.lock_entries() {
+            return entries.push(post);
+        }
+        self.post_directly(|engine, now| {
+            self.shared.update_operations(|operations| post.post_operation(engine, now, operations))
+        });
+    }
+
+    /// Like `with_engine`, but continues a burst of posts.
+    #[inline]
+    fn post_directly<T>(&self, post: impl FnOnce(&mut RankEngine, Time) -> T) -> T {
+        self.driver.with_engine(|engine, now| {
+            self.shared.drain_post_queue(engine, now);
+            let result = post(engine, now);
+            if engine.check_running().is_ok() {
+                self.shared.post_queue.record_post(now);
+            }
+            result
+        })
+    }
+
+    /// Passes the queued operations to the engine, which otherwise gets them within 0.25 ms.
+    #[inline]
+    pub(crate) fn flush_posts(&self) {
+        if self.shared.post_queue.is_open() {
+            self.with_engine(|_, _| ());
+        }
     }
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.
     pub fn cancel_receive(&self, request: &Request) {
-        if self.shared.receive_queue.is_in_use() {
-            self.with_engine(|_, _| ());
-        }
+        self.flush_posts();
         if let Some(id) = request.get_receive_id(Path::WideArea) {
             self.with_engine(|engine, now| engine.cancel_receive(now, OperationId(id)));
         }
@@ -437,6 +539,7 @@ impl WideAreaEndpoint {
 
     /// Waits until the receive has been offered every message that precedes one that the program has seen.
     pub(crate) fn wait_for_overtaken_messages(&self, request: &Request) {
+        self.flush_posts();
         let Some(id) = request.get_receive_id(Path::WideArea) else { return };
         self.wait_for_result(|engine| {
             let pattern = engine.get_pattern(OperationId(id));
@@ -457,11 +560,11 @@ impl WideAreaEndpoint {
         result.expect("the wait has no deadline")
     }
 
-    /// Runs `operation` on an engine that has every receive that was posted before.
+    /// Runs `operation` on an engine that has every operation that was posted before.
     #[inline]
     fn with_engine<T>(&self, operation: impl FnOnce(&mut RankEngine, Time) -> T) -> T {
         self.driver.with_engine(|engine, now| {
-            self.shared.post_queued_receives(engine, now);
+            self.shared.post_queue.close_queue(|batch| self.shared.post_batch(engine, now, batch));
             operation(engine, now)
         })
     }
@@ -487,7 +590,7 @@ impl WideAreaEndpoint {
 
     fn register_receive(&self, target: Target, post: impl FnOnce(&mut RankEngine, Time) -> OperationId) {
         self.with_engine(|engine, now| {
-            self.shared.add_operation(post(engine, now), PendingOperation::Receive(target));
+            self.shared.update_operations(|operations| add_receive(operations, post(engine, now), target));
         });
     }
 }

@@ -187,6 +187,34 @@ fn flood_keeps_its_order_among_copied_and_posted_sends_and_cancelled_receives() 
     assert_eq!(finalize_ranks(&endpoints), [CLEAN_REPORT; 2]);
 }
 
+/// No call follows the bursts, so only the progress threads can pass the last operations to the engines.
+#[test]
+fn burst_of_posts_completes_without_a_further_call_and_no_send_succeeds_after_a_failure() {
+    const MESSAGE_COUNT: u64 = 5000;
+    let deployment = Deployment::start_relays(&[1, 1], |_| {});
+    let endpoints = deployment.join_ranks();
+    let (sender, receiver) = (&endpoints[0], &endpoints[1]);
+    let try_send =
+        |payload: &[u8]| sender.try_send(create_header(1, payload), |packed| packed.copy_from_slice(payload));
+    let payloads = Vec::from_iter((0..MESSAGE_COUNT).map(|index| create_payload(index, index as usize % 256)));
+    let receives = Vec::from_iter(payloads.iter().map(|_| post_receive(receiver, 0, 0)));
+    let sends =
+        payloads.iter().filter(|payload| !try_send(payload)).map(|payload| post_send(sender, 1, 0, payload.clone()));
+    for request in Vec::from_iter(sends).iter().chain(&receives) {
+        while !request.is_complete() {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+    assert!(receives.iter().map(|request| wait_payload(receiver, request)).eq(payloads));
+
+    assert!((0..MESSAGE_COUNT).all(|_| try_send(&[1])));
+    receiver.revoke_job();
+    while sender.get_wide_area().get_failure_count() == 0 {
+        try_send(&[1]);
+    }
+    assert!(!(0..MESSAGE_COUNT).any(|_| try_send(&[1])));
+}
+
 #[test]
 fn direct_operations_keep_their_order_with_posted_ones() {
     let deployment = Deployment::start_relays(&[2], |job| job.receive_buffer = 1 << 20);

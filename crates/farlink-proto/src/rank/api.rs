@@ -28,7 +28,7 @@ pub trait SendBuffer: Any + Send + Sync {
         false
     }
 
-    /// Like `read_range`, for bytes that are not transmitted. It is called only while the send is being posted.
+    /// Like `read_range`, for bytes that are not transmitted. It is called only before the first other read.
     fn read_sample(&self, offset: u64, destination: &mut [u8]) {
         self.read_range(offset, destination);
     }

@@ -44,7 +44,9 @@ pub struct MessageBudgets {
     charged_envelope_count: AtomicU64,
     /// The sum of [`ReceiveCredit::unused_count`].
     unused_credit_count: AtomicU64,
+    /// The number of [`OutstandingSend`] values, and that of the wide-area path's sends, which only its engine writes.
     outstanding_send_count: AtomicUsize,
+    wide_area_send_count: AtomicUsize,
 }
 
 impl MessageBudgets {
@@ -73,6 +75,7 @@ impl MessageBudgets {
             charged_envelope_count: AtomicU64::new(0),
             unused_credit_count: AtomicU64::new(0),
             outstanding_send_count: AtomicUsize::new(0),
+            wide_area_send_count: AtomicUsize::new(0),
         }
     }
 
@@ -92,8 +95,18 @@ impl MessageBudgets {
     /// Fails if the rank has as many outstanding sends as it may.
     #[inline]
     pub fn check_send_limit(&self) -> Result<(), Error> {
-        let is_full = self.outstanding_send_count.load(Ordering::Relaxed) >= OUTSTANDING_SEND_LIMIT;
-        if is_full { Err(Error::TooManySends { limit: OUTSTANDING_SEND_LIMIT }) } else { Ok(()) }
+        if self.has_room_for_sends(1) { Ok(()) } else { Err(Error::TooManySends { limit: OUTSTANDING_SEND_LIMIT }) }
+    }
+
+    /// Returns whether the rank may have `count` more outstanding sends.
+    #[inline]
+    pub fn has_room_for_sends(&self, count: usize) -> bool {
+        self.outstanding_send_count.load(Ordering::Relaxed) + self.wide_area_send_count.load(Ordering::Relaxed) + count
+            <= OUTSTANDING_SEND_LIMIT
+    }
+
+    pub(crate) fn set_wide_area_send_count(&self, count: usize) {
+        self.wide_area_send_count.store(count, Ordering::Relaxed);
     }
 
     /// Counts a send as outstanding.

@@ -9,6 +9,7 @@ use super::compression::{find_job, finish_job, take_job};
 use super::membership::finalizer::{Finalizer, SiteOutcome};
 use super::send::inline_budget::ALWAYS_INLINE_LENGTH;
 use super::send::short::NewSend;
+use super::timers::Timer;
 use super::{EncodingJob, MessageBudgets, RankEngine};
 use crate::{Cause, Envelope, Failure, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages};
 
@@ -53,6 +54,11 @@ impl RankEngine {
         }
         self.batch_output(now);
         operation
+    }
+
+    /// Makes the driver call [`Engine::handle_timeout`](crate::Engine::handle_timeout) at `deadline` or earlier.
+    pub fn request_timeout(&mut self, deadline: Time) {
+        self.timers.schedule_timer(Timer::Batch, deadline);
     }
 
     /// Returns the sequence number that the next message to `destination` gets, for [`crate::create_cancellation`].
@@ -275,7 +281,8 @@ impl RankEngine {
         OperationId(self.next_operation)
     }
 
-    pub(crate) fn check_running(&self) -> Result<(), Error> {
+    /// Fails before the join has completed, and after finalize has begun.
+    pub fn check_running(&self) -> Result<(), Error> {
         if self.joiner.is_announced() && self.finalizer.is_none() { Ok(()) } else { Err(Error::NotRunning) }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::compression::FramePolicy;
 use super::membership::site_progress::SiteProgress;
 use super::membership::stall_watchdog::{LaneWatchdog, Waiting};
-use super::receive::arrival::{Arrival, ArrivedSegment};
+use super::receive::arrival::{Arrival, ArrivedSegment, Values};
 use super::receive::inbound::{Inbound, get_guaranteed_credit};
 use super::resources::PairResources;
 use super::send::control_window::{Attempt, ControlCharge};
@@ -212,33 +212,41 @@ impl Pair {
 
     /// Accepts the verified chunks of a frame. If one is damaged, the frame gets no acknowledgment.
     pub fn accept_chunks(&mut self, resources: &mut PairResources, arrival: Arrival) -> Result<(), WireError> {
-        let Arrival { route, segments, result, codec, .. } = arrival;
+        let Arrival { frame, route, mut segments, result, codec, .. } = arrival;
         resources.decoders.extend(codec.map(|(decoder, _)| decoder));
         let (mut refused, mut held, mut retained_step_counts) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, ArrivedSegment { segment, sink, mut values, earlier_steps, .. }) in segments.into_iter().enumerate()
+        for (index, ArrivedSegment { segment, range, sink, own_values, earlier_steps, .. }) in
+            segments.iter_mut().enumerate()
         {
-            if self.inbound.is_late_duplicate(&segment) {
+            if self.inbound.is_late_duplicate(segment) {
                 resources.statistics.duplicate_bytes += segment.chunk.as_ref().map_or(0, |chunk| chunk.length.into());
-                values.clear();
+                (*range, *own_values) = (0..0, None);
             }
-            let (sequence, offset) = (segment.sequence, segment.chunk.as_ref().map_or(0, |chunk| chunk.offset));
-            let is_resend = route.failure_count > 0 || self.inbound.find_held_range(sequence, offset).is_some();
+            let chunk = segment.chunk.as_ref();
+            let (sequence, offset) = (segment.sequence, chunk.map_or(0, |chunk| chunk.offset));
+            let reports_held_range = chunk.is_some_and(|chunk| u64::from(chunk.length) < segment.message_length)
+                && (route.failure_count > 0 || self.inbound.find_held_range(sequence, offset).is_some());
+            // Verification has given a retained chunk its own values.
+            let retained = chunk
+                .filter(|chunk| chunk.retained_step_count > 0)
+                .and_then(|chunk| Some((chunk, own_values.clone()?)));
+            let values = own_values.take().map_or(Values::InPayload(&frame.payload, range.clone()), Values::Owned);
             if self.inbound.is_rejected(sequence) {
                 refused.push(RefusedData::Rejected(sequence));
-            } else if !self.inbound.accept_data(resources, sequence, (offset, &values), sink.is_some()) {
+            } else if !self.inbound.accept_data(resources, sequence, (offset, values), sink.is_some()) {
                 refused.push(RefusedData::Deferred(sequence));
-            } else if let Some(chunk) = &segment.chunk
+            } else if let Some((chunk, values)) = retained
                 && let step_count @ 1.. = self.inbound.history.retain_chunk(
                     &mut resources.received_history,
                     (sequence, chunk),
                     values,
-                    earlier_steps,
+                    std::mem::take(earlier_steps),
                 )
             {
                 retained_step_counts.resize(index, 0);
                 retained_step_counts.push(step_count);
             }
-            if is_resend && segment.chunk.is_some_and(|chunk| u64::from(chunk.length) < segment.message_length) {
+            if reports_held_range {
                 held.extend(self.inbound.find_held_range(sequence, offset).map(|range| (sequence, range)));
             }
         }

@@ -24,7 +24,6 @@ struct State {
     /// The first bytes of the message, which are never again read from `buffer`. It covers `read_end`.
     copy: Option<Vec<u8>>,
     _charge: Option<Charge>,
-    is_buffered: bool,
 }
 
 fn extend_copy(copy: &mut Vec<u8>, buffer: &Buffer, end: u64) {
@@ -37,19 +36,25 @@ fn extend_copy(copy: &mut Vec<u8>, buffer: &Buffer, end: u64) {
 
 /// A send buffer that the operation shares with the endpoint.
 #[derive(Clone)]
-pub struct Source(Arc<RwLock<State>>);
+pub struct Source {
+    state: Arc<RwLock<State>>,
+    length: u64,
+    is_buffered: bool,
+}
 
 /// Frees the copy when the send completes, because nothing polls a freed request then.
 impl Wake for Source {
     fn wake(self: Arc<Self>) {
-        self.0.write().copy = None;
+        self.state.write().copy = None;
     }
 }
 
 impl Source {
     /// `copy` replaces the whole of `buffer`.
     pub fn new(buffer: Buffer, copy: Option<Vec<u8>>, is_buffered: bool) -> Self {
-        Self(Arc::new(RwLock::new(State { buffer, read_end: AtomicU64::new(0), copy, _charge: None, is_buffered })))
+        let length = buffer.get_size();
+        let state = Arc::new(RwLock::new(State { buffer, read_end: AtomicU64::new(0), copy, _charge: None }));
+        Self { state, length, is_buffered }
     }
 
     /// Reads each byte of the buffer at most once more, and none after the message may have been received. The
@@ -64,7 +69,7 @@ impl Source {
 
     /// Copies the whole message if it fits an attached buffer, and returns whether it did.
     pub fn try_copy(&self, communicator_budget: &Arc<CopyBudget>) -> bool {
-        let mut state = self.0.write();
+        let mut state = self.state.write();
         let size = state.buffer.get_size();
         let charge =
             [communicator_budget, &PROCESS_BUDGET].iter().find_map(|budget| budget.try_charge(size + MESSAGE_OVERHEAD));
@@ -77,14 +82,14 @@ impl Source {
 
     /// Lets `read` access the program's buffer below `end`, unless the message has a copy. Several threads may do so at once.
     fn read_buffer<T>(&self, end: u64, read: impl FnOnce(&Buffer) -> T) -> Option<T> {
-        let state = self.0.read();
+        let state = self.state.read();
         state.read_end.fetch_max(end, Relaxed);
         state.copy.is_none().then(|| read(&state.buffer))
     }
 
     /// Copies the message up to `min_end` and `read_end`, unless it has a copy.
     fn create_copy(&self, min_end: u64) {
-        let mut state = self.0.write();
+        let mut state = self.state.write();
         if state.copy.is_some() {
             return;
         }
@@ -102,7 +107,7 @@ impl Source {
 
 impl SendBuffer for Source {
     fn get_length(&self) -> u64 {
-        self.0.read().buffer.get_size()
+        self.length
     }
 
     fn read_range(&self, offset: u64, destination: &mut [u8]) {
@@ -110,7 +115,7 @@ impl SendBuffer for Source {
         if self.read_buffer(end, |buffer| buffer.read_range(offset, destination)).is_some() {
             return;
         }
-        let State { buffer, copy, .. } = &mut *self.0.write();
+        let State { buffer, copy, .. } = &mut *self.state.write();
         let copy = copy.as_mut().expect("the copy remains until the send completes");
         extend_copy(copy, buffer, end);
         destination.copy_from_slice(&copy[offset as usize..end as usize]);
@@ -121,12 +126,12 @@ impl SendBuffer for Source {
     }
 
     fn is_buffered(&self) -> bool {
-        self.0.read().is_buffered
+        self.is_buffered
     }
 
     /// Leaves `read_end` unchanged unless the message has a copy, because the receiver gets no byte of a sample.
     fn read_sample(&self, offset: u64, destination: &mut [u8]) {
-        if let State { buffer, copy: None, .. } = &*self.0.read() {
+        if let State { buffer, copy: None, .. } = &*self.state.read() {
             return buffer.read_range(offset, destination);
         }
         self.read_range(offset, destination);

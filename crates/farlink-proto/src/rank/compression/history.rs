@@ -20,8 +20,10 @@ const MIN_MESSAGE_LENGTH: u64 = 4 << 10;
 const SAMPLE_LENGTH: u64 = 2 << 10;
 const MAX_SAMPLE_COUNT: u64 = 8;
 const BYTES_PER_SAMPLE: u64 = 64 << 10;
-/// After this many consecutive messages of noise, only one in this many small messages is sampled.
+/// After this many consecutive messages of noise, only one in this many small messages is sampled. The interval
+/// then grows with their number.
 const NOISE_SAMPLING_INTERVAL: u64 = 16;
+const MAX_NOISE_SAMPLING_INTERVAL: u64 = 128;
 /// Data that its neighboring values do not predict to this fraction of its size is noise.
 const MAX_SPATIAL_FRACTION: f32 = 0.97;
 /// A chunk that reaches this ratio without history, such as a constant region, is not retained.
@@ -96,9 +98,10 @@ impl History {
         }
         let noise_count = self.consecutive_noise_count;
         self.consecutive_noise_count += 1;
+        let interval = (noise_count / NOISE_SAMPLING_INTERVAL).next_power_of_two();
         let is_sampled = length > SMALL_MESSAGE_LENGTH
             || noise_count < NOISE_SAMPLING_INTERVAL
-            || noise_count.is_multiple_of(NOISE_SAMPLING_INTERVAL);
+            || noise_count.is_multiple_of(interval.clamp(NOISE_SAMPLING_INTERVAL, MAX_NOISE_SAMPLING_INTERVAL));
         let sample_count = (length / BYTES_PER_SAMPLE).clamp(1, MAX_SAMPLE_COUNT);
         let estimate_sample = |index: u64| {
             let offset = layout.align_down((length - SAMPLE_LENGTH) / (2 * sample_count) * (2 * index + 1) / 8 * 8);

@@ -1,6 +1,6 @@
 //! The chunks of a received frame, on their way from its payload to the receive buffers.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use farlink_codec::compression::{ChunkFormat, Decoder};
@@ -18,15 +18,44 @@ use crate::{Frame, WireError};
 /// One segment of the frame.
 pub(crate) struct ArrivedSegment {
     pub segment: Segment,
-    /// Its part of the frame's payload.
+    /// Its part of the frame's payload. It becomes empty if there is nothing to verify.
     pub range: Range<usize>,
     /// The steps that predict its chunk. `None` if there is nothing to verify: no chunk, or a late duplicate.
     pub reference: Option<Result<StepParts, WireError>>,
-    /// Present if the message had a receive when the frame arrived. The verified values are then written to it.
+    /// Whether the message had a receive when the frame arrived.
+    pub is_matched: bool,
+    /// Present if tasks may write to that receive. The verified values are then written to it.
     pub sink: Option<Sink>,
-    /// The verified values. Without `sink`, they keep at most an eighth more memory alive than their length.
-    pub values: Bytes,
+    /// The verified values, unless they are `range` of the payload. Without a receive, they keep at most an eighth more memory
+    /// alive than their length.
+    pub own_values: Option<Bytes>,
     pub earlier_steps: Steps,
+}
+
+/// The verified values of a chunk. Most are only read, and need no reference count.
+pub(crate) enum Values<'a> {
+    Owned(Bytes),
+    InPayload(&'a Bytes, Range<usize>),
+}
+
+impl Values<'_> {
+    pub fn into_bytes(self) -> Bytes {
+        match self {
+            Self::Owned(bytes) => bytes,
+            Self::InPayload(payload, range) => payload.slice(range),
+        }
+    }
+}
+
+impl Deref for Values<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Owned(bytes) => bytes,
+            Self::InPayload(payload, range) => &payload[range.clone()],
+        }
+    }
 }
 
 pub(crate) struct Arrival {
@@ -86,7 +115,10 @@ impl ArrivedSegment {
         byte_order: ByteOrder,
         codec: Option<&mut (Decoder, StepPool)>,
     ) -> Result<(), WireError> {
-        let Some((chunk, reference)) = self.segment.chunk.as_ref().zip(self.reference.take()) else { return Ok(()) };
+        let Some((chunk, reference)) = self.segment.chunk.as_ref().zip(self.reference.take()) else {
+            self.range = 0..0;
+            return Ok(());
+        };
         let format = ChunkFormat { layout: &self.segment.class.layout, offset: chunk.offset, byte_order };
         let (received, length) = (&payload[self.range.clone()], chunk.length as usize);
         let mut own_values = None;
@@ -110,13 +142,8 @@ impl ArrivedSegment {
             return Err(WireError("a chunk fails its CRC"));
         }
         self.sink.iter().for_each(|sink| sink.write_range(chunk.offset, values));
-        self.values = own_values.unwrap_or_else(|| {
-            if self.sink.is_some() || length + length / 8 >= PooledBuffer::compute_capacity(payload.len()) {
-                payload.slice(self.range.clone())
-            } else {
-                Bytes::copy_from_slice(received)
-            }
-        });
+        let needs_copy = || !self.is_matched && length + length / 8 < PooledBuffer::compute_capacity(payload.len());
+        self.own_values = own_values.or_else(|| needs_copy().then(|| Bytes::copy_from_slice(received)));
         Ok(())
     }
 }

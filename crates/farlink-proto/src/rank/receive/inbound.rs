@@ -5,7 +5,6 @@ use std::collections::hash_map::Entry;
 use std::num::NonZeroU64;
 use std::ops::Range;
 
-use bytes::Bytes;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
@@ -13,11 +12,11 @@ use crate::defect::Defect;
 use crate::rank::api::{Error, OperationId, RankEvent, ReceiveBuffer};
 use crate::rank::budgets::{MessageBudgets, ReceiveCredit};
 use crate::rank::compression::ReceivedHistory;
-use crate::rank::receive::arrival::ArrivedSegment;
+use crate::rank::receive::arrival::{ArrivedSegment, Values};
 use crate::rank::receive::byte_ranges::{ByteRanges, locate_part};
 use crate::rank::receive::deferred_cache::DeferredCache;
 use crate::rank::receive::early::EarlyMessages;
-use crate::rank::receive::sink::{Piece, Sink, StoreTask};
+use crate::rank::receive::sink::{MatchedBuffer, Pieces, StoreTask};
 use crate::rank::receive::storage::{Area, Storage};
 use crate::rank::resources::{PairResources, SMALL_MESSAGE_LENGTH};
 use crate::rank::task::{MIN_TASK_LENGTH, Work};
@@ -57,12 +56,12 @@ enum Destination {
     /// No decision has been needed yet.
     Undecided,
     /// Unmatched, and charged to the receive budget.
-    Stored(Area, Vec<Piece>),
+    Stored(Area, Pieces),
     /// Unmatched, and over the budget. The sender keeps the data.
     Deferred,
     Matched {
         operation: OperationId,
-        sink: Sink,
+        buffer: MatchedBuffer,
         /// Whether an earlier receive of its channel is incomplete.
         has_predecessor: bool,
         /// The sequence number of the next matched message of its channel.
@@ -83,8 +82,16 @@ struct Message {
 
 impl Message {
     /// Writes verified `pieces` to the receive at once, or in a task if they are long.
-    fn start_store(&mut self, resources: &mut PairResources, sequence: u64, pieces: Vec<Piece>) {
-        let Destination::Matched { sink, .. } = &self.destination else { unreachable!("the message has a receive") };
+    fn start_store(&mut self, resources: &mut PairResources, sequence: u64, pieces: Pieces) {
+        let Destination::Matched { buffer, .. } = &mut self.destination else {
+            unreachable!("the message has a receive")
+        };
+        let sink = match buffer {
+            MatchedBuffer::Exclusive(buffer) => {
+                return pieces.iter().for_each(|(offset, bytes)| buffer.write_range(*offset, bytes));
+            }
+            MatchedBuffer::Shared(sink) => sink,
+        };
         let length: u64 = pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         let mut store = StoreTask { peer: self.envelope.source, sequence, sink: sink.clone(), pieces };
         if length < MIN_TASK_LENGTH {
@@ -150,12 +157,14 @@ impl Inbound {
     /// Collects what the verification of `segment` needs. Its data is `range` of the frame's payload.
     pub fn prepare_segment(&mut self, segment: Segment, range: Range<usize>) -> ArrivedSegment {
         let chunk = segment.chunk.as_ref().filter(|_| !self.is_late_duplicate(&segment));
-        let sink = chunk.and_then(|_| match &self.messages.get(&segment.sequence)?.destination {
-            Destination::Matched { sink, .. } => Some(sink.clone()),
+        let buffer = chunk.and_then(|_| match &self.messages.get(&segment.sequence)?.destination {
+            Destination::Matched { buffer, .. } => Some(buffer),
             _ => None,
         });
-        let reference = chunk.map(|chunk| self.history.take_reference(chunk, sink.is_some()));
-        ArrivedSegment { segment, range, reference, sink, values: Bytes::new(), earlier_steps: Vec::new() }
+        let sink = if let Some(MatchedBuffer::Shared(sink)) = buffer { Some(sink.clone()) } else { None };
+        let is_matched = buffer.is_some();
+        let reference = chunk.map(|chunk| self.history.take_reference(chunk, is_matched));
+        ArrivedSegment { segment, range, reference, is_matched, sink, own_values: None, earlier_steps: Vec::new() }
     }
 
     /// Records the envelope of a segment, unless it is known.
@@ -232,7 +241,7 @@ impl Inbound {
         &mut self,
         resources: &mut PairResources,
         sequence: u64,
-        (offset, data): (u64, &Bytes),
+        (offset, data): (u64, Values),
         is_written: bool,
     ) -> bool {
         let Some(message) = self.messages.get_mut(&sequence) else {
@@ -242,7 +251,7 @@ impl Inbound {
         let length = message.envelope.length;
         if let Destination::Undecided = message.destination {
             message.destination = if self.storage.try_charge_payload(resources, Area::Common, length) {
-                Destination::Stored(Area::Common, Vec::new())
+                Destination::Stored(Area::Common, Pieces::new())
             } else {
                 resources.statistics.deferred_messages += 1;
                 // The notice that requests a synchronous message would complete its send.
@@ -255,7 +264,7 @@ impl Inbound {
         if let Destination::Deferred = message.destination {
             let (id, is_oldest) =
                 ((message.envelope.source, sequence), self.storage.find_deferred(0) == Some((sequence, length)));
-            let insert_chunk = |cache: &mut DeferredCache| cache.insert_chunk(id, length, is_oldest, (offset, data));
+            let insert_chunk = |cache: &mut DeferredCache| cache.insert_chunk(id, length, is_oldest, (offset, &data));
             resources.budgets.receive_budget.update_cache(length.min(SMALL_MESSAGE_LENGTH), insert_chunk);
             return false;
         }
@@ -265,13 +274,20 @@ impl Inbound {
         let range = offset..offset + data.len() as u64;
         let new_length: u64 = message.missing.iter_overlaps(&range).map(|part| part.end - part.start).sum();
         resources.statistics.duplicate_bytes += data.len() as u64 - new_length;
-        if let Destination::Stored(_, pieces) = &mut message.destination {
-            let parts = message.missing.iter_overlaps(&range);
-            // Most stored messages have one piece.
-            pieces.reserve_exact(usize::from(pieces.is_empty()));
-            pieces.extend(parts.map(|part| (part.start, data.slice(locate_part(offset, &part)))));
-        } else if !is_written {
-            message.start_store(resources, sequence, vec![(offset, data.clone())]);
+        match &mut message.destination {
+            Destination::Stored(_, pieces) if new_length == data.len() as u64 => {
+                pieces.push((offset, data.into_bytes()))
+            }
+            Destination::Stored(_, pieces) => {
+                let (parts, data) = (message.missing.iter_overlaps(&range), data.into_bytes());
+                pieces.extend(parts.map(|part| (part.start, data.slice(locate_part(offset, &part)))));
+            }
+            Destination::Matched { buffer: MatchedBuffer::Exclusive(buffer), .. } => {
+                let parts = message.missing.iter_overlaps(&range);
+                parts.for_each(|part| buffer.write_range(part.start, &data[locate_part(offset, &part)]));
+            }
+            _ if is_written => {}
+            _ => message.start_store(resources, sequence, Pieces::from_buf([(offset, data.into_bytes())])),
         }
         message.missing.remove_range(&range);
         self.complete_messages(resources, sequence);
@@ -296,7 +312,7 @@ impl Inbound {
     ) {
         let message = self.messages.get_mut(&sequence).expect("an unmatched message is retained");
         let envelope = message.envelope;
-        let mut pieces = Vec::new();
+        let mut pieces = Pieces::new();
         let is_behind = matches!(message.destination, Destination::Deferred | Destination::Stored(Area::ReadAhead, _));
         if let Destination::Stored(area, stored) = &mut message.destination {
             self.storage.release_payload(resources, *area, envelope.length);
@@ -311,9 +327,12 @@ impl Inbound {
         }
         let predecessor =
             is_ordered.then(|| self.last_matches.insert((envelope.context, envelope.tag), sequence)).flatten();
-        let (sink, has_predecessor) = (Sink::new(buffer, envelope), predecessor.is_some());
-        message.destination = Destination::Matched { operation, sink, has_predecessor, successor: None };
-        message.start_store(resources, sequence, pieces);
+        let (buffer, has_predecessor) =
+            (MatchedBuffer::new(buffer, envelope, message.missing.is_empty()), predecessor.is_some());
+        message.destination = Destination::Matched { operation, buffer, has_predecessor, successor: None };
+        if !pieces.is_empty() {
+            message.start_store(resources, sequence, pieces);
+        }
         self.record_consumption(sequence);
         if let Some(Message { destination: Destination::Matched { successor, .. }, .. }) =
             predecessor.and_then(|predecessor| self.messages.get_mut(&predecessor))
@@ -341,7 +360,7 @@ impl Inbound {
             message.missing = ByteRanges::default();
         }
         self.notices.push(if payload.is_some() { Notice::Delivered(sequence) } else { Notice::Matched(sequence) });
-        message.destination = Destination::Stored(area, Vec::from_iter(payload.map(|payload| (0, payload.into()))));
+        message.destination = Destination::Stored(area, Pieces::from_iter(payload.map(|payload| (0, payload.into()))));
         self.storage.remove_deferred(resources, sequence);
         true
     }
@@ -370,13 +389,13 @@ impl Inbound {
         let Some(Message { envelope, destination, .. }) = self.messages.remove(&sequence) else { return };
         self.storage.remove_deferred(resources, sequence);
         match destination {
-            Destination::Matched { operation, sink, .. } => {
+            Destination::Matched { operation, buffer, .. } => {
                 if let Entry::Occupied(entry) = self.last_matches.entry((envelope.context, envelope.tag))
                     && *entry.get() == sequence
                 {
                     entry.remove();
                 }
-                let (result, buffer) = (error.cloned().map_or(Ok(envelope), Err), sink.take_buffer());
+                let (result, buffer) = (error.cloned().map_or(Ok(envelope), Err), buffer.take_buffer());
                 resources.events.push_back(RankEvent::ReceiveCompleted { operation, result, buffer });
             }
             Destination::Stored(area, _) => self.storage.release_payload(resources, area, envelope.length),

@@ -9,6 +9,8 @@ use crate::rank::receive::inbound::Order;
 use crate::waits::MessageQueues;
 use crate::{Envelope, Matcher, Pattern};
 
+const PREFETCH_DISTANCE: usize = 8;
+
 /// A message and the receive that takes it.
 pub(crate) struct Match {
     pub source: u32,
@@ -99,6 +101,7 @@ impl Matching {
                 }
                 self.early.record_observation(key, overtaking, events);
             }
+            self.matcher.peek_receive(PREFETCH_DISTANCE).inspect(|next| farlink_codec::prefetch_value(&*next.buffer));
             let (operation, request) =
                 (OperationId(id), self.matcher.remove_receive(id).expect("the receive is posted"));
             if let Some(buffer) = accept_message((operation, request), envelope, events) {

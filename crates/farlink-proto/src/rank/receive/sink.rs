@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 
 use crate::Envelope;
 use crate::defect::Defect;
 use crate::rank::api::ReceiveBuffer;
 use crate::rank::receive::byte_ranges::{ByteRanges, locate_part};
+use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
 use crate::rank::task::MIN_TASK_LENGTH;
 
 /// Verified data of a message, with its offset.
@@ -81,12 +83,41 @@ impl Sink {
     }
 }
 
+/// Most messages have one piece.
+pub(crate) type Pieces = SmallVec<[Piece; 1]>;
+
+/// The buffer of a matched receive.
+pub(crate) enum MatchedBuffer {
+    /// The engine itself writes all of the message, which is short.
+    Exclusive(Box<dyn ReceiveBuffer>),
+    Shared(Sink),
+}
+
+impl MatchedBuffer {
+    /// `has_all_data` is whether the message needs no further frame.
+    pub fn new(mut buffer: Box<dyn ReceiveBuffer>, envelope: Envelope, has_all_data: bool) -> Self {
+        // A full frame of messages of `ALWAYS_INLINE_LENGTH` is below `MIN_TASK_LENGTH`.
+        if envelope.length > ALWAYS_INLINE_LENGTH && !(has_all_data && envelope.length < MIN_TASK_LENGTH) {
+            return Self::Shared(Sink::new(buffer, envelope));
+        }
+        buffer.begin_message(&envelope);
+        Self::Exclusive(buffer)
+    }
+
+    pub fn take_buffer(self) -> Box<dyn ReceiveBuffer> {
+        match self {
+            Self::Exclusive(buffer) => buffer,
+            Self::Shared(sink) => sink.take_buffer(),
+        }
+    }
+}
+
 /// Pieces of a message that were verified before it had a receive.
 pub(crate) struct StoreTask {
     pub peer: u32,
     pub sequence: u64,
     pub sink: Sink,
-    pub pieces: Vec<Piece>,
+    pub pieces: Pieces,
 }
 
 impl StoreTask {

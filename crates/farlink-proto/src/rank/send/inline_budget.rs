@@ -32,11 +32,18 @@ impl Default for InlineBudget {
 }
 
 impl InlineBudget {
-    /// Returns whether the payload is inline. `rank_capacity` is the link's capacity divided by the site's ranks.
-    pub fn try_consume(&mut self, now: Time, (context, tag): (u64, u32), length: u64, rank_capacity: u64) -> bool {
+    /// Returns whether the payload is inline. A rank's capacity is that of the link, divided by the site's ranks.
+    pub fn try_consume(
+        &mut self,
+        now: Time,
+        (context, tag): (u64, u32),
+        length: u64,
+        compute_rank_capacity: impl FnOnce() -> u64,
+    ) -> bool {
         if length <= ALWAYS_INLINE_LENGTH || length > MAX_INLINE_LENGTH {
             return length <= ALWAYS_INLINE_LENGTH;
         }
+        let rank_capacity = compute_rank_capacity();
         let rate =
             (rank_capacity / CAPACITY_DIVISOR).max(USEFUL_RANK_RATE.min(rank_capacity / MIN_CAPACITY_DIVISOR)).max(1);
         let convert_to_duration = |length: u64| Duration::from_secs_f64(length as f64 / rate as f64);
@@ -59,16 +66,16 @@ mod tests {
     #[test]
     fn flood_on_one_channel_leaves_another_channel_inline() {
         let mut budget = InlineBudget::default();
-        let inline_count = (0..100).filter(|_| budget.try_consume(Time(0), (0, 1), 1024, 1 << 20)).count();
+        let inline_count = (0..100).filter(|_| budget.try_consume(Time(0), (0, 1), 1024, || 1 << 20)).count();
         assert_eq!(inline_count, 8);
-        assert!(budget.try_consume(Time(0), (0, 2), 1024, 1 << 20));
-        assert!(budget.try_consume(Time(0) + Duration::from_secs(1), (0, 1), 1024, 1 << 20));
+        assert!(budget.try_consume(Time(0), (0, 2), 1024, || 1 << 20));
+        assert!(budget.try_consume(Time(0) + Duration::from_secs(1), (0, 1), 1024, || 1 << 20));
     }
 
     #[test]
     fn burst_does_not_grow_with_the_capacity() {
         let mut budget = InlineBudget::default();
-        let inline_count = (0..1000).filter(|_| budget.try_consume(Time(0), (0, 1), 1000, 1 << 30)).count();
+        let inline_count = (0..1000).filter(|_| budget.try_consume(Time(0), (0, 1), 1000, || 1 << 30)).count();
         assert_eq!(inline_count, 16);
     }
 }

@@ -81,9 +81,9 @@ impl Transmitter {
 
     pub fn add_message(&mut self, now: Time, pairs: &mut PairTable, connections: &RelayConnections, send: NewSend) {
         let (peer, channel, length) = send.describe_message();
-        let rank_capacity =
-            connections.get_link_report(peer).capacity / self.identity.get_own_site().ranks.len() as u64;
-        let is_inline = self.inline_budget.try_consume(now, channel, length, rank_capacity);
+        let compute_rank_capacity =
+            || connections.get_link_report(peer).capacity / self.identity.get_own_site().ranks.len() as u64;
+        let is_inline = self.inline_budget.try_consume(now, channel, length, compute_rank_capacity);
         if pairs.resources.outstanding_send_count == 0 {
             self.batcher.end_control_flood();
         }

@@ -119,11 +119,9 @@ impl Outbound {
 #[cfg(test)]
 mod tests {
     use farlink_codec::Layout;
-    use farlink_config::Job;
 
     use super::super::{ByteRanges, MIN_CHUNK_LENGTH, MessageClass, Pipeline, SendMode, Source};
     use super::*;
-    use crate::rank::budgets::MessageBudgets;
 
     /// Returns a compressible message of `length` bytes whose data below `start` was transmitted raw.
     fn create_message(layout: Layout, start: u64, length: u64) -> Message {
@@ -138,7 +136,6 @@ mod tests {
             mode: SendMode::Standard,
             source: Source::Pieces([].into()),
             charge: None,
-            _outstanding_send: MessageBudgets::new(&Job::new("chunks", "unused")).add_send(),
             pipeline: Some(Box::new(pipeline)),
             is_inline: false,
             is_envelope_acknowledged: false,

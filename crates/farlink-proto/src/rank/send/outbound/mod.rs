@@ -22,7 +22,7 @@ use self::overtaking::{EnvelopeProgress, MAX_PREDECESSOR_COUNT, Overtaker};
 pub(crate) use self::source::{CopyTask, EndedSend, Source};
 use crate::defect::Defect;
 use crate::rank::api::{Error, SendMode};
-use crate::rank::budgets::{CopyCharge, OutstandingSend};
+use crate::rank::budgets::CopyCharge;
 use crate::rank::compression::receiver_load::ReceiverLoad;
 use crate::rank::compression::{EncodedChunk, FramePolicy, History, Pipeline};
 use crate::rank::receive::byte_ranges::ByteRanges;
@@ -55,7 +55,6 @@ struct Message {
     source: Source,
     /// The part of the send budget that it uses, from the start of its copy.
     charge: Option<CopyCharge>,
-    _outstanding_send: OutstandingSend,
     /// Present if the data looks compressible.
     pipeline: Option<Box<Pipeline>>,
     /// Whether the data travels with the envelope on the control lane.
@@ -190,7 +189,6 @@ impl Outbound {
             mode,
             source,
             charge,
-            _outstanding_send: resources.budgets.add_send(),
             is_inline,
             is_envelope_acknowledged: false,
             is_deferred: false,
@@ -202,6 +200,7 @@ impl Outbound {
         self.messages.insert(sequence, message);
         self.unacknowledged_envelope_count += 1;
         resources.outstanding_send_count += 1;
+        resources.budgets.set_wide_area_send_count(resources.outstanding_send_count);
         resources.statistics.sent_messages += 1;
         let admitted = self.credit.add_message(channel);
         if is_overtaking {
@@ -217,8 +216,11 @@ impl Outbound {
     }
 
     fn update_progress(&mut self) -> EnvelopeProgress {
-        let first = self.messages.range(self.acknowledged_end..).find(|(_, message)| !message.is_envelope_acknowledged);
-        self.acknowledged_end = first.map_or(self.credit.get_next_sequence(), |(sequence, _)| sequence);
+        if self.messages.get(&self.acknowledged_end).is_none_or(|message| message.is_envelope_acknowledged) {
+            let mut messages = self.messages.range(self.acknowledged_end..);
+            let first = messages.find(|(_, message)| !message.is_envelope_acknowledged);
+            self.acknowledged_end = first.map_or(self.credit.get_next_sequence(), |(sequence, _)| sequence);
+        }
         EnvelopeProgress { acknowledged_end: self.acknowledged_end, credit: self.credit.get_credit() }
     }
 
@@ -326,6 +328,7 @@ impl Outbound {
         self.envelope_queue.remove(&message.get_queue_key());
         self.unacknowledged_envelope_count -= usize::from(!message.is_envelope_acknowledged);
         resources.outstanding_send_count -= 1;
+        resources.budgets.set_wide_area_send_count(resources.outstanding_send_count);
         if let Some(pipeline) = message.pipeline {
             self.compressible_count -= 1;
             self.history.finish_message(sequence, *pipeline);
