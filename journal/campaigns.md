@@ -62,6 +62,11 @@ Every launcher requests the deadline's signal for every site, under one id, so a
 `rank_timeout` is the timeout of the local path alone. Its detector needs no relay, so a cut or the loss of all relays cannot be taken for a dead node. Shortening the relays' timeout for
 single ranks was rejected for that reason: a rank that is unheard there may only have lost its gateways. A site without a surviving rank still takes `failure_timeout`, unless its batch system ends the step.
 
+Slurm does not share that timeout. With a node's `slurmd` paused too, the next `srun` was still waiting after 90 s: the old step keeps the processors of all its nodes until
+`SlurmdTimeout`. At its default of 300 s, 16 failures would cost 0.8% of a week. The earlier tests had missed that, because they paused only ranks, or marked the node as down.
+The command now gets the silent ranks, and the example starts an overlapping step on other nodes: 35.6 to 35.8 s after the pause, with a `rank_timeout` of 30 s.
+Placement stays in the script, because `launch` does not know the site's launcher.
+
 ## Measurements
 
 From the failure until the last site starts its next command. Real processes, 2 + 2 ranks, a development build, no added delay, and four cores of a busy machine.
@@ -75,7 +80,7 @@ A link adds one round trip, for the offers and the proposals.
 
 The last two rows precede the declaration of an ended attempt, which fails the other site's ranks without that wait.
 The default grace period of 3 s is what the target of 5 s leaves. A launcher that ignored SIGTERM added 10 s, so SIGKILL now follows after 0.5 s if
-another attempt is due. With 1 s, the simulated restart took 5.4 s. Open MPI has not signaled its ranks by then, so SIGKILL also goes to the command's descendants.
+another attempt is due. Such a restart took 13.6 s, and now 4.0 to 4.1 s. With 1 s, the simulated one took 5.4 s, scripts included. Open MPI has not signaled its ranks by then, so SIGKILL also goes to the command's descendants.
 
 Each of the two seeded tests passes 10,000 seeds (`FARLINK_CAMPAIGN_SEEDS`), and CI runs 300. They fail if origins are ignored, or if a site finishes without the others' reports.
 They did not notice a leftover checkpoint that keeps its old origin, which matters only after an incomplete listing, so that has a scripted test.

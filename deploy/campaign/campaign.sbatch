@@ -18,11 +18,11 @@ deadline_margin=10m
 
 site=${1:?the name of the site}
 shift
-# Add the --mpi option that the site's MPI needs. Slurm chooses among the nodes that are left.
 farlink launch --config job.toml --site "$site" --json --min-nodes "$node_count" --deadline-margin "$deadline_margin" \
   --list-checkpoints ./list_checkpoints.sh --discard-checkpoints ./discard_checkpoints.sh \
-  -- srun --nodes="$node_count" --ntasks="$rank_count" farlink exec -- "$@"
+  -- ./start_ranks.sh "$node_count" "$rank_count" "$@"
 status=$?
+rm -rf "nodes-$SLURM_JOB_ID"
 # After a deadline, or with too few nodes, every site continues in a new allocation.
 case $status in
   75 | 76) exec sbatch "$0" "$site" "$@" ;;

@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2154,SC2034
-# The cases of deploy/campaign under Slurm. Each compares the last checksum with that of an uninterrupted native run.
+# The cases of deploy/campaign under Slurm. Each that finishes compares the last checksum with that of an uninterrupted native run.
 
 # Arguments: the nodes of each job, and of its model. The sites share a directory and a cluster.
 prepare_campaign() {
@@ -118,7 +118,7 @@ fail_node_of_ocean() {
 }
 
 # The ocean's model needs two of its three nodes. Its script and its first rank have the one that does not fail.
-test_slurm_campaign_spare_node() {
+submit_campaign_with_spare_node() {
   mpi=mpich process_interface=pmi2 extra_node_count=4
   prepare_campaign 3 2
   sed -i 's/^#SBATCH --nodes=.*/& --nodelist=localhost/' ocean.sbatch
@@ -126,9 +126,28 @@ test_slurm_campaign_spare_node() {
   start_relays
   submit_campaign
   wait_for_attempt 1
+}
+
+test_slurm_campaign_spare_node() {
+  submit_campaign_with_spare_node
   fail_node_of_ocean
   wait_for_attempt 2
   fail_node_of_ocean
   wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*1 of the 2 nodes' cat ../atmosphere.log
   expect_native_checksum
+}
+
+# Stops the rank, its `farlink exec` and Slurm's two daemons, so Slurm gives the node up only after 5 minutes.
+pause_node_of_ocean() {
+  local pids=("$(< ocean-1.pid)")
+  for _ in exec slurmstepd; do pids+=($(($(ps -o ppid= -p "${pids[-1]}")))); done
+  kill -STOP "${pids[@]}" "$(< "../slurmd-$(< ocean-1.node).pid")"
+}
+
+test_slurm_campaign_silent_node() {
+  submit_campaign_with_spare_node
+  pause_node_of_ocean
+  wait_for_attempt 2
+  pause_node_of_ocean
+  wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*"attempt":3,' cat ../atmosphere.log
 }

@@ -1,7 +1,7 @@
 //! Why an attempt or a launch ends.
 
 use farlink_config::Job;
-use farlink_proto::{Cause, Failure};
+use farlink_proto::{Cause, Failure, RankSet};
 use serde::{Deserialize, Serialize};
 
 /// The cause of an end. Each `site` is an index into `Job::sites`.
@@ -39,12 +39,12 @@ pub struct Outcome {
     pub message: String,
 }
 
-/// Returns whether `failure` is that of a rank that no longer answers, and whose exit nobody has seen.
-pub(crate) fn has_silent_rank(failure: &Failure) -> bool {
+/// Returns the world ranks that no longer answer according to `failure`, and whose exits nobody has seen.
+pub(crate) fn find_silent_ranks(failure: &Failure) -> RankSet {
     match &failure.cause {
-        Cause::Silent { .. } => true,
-        Cause::Unreachable { sites: [first, second], .. } => first == second,
-        _ => false,
+        Cause::Silent { ranks, .. } => ranks.clone(),
+        Cause::Unreachable { destination, sites: [first, second], .. } if first == second => (*destination).into(),
+        _ => RankSet::default(),
     }
 }
 

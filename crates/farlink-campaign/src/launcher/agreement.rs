@@ -41,7 +41,7 @@ impl Launcher {
         let is_last_running = self.history.get_last_attempt().is_some_and(|attempt| attempts.contains(&attempt));
         // A file system drops the locks of a silent node, which may still return. That doubt ends with the allocation:
         // a model that writes one checkpoint in each would otherwise never progress.
-        preparation.earlier_ranks = Some(if is_last_running || self.has_silent_rank {
+        preparation.earlier_ranks = Some(if is_last_running || !self.silent_ranks.is_empty() {
             EarlierRanks::MayRun
         } else if attempts.is_empty() && self.started_count == 0 {
             EarlierRanks::AllEnded
@@ -167,10 +167,13 @@ impl Launcher {
         let Preparation { attempt, newest_checkpoint, earlier_ranks, .. } = preparation;
         let earlier_ranks = earlier_ranks.expect("`handle_running_attempts` has requested the listing");
         self.history.begin_attempt(attempt, listing, newest_checkpoint, earlier_ranks);
-        self.has_silent_rank = false;
         (self.started_count, self.status.is_running) = (self.started_count + 1, true);
         self.phase = Phase::Attempting(AttemptState::new(now, attempt));
-        self.actions.push_back(Action::StartAttempt(attempt, self.history.clone()));
+        self.actions.push_back(Action::StartAttempt(
+            attempt,
+            self.history.clone(),
+            std::mem::take(&mut self.silent_ranks),
+        ));
     }
 
     /// Returns the outcome if another launcher of this site has precedence. Its notice names this launcher, so it is not

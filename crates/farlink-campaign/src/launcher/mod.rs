@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_config::{Job, format_duration};
-use farlink_proto::{CampaignRequest, CampaignView, Notice, SignalRequest, Time};
+use farlink_proto::{CampaignRequest, CampaignView, Notice, RankSet, SignalRequest, Time};
 
 use self::agreement::{Agreement, Preparation};
 use self::attempt::AttemptState;
 pub use self::attempt::FINAL_KILL_DELAY;
-use crate::outcome::has_silent_rank;
+use crate::outcome::find_silent_ranks;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
 use crate::{Attempt, History, Outcome, OutcomeKind};
@@ -71,7 +71,8 @@ pub enum Action {
     /// Remove what follows the attempt's checkpoint, and then continue as for `ListCheckpoints`.
     DiscardCheckpoints(Attempt),
     /// Save the history durably, then start the command, and call [`Launcher::handle_exit`] once it has ended.
-    StartAttempt(Attempt, History),
+    /// The set has the world ranks that were declared silent in this launcher's last attempt.
+    StartAttempt(Attempt, History, RankSet),
     /// End the command.
     TerminateAttempt {
         /// Why it must end.
@@ -126,8 +127,8 @@ pub struct Launcher {
     started_count: u32,
     /// The last attempt that is known to be over at this site, also if an earlier launcher has started it.
     ended_attempt: Option<Attempt>,
-    /// Whether a rank of this launcher's last attempt was declared silent.
-    has_silent_rank: bool,
+    /// The world ranks of this launcher's last attempt that were declared silent.
+    silent_ranks: RankSet,
     /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
     /// The last notice, its status and when it was made.
@@ -154,7 +155,7 @@ impl Launcher {
             member_ids: Vec::new(),
             started_count: 0,
             ended_attempt: None,
-            has_silent_rank: false,
+            silent_ranks: RankSet::default(),
             repeated_failures: None,
             publication: None,
             stored_sequence: 0,
@@ -181,7 +182,7 @@ impl Launcher {
         let Phase::Attempting(state) = &mut self.phase else { return };
         if let Some((_, run_log)) = view.run.as_ref().filter(|(label, _)| *label == state.attempt.create_label()) {
             state.record_run_log(&self.settings.job, run_log);
-            self.has_silent_rank |= run_log.failures.iter().any(has_silent_rank);
+            run_log.failures.iter().for_each(|failure| self.silent_ranks.insert_all(&find_silent_ranks(failure)));
         }
         // An answer that has waited during a pause of this process makes an earlier run seem recent.
         if now - self.poll_time <= NOTICE_INTERVAL {

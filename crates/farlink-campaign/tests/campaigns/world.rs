@@ -347,7 +347,7 @@ impl World {
                 site.disk.retain(|step, _| *step <= attempt.checkpoint);
                 process.listing_time = Some(end_time);
             }
-            Action::StartAttempt(attempt, history) => {
+            Action::StartAttempt(attempt, history, _) => {
                 assert_eq!(*self.attempts_by_id.entry(attempt.id).or_insert(attempt), attempt);
                 assert!(process.attempts.iter().all(|(_, earlier)| earlier.number < attempt.number));
                 (site.record, process.command) = (history, Some(Command::new(attempt)));

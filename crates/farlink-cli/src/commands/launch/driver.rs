@@ -10,7 +10,7 @@ use anyhow::Context;
 use farlink_campaign::{Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Outcome, Settings};
 use farlink_config::{Job, LABEL_VARIABLE, Secret};
 use farlink_net::read_clock;
-use farlink_proto::Time;
+use farlink_proto::{RankSet, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::Arguments;
@@ -27,6 +27,8 @@ use crate::commands::operator::escape_controls;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter wait for other sites is not logged.
 const WAIT_LOG_DELAY: Duration = Duration::from_secs(2);
+/// Keeps `FARLINK_SILENT_RANKS` below Linux's limit of 128 KiB for one variable.
+const MAX_SILENT_COUNT: usize = 10_000;
 /// `EX_TEMPFAIL` of sysexits.h, with which a command reports that its allocation has too few nodes.
 const TEMPORARY_FAILURE_CODE: i32 = 75;
 
@@ -100,7 +102,9 @@ impl<'a> Driver<'a> {
                     Action::DiscardCheckpoints(attempt) => {
                         self.start_checkpoint_step(CheckpointStep::Discard, Some(attempt))
                     }
-                    Action::StartAttempt(attempt, history) => self.start_attempt(attempt, history),
+                    Action::StartAttempt(attempt, history, silent_ranks) => {
+                        self.start_attempt(attempt, history, &silent_ranks)
+                    }
                     Action::TerminateAttempt { reason, kill_delay } => {
                         tracing::warn!("ending the command: {}", escape_controls(&reason.message));
                         self.attempt_command.iter_mut().for_each(|group| group.terminate_group(kill_delay));
@@ -214,7 +218,7 @@ impl<'a> Driver<'a> {
         self.launcher.handle_listing(read_clock(), Err(error));
     }
 
-    fn start_attempt(&mut self, attempt: Attempt, history: History) {
+    fn start_attempt(&mut self, attempt: Attempt, history: History, silent_ranks: &RankSet) {
         if attempt.number == 1 && attempt.checkpoint > 0 {
             tracing::warn!(
                 "no site has a campaign record such as {:?}, so a new campaign adopts the listed checkpoints as matching",
@@ -230,10 +234,13 @@ impl<'a> Driver<'a> {
         self.attempts.push(attempt.into());
         self.nodes.request_query();
         let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");
+        let site_ranks = &self.job.sites[self.site].ranks;
+        let silent_ranks = silent_ranks.iter_ranks().filter(|rank| site_ranks.contains(rank)).take(MAX_SILENT_COUNT);
+        let indices = Vec::from_iter(silent_ranks.map(|rank| (rank - site_ranks.start).to_string()));
+        let mut command = self.create_command(program, Some(attempt));
+        command.args(program_arguments).env("FARLINK_SILENT_RANKS", indices.join(" "));
         let result = self.record.save_history(history).and_then(|()| {
-            let result =
-                ProcessGroup::spawn_command(self.create_command(program, Some(attempt)).args(program_arguments));
-            result.with_context(|| format!("cannot run {program:?}"))
+            ProcessGroup::spawn_command(&mut command).with_context(|| format!("cannot run {program:?}"))
         });
         match result {
             Ok(group) => (self.attempt_command, self.is_terminated) = (Some(group), false),
