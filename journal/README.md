@@ -131,6 +131,7 @@ Bugs:
 Decisions:
 
 - [The local path](local-path.md)
+- [The native channel](native-channel.md)
 
 Bugs:
 

@@ -53,6 +53,8 @@ class Job:
     site_sizes: tuple[int, int]
     has_threads: bool
     has_small_buffers: bool
+    # Whether each rank counts as a host, so that site-local messages use the native channel.
+    has_native_channel: bool
 
     @property
     def rank_count(self) -> int:
@@ -61,7 +63,12 @@ class Job:
 
 def get_job(seed: int) -> Job:
     batch = seed // BATCH_SIZE
-    return Job(SITE_SIZES[batch % len(SITE_SIZES)], has_threads=batch % 2 == 0, has_small_buffers=batch % 3 == 1)
+    return Job(
+        SITE_SIZES[batch % len(SITE_SIZES)],
+        has_threads=batch % 2 == 0,
+        has_small_buffers=batch % 3 == 1,
+        has_native_channel=batch % 4 in (1, 2),
+    )
 
 
 @dataclass(frozen=True)

@@ -107,6 +107,7 @@ class Launcher:
         """Returns the violations of each program, up to the first that ends the job."""
         ranks = range(job.rank_count)
         programs = programs[: next((index + 1 for index, item in enumerate(programs) if item.has_finalize), None)]
+        defaults = {"FARLINK_NATIVE_CHANNEL": "all" if job.has_native_channel else "on"}
         with tempfile.TemporaryDirectory(dir=self.interpreter.parent) as name:
             directory = Path(name)
             for rank in ranks:
@@ -115,7 +116,7 @@ class Launcher:
                 self.build_command(job, mode, seed, directory, len(programs)),
                 cwd=directory,
                 # With MALLOC_PERTURB_, glibc overwrites freed memory.
-                env=os.environ | {"TMPDIR": name, "MALLOC_PERTURB_": "165"},
+                env=defaults | os.environ | {"TMPDIR": name, "MALLOC_PERTURB_": "165"},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,

@@ -34,6 +34,7 @@ pub(crate) struct Connection {
     transport: Transport,
     /// The first error. The owner then reads the remaining records and removes the connection.
     pub error: Option<io::Error>,
+    pub written_byte_count: u64,
 }
 
 impl Connection {
@@ -41,13 +42,19 @@ impl Connection {
     pub(crate) fn new(handshake: Handshake, registry: &Registry, token: Token) -> io::Result<Self> {
         let Handshake { socket, peer, segment, .. } = handshake;
         let Some((producer, consumer, ring_capacity)) = segment else {
-            let mut connection = Self { peer, transport: Transport::Tcp(Box::default()), error: None };
+            let mut connection =
+                Self { peer, transport: Transport::Tcp(Box::default()), error: None, written_byte_count: 0 };
             connection.add_tcp_socket(socket, registry, token)?;
             return Ok(connection);
         };
         let fragment_length = SHARED_FRAGMENT_LENGTH.min(get_max_record_length(ring_capacity) - HEADER_LENGTH);
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { peer, transport: Transport::Shared { socket, producer, consumer, fragment_length }, error: None })
+        Ok(Self {
+            peer,
+            transport: Transport::Shared { socket, producer, consumer, fragment_length },
+            error: None,
+            written_byte_count: 0,
+        })
     }
 
     /// Continues a TCP connection on another socket.
@@ -206,10 +213,12 @@ impl RecordWriter for Connection {
 
     #[inline]
     fn write_record(&mut self, length: usize, fill: impl FnOnce(&mut [u8])) -> bool {
-        match &mut self.transport {
+        let is_written = match &mut self.transport {
             Transport::Shared { producer, .. } => producer.write_record(length, fill),
             Transport::Tcp(stream) => stream.write_record(length, fill),
-        }
+        };
+        self.written_byte_count += length as u64 * u64::from(is_written);
+        is_written
     }
 }
 

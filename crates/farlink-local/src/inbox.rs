@@ -11,7 +11,7 @@ use farlink_proto::{
 use rustc_hash::FxHashMap;
 
 use super::outbox::{PUSH_LIMIT, compute_charge};
-use super::record::Transfer;
+use super::record::{SendFlags, Transfer};
 use farlink_runtime_core::Path;
 use farlink_runtime_core::Target;
 
@@ -117,7 +117,7 @@ struct IncomingMessage {
     destination: Destination,
     /// Whether the message is in `Inbox::unpack_queue`, and so still charged to the budget.
     is_unpacking: bool,
-    is_buffered: bool,
+    flags: SendFlags,
 }
 
 impl IncomingMessage {
@@ -131,6 +131,8 @@ impl IncomingMessage {
 pub(crate) enum Reply {
     Request {
         sequence: u64,
+        /// Whether the native channel may write the payload to the receive.
+        is_direct: bool,
     },
     Reject {
         sequence: u64,
@@ -163,6 +165,11 @@ pub(crate) struct Inbox {
     completion_order: BTreeSet<(u32, u64, u32, u64)>,
     /// Announced messages that may be stored before they match, shortest first.
     deferred: BTreeSet<(u64, MessageKey)>,
+    /// Direct messages that were unmatched on arrival, each with the `tick` of that. They are not stored until they are
+    /// released, because a receive that follows soon saves three copies.
+    postponed: VecDeque<(u64, MessageKey)>,
+    /// The number of ticks of the native channel's timer.
+    pub tick: u64,
     /// Matched messages whose stored payload has steps left. They take turns.
     unpack_queue: VecDeque<(MessageKey, StoredPayload)>,
     budgets: Arc<MessageBudgets>,
@@ -183,6 +190,8 @@ impl Inbox {
             messages: FxHashMap::default(),
             completion_order: BTreeSet::new(),
             deferred: BTreeSet::new(),
+            postponed: VecDeque::new(),
+            tick: 0,
             unpack_queue: VecDeque::new(),
             reserve_step: budgets.receive_budget.get_capacity() / 8 / u64::from(MAX_LENGTH_BIT_COUNT),
             budgets,
@@ -310,7 +319,7 @@ impl Inbox {
         sequence: u64,
         envelope: Envelope,
         transfer: Transfer,
-        is_buffered: bool,
+        flags: SendFlags,
         payload: &[u8],
     ) -> io::Result<()> {
         let (source, length, is_pushed) = (envelope.source, envelope.length, transfer == Transfer::Pushed);
@@ -324,11 +333,15 @@ impl Inbox {
             received_length: 0,
             destination: Destination::Sender,
             is_unpacking: false,
-            is_buffered,
+            flags,
         };
         if let Some(mut receive) = self.take_receive(&envelope) {
             self.replies.push((source, Reply::Consumption));
-            self.replies.push(if is_pushed { credit } else { (source, Reply::Request { sequence }) });
+            self.replies.push(if is_pushed {
+                credit
+            } else {
+                (source, Reply::Request { sequence, is_direct: flags.is_direct })
+            });
             if payload.len() as u64 == length && self.completion_order.is_empty() {
                 receive.write_payload(0, payload);
                 receive.complete_receive(Ok(envelope));
@@ -342,14 +355,15 @@ impl Inbox {
         } else {
             let id = self.allocate_id();
             self.matcher.insert_message(id, envelope, sequence);
-            if transfer != Transfer::Synchronous && length <= PUSH_LIMIT && self.try_charge_message(length) {
-                self.replies.push(if is_pushed { credit } else { (source, Reply::Request { sequence }) });
-                message.destination = Destination::Budget(StoredPayload::with_capacity(length));
-            } else if is_pushed {
-                message.destination = Destination::Credit(Vec::with_capacity(length as usize));
-            } else if transfer == Transfer::Announced {
-                self.deferred.insert((length, key));
-                self.budgets.receive_budget.add_local_deferral(length);
+            match transfer {
+                Transfer::Pushed if self.try_charge_message(length) => {
+                    self.replies.push(credit);
+                    message.destination = Destination::Budget(StoredPayload::with_capacity(length));
+                }
+                Transfer::Pushed => message.destination = Destination::Credit(Vec::with_capacity(length as usize)),
+                Transfer::Announced if flags.is_direct => self.postponed.push_back((self.tick, key)),
+                Transfer::Announced => message.destination = self.store_or_defer(key, length),
+                Transfer::Synchronous => {}
             }
         }
         self.messages.insert(key, message);
@@ -379,6 +393,60 @@ impl Inbox {
         Ok(())
     }
 
+    /// Requests the payload of an unmatched message if it is short and fits the budget, and otherwise defers it.
+    fn store_or_defer(&mut self, key: MessageKey, length: u64) -> Destination {
+        if length <= PUSH_LIMIT && self.try_charge_message(length) {
+            self.replies.push((key.0, Reply::Request { sequence: key.1, is_direct: false }));
+            return Destination::Budget(StoredPayload::with_capacity(length));
+        }
+        self.deferred.insert((length, key));
+        self.budgets.receive_budget.add_local_deferral(length);
+        Destination::Sender
+    }
+
+    #[inline]
+    pub(crate) fn has_postponed_messages(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    /// Treats the postponed messages whose arrival tick `is_due` like any other announced one.
+    pub(crate) fn release_postponed_messages(&mut self, is_due: impl Fn(u64) -> bool) {
+        while let Some(&(tick, key)) = self.postponed.front() {
+            let message = self.messages.get(&key).filter(|message| matches!(message.destination, Destination::Sender));
+            if let Some(length) = message.map(|message| message.envelope.length) {
+                if !is_due(tick) {
+                    break;
+                }
+                let destination = self.store_or_defer(key, length);
+                self.messages.get_mut(&key).expect("the message is unmatched").destination = destination;
+            }
+            self.postponed.pop_front();
+        }
+    }
+
+    /// Returns whether a receive has matched a message of `source`, and is incomplete.
+    pub(crate) fn awaits_payload(&self, source: u32) -> bool {
+        self.completion_order.range((source, 0, 0, 0)..).next().is_some_and(|entry| entry.0 == source)
+    }
+
+    /// Returns the address and the length to which the native channel may write the payload of a matched message.
+    pub(crate) fn find_receive_memory(&self, key: MessageKey) -> Option<(usize, usize)> {
+        let IncomingMessage { envelope, destination: Destination::Receive(receive), .. } = self.messages.get(&key)?
+        else {
+            return None;
+        };
+        Some((receive.buffer.find_memory(envelope.length)?, envelope.length as usize))
+    }
+
+    /// Reports that the native channel has written the whole payload. The message is absent if its sender has failed.
+    pub(crate) fn complete_direct_receive(&mut self, key: MessageKey) {
+        if let Some(message) = self.messages.get_mut(&key) {
+            message.received_length = message.envelope.length;
+            let envelope = message.envelope;
+            self.complete_messages(key, &envelope);
+        }
+    }
+
     /// Returns whether `store_deferred_messages` would request a payload.
     pub(crate) fn can_store_deferred_message(&self) -> bool {
         self.deferred
@@ -401,7 +469,7 @@ impl Inbox {
             self.budgets.receive_budget.remove_local_deferral(length);
             let message = self.messages.get_mut(&key).expect("a deferred message is stored");
             message.destination = Destination::Budget(StoredPayload::with_capacity(length));
-            self.replies.push((key.0, Reply::Request { sequence: key.1 }));
+            self.replies.push((key.0, Reply::Request { sequence: key.1, is_direct: false }));
         }
     }
 
@@ -470,7 +538,7 @@ impl Inbox {
     }
 
     fn reject_message(&mut self, (source, sequence): MessageKey, message: &IncomingMessage) {
-        self.unreceived.add_message(sequence, &message.envelope, message.is_buffered);
+        self.unreceived.add_message(sequence, &message.envelope, message.flags.is_buffered);
         self.replies.extend([(source, Reply::Reject { sequence }), (source, Reply::Consumption)]);
     }
 
@@ -513,7 +581,7 @@ impl Inbox {
                 if self.deferred.remove(&(envelope.length, key)) {
                     self.budgets.receive_budget.remove_local_deferral(envelope.length);
                 }
-                self.replies.push((source, Reply::Request { sequence }));
+                self.replies.push((source, Reply::Request { sequence, is_direct: message.flags.is_direct }));
             }
             Destination::Receive(_) => unreachable!("a message matches once"),
         }

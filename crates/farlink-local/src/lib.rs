@@ -14,6 +14,7 @@ mod handshake;
 mod inbox;
 mod membership;
 mod monitor;
+mod native;
 mod outbox;
 mod progress;
 mod protocol;
@@ -37,7 +38,7 @@ mod sync {
 }
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{hint, io};
@@ -54,6 +55,9 @@ pub use self::connector::{RelayAnswers, RelayLookup};
 pub use self::contact::Listeners;
 use self::directory::Directory;
 use self::inbox::{MessageKey, Receive};
+pub use self::native::{
+    Activity, DIRECT_TAG_COUNT, DirectTransfer, MAX_PACKET_SIZE, NativeEvent, NativeOperation, Packet, PathByteCounts,
+};
 use self::progress::{ProgressThread, WAKER_TOKEN};
 use self::protocol::Protocol;
 pub use self::protocol::inspection::PathInspector;
@@ -82,6 +86,10 @@ struct PathCore {
     contender_count: AtomicUsize,
     /// Whether a send or a posted receive may be incomplete. A post sets it and the progress thread clears it, both under the lock.
     has_requests: AtomicBool,
+    /// Whether the front end of the native channel may have work. It changes under the lock.
+    has_native_work: AtomicBool,
+    /// The number of times that it has found no packet.
+    idle_poll_count: AtomicU64,
     waker: Waker,
     notifier: Arc<Notifier>,
 }
@@ -103,7 +111,9 @@ impl PathCore {
         let has_work = state.has_connection_work
             || !state.protocol.backlog.is_empty()
             || state.protocol.has_new_budget_timer()
+            || state.protocol.has_new_fallback_timer()
             || state.protocol.is_unpacking();
+        self.publish_native_work(&state);
         let wakes_thread = has_work && std::mem::take(&mut state.is_thread_idle);
         // A thread that is not counted yet evaluates its condition after it has taken the lock.
         let has_sleepers = state.sleeper_count > 0;
@@ -114,6 +124,11 @@ impl PathCore {
         if has_changed && has_sleepers {
             self.notifier.notify_all();
         }
+    }
+
+    #[inline]
+    fn publish_native_work(&self, state: &State) {
+        self.has_native_work.store(state.protocol.has_native_work(), Ordering::Relaxed);
     }
 
     #[cold]
@@ -128,6 +143,7 @@ pub struct LocalEndpoint {
     core: Arc<PathCore>,
     thread: Mutex<Option<JoinHandle<()>>>,
     ranks_per_processor: u32,
+    has_other_hosts: bool,
 }
 
 impl LocalEndpoint {
@@ -146,6 +162,7 @@ impl LocalEndpoint {
         farlink_net::raise_descriptor_limit(
             ((2 + 2 * listeners.contact.addresses.len()) * site_ranks.len() + SPARE_HANDSHAKE_COUNT) as u64,
         );
+        let has_other_hosts = contacts.host_rank_count < site_ranks.len();
         let directory = Directory::new(options.secret.clone(), rank, site_ranks, contacts)?;
         let host_rank_count = directory.host_rank_count;
 
@@ -154,6 +171,8 @@ impl LocalEndpoint {
             state: Mutex::new(State::new(Protocol::new(job, rank, contacts, budgets, Instant::now())?, Poll::new()?)),
             contender_count: AtomicUsize::new(0),
             has_requests: AtomicBool::new(false),
+            has_native_work: AtomicBool::new(false),
+            idle_poll_count: AtomicU64::new(0),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             notifier,
         });
@@ -161,7 +180,7 @@ impl LocalEndpoint {
         let progress = ProgressThread { core: core.clone(), poll, connector, watches_tcp: false };
         let thread = spawn_progress_thread("farlink-local", || progress.run_event_loop())?;
         let ranks_per_processor = host_rank_count.div_ceil(count_host_processors()) as u32;
-        Ok(Self { rank, core, thread: Mutex::new(Some(thread)), ranks_per_processor })
+        Ok(Self { rank, core, thread: Mutex::new(Some(thread)), ranks_per_processor, has_other_hosts })
     }
 
     /// Returns the number of the site's ranks for each processor of this host, rounded up.

@@ -10,7 +10,7 @@ use farlink_proto::{
 };
 use rustc_hash::FxHashMap;
 
-use super::record::{Control, RecordWriter, Transfer};
+use super::record::{Control, RecordWriter, SendFlags, Transfer};
 use farlink_runtime_core::Request;
 
 /// The longest message that is sent without waiting for the receiver's request.
@@ -74,7 +74,7 @@ struct OutgoingMessage {
     layout: Layout,
     envelope: Envelope,
     is_synchronous: bool,
-    is_buffered: bool,
+    flags: SendFlags,
     sequence: u64,
     /// The number of messages that entered `Outbox::streaming` before this one.
     streaming_number: u64,
@@ -129,11 +129,15 @@ pub(crate) struct Outbox {
     /// It also numbers the messages.
     pub envelope_credit: SendCredit,
     last_copied_sequence: Option<u64>,
+    /// The ordered ones, and the others, which never wait for them.
     controls: VecDeque<Control>,
+    site_controls: VecDeque<Control>,
     /// Messages whose envelopes are unwritten, in posting order.
     posted: VecDeque<OutgoingMessage>,
     /// Messages that wait for the peer's request, by sequence number.
     announced: FxHashMap<u64, OutgoingMessage>,
+    /// Direct messages whose buffer the native channel reads, by sequence number.
+    lent: FxHashMap<u64, OutgoingMessage>,
     /// Messages whose payload may be written: the short ones, and then the others.
     streaming: VecDeque<OutgoingMessage>,
     /// The keys of those messages, by sequence number.
@@ -157,6 +161,8 @@ impl Outbox {
             envelope_credit: SendCredit::new(guaranteed_envelope_count),
             last_copied_sequence: None,
             controls: VecDeque::new(),
+            site_controls: VecDeque::new(),
+            lent: FxHashMap::default(),
             posted: VecDeque::new(),
             announced: FxHashMap::default(),
             streaming: VecDeque::new(),
@@ -176,6 +182,7 @@ impl Outbox {
         send: SendRequest,
         envelope: Envelope,
         request: Request,
+        is_direct: bool,
         budgets: &Arc<MessageBudgets>,
     ) {
         if !self.has_messages() {
@@ -188,7 +195,7 @@ impl Outbox {
             request.set_send_sequence(sequence);
         }
         self.posted.push_back(OutgoingMessage {
-            is_buffered: buffer.is_buffered(),
+            flags: SendFlags { is_buffered: buffer.is_buffered(), is_direct },
             owner: Owner::Caller(request),
             _outstanding_send: budgets.add_send(),
             buffer,
@@ -229,6 +236,9 @@ impl Outbox {
         copy: &mut PartialCopy,
         budgets: &Arc<MessageBudgets>,
     ) -> CopyProgress {
+        if self.lent.contains_key(&sequence) {
+            return CopyProgress::Postponed;
+        }
         let message = match self.find_posted_index(sequence) {
             Some(index) => Some(&mut self.posted[index]),
             None => self.announced.get_mut(&sequence),
@@ -279,17 +289,22 @@ impl Outbox {
     }
 
     pub(crate) fn has_controls(&self) -> bool {
-        !self.controls.is_empty()
+        !(self.controls.is_empty() && self.site_controls.is_empty())
     }
 
     pub(crate) fn push_control(&mut self, control: Control) {
         self.record_count += u64::from(matches!(control, Control::Reject { .. }));
-        self.controls.push_back(control);
+        if control.is_ordered() { &mut self.controls } else { &mut self.site_controls }.push_back(control);
     }
 
     #[inline]
     pub(crate) fn count_sends(&self) -> usize {
-        self.posted.len() + self.announced.len() + self.streaming.len()
+        self.posted.len() + self.announced.len() + self.streaming.len() + self.lent.len()
+    }
+
+    /// Returns whether a send waits for credit or for room on the connection.
+    pub(crate) fn has_queued_sends(&self) -> bool {
+        !(self.posted.is_empty() && self.streaming.is_empty())
     }
 
     #[inline]
@@ -323,6 +338,18 @@ impl Outbox {
         }
     }
 
+    /// Returns the address and the length of a requested direct message, unless its buffer can no longer be lent.
+    pub(crate) fn lend_payload(&mut self, sequence: u64) -> Option<(usize, usize)> {
+        let message = self.announced.get(&sequence).filter(|_| !self.swaps_bytes)?;
+        let memory = (message.buffer.lend_memory()?, message.envelope.length as usize);
+        self.lent.extend(self.announced.remove_entry(&sequence));
+        Some(memory)
+    }
+
+    pub(crate) fn complete_direct_send(&mut self, sequence: u64) {
+        self.lent.remove(&sequence).into_iter().for_each(|message| message.complete_send(Ok(())));
+    }
+
     /// Fails a message that waits for a request. Returns false if the send has completed or will complete regardless.
     pub(crate) fn handle_rejection(&mut self, sequence: u64, error: &Error) -> bool {
         let Some(message) = self.announced.remove(&sequence) else { return false };
@@ -337,7 +364,7 @@ impl Outbox {
 
     /// Returns whether the peer has processed everything that can be sent now, and otherwise asks it to confirm that.
     pub(crate) fn poll_flush(&mut self) -> bool {
-        if !(self.posted.is_empty() && self.streaming.is_empty()) {
+        if self.has_queued_sends() {
             return false;
         }
         if self.flushed_record_count < self.record_count {
@@ -350,6 +377,12 @@ impl Outbox {
     /// Fails every incomplete send, and discards the control records.
     pub(crate) fn fail_sends(&mut self, error: &Error) {
         self.controls.clear();
+        self.site_controls.clear();
+        for (_, mut message) in self.lent.drain() {
+            // The native send never ends, and may still read a copy.
+            std::mem::forget(std::mem::replace(&mut message.buffer, Box::new(Vec::new())));
+            message.complete_send(Err(error.clone()));
+        }
         self.streaming_keys.clear();
         let announced = self.announced.drain().map(|(_, message)| message);
         for message in self.streaming.drain(..).chain(announced).chain(self.posted.drain(..)) {
@@ -372,7 +405,7 @@ impl Outbox {
             && charge <= self.credit
             && self.envelope_credit.is_admitted(self.get_next_sequence())
             && envelope.length <= writer.get_fragment_length() as u64
-            && writer.write_envelope(envelope, Transfer::Pushed, false, envelope.length as usize, fill);
+            && writer.write_envelope(envelope, Transfer::Pushed, SendFlags::default(), envelope.length as usize, fill);
         if is_written {
             self.credit -= charge;
             self.record_envelope(envelope.length);
@@ -382,16 +415,18 @@ impl Outbox {
         is_written
     }
 
-    /// Writes control records, then envelopes and fragments in turn. Returns whether it wrote anything.
+    /// Writes the control records that are not ordered. Returns whether it wrote any.
+    #[inline]
+    pub(crate) fn write_site_controls(&mut self, writer: &mut impl RecordWriter) -> bool {
+        write_controls(&mut self.site_controls, writer)
+    }
+
+    /// Writes the ordered control records, then envelopes and fragments in turn. Returns whether it wrote anything.
     #[inline]
     pub(crate) fn write_output(&mut self, writer: &mut impl RecordWriter) -> bool {
-        let mut has_written = false;
-        while let Some(control) = self.controls.front() {
-            if !writer.write_control(control) {
-                return has_written;
-            }
-            self.controls.pop_front();
-            has_written = true;
+        let mut has_written = write_controls(&mut self.controls, writer);
+        if !self.controls.is_empty() {
+            return has_written;
         }
         for _ in 0..RECORDS_PER_CALL {
             let is_envelope_due = self.has_admitted_envelope() && !self.is_fragment_due();
@@ -421,13 +456,13 @@ impl Outbox {
         let charge = compute_charge(message.envelope.length);
         let (transfer, length) = if message.is_synchronous {
             (Transfer::Synchronous, 0)
-        } else if message.envelope.length > PUSH_LIMIT || charge > self.credit {
+        } else if message.flags.is_direct || message.envelope.length > PUSH_LIMIT || charge > self.credit {
             (Transfer::Announced, 0)
         } else {
             (Transfer::Pushed, message.get_next_length(writer.get_fragment_length()))
         };
         let fill = |payload: &mut [u8]| message.read_payload(payload, self.swaps_bytes);
-        if !writer.write_envelope(&message.envelope, transfer, message.is_buffered, length, fill) {
+        if !writer.write_envelope(&message.envelope, transfer, message.flags, length, fill) {
             return false;
         }
         self.record_envelope(length as u64);
@@ -482,6 +517,13 @@ impl Outbox {
     }
 }
 
+#[inline]
+fn write_controls(controls: &mut VecDeque<Control>, writer: &mut impl RecordWriter) -> bool {
+    let count = controls.len();
+    while controls.pop_front_if(|control| writer.write_control(control)).is_some() {}
+    controls.len() < count
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Instant;
@@ -511,7 +553,7 @@ mod tests {
         let (request, buffer) = (Request::new(), Box::new(vec![0; length]));
         let send = SendRequest { destination: 1, context: 0, tag: 0, layout: Layout::BYTES, mode, buffer };
         let envelope = Envelope { source: 0, context: 0, tag: 0, length: length as u64 };
-        outbox.push_send(send, envelope, request.clone(), &MessageBudgets::new(&Job::new("outbox", "unused")));
+        outbox.push_send(send, envelope, request.clone(), false, &MessageBudgets::new(&Job::new("outbox", "unused")));
         request
     }
 

@@ -132,8 +132,9 @@ impl ProgressThread {
             }
         }
         state.check_sockets(now).into_iter().for_each(|peer| self.connector.start_size_test(peer));
-        let deadline = state.protocol.handle_timeout(now);
-        retry_time.map_or(deadline, |time| time.min(deadline))
+        let sample_front_end = || (self.core.idle_poll_count.load(Ordering::Relaxed), (state.get_activity)());
+        let tick_time = state.protocol.run_fallback_timer(now, sample_front_end);
+        retry_time.into_iter().chain(tick_time).fold(state.protocol.handle_timeout(now), Instant::min)
     }
 
     /// Runs passes until nothing moves, and returns how long the thread may then sleep.
@@ -155,6 +156,7 @@ impl ProgressThread {
                 has_progress = state.run_pass();
             }
             *has_changed |= has_progress;
+            self.core.publish_native_work(&state);
             if state.has_connection_work || state.protocol.has_new_timer() {
                 break;
             }

@@ -17,8 +17,9 @@ const KIND_SYNCHRONOUS: u32 = 3;
 const KIND_FRAGMENT: u32 = 4;
 const KIND_CONTROL: u32 = 5;
 const KIND_CONTACTS: u32 = 6;
-/// Marks the kind of an envelope whose send is buffered.
+/// The [`SendFlags`] in the kind of an envelope.
 const BUFFERED_FLAG: u32 = 1 << 8;
+const DIRECT_FLAG: u32 = 1 << 9;
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
@@ -41,13 +42,21 @@ pub(crate) enum Transfer {
     Synchronous,
 }
 
+/// The properties of a send that its receiver needs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SendFlags {
+    pub is_buffered: bool,
+    /// Whether a [`Control::DirectRequest`] may replace the [`Control::Request`].
+    pub is_direct: bool,
+}
+
 /// A decoded record. Sequence numbers are implicit: they count the envelopes from one sender.
 pub(crate) enum Record<'a> {
     /// A new message, and the first bytes of its payload.
     Envelope {
         envelope: Envelope,
         transfer: Transfer,
-        is_buffered: bool,
+        flags: SendFlags,
         payload: &'a [u8],
     },
     /// The next bytes of a message's payload.
@@ -58,6 +67,18 @@ pub(crate) enum Record<'a> {
     Control(Control),
     /// The next entries of the sender's [`ContactLog`](super::contact_log::ContactLog).
     Contacts(&'a [u8]),
+}
+
+impl Record<'_> {
+    /// Returns whether the record concerns messages. The native channel carries only these, and numbers them.
+    #[inline]
+    pub(crate) fn is_ordered(&self) -> bool {
+        match self {
+            Self::Envelope { .. } | Self::Fragment { .. } => true,
+            Self::Control(control) => control.is_ordered(),
+            Self::Contacts(_) => false,
+        }
+    }
 }
 
 /// A record without payload.
@@ -116,6 +137,65 @@ pub(crate) enum Control {
     Summary(Box<Summary>),
     /// A front end's token, which circulates also among ranks that are finalizing.
     Token(Box<[u8]>),
+    /// Like `Request`, after the start of a native receive with `tag`.
+    DirectRequest {
+        sequence: u64,
+        tag: u16,
+    },
+    Channel(ChannelControl),
+}
+
+impl Control {
+    /// See [`Record::is_ordered`].
+    pub(crate) fn is_ordered(&self) -> bool {
+        matches!(
+            self,
+            Self::Request { .. }
+                | Self::DirectRequest { .. }
+                | Self::Reject { .. }
+                | Self::RequestCredit
+                | Self::Credit { .. }
+                | Self::RecallCredit
+                | Self::ReturnCredit { .. }
+                | Self::EnvelopeCredit { .. }
+                | Self::Demand { .. }
+                | Self::Flush { .. }
+                | Self::FlushAcknowledgment { .. }
+        )
+    }
+}
+
+/// A record on TCP about the numbered records of the native channel.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ChannelControl {
+    /// The next ordered record on TCP has this index.
+    Seek {
+        index: u64,
+    },
+    /// Records below `end_index` are in packets, and have had no acknowledgment for a while.
+    Unacknowledged {
+        end_index: u64,
+        need: Need,
+    },
+    /// The records below `end_index` have been processed.
+    Acknowledgment {
+        end_index: u64,
+    },
+    /// Acknowledges too, and asks for all other records on TCP until a `Resume`.
+    Pause {
+        end_index: u64,
+    },
+    Resume,
+}
+
+/// How a rank depends on the delivery of its records.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Need {
+    None,
+    /// It has an incomplete operation with the peer.
+    Eventual,
+    /// It waits for something that should not depend on a call of the peer.
+    Prompt,
 }
 
 /// A failure, which is forwarded to the whole site.
@@ -155,7 +235,7 @@ pub(crate) trait RecordWriter {
         &mut self,
         envelope: &Envelope,
         transfer: Transfer,
-        is_buffered: bool,
+        flags: SendFlags,
         length: usize,
         fill: impl FnOnce(&mut [u8]),
     ) -> bool {
@@ -163,7 +243,8 @@ pub(crate) trait RecordWriter {
             Transfer::Pushed => KIND_PUSHED,
             Transfer::Announced => KIND_ANNOUNCED,
             Transfer::Synchronous => KIND_SYNCHRONOUS,
-        } | if is_buffered { BUFFERED_FLAG } else { 0 };
+        } | (BUFFERED_FLAG * u32::from(flags.is_buffered))
+            | (DIRECT_FLAG * u32::from(flags.is_direct));
         self.write_record(HEADER_LENGTH + length, |record| {
             fill(encode_header(record, kind, envelope.tag, envelope.context, envelope.length));
         })
@@ -204,7 +285,7 @@ fn encode_header(record: &mut [u8], kind: u32, tag: u32, identifier: u64, length
 #[inline]
 pub(crate) fn decode_record(source: u32, bytes: &[u8]) -> io::Result<Record<'_>> {
     let (header, payload) = Header::read_from_prefix(bytes).map_err(|_| io::Error::other("record has no header"))?;
-    let transfer = match header.kind.get() & !BUFFERED_FLAG {
+    let transfer = match header.kind.get() & !(BUFFERED_FLAG | DIRECT_FLAG) {
         KIND_PUSHED => Transfer::Pushed,
         KIND_ANNOUNCED => Transfer::Announced,
         KIND_SYNCHRONOUS => Transfer::Synchronous,
@@ -214,6 +295,7 @@ pub(crate) fn decode_record(source: u32, bytes: &[u8]) -> io::Result<Record<'_>>
         kind => return Err(io::Error::other(format!("record has the unknown kind {kind}"))),
     };
     let (context, tag, length) = (header.identifier.get(), header.tag.get(), header.length.get());
-    let is_buffered = header.kind.get() & BUFFERED_FLAG != 0;
-    Ok(Record::Envelope { envelope: Envelope { source, context, tag, length }, transfer, is_buffered, payload })
+    let [is_buffered, is_direct] = [BUFFERED_FLAG, DIRECT_FLAG].map(|flag| header.kind.get() & flag != 0);
+    let flags = SendFlags { is_buffered, is_direct };
+    Ok(Record::Envelope { envelope: Envelope { source, context, tag, length }, transfer, flags, payload })
 }

@@ -12,12 +12,15 @@ use super::connection::Connection;
 use super::connector::DialOptions;
 use super::handshake::Handshake;
 use super::monitor::{CONGESTION_SLACK, MAX_POSTPONEMENT};
+use super::native::Activity;
 use super::protocol::Protocol;
 use super::stall_reporter::StallReporter;
 use super::stream::{Directions, MIN_STALL_DURATION, StallTimer};
 
 /// A system call in every pass would delay shared-memory messages.
 const PASSES_PER_TCP_POLL: u8 = 8;
+/// The same while the native channel carries the messages.
+const PASSES_PER_IDLE_TCP_POLL: u8 = 128;
 /// The most records that a pass reads from one connection, so that it delays neither the others nor its caller.
 const RECORDS_PER_PASS: usize = 16;
 /// The least time between two calls of `check_sockets` that take effect, which make a system call for each socket.
@@ -47,6 +50,7 @@ pub(crate) struct State {
     pub failure_handler: Option<FailureHandler>,
     pub failure_reporter: Option<FailureReporter>,
     pub stall_reporter: StallReporter,
+    pub get_activity: fn() -> Activity,
     /// Whether the progress thread must attend to a connection, such as one that failed or has yet to be dialed.
     pub has_connection_work: bool,
     /// Whether the progress thread sleeps until a socket event or a slow timer.
@@ -75,6 +79,7 @@ impl State {
             failure_handler: None,
             failure_reporter: None,
             stall_reporter: StallReporter::default(),
+            get_activity: Activity::default,
             has_connection_work: false,
             is_thread_idle: false,
             has_polled: false,
@@ -87,7 +92,9 @@ impl State {
     #[inline]
     pub(crate) fn run_polling_pass(&mut self) -> bool {
         (self.has_polled, self.pass_count) = (true, self.pass_count.wrapping_add(1));
-        let has_tcp_events = self.pass_count.is_multiple_of(PASSES_PER_TCP_POLL) && self.poll_tcp_events();
+        let interval =
+            if self.protocol.expects_tcp_messages() { PASSES_PER_TCP_POLL } else { PASSES_PER_IDLE_TCP_POLL };
+        let has_tcp_events = self.pass_count.is_multiple_of(interval) && self.poll_tcp_events();
         // The progress thread will not see these events, so it must take over if this thread stops polling.
         self.has_connection_work |= has_tcp_events && self.is_thread_idle;
         self.run_pass() || has_tcp_events

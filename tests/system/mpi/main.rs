@@ -13,6 +13,7 @@ mod heap_profilers;
 mod known_issues;
 mod libraries;
 mod load_hook;
+mod native_channel;
 mod native_limits;
 mod native_resources;
 mod open_mpi_builds;

@@ -4,8 +4,9 @@ use crate::fixture::{Fixture, Mpi};
 use crate::{RETURNED_REFUSALS, SMALL_BUDGETS};
 
 /// Open MPI fails to start if it cannot use the selected transport.
-const OFI_OPTIONS: &str = "--mca pml cm --mca mtl ofi --mca mtl_ofi_provider_include 'tcp;ofi_rxm' -x FI_TCP_IFACE=lo";
-const UCX_OPTIONS: &str = "--mca pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any -x UCX_TLS=self,sm";
+pub const OFI_OPTIONS: &str =
+    "--mca pml cm --mca mtl ofi --mca mtl_ofi_provider_include 'tcp;ofi_rxm' -x FI_TCP_IFACE=lo";
+pub const UCX_OPTIONS: &str = "--mca pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any -x UCX_TLS=self,sm";
 
 fn run_program(mpi: Mpi, launcher_options: &'static str, source: &str, arguments: &[&str]) {
     let mut fixture = Fixture::new([mpi; 2], source, &[]);

@@ -41,6 +41,10 @@ impl Protocol {
             || self.blocking_sends.iter().any(|send| send.deadline.is_none() && !send.request.is_complete())
     }
 
+    pub(super) fn has_blocking_send(&self) -> bool {
+        self.blocking_sends.iter().any(|send| !send.request.is_complete())
+    }
+
     /// Runs the timers that are due, and returns the time at which the next one is.
     pub(super) fn run_budget_timers(&mut self, now: Instant) -> Option<Instant> {
         self.run_demand_timer(now);

@@ -1,6 +1,8 @@
 //! The local path's protocol between the ranks of a site. It performs no I/O, and reads no clock to decide anything.
 
 mod budgets;
+mod channel;
+mod fallback;
 pub(crate) mod inspection;
 mod push_credit;
 mod site;
@@ -19,6 +21,7 @@ use farlink_proto::{
 use rustc_hash::FxHashMap;
 
 use self::budgets::BlockingSend;
+use self::channel::{NativeChannel, NativePair};
 use self::push_credit::PushCredit;
 use super::contact_log::ContactLog;
 use super::inbox::{Inbox, MessageKey, Receive, Reply};
@@ -39,6 +42,10 @@ struct Peer {
     push_credit: PushCredit,
     envelope_credit: ReceiveCredit,
     subscription: Option<Subscription>,
+    /// Present once either rank has numbered its records for the native channel.
+    native_pair: Option<Box<NativePair>>,
+    /// False before the first connection.
+    is_on_other_host: bool,
     is_in_backlog: bool,
     is_connecting: bool,
     has_connected: bool,
@@ -59,11 +66,18 @@ impl Peer {
             next_incoming_sequence: farlink_proto::INITIAL_SEQUENCE,
             push_credit: PushCredit::default(),
             subscription: None,
+            native_pair: None,
+            is_on_other_host: false,
             is_in_backlog: false,
             is_connecting: false,
             has_connected: false,
             is_watched: false,
         })
+    }
+
+    #[inline]
+    fn numbers_records(&self, channel: &NativeChannel) -> bool {
+        self.is_on_other_host && (channel.is_open || self.native_pair.is_some())
     }
 
     fn has_messages(&self) -> bool {
@@ -105,6 +119,7 @@ pub(super) struct Protocol {
     is_recalling: bool,
     peers: FxHashMap<u32, Box<Peer>>,
     inbox: Inbox,
+    channel: NativeChannel,
     budgets: Arc<MessageBudgets>,
     /// Peers that have used all their envelope credit.
     blocked_peers: BTreeSet<u32>,
@@ -164,6 +179,7 @@ impl Protocol {
             is_recalling: false,
             peers: FxHashMap::default(),
             inbox: Inbox::new(budgets.clone()),
+            channel: NativeChannel::default(),
             budgets,
             blocked_peers: BTreeSet::new(),
             probed_patterns: BTreeSet::new(),
@@ -215,13 +231,14 @@ impl Protocol {
         if let Some(error) = error.or_else(|| self.budgets.check_send_limit().err()) {
             return request.set_completion(Err(error), send.buffer);
         }
+        let is_direct = self.is_direct(&send, envelope.length);
         self.schedule_peer(destination);
         let outbox = &mut self.peers.get_mut(&destination).expect("a scheduled peer has a state").outbox;
         if send.mode == SendMode::Blocking && self.budgets.can_ever_copy(envelope.length) {
-            outbox.push_send(send, envelope, request.clone(), &self.budgets);
+            outbox.push_send(send, envelope, request.clone(), is_direct, &self.budgets);
             self.add_blocking_send(destination, request);
         } else {
-            outbox.push_send(send, envelope, request, &self.budgets);
+            outbox.push_send(send, envelope, request, is_direct, &self.budgets);
             outbox.copy_blocked_send(&self.budgets);
         }
     }
@@ -252,9 +269,15 @@ impl Protocol {
         writer: &mut impl RecordWriter,
         fill: impl FnOnce(&mut [u8]),
     ) -> bool {
-        matches!(self.phase, Phase::Running)
-            && self.membership.find_peer_error(destination).is_none()
-            && self.get_peer(destination).outbox.write_directly(envelope, writer, fill)
+        let is_running = matches!(self.phase, Phase::Running) && self.membership.find_peer_error(destination).is_none();
+        let Some(peer) = self.peers.get_mut(&destination).filter(|_| is_running) else { return false };
+        if !peer.numbers_records(&self.channel) {
+            return peer.outbox.write_directly(envelope, writer, fill);
+        }
+        envelope.length < channel::MIN_DIRECT_LENGTH
+            && self.channel.write_numbered_records((destination, peer), writer, |outbox, writer| {
+                outbox.write_directly(envelope, writer, fill)
+            })
     }
 
     /// Returns whether a receive would be posted and wait, and no output waits for this thread.
@@ -279,7 +302,7 @@ impl Protocol {
         };
         let is_match = pattern.selects_envelope(&envelope) && self.inbox.can_bypass(&envelope);
         let is_whole = payload.len() as u64 == envelope.length && envelope.length <= capacity;
-        if !is_match || !is_whole || self.membership.has_failed(source) {
+        if !is_match || !is_whole || self.membership.has_failed(source) || self.get_peer(source).native_pair.is_some() {
             return None;
         }
         write(payload);
@@ -430,20 +453,32 @@ impl Protocol {
         if self.membership.has_failed(source) {
             return Ok(());
         }
-        match decode_record(source, bytes)? {
-            Record::Envelope { envelope, transfer, is_buffered, payload } => {
+        let record = decode_record(source, bytes)?;
+        match self.peers.get_mut(&source).and_then(|peer| peer.native_pair.as_mut()).filter(|_| record.is_ordered()) {
+            None => self.process_record(source, record),
+            Some(pair) => match pair.input.accept_tcp_record() {
+                true => self.process_record(source, record).and_then(|()| self.handle_due_packets(source)),
+                false => Ok(()),
+            },
+        }
+    }
+
+    #[inline]
+    fn process_record(&mut self, source: u32, record: Record) -> io::Result<()> {
+        match record {
+            Record::Envelope { envelope, transfer, flags, payload } => {
                 let peer = self.get_peer(source);
                 let sequence = peer.next_incoming_sequence;
                 peer.next_incoming_sequence += 1;
-                self.inbox.handle_envelope(sequence, envelope, transfer, is_buffered, payload)?;
-                if transfer == Transfer::Announced && envelope.length <= PUSH_LIMIT {
+                self.inbox.handle_envelope(sequence, envelope, transfer, flags, payload)?;
+                if transfer == Transfer::Announced && envelope.length <= PUSH_LIMIT && !flags.is_direct {
                     self.grant_push_credit(source);
                 }
                 self.queue_replies();
                 self.extend_envelope_credit(source);
             }
             Record::Fragment { sequence, payload } => self.inbox.handle_fragment((source, sequence), payload)?,
-            Record::Control(control) => self.handle_control(source, control),
+            Record::Control(control) => self.handle_control(source, control)?,
             Record::Contacts(entries) => {
                 if self.contacts.add_entries(entries)? {
                     self.schedule_subscribers();
@@ -474,6 +509,7 @@ impl Protocol {
             || (self.store_deadline.is_none() && self.inbox.can_store_deferred_message())
             || (!self.is_recalling && self.needs_recall())
             || self.has_new_budget_timer()
+            || self.has_new_fallback_timer()
             || self.membership.get_own_failure().is_some()
     }
 
@@ -493,7 +529,13 @@ impl Protocol {
     #[inline]
     pub(super) fn write_output(&mut self, rank: u32, writer: &mut impl RecordWriter) -> bool {
         let peer = self.peers.get_mut(&rank).expect("a backlog rank has a state");
-        let mut has_written = peer.outbox.write_output(writer);
+        let mut has_written = peer.outbox.write_site_controls(writer);
+        has_written |= match peer.numbers_records(&self.channel) {
+            true => self.channel.write_numbered_records((rank, peer), writer, |outbox, writer| {
+                writer.repeat_records() | outbox.write_output(writer)
+            }),
+            false => peer.outbox.write_output(writer),
+        };
         if let Some(subscription) = &mut peer.subscription {
             if let Some(offset) = &mut subscription.contact_offset {
                 let entries = self.contacts.get_entries(*offset, writer.get_fragment_length());
@@ -528,7 +570,9 @@ impl Protocol {
                 || sent.notice_count < membership.get_notices().len()
                 || sent.summary_version < membership.get_summary().0
         };
-        let has_output = peer.outbox.has_output() || peer.subscription.as_ref().is_some_and(is_behind);
+        let has_output = peer.outbox.has_output()
+            || peer.native_pair.as_ref().is_some_and(|pair| pair.output.has_tcp_output())
+            || peer.subscription.as_ref().is_some_and(is_behind);
         peer.is_in_backlog = has_output && (is_connected || needs_dial);
         if !peer.is_in_backlog {
             self.backlog.swap_remove(index);
@@ -536,8 +580,10 @@ impl Protocol {
         !peer.is_in_backlog
     }
 
-    fn handle_control(&mut self, source: u32, control: Control) {
+    fn handle_control(&mut self, source: u32, control: Control) -> io::Result<()> {
         match control {
+            Control::Channel(control) => return self.handle_channel_control(source, control),
+            Control::DirectRequest { sequence, tag } => self.handle_direct_request((source, sequence), tag),
             Control::Request { sequence } => self.schedule_peer(source).outbox.handle_request(sequence),
             Control::Reject { sequence } => {
                 let error = Error::PeerFinalized { rank: source };
@@ -578,6 +624,7 @@ impl Protocol {
             Control::Notice(notice) => self.add_notice(notice),
             Control::Summary(summary) => self.has_new_summary |= self.membership.add_summary(&summary),
         }
+        Ok(())
     }
 
     #[inline]
@@ -585,7 +632,11 @@ impl Protocol {
         for index in 0..self.inbox.replies.len() {
             let (rank, reply) = self.inbox.replies[index];
             let control = match reply {
-                Reply::Request { sequence } => Control::Request { sequence },
+                Reply::Request { sequence, is_direct: false } => Control::Request { sequence },
+                Reply::Request { sequence, is_direct: true } => {
+                    self.request_direct_payload((rank, sequence));
+                    continue;
+                }
                 Reply::Reject { sequence } => Control::Reject { sequence },
                 Reply::Consumption => {
                     self.get_peer(rank).envelope_credit.record_consumption();

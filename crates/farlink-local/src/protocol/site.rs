@@ -51,7 +51,9 @@ impl Protocol {
 
     /// Reports a new socket to `rank`.
     pub(crate) fn handle_connected(&mut self, rank: u32, is_swapped: bool) {
+        let is_on_other_host = self.is_on_other_host(rank);
         let peer = self.schedule_peer(rank);
+        peer.is_on_other_host = is_on_other_host;
         (peer.outbox.swaps_bytes, peer.is_connecting, peer.has_connected) = (is_swapped, false, true);
         if self.membership.has_failed(rank) || self.membership.is_site_finished() {
             // The peer learns that it has been excluded, or that this rank may exit.
@@ -279,6 +281,7 @@ impl Protocol {
             self.peers.retain(|rank, peer| {
                 let Some(error) = membership.find_failure(*rank) else { return true };
                 peer.outbox.fail_sends(&error);
+                (peer.native_pair, peer.is_on_other_host) = (None, false);
                 peer.envelope_credit.release_credit(&self.budgets);
                 peer.push_credit.reduce_charge(&self.budgets.receive_budget, u64::MAX);
                 self.blocked_peers.remove(rank);

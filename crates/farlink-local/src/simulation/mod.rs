@@ -4,6 +4,8 @@
 
 mod checker;
 mod known_issues;
+mod native;
+mod native_tests;
 mod network;
 mod partitions;
 mod program;

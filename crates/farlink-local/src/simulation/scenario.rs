@@ -7,6 +7,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::native::NativeScenario;
+
 /// The promised bound on an error after `failure_timeout`.
 pub(super) const ERROR_MARGIN: u64 = 3000;
 /// The end of a permanent fault.
@@ -82,6 +84,8 @@ pub(super) struct Scenario {
     pub pair_cut: Option<([usize; 2], u64)>,
     /// The time by which stalls of the live ranks may delay an error.
     pub stall_allowance: u64,
+    /// Present if the site has a native channel.
+    pub native: Option<NativeScenario>,
 }
 
 impl Scenario {

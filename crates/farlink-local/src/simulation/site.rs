@@ -7,11 +7,14 @@ use farlink_proto::{ContactTable, FinalizeReport, MessageBudgets};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::native::NativeLibrary;
 use super::network::{LATENCY, Network, StreamWriter};
 use super::program::Program;
 use super::scenario::{ERROR_MARGIN, Effect, Scenario};
 use super::wide_area::find_relayed_error;
+use crate::native::Activity;
 use crate::protocol::Protocol;
+use crate::record::{Record, decode_record};
 
 /// The time between two connection attempts, in milliseconds.
 const RETRY_INTERVAL: u64 = 100;
@@ -28,6 +31,7 @@ struct Rank {
     clock_lag: u64,
     /// Whether the process has died or exited.
     has_ended: bool,
+    idle_poll_count: u64,
 }
 
 impl Rank {
@@ -40,6 +44,7 @@ pub(super) struct Site<'a> {
     scenario: &'a Scenario,
     ranks: Vec<Rank>,
     network: Network,
+    library: Option<NativeLibrary>,
     random: ChaCha8Rng,
     origin: Instant,
     now: u64,
@@ -74,9 +79,11 @@ impl<'a> Site<'a> {
             clock_stop_count: 0,
             clock_lag: 0,
             has_ended: false,
+            idle_poll_count: 0,
         };
         let (ranks, random) = ((0..rank_count).map(create_rank).collect(), ChaCha8Rng::seed_from_u64(scenario.seed));
-        Self { scenario, ranks, network: Network::new(scenario.hosts.clone()), random, origin, now: 0 }
+        let library = scenario.native.as_ref().map(|native| NativeLibrary::new(native, scenario.seed));
+        Self { scenario, ranks, network: Network::new(scenario.hosts.clone()), library, random, origin, now: 0 }
     }
 
     /// Runs until no rank can act, or long after the last call. Returns each rank's program, and whether it is running.
@@ -175,20 +182,33 @@ impl<'a> Site<'a> {
     fn run_rank(&mut self, rank: usize) {
         let (clock, peers) = (self.read_clock(rank), 0..self.ranks.len());
         let mut delay = u64::MAX;
+        let (phase_end, activity) =
+            self.scenario.native.as_ref().map_or((u64::MAX, None), |native| native.find_phase(rank, self.now));
         if self.ranks[rank].is_listening() {
             peers.clone().for_each(|peer| self.check_socket(rank, peer));
             self.run_dials(rank);
             self.report_input_times(rank);
-            delay = (self.ranks[rank].protocol.handle_timeout(clock) - clock).as_millis() as u64;
+            let Rank { protocol, idle_poll_count, .. } = &mut self.ranks[rank];
+            *idle_poll_count += 100 * u64::from(activity.is_none());
+            let tick_time = protocol.run_fallback_timer(clock, || (*idle_poll_count, activity.unwrap_or_default()));
+            delay =
+                (tick_time.into_iter().fold(protocol.handle_timeout(clock), Instant::min) - clock).as_millis() as u64;
             peers.clone().for_each(|peer| self.read_records(rank, peer, self.now));
         }
         let Rank { protocol, program, .. } = &mut self.ranks[rank];
         protocol.update_operations();
         let has_joined = protocol.has_all_contacts();
         program.collect_completions(self.now);
+        let posted_count = program.posted_count;
         if has_joined {
+            self.library.iter().for_each(|_| protocol.open_native_channel());
             program.run_calls(self.scenario, protocol, self.now);
         }
+        let has_posted = program.posted_count > posted_count && activity != Some(Activity::Forwarding);
+        if has_joined && self.library.is_some() && (activity.is_none() || has_posted) {
+            self.run_front_end(rank, activity.is_none());
+        }
+        let protocol = &mut self.ranks[rank].protocol;
         protocol.update_operations();
         if !self.ranks[rank].is_listening() {
             peers.clone().for_each(|peer| self.close_socket(rank, peer));
@@ -207,8 +227,34 @@ impl<'a> Site<'a> {
         let socket_times = peers.filter(|_| self.ranks[rank].is_listening()).flat_map(|peer| {
             [self.network.find_arrival_time(rank, peer), ends[peer].dial_time, ends[peer].abort.map(|abort| abort.time)]
         });
-        let wake_time = socket_times.chain([call_time]).flatten().fold(self.now.saturating_add(delay), u64::min);
+        let arrival_time = self.library.as_ref().and_then(|library| library.find_arrival_time(rank));
+        let native_time = if self.ranks[rank].protocol.has_native_work() { Some(self.now) } else { arrival_time };
+        let native_time = native_time
+            .filter(|_| self.ranks[rank].is_listening())
+            .map(|time| if activity.is_none() && has_joined { time } else { time.max(phase_end) });
+        let wake_time =
+            socket_times.chain([call_time, native_time]).flatten().fold(self.now.saturating_add(delay), u64::min);
         self.ranks[rank].wake_time = wake_time.max(self.now + 1);
+    }
+
+    /// Starts the native operations of `rank`, as after a call that has posted, or in a wait that `is_polling`.
+    fn run_front_end(&mut self, rank: usize, is_polling: bool) {
+        if !self.ranks[rank].is_listening() {
+            return;
+        }
+        let (Rank { protocol, program, .. }, mut operations) = (&mut self.ranks[rank], Vec::new());
+        if is_polling {
+            self.library.as_mut().unwrap().poll_arrivals(rank, protocol, program, self.now);
+        }
+        protocol.begin_native_exchange(None, &mut operations).unwrap();
+        self.write_output(rank);
+        let (Rank { protocol, program, .. }, library) = (&mut self.ranks[rank], self.library.as_mut().unwrap());
+        protocol.take_packets(&mut operations);
+        library.start_operations(rank, operations, program, self.now);
+        for (peer, state) in self.ranks.iter_mut().enumerate() {
+            state.wake_time =
+                state.wake_time.min(library.find_arrival_time(peer).map_or(u64::MAX, |time| time.max(self.now + 1)));
+        }
     }
 
     /// Reports a socket that the peer has closed or that the kernel has aborted.
@@ -288,6 +334,9 @@ impl<'a> Site<'a> {
         while self.network.find_arrival_time(rank, peer).is_some_and(|time| time <= max_arrival_time) {
             let (_, record) = self.network.ends[peer][rank].output.pop_front().unwrap();
             self.network.ends[rank][peer].input_time = self.now;
+            if let Ok(Record::Envelope { payload, .. } | Record::Fragment { payload, .. }) = decode_record(0, &record) {
+                self.ranks[rank].program.tcp_payload_byte_count += if self.now > 100 { payload.len() } else { 0 };
+            }
             self.ranks[rank].protocol.handle_record(peer as u32, &record).unwrap();
             self.wake_rank(peer);
         }

@@ -4,4 +4,5 @@ pub mod background_finalize;
 pub mod environment;
 mod process;
 pub mod session;
+mod site_paths;
 mod submission;

@@ -12,6 +12,7 @@ use farlink_runtime::{Endpoint, JoinOptions};
 use parking_lot::Mutex;
 
 use super::environment;
+use super::site_paths::{self, ChannelSetting};
 use crate::abi::error::{Error, Result};
 use crate::abi::open_mpi_fields::verify_private_structures;
 use crate::abi::{Address, ErrorClass, get_abi, native, world_attributes};
@@ -38,6 +39,7 @@ pub fn join_job() -> Result<()> {
     let world = get_abi().comm_world;
     let create_error = |cause: String| Error::new(ErrorClass::Other, cause);
     let mut options = JoinOptions::from_environment().map_err(|error| create_error(error.to_string()))?;
+    let channel_setting = ChannelSetting::read_variable(&mut options).map_err(create_error)?;
     let (rank, site) = (options.rank, options.job.find_site_of_rank(options.rank));
     let (site_name, site_ranks) = (&options.job.sites[site].name, options.job.sites[site].ranks.clone());
     let (native_rank, native_size) = (native::get_comm_rank(world)?, native::get_comm_size(world)?);
@@ -80,8 +82,10 @@ pub fn join_job() -> Result<()> {
     abort::start_watching()?;
     let group = session.create_group((0..session.endpoint.get_job().get_world_size()).collect());
     let communicator = Communicator::new(world, WORLD_CONTEXT, group, None);
-    let agreement = exchange_properties(&communicator)?;
-    session.agreement.get_or_init(|| agreement);
+    let agreement = exchange_properties(&communicator, channel_setting)?;
+    if session.agreement.get_or_init(|| agreement).has_native_channel {
+        site_paths::open_native_channel();
+    }
     communicator.register_communicator();
     environment::correct_process_count(get_abi().info_env)?;
 
@@ -90,7 +94,7 @@ pub fn join_job() -> Result<()> {
     if get_abi().is_open_mpi { Ok(()) } else { native::add_delete_callback(world, leave_job) }
 }
 
-fn exchange_properties(world: &Communicator) -> Result<Agreement> {
+fn exchange_properties(world: &Communicator, channel_setting: ChannelSetting) -> Result<Agreement> {
     let session = get_session();
     let [tag_key, _, application_key, _] = get_abi().get_attribute_keys();
     let [tag_bound, application_number] = [tag_key, application_key].map(native::find_world_attribute);
@@ -104,11 +108,12 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
         environment::get_native_name()?.iter().fold(0i32, |hash, byte| hash.wrapping_mul(257) ^ i32::from(*byte)),
         session.has_concurrent_calls.into(),
         compute_library_checksum() as i32,
+        channel_setting.allows_channel().into(),
     ];
     let bytes =
         collective::start_allgather_bytes(world, properties.map(i32::to_le_bytes).as_flattened()).wait_for_bytes()?;
     let values: Vec<i32> = bytes.as_chunks().0.iter().copied().map(i32::from_le_bytes).collect();
-    let rows = values.as_chunks::<7>().0;
+    let rows = values.as_chunks::<8>().0;
     let count_programs = |ranks: Range<u32>| ranks.map(|rank| rows[rank as usize][1] + 1).max().unwrap_or(0);
     let earlier_sites = &session.endpoint.get_job().sites[..session.site];
     Ok(Agreement {
@@ -126,6 +131,7 @@ fn exchange_properties(world: &Communicator) -> Result<Agreement> {
             .zip(rows)
             .any(|(rank, row)| row[4] == properties[4] && !session.site_ranks.contains(&rank)),
         has_threaded_rank: session.site_ranks.clone().any(|rank| rows[rank as usize][5] != 0),
+        has_native_channel: session.site_ranks.clone().all(|rank| rows[rank as usize][7] != 0),
     })
 }
 
@@ -140,6 +146,8 @@ pub extern "C-unwind" fn leave_job() -> i32 {
     endpoint.begin_staged_finalize();
     let report = call_activity::track_finalize(|| progress::wait_until(false, || endpoint.get_finalize_report()));
     HAS_LEFT_JOB.store(true, Ordering::Relaxed);
+    progress::native_channel::close_channel();
+    site_paths::print_statistics();
     complete_freed_requests();
     handle_pool::free_unused_handles();
     if report.unreceived_message_count > 0 {

@@ -48,6 +48,8 @@ pub struct Agreement {
     pub is_name_shared: bool,
     /// Whether `Session::has_concurrent_calls` holds at any rank of this site.
     pub has_threaded_rank: bool,
+    /// Whether the native library carries the messages between the hosts of this site.
+    pub has_native_channel: bool,
 }
 
 pub static SESSION: OnceLock<Session> = OnceLock::new();

@@ -15,6 +15,7 @@ use crate::transfer::point_to_point::{
     Data, Route, STANDARD, create_null_completion, native_calls, post_endpoint_receive, post_receive, post_send,
     route_receive, route_send,
 };
+use crate::transfer::progress::native_channel::flush_channel;
 use crate::transfer::progress::wait_operation;
 use crate::transfer::request;
 
@@ -68,6 +69,7 @@ pub fn start_send<const MODE: usize>(
         && let Some(completion) = operation.poll_completion()
     {
         if completion.result.is_ok() {
+            flush_channel();
             let (abi, no_data) = (get_abi(), Data { address: Address::NULL, count: 0, datatype: get_abi().byte });
             // MPICH destroys MPI_COMM_SELF before it runs the delete callbacks of MPI_COMM_WORLD.
             let native_comm = get_session().private_world;

@@ -3,6 +3,7 @@
 //! Other members depend on this rank to forward and reduce data. The thread touches only the endpoint and the
 //! call's buffers: never the native library or the program's callbacks.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, Weak};
 
 use farlink_collective::Reducer;
@@ -14,6 +15,12 @@ use crate::state::session::get_session;
 
 static NEW_CALLS: Mutex<Vec<Weak<SharedCall>>> = Mutex::new(Vec::new());
 static HAS_NEW_CALLS: Condvar = Condvar::new();
+static HAS_CALLS: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether the thread waits for messages.
+pub fn has_background_calls() -> bool {
+    HAS_CALLS.load(Ordering::Relaxed)
+}
 
 /// A call that both the program's threads and the background thread advance.
 pub struct SharedCall {
@@ -55,6 +62,7 @@ fn advance_calls() {
         get_session().endpoint.wait_until(None, || {
             calls.append(&mut NEW_CALLS.lock());
             calls.retain(|call| call.upgrade().is_some_and(|call| !call.poll_completion()));
+            HAS_CALLS.store(!calls.is_empty(), Ordering::Relaxed);
             calls.is_empty()
         });
     }

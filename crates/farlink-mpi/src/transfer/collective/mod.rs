@@ -10,6 +10,7 @@ use farlink_collective::{Block, CollectiveError, Data, Participant, Payload, Roo
 use farlink_runtime::{CollectiveCall, CollectiveChannel};
 
 use self::background::SharedCall;
+pub use self::background::has_background_calls;
 use super::progress;
 use super::request::{self, Completion, Operation};
 use crate::abi::error::{Error, Result};

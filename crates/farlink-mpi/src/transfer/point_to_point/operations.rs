@@ -17,8 +17,16 @@ use crate::objects::communicator::Spanning;
 use crate::objects::copy_budget::CopyBudget;
 use crate::objects::datatype::Buffer;
 use crate::state::session::get_session;
+use crate::transfer::progress::native_channel::drain_after_failure;
 use crate::transfer::progress::wait_until;
 use crate::transfer::request::{Completion, LongSend, Operation};
+
+/// Converts the error of an operation, whose buffer then returns to the program.
+#[cold]
+fn convert_error(error: farlink_proto::Error) -> Error {
+    drain_after_failure();
+    error.into()
+}
 
 pub struct Send {
     request: Request,
@@ -87,7 +95,7 @@ impl Operation for Send {
         let result = match completion.result {
             // The receiver counts the message, and fails finalize if it is long, unless the program still cancels it.
             Err(farlink_proto::Error::PeerFinalized { .. }) if self.mode != SendMode::Synchronous => Ok(()),
-            result => result.map(drop).map_err(Error::from),
+            result => result.map(drop).map_err(convert_error),
         };
         Some(result.into())
     }
@@ -105,7 +113,10 @@ impl Operation for Send {
     }
 
     fn continue_from_copy(&mut self) -> bool {
-        self.source.take().inspect(|source| source.detach_source(&self.request, true)).is_some()
+        self.source
+            .take_if(|source| source.refuse_lending())
+            .inspect(|source| source.detach_source(&self.request, true))
+            .is_some()
     }
 }
 
@@ -158,7 +169,7 @@ impl Operation for Receive {
                 self.stall = Some(error.into());
                 return self.is_cancelled.then(create_cancelled);
             }
-            Err(error) => return Some(Err(error.into()).into()),
+            Err(error) => return Some(Err(convert_error(error)).into()),
         };
         if let Ok(bytes) = completion.buffer.downcast::<Vec<u8>>() {
             self.buffer.begin_message(&envelope);

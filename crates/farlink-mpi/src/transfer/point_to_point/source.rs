@@ -1,9 +1,9 @@
 //! The payload of a send that may have to outlive the program's buffer.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Wake, Waker};
 
 use farlink_proto::SendBuffer;
@@ -24,6 +24,8 @@ struct State {
     /// The first bytes of the message, which are never again read from `buffer`. It covers `read_end`.
     copy: Option<Vec<u8>>,
     _charge: Option<Charge>,
+    /// Whether the native channel reads `buffer` itself, once that is decided.
+    is_lent: OnceLock<bool>,
 }
 
 fn extend_copy(copy: &mut Vec<u8>, buffer: &Buffer, end: u64) {
@@ -53,7 +55,13 @@ impl Source {
     /// `copy` replaces the whole of `buffer`.
     pub fn new(buffer: Buffer, copy: Option<Vec<u8>>, is_buffered: bool) -> Self {
         let length = buffer.get_size();
-        let state = Arc::new(RwLock::new(State { buffer, read_end: AtomicU64::new(0), copy, _charge: None }));
+        let state = Arc::new(RwLock::new(State {
+            buffer,
+            read_end: AtomicU64::new(0),
+            copy,
+            _charge: None,
+            is_lent: OnceLock::new(),
+        }));
         Self { state, length, is_buffered }
     }
 
@@ -65,6 +73,11 @@ impl Source {
     pub fn detach_source(&self, request: &Request, is_reusable_at_once: bool) {
         self.create_copy(if is_reusable_at_once { self.get_length() } else { 0 });
         request.set_waker(Waker::from(Arc::new(self.clone())));
+    }
+
+    /// Keeps the buffer from the native channel. Returns false if that reads it already, so that no copy can replace it.
+    pub fn refuse_lending(&self) -> bool {
+        !*self.state.read().is_lent.get_or_init(|| false)
     }
 
     /// Copies the whole message if it fits an attached buffer, and returns whether it did.
@@ -123,6 +136,16 @@ impl SendBuffer for Source {
 
     fn visit_range(&self, range: Range<u64>, visit: &mut dyn FnMut(&[u8])) -> bool {
         self.read_buffer(range.end, |buffer| buffer.visit_range(range, visit)) == Some(true)
+    }
+
+    fn can_lend_memory(&self) -> bool {
+        let state = self.state.read();
+        !self.is_buffered && state.copy.is_none() && state.buffer.can_lend_memory()
+    }
+
+    fn lend_memory(&self) -> Option<usize> {
+        let state = self.state.read();
+        state.buffer.lend_memory().filter(|_| *state.is_lent.get_or_init(|| state.copy.is_none()))
     }
 
     fn is_buffered(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The loop in which a thread of the program waits, and the progress that only such threads can make.
 
+pub mod native_channel;
 mod native_library;
 mod schedule;
 mod spin;
@@ -12,6 +13,7 @@ use farlink_net::read_clock;
 use farlink_proto::Time;
 use farlink_runtime::Notifier;
 
+use self::native_channel::{flush_channel, poll_channel};
 use self::native_library::advance_library;
 pub use self::native_library::run_without_yield;
 use self::schedule::Schedule;
@@ -29,11 +31,13 @@ pub fn record_native_use() {
     SCHEDULE.record_use();
 }
 
+/// Advances the native library, and the native channel if there is one. Returns whether that has completed anything.
 #[inline]
-fn advance_if_due(now: Time) {
-    if SCHEDULE.take_turn(now, get_session().endpoint.get_ranks_per_processor()) {
-        run_without_yield(advance_library);
-    }
+fn advance_native_work() -> bool {
+    poll_channel().unwrap_or_else(|| {
+        advance_library();
+        false
+    })
 }
 
 /// Makes progress until `poll` returns a value. `has_native_part` says whether the native library may cause that.
@@ -92,7 +96,9 @@ fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: imp
 fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeup: Wakeup) -> T {
     let mut poll = || {
         background::poll_requests();
-        poll().inspect(|_| background::poll_preceding_requests())
+        let value = poll().inspect(|_| background::poll_preceding_requests());
+        flush_channel();
+        value
     };
     if let Some(value) = poll() {
         return value;
@@ -106,12 +112,9 @@ fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeu
             std::thread::yield_now();
             policy.record_yield(now, read_clock());
         }
-        if pause == Pause::Sleep {
-            advance_if_due(now)
-        } else {
-            run_without_yield(advance_library)
-        }
-        let may_sleep = !endpoint.poll_progress() && pause == Pause::Sleep;
+        let is_due = pause != Pause::Sleep || SCHEDULE.take_turn(now, endpoint.get_ranks_per_processor());
+        let has_progress = (is_due && run_without_yield(advance_native_work)) || endpoint.poll_progress();
+        let may_sleep = !has_progress && pause == Pause::Sleep;
         let value = if may_sleep { sleep_once(now, &wakeup, &mut role, &mut poll) } else { poll() };
         if let Some(value) = value {
             return value;
@@ -126,16 +129,17 @@ pub fn test_once<T>(poll: impl FnOnce() -> Option<T>) -> Option<T> {
     let (endpoint, now) = (&get_session().endpoint, read_clock());
     let (is_spinning, ranks_per_processor) = (spin::record_poll(now), endpoint.get_ranks_per_processor());
     if !is_spinning && (ranks_per_processor == 1 || SCHEDULE.take_turn(now, ranks_per_processor)) {
-        run_without_yield(advance_library);
+        run_without_yield(advance_native_work);
         endpoint.poll_progress();
     }
     background::poll_requests();
     let value = poll().inspect(|_| background::poll_preceding_requests());
     // As natively, a loop of polls yields if the library is configured to. That must not delay a call that succeeds.
     if is_spinning && value.is_none() {
-        advance_library();
+        advance_native_work();
         endpoint.poll_progress();
     }
+    flush_channel();
     value
 }
 

@@ -140,6 +140,7 @@ impl OwnRequest {
         if needs_polling {
             background::add_request(self.clone(), has_deferred_store);
         }
+        progress::native_channel::flush_channel();
     }
 
     /// Advances the operation, and returns whether it is still in progress.

@@ -1,0 +1,132 @@
+//! The native channel: a front end carries the messages between hosts, on a network that only the application's threads
+//! may use. See `journal/native-channel.md`.
+//!
+//! The front end transmits *packets* of records, and the payloads of *direct* messages from buffer to buffer. It may delay
+//! either for any time. TCP takes over what an absent application would block, and carries all probes and notices.
+
+pub(crate) mod input;
+pub(crate) mod output;
+pub(crate) mod packet;
+
+use std::sync::atomic::Ordering;
+
+pub use self::packet::{MAX_PACKET_SIZE, Packet};
+use super::LocalEndpoint;
+use super::inbox::MessageKey;
+
+/// The number of tags of direct messages. A receiver gives each tag to one message at a time.
+pub const DIRECT_TAG_COUNT: u16 = 30_000;
+
+/// Why an application that does not poll the channel may still depend on its input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Activity {
+    /// It does not, until it polls again.
+    #[default]
+    Computing,
+    /// It is in a call that may wait for other ranks, which may wait for this rank's receives.
+    Blocked,
+    /// A thread that cannot use the channel waits for messages.
+    Forwarding,
+}
+
+/// The payload of a direct message, or the empty message that replaces it.
+#[derive(Clone, Copy, Debug)]
+pub struct DirectTransfer {
+    /// The world rank of the peer, and the sequence number of the message.
+    pub key: MessageKey,
+    /// Below [`DIRECT_TAG_COUNT`].
+    pub tag: u16,
+    /// The address of the buffer.
+    pub address: usize,
+    /// At most `i32::MAX`.
+    pub length: usize,
+}
+
+/// What the front end must start.
+pub enum NativeOperation {
+    /// Sends a packet to a world rank.
+    SendPacket(u32, Packet),
+    /// Sends a payload. [`NativeEvent::Sent`] reports its end.
+    Send(DirectTransfer),
+    /// Receives a payload, or an empty message. [`NativeEvent::Received`] reports its end.
+    Receive(DirectTransfer),
+}
+
+/// What the front end has observed.
+pub enum NativeEvent<'a> {
+    /// A packet has arrived. Any bytes may follow it in the slice.
+    Packet(&'a [u8]),
+    /// A [`NativeOperation::Send`] has completed.
+    Sent(DirectTransfer),
+    /// A [`NativeOperation::Receive`] has completed with this number of bytes.
+    Received(DirectTransfer, usize),
+    /// No packet has arrived.
+    Idle,
+}
+
+/// The bytes that a rank has sent to the ranks of its site, headers included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PathByteCounts {
+    /// Within its host.
+    pub shared_memory: u64,
+    /// To other hosts, through the front end.
+    pub native: u64,
+    /// To other hosts, on Farlink's connections.
+    pub tcp: u64,
+}
+
+impl LocalEndpoint {
+    /// Starts to use the channel, which every rank of the site must do. `get_activity` runs under the path's lock.
+    pub fn open_native_channel(&self, get_activity: fn() -> Activity) {
+        let mut state = self.core.lock_state();
+        state.get_activity = get_activity;
+        state.protocol.open_native_channel();
+    }
+
+    /// Appends the last operations to `operations`. Call it once the site has settled.
+    pub fn close_native_channel(&self, operations: &mut Vec<NativeOperation>) {
+        self.exchange_native_work(None, operations);
+        self.update_protocol(|protocol| protocol.close_native_channel());
+    }
+
+    /// Returns whether [`exchange_native_work`](Self::exchange_native_work) has an effect without an event.
+    #[inline]
+    pub fn has_native_work(&self) -> bool {
+        self.core.has_native_work.load(Ordering::Relaxed)
+    }
+
+    /// Records that the front end has found no packet. Concurrent calls may count as one.
+    #[inline]
+    pub fn record_idle_poll(&self) {
+        let count = &self.core.idle_poll_count;
+        count.store(count.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
+    }
+
+    /// Handles `event`, and appends the operations that the caller must start at once.
+    #[inline]
+    pub fn exchange_native_work(&self, event: Option<NativeEvent>, operations: &mut Vec<NativeOperation>) {
+        let mut state = self.core.lock_state();
+        let has_changed =
+            matches!(event, Some(NativeEvent::Packet(_) | NativeEvent::Sent(_) | NativeEvent::Received(..)));
+        state.protocol.begin_native_exchange(event, operations).expect("the native channel delivers valid packets");
+        let has_changed = has_changed | state.protocol.update_operations() | state.write_output();
+        state.protocol.take_packets(operations);
+        self.core.release_state(state, has_changed);
+    }
+
+    /// Returns whether the site has ranks on another host.
+    pub fn has_other_hosts(&self) -> bool {
+        self.has_other_hosts
+    }
+
+    /// Counts the connections to ranks that have neither failed nor exited.
+    pub fn count_sent_bytes(&self) -> PathByteCounts {
+        let state = self.core.lock_state();
+        let mut counts = PathByteCounts { native: state.protocol.get_native_byte_count(), ..Default::default() };
+        for (_, connection) in &state.connections {
+            *(if connection.is_tcp() { &mut counts.tcp } else { &mut counts.shared_memory }) +=
+                connection.written_byte_count;
+        }
+        counts
+    }
+}

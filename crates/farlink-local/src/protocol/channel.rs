@@ -1,0 +1,325 @@
+//! The part of the protocol that exchanges packets and direct messages with the front end of the [native channel](crate::native).
+//!
+//! The receiver of a direct message starts its native receive, and then requests the payload. The sender alone decides the
+//! outcome: it sends the payload natively, or else in fragments, and then completes the native receive with an empty message.
+//! So no native operation is cancelled, and none accesses a buffer after its request has completed.
+
+use std::io;
+
+use farlink_proto::SendRequest;
+
+use super::fallback::{Fallback, PairTimer};
+use super::{Peer, Protocol};
+use crate::inbox::MessageKey;
+use crate::native::input::NativeInput;
+use crate::native::output::{NativeOutput, NumberingWriter};
+use crate::native::packet::{PacketPool, decode_packet, iter_records};
+use crate::native::{DIRECT_TAG_COUNT, DirectTransfer, NativeEvent, NativeOperation, Packet};
+use crate::outbox::Outbox;
+use crate::record::{Control, RecordWriter, decode_record};
+
+/// For a shorter message, two copies cost less than the round trip of the request.
+pub(super) const MIN_DIRECT_LENGTH: u64 = 32 << 10;
+
+/// The numbered records of one peer.
+#[derive(Default)]
+pub(super) struct NativePair {
+    pub output: NativeOutput,
+    pub input: NativeInput,
+    pub timer: PairTimer,
+    is_ready: bool,
+}
+
+#[derive(Default)]
+pub(super) struct NativeChannel {
+    pub is_open: bool,
+    pub fallback: Fallback,
+    pub pool: PacketPool,
+    /// The peers that may have queued packets, or need an acknowledgment.
+    pub ready_ranks: Vec<u32>,
+    /// The direct messages that have matched, and those whose payload has been requested, each with its tag.
+    pub matched_messages: Vec<MessageKey>,
+    pub requested_messages: Vec<(MessageKey, u16)>,
+    /// The empty messages for requests that have got fragments.
+    pub empty_sends: Vec<DirectTransfer>,
+    free_tags: Vec<u16>,
+    allocated_tag_count: u16,
+    byte_count: u64,
+}
+
+impl NativeChannel {
+    #[inline]
+    pub(super) fn has_front_end(&self) -> bool {
+        self.is_open && !self.fallback.is_front_end_absent
+    }
+
+    /// Returns whether another rank may depend on the next exchange.
+    #[inline]
+    pub(super) fn has_urgent_work(&self) -> bool {
+        !(self.ready_ranks.is_empty() && self.matched_messages.is_empty() && self.requested_messages.is_empty())
+    }
+
+    /// Calls `write` with the outbox of `peer`, and the writer for its messages.
+    #[inline]
+    pub(super) fn write_numbered_records<W: RecordWriter>(
+        &mut self,
+        (rank, peer): (u32, &mut Peer),
+        tcp: &mut W,
+        write: impl FnOnce(&mut Outbox, &mut NumberingWriter<W>) -> bool,
+    ) -> bool {
+        let (pair, has_front_end) = (peer.native_pair.get_or_insert_default(), self.has_front_end());
+        let writer = &mut NumberingWriter { output: &mut pair.output, pool: &mut self.pool, tcp, has_front_end };
+        let has_written = write(&mut peer.outbox, writer);
+        if pair.output.has_queued_packets() {
+            self.mark_ready(rank, pair);
+            self.fallback.watch_pair(rank, &mut pair.timer);
+        }
+        has_written
+    }
+
+    #[inline]
+    fn mark_ready(&mut self, rank: u32, pair: &mut NativePair) {
+        if !std::mem::replace(&mut pair.is_ready, true) {
+            self.ready_ranks.push(rank);
+        }
+    }
+
+    fn allocate_tag(&mut self) -> Option<u16> {
+        self.free_tags.pop().or_else(|| {
+            let tag = Some(self.allocated_tag_count).filter(|tag| *tag < DIRECT_TAG_COUNT)?;
+            self.allocated_tag_count += 1;
+            Some(tag)
+        })
+    }
+}
+
+impl Protocol {
+    pub(crate) fn open_native_channel(&mut self) {
+        if std::mem::replace(&mut self.channel.is_open, true) {
+            return;
+        }
+        // A connection may have preceded the contact of its peer.
+        for (rank, peer) in &mut self.peers {
+            peer.is_on_other_host &= self.contacts.find_host_id(*rank) != self.contacts.find_host_id(self.rank);
+        }
+    }
+
+    /// All further records use TCP.
+    pub(crate) fn close_native_channel(&mut self) {
+        self.channel.is_open = false;
+        self.replace_front_end();
+    }
+
+    pub(crate) fn get_native_byte_count(&self) -> u64 {
+        self.channel.byte_count
+    }
+
+    #[inline]
+    pub(crate) fn expects_tcp_messages(&self) -> bool {
+        !self.channel.is_open || self.channel.fallback.is_active()
+    }
+
+    /// Returns whether an exchange without an event, or with [`NativeEvent::Idle`], has an effect.
+    #[inline]
+    pub(crate) fn has_native_work(&self) -> bool {
+        let channel = &self.channel;
+        channel.is_open
+            && (channel.has_urgent_work() || !channel.empty_sends.is_empty() || channel.fallback.is_active())
+    }
+
+    #[inline]
+    pub(super) fn is_direct(&self, send: &SendRequest, length: u64) -> bool {
+        self.channel.is_open
+            && (MIN_DIRECT_LENGTH..=i32::MAX as u64).contains(&length)
+            && self.is_on_other_host(send.destination)
+            && send.buffer.can_lend_memory()
+    }
+
+    pub(super) fn is_on_other_host(&self, rank: u32) -> bool {
+        self.contacts.find_host_id(rank) != self.contacts.find_host_id(self.rank)
+    }
+
+    /// Handles `event`, and appends the direct transfers to `operations`. Then write the output, and call `take_packets`.
+    #[inline]
+    pub(crate) fn begin_native_exchange(
+        &mut self,
+        event: Option<NativeEvent>,
+        operations: &mut Vec<NativeOperation>,
+    ) -> io::Result<()> {
+        self.channel.fallback.record_exchange();
+        match event {
+            Some(NativeEvent::Packet(bytes)) => self.handle_packet(bytes)?,
+            Some(NativeEvent::Sent(DirectTransfer { key: (rank, sequence), length, .. })) => {
+                if let Some(peer) = self.peers.get_mut(&rank).filter(|_| length > 0) {
+                    peer.outbox.complete_direct_send(sequence);
+                }
+            }
+            Some(NativeEvent::Received(transfer, length)) => {
+                self.channel.free_tags.push(transfer.tag);
+                if length > 0 {
+                    self.inbox.complete_direct_receive(transfer.key);
+                }
+            }
+            Some(NativeEvent::Idle) => self.resume_peers(),
+            None => {}
+        }
+        if self.inbox.has_postponed_messages() && self.has_blocking_send() {
+            // The sender may be in a blocking send too.
+            self.inbox.release_postponed_messages(|_| true);
+            self.queue_replies();
+        }
+        self.start_direct_transfers(operations);
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn take_packets(&mut self, operations: &mut Vec<NativeOperation>) {
+        let NativeChannel { ready_ranks, pool, byte_count, .. } = &mut self.channel;
+        for rank in ready_ranks.drain(..) {
+            let Some(pair) = self.peers.get_mut(&rank).and_then(|peer| peer.native_pair.as_mut()) else { continue };
+            pair.is_ready = false;
+            let mut send = |packet: Packet| {
+                *byte_count += packet.get_bytes().len() as u64;
+                operations.push(NativeOperation::SendPacket(rank, packet));
+            };
+            if pair.output.has_queued_packets() {
+                pair.output.take_packets(self.rank, pair.input.acknowledge_records(), send);
+            } else if pair.input.needs_acknowledgment() {
+                let mut packet = pool.allocate_packet(0);
+                packet.write_header(self.rank, 0, pair.input.acknowledge_records());
+                send(packet);
+            }
+        }
+    }
+
+    /// Requests the payload of a direct message that has matched.
+    pub(super) fn request_direct_payload(&mut self, key: MessageKey) {
+        match self.channel.has_front_end() {
+            true => self.channel.matched_messages.push(key),
+            false => self.schedule_peer(key.0).outbox.push_control(Control::Request { sequence: key.1 }),
+        }
+    }
+
+    pub(super) fn handle_direct_request(&mut self, key: MessageKey, tag: u16) {
+        match self.channel.has_front_end() {
+            true => self.channel.requested_messages.push((key, tag)),
+            false => self.send_in_fragments(key, tag),
+        }
+    }
+
+    fn send_in_fragments(&mut self, key: MessageKey, tag: u16) {
+        if !self.membership.has_failed(key.0) {
+            self.schedule_peer(key.0).outbox.handle_request(key.1);
+            self.channel.empty_sends.push(DirectTransfer { key, tag, address: 0, length: 0 });
+        }
+    }
+
+    /// Returns the pair of `rank`, which has not failed.
+    #[inline]
+    pub(super) fn get_native_pair(&mut self, rank: u32) -> &mut NativePair {
+        self.get_peer(rank).native_pair.get_or_insert_default()
+    }
+
+    /// Processes the early packets of `source` that no record precedes any longer.
+    #[inline]
+    pub(super) fn handle_due_packets(&mut self, source: u32) -> io::Result<()> {
+        while let Some((first_index, records)) = self.get_native_pair(source).input.take_due_packet() {
+            self.handle_packet_records(source, first_index, &records)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn handle_packet(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let packet = decode_packet(bytes)?;
+        let source = packet.source;
+        if self.membership.has_failed(source) {
+            return Ok(());
+        }
+        self.handle_delivery(source, packet.acknowledged_end);
+        if !packet.records.is_empty()
+            && self.get_native_pair(source).input.accept_packet(packet.first_index, packet.records)
+        {
+            self.handle_packet_records(source, packet.first_index, packet.records)?;
+            self.handle_due_packets(source)?;
+        }
+        let pair = self.peers.get_mut(&source).and_then(|peer| peer.native_pair.as_mut());
+        if let Some(pair) = pair.filter(|pair| pair.input.needs_acknowledgment()) {
+            self.channel.mark_ready(source, pair);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn handle_delivery(&mut self, rank: u32, end_index: u64) {
+        if let Some(pair) = self.peers.get_mut(&rank).and_then(|peer| peer.native_pair.as_mut()) {
+            pair.output.handle_delivery(end_index, &mut self.channel.pool);
+        }
+    }
+
+    #[inline]
+    fn handle_packet_records(&mut self, source: u32, first_index: u64, records: &[u8]) -> io::Result<()> {
+        for (index, record) in (first_index..).zip(iter_records(records)) {
+            if self.get_native_pair(source).input.accept_packet_record(index, record.len()) {
+                self.process_record(source, decode_record(source, record)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn start_direct_transfers(&mut self, operations: &mut Vec<NativeOperation>) {
+        for index in 0..self.channel.requested_messages.len() {
+            let (key, tag) = self.channel.requested_messages[index];
+            match self.peers.get_mut(&key.0).and_then(|peer| peer.outbox.lend_payload(key.1)) {
+                Some((address, length)) => {
+                    self.channel.byte_count += length as u64;
+                    operations.push(NativeOperation::Send(DirectTransfer { key, tag, address, length }));
+                }
+                None => self.send_in_fragments(key, tag),
+            }
+        }
+        self.channel.requested_messages.clear();
+        for index in 0..self.channel.matched_messages.len() {
+            let key @ (rank, sequence) = self.channel.matched_messages[index];
+            if self.membership.has_failed(rank) {
+                continue;
+            }
+            let memory = self.inbox.find_receive_memory(key);
+            let control = match memory.and_then(|memory| Some((memory, self.channel.allocate_tag()?))) {
+                Some(((address, length), tag)) => {
+                    operations.push(NativeOperation::Receive(DirectTransfer { key, tag, address, length }));
+                    Control::DirectRequest { sequence, tag }
+                }
+                None => Control::Request { sequence },
+            };
+            self.schedule_peer(rank).outbox.push_control(control);
+        }
+        self.channel.matched_messages.clear();
+        if !self.channel.empty_sends.is_empty() {
+            operations.extend(self.channel.empty_sends.drain(..).map(NativeOperation::Send));
+        }
+    }
+
+    /// Moves the work of the front end to TCP, and all further work until its next exchange.
+    pub(super) fn replace_front_end(&mut self) {
+        self.channel.fallback.is_front_end_absent = true;
+        for rank in std::mem::take(&mut self.channel.ready_ranks) {
+            let Some(peer) = self.peers.get_mut(&rank) else { continue };
+            let Some(pair) = &mut peer.native_pair else { continue };
+            pair.is_ready = false;
+            if pair.output.has_queued_packets() {
+                pair.output.request_repetition();
+                peer.enter_backlog(rank, &mut self.backlog);
+            }
+        }
+        for key in std::mem::take(&mut self.channel.matched_messages) {
+            if !self.membership.has_failed(key.0) {
+                self.request_direct_payload(key);
+            }
+        }
+        for (key, tag) in std::mem::take(&mut self.channel.requested_messages) {
+            self.send_in_fragments(key, tag);
+        }
+    }
+}

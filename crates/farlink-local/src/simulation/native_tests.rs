@@ -1,0 +1,101 @@
+//! The site's promises with a native channel, and the path that its bytes take.
+
+use super::checker::check_results;
+use super::native::{NativeScenario, Phase};
+use super::program::Program;
+use super::scenario::{Family, Message, Scenario};
+use super::{create_message, read_seeds, run_scenario};
+use crate::native::Activity;
+
+const FOREVER: u64 = 1 << 40;
+const POLLING: Phase = (FOREVER, None);
+
+fn check_family(family: Family) {
+    // The channel's timer runs throughout a pause, so a long `failure_timeout` would only add ticks.
+    let scenarios = read_seeds().map(|seed| Scenario::generate(family, seed));
+    for mut scenario in scenarios.filter(|scenario| family == Family::FinalizeRace || scenario.failure_timeout <= 3000)
+    {
+        scenario.native = Some(NativeScenario::generate(scenario.hosts.len(), scenario.seed));
+        assert_eq!(check_results(&scenario, &run_scenario(&scenario)), Ok(()), "{scenario:?}");
+    }
+}
+
+#[test]
+fn messages_arrive_once_and_in_order_whenever_ranks_poll() {
+    check_family(Family::FinalizeRace);
+}
+
+#[test]
+fn outages_of_up_to_the_timeout_cause_no_error() {
+    check_family(Family::Transient);
+}
+
+#[test]
+fn lost_ranks_fail_their_operations_in_time() {
+    check_family(Family::Loss);
+}
+
+#[test]
+fn cut_between_two_hosts_fails_their_pairs_although_the_channel_works() {
+    check_family(Family::PairCut);
+}
+
+/// Runs `messages` after an exchange that grants credit. Each rank polls until 200 ms, and then has its `phases`.
+fn run_pair(phases: [&[Phase]; 2], messages: &[Message]) -> [Program; 2] {
+    let greeting = create_message(9, 8, 0, 0);
+    let greetings = [Message { source: 1, destination: 0, ..greeting.clone() }, greeting];
+    let phases = phases.map(|phases| [&[(200, None)], phases].concat()).into();
+    let scenario = Scenario {
+        failure_timeout: 3000,
+        hosts: vec![0, 1],
+        messages: [&greetings, messages].concat(),
+        finalize_times: vec![5000; 2],
+        native: Some(NativeScenario { phases, max_delay: 1 }),
+        ..Scenario::default()
+    };
+    let programs = run_scenario(&scenario);
+    assert_eq!(check_results(&scenario, &programs), Ok(()));
+    let mut programs = programs.into_iter().map(|(program, _)| program);
+    [(); 2].map(|()| programs.next().unwrap())
+}
+
+fn find_completion_time(program: &Program) -> u64 {
+    program.operations.iter().map(|operation| operation.outcome.as_ref().unwrap().0).max().unwrap()
+}
+
+#[test]
+fn rank_that_computes_gets_no_payload_by_tcp() {
+    let computing = [(900, Some(Activity::Computing)), POLLING];
+    for receive_time in [100, 1200] {
+        let halos = [8, 4000, 40_000, 200_000].map(|length| create_message(0, length, 300, receive_time));
+        let answers = halos.clone().map(|halo| Message { source: 1, destination: 0, ..halo });
+        let programs = run_pair([&[POLLING], &computing], &[halos, answers].concat());
+        assert_eq!(programs.map(|program| program.tcp_payload_byte_count), [0, 0], "receives at {receive_time} ms");
+    }
+}
+
+#[test]
+fn send_to_a_rank_that_never_polls_completes() {
+    for (activity, max_delay) in [(Activity::Blocked, 30), (Activity::Forwarding, 30), (Activity::Computing, 1030)] {
+        for length in [8, 40_000] {
+            let message = Message { is_synchronous: true, ..create_message(0, length, 300, 100) };
+            let [sender, _] = run_pair([&[POLLING], &[(FOREVER, Some(activity))]], &[message]);
+            let delay = find_completion_time(&sender) - 300;
+            assert!(delay <= max_delay, "{length} bytes take {delay} ms during {activity:?}");
+        }
+    }
+}
+
+#[test]
+fn waiting_receiver_gets_the_payload_of_a_sender_that_computes() {
+    let [_, receiver] =
+        run_pair([&[(FOREVER, Some(Activity::Computing))], &[POLLING]], &[create_message(0, 40_000, 300, 100)]);
+    assert!(find_completion_time(&receiver) <= 330, "{} ms", find_completion_time(&receiver));
+}
+
+#[test]
+fn short_sends_beyond_the_credit_do_not_wait_for_a_receiver_that_computes() {
+    let messages = vec![create_message(0, 1000, 300, 4000); 100];
+    let [sender, _] = run_pair([&[POLLING], &[(3000, Some(Activity::Computing)), POLLING]], &messages);
+    assert!(find_completion_time(&sender) <= 400, "{} ms", find_completion_time(&sender));
+}
