@@ -4,7 +4,6 @@
 use rustix::mm::{Advice, madvise};
 
 const HUGE_PAGE_SIZE: usize = 2 << 20;
-#[cfg(target_arch = "x86_64")]
 const CACHE_LINE_SIZE: usize = 64;
 /// The fence after non-temporal stores would dominate a shorter copy.
 #[cfg(target_arch = "x86_64")]
@@ -23,11 +22,12 @@ pub fn request_huge_pages<T>(mut vector: Vec<T>) -> Vec<T> {
     vector
 }
 
-/// Starts to load the first and the last cache line of `value`, so that the cache misses of a batch overlap.
+/// Starts to load the cache lines of the short `value`, so that the cache misses of a batch overlap.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    for _address in [start, start.wrapping_add(size_of_val(value).saturating_sub(1))] {
+    let (start, size) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
+    for offset in (0..size).step_by(CACHE_LINE_SIZE).chain(size.checked_sub(1)) {
+        let _address = start.wrapping_add(offset);
         #[cfg(target_arch = "x86_64")]
         // SAFETY: a prefetch has no effect on the program, and every x86-64 processor has SSE.
         unsafe {

@@ -37,8 +37,8 @@ pub use matcher::{Envelope, Matcher, Pattern};
 pub use rank::api::*;
 pub use rank::membership::stall_watchdog::compute_stall_timeout;
 pub use rank::{
-    CopyCharge, EncodingJob, MessageBudgets, OutstandingSend, PayloadCharge, RankEngine, ReceiveBudget, ReceiveCredit,
-    SendCredit, SendHeader, ShortSend, Task,
+    CopyCharge, CopyReservation, EncodingJob, MessageBudgets, OutstandingSend, PayloadCharge, RankEngine,
+    ReceiveBudget, ReceiveCredit, SendCredit, SendHeader, ShortSend, Task,
 };
 pub use rank_set::RankSet;
 pub use relay::RelayEngine;

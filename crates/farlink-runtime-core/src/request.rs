@@ -107,7 +107,6 @@ impl Request {
     #[inline]
     pub fn prefetch_state(&self) {
         farlink_codec::prefetch_value(&*self.0);
-        farlink_codec::prefetch_value(&self.0.is_complete);
     }
 
     /// Returns whether the operation has completed. It is one atomic load.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::vec::Drain;
 
-use farlink_proto::Time;
+use farlink_proto::{CopyReservation, Time};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 /// The posts of a burst have at most this mean interval.
@@ -18,6 +18,12 @@ const MIN_BURST_COUNT: u32 = 128;
 const DRAIN_INTERVAL: Duration = Duration::from_micros(250);
 /// A thread that finds this many entries drains them itself. That bounds their memory, and the time under the engine's lock.
 pub(crate) const MAX_ENTRY_COUNT: usize = 8192;
+
+/// The state of the posting threads.
+pub(crate) struct Producer<T> {
+    pub entries: Vec<T>,
+    pub reservation: CopyReservation,
+}
 
 /// The state of the holder of the engine's lock.
 struct Consumer<T> {
@@ -30,10 +36,10 @@ struct Consumer<T> {
     drained_count: u32,
 }
 
-/// Every method but `is_open` and `lock_entries` needs the engine's lock.
+/// Every method but `is_open` and `lock_producer` needs the engine's lock.
 pub(crate) struct PostQueue<T> {
     /// Absent while the queue is closed.
-    entries: Mutex<Option<Vec<T>>>,
+    producer: Mutex<Option<Producer<T>>>,
     is_open: AtomicBool,
     consumer: Mutex<Consumer<T>>,
 }
@@ -41,7 +47,7 @@ pub(crate) struct PostQueue<T> {
 impl<T> Default for PostQueue<T> {
     fn default() -> Self {
         let consumer = Consumer { batch: Vec::new(), burst_end: Time(0), deadline: Time(0), drained_count: 0 };
-        Self { entries: Mutex::new(None), is_open: AtomicBool::new(false), consumer: Mutex::new(consumer) }
+        Self { producer: Mutex::new(None), is_open: AtomicBool::new(false), consumer: Mutex::new(consumer) }
     }
 }
 
@@ -52,11 +58,11 @@ impl<T> PostQueue<T> {
         self.is_open.load(Ordering::Acquire)
     }
 
-    /// Returns the entries, to which the caller may append one, unless the queue is closed or full.
+    /// Lets the caller append one entry, unless the queue is closed or full.
     #[inline]
-    pub fn lock_entries(&self) -> Option<MappedMutexGuard<'_, Vec<T>>> {
-        let guard = self.is_open().then(|| self.entries.lock())?;
-        MutexGuard::try_map(guard, |entries| entries.as_mut().filter(|entries| entries.len() < MAX_ENTRY_COUNT)).ok()
+    pub fn lock_producer(&self) -> Option<MappedMutexGuard<'_, Producer<T>>> {
+        let guard = self.is_open().then(|| self.producer.lock())?;
+        MutexGuard::try_map(guard, |state| state.as_mut().filter(|state| state.entries.len() < MAX_ENTRY_COUNT)).ok()
     }
 
     /// Counts a post that has gone directly to the engine, and opens the queue if it belongs to a burst.
@@ -66,7 +72,7 @@ impl<T> PostQueue<T> {
         if consumer.burst_end >= now + MIN_BURST_COUNT * MAX_POST_INTERVAL && !self.is_open() {
             (consumer.deadline, consumer.drained_count) = (now + DRAIN_INTERVAL, 0);
             self.is_open.store(true, Ordering::Release);
-            *self.entries.lock() = Some(Vec::new());
+            *self.producer.lock() = Some(Producer { entries: Vec::new(), reservation: CopyReservation::default() });
         }
     }
 
@@ -79,7 +85,7 @@ impl<T> PostQueue<T> {
 
     fn drain_open_queue(&self, now: Time, mut post: impl FnMut(Drain<T>)) -> Option<Time> {
         let mut consumer = self.consumer.lock();
-        std::mem::swap(self.entries.lock().as_mut().expect("the queue is open"), &mut consumer.batch);
+        std::mem::swap(&mut self.producer.lock().as_mut().expect("the queue is open").entries, &mut consumer.batch);
         consumer.drained_count += consumer.batch.len() as u32;
         post(consumer.batch.drain(..));
         if now >= consumer.deadline {
@@ -97,7 +103,7 @@ impl<T> PostQueue<T> {
     #[inline]
     pub fn close_queue(&self, post: impl FnOnce(Drain<T>)) {
         if self.is_open() {
-            let mut entries = self.entries.lock().take().expect("the queue is open");
+            let mut entries = self.producer.lock().take().expect("the queue is open").entries;
             post(entries.drain(..));
             let mut consumer = self.consumer.lock();
             (consumer.batch, consumer.burst_end) = (Vec::new(), Time(0));
@@ -115,7 +121,7 @@ mod tests {
     fn create_open_queue() -> PostQueue<usize> {
         let queue = PostQueue::default();
         for _ in 0..MIN_BURST_COUNT {
-            assert!(queue.lock_entries().is_none());
+            assert!(queue.lock_producer().is_none());
             queue.record_post(START);
         }
         queue
@@ -131,20 +137,20 @@ mod tests {
     #[test]
     fn full_queue_refuses_entries_until_it_is_drained() {
         let (queue, mut posted) = (create_open_queue(), Vec::new());
-        (0..MAX_ENTRY_COUNT).for_each(|entry| queue.lock_entries().unwrap().push(entry));
-        assert!(queue.lock_entries().is_none());
+        (0..MAX_ENTRY_COUNT).for_each(|entry| queue.lock_producer().unwrap().entries.push(entry));
+        assert!(queue.lock_producer().is_none());
         let deadline = queue.drain_entries(START + DRAIN_INTERVAL, |batch| posted.extend(batch));
         assert_eq!(deadline, Some(START + 2 * DRAIN_INTERVAL));
-        assert!(posted.into_iter().eq(0..MAX_ENTRY_COUNT) && queue.lock_entries().is_some());
+        assert!(posted.into_iter().eq(0..MAX_ENTRY_COUNT) && queue.lock_producer().is_some());
     }
 
     #[test]
     fn end_of_a_burst_closes_the_queue_after_an_entry_that_was_added_during_the_drain() {
         let (queue, mut posted) = (create_open_queue(), Vec::new());
-        queue.lock_entries().unwrap().push(0);
+        queue.lock_producer().unwrap().entries.push(0);
         let deadline = queue.drain_entries(START + DRAIN_INTERVAL, |batch| {
             assert!(queue.is_open());
-            queue.lock_entries().into_iter().for_each(|mut entries| entries.push(1));
+            queue.lock_producer().into_iter().for_each(|mut producer| producer.entries.push(1));
             posted.extend(batch);
         });
         assert_eq!((deadline, posted, queue.is_open()), (None, vec![0, 1], false));

@@ -82,7 +82,7 @@ enum Post {
 impl Post {
     fn prefetch_state(&self) {
         match self {
-            Self::ShortSend(_) => {}
+            Self::ShortSend(send) => prefetch_value(send),
             Self::Send(send, ..) => prefetch_value(&*send.buffer),
             Self::Receive(_, request) => request.prefetch_state(),
         }
@@ -91,7 +91,7 @@ impl Post {
     #[inline]
     fn post_operation(self, engine: &mut RankEngine, now: Time, operations: &mut PendingOperations) {
         match self {
-            Self::ShortSend(send) => engine.post_short_send(now, send),
+            Self::ShortSend(send) => engine.post_charged_send(now, send),
             Self::Send(send, request, envelope) => {
                 if envelope.length > MAX_UNRECEIVED_LENGTH {
                     request.set_send_sequence(engine.get_next_sequence(send.destination));
@@ -122,6 +122,7 @@ struct Shared {
     /// The length of `Outcomes::operations`.
     operation_count: AtomicUsize,
     post_queue: PostQueue<Post>,
+    budgets: Arc<MessageBudgets>,
     failure_count: AtomicUsize,
     /// Whether a thread waits for a relay to confirm its abort.
     is_aborting: AtomicBool,
@@ -164,8 +165,16 @@ impl Shared {
         });
     }
 
+    /// Returns whether no queued send can get an error that its posting call must report.
+    fn may_queue_posts(&self, engine: &RankEngine) -> bool {
+        // The queue fills again during each drain.
+        engine.check_running().is_ok() && self.budgets.has_room_for_sends(3 * MAX_ENTRY_COUNT)
+    }
+
     fn drain_post_queue(&self, engine: &mut RankEngine, now: Time) {
-        if let Some(deadline) = self.post_queue.drain_entries(now, |batch| self.post_batch(engine, now, batch)) {
+        if self.post_queue.is_open() && !self.may_queue_posts(engine) {
+            self.post_queue.close_queue(|batch| self.post_batch(engine, now, batch));
+        } else if let Some(deadline) = self.post_queue.drain_entries(now, |batch| self.post_batch(engine, now, batch)) {
             engine.request_timeout(deadline);
         }
     }
@@ -247,7 +256,6 @@ fn touch_pages(buffer: &dyn SendBuffer, length: u64) {
 pub struct WideAreaEndpoint {
     rank: u32,
     world_size: u32,
-    budgets: Arc<MessageBudgets>,
     driver: Arc<Driver<RankEngine>>,
     shared: Arc<Shared>,
 }
@@ -273,13 +281,13 @@ impl WideAreaEndpoint {
         farlink_config::preload::remove_join_marker()?;
         let mut engine = RankEngine::new(read_clock(), job.clone(), rank_options);
         engine.set_contact_source(contact_source);
-        let budgets = engine.get_budgets();
         let (outcomes, failure_count, is_aborting, needs_notification, has_encoding_job, encoder, probe_cache) =
             Default::default();
         let shared = Arc::new(Shared {
             outcomes,
             operation_count: AtomicUsize::new(0),
             post_queue: PostQueue::default(),
+            budgets: engine.get_budgets(),
             failure_count,
             is_aborting,
             is_job_closed: AtomicBool::new(false),
@@ -322,7 +330,7 @@ impl WideAreaEndpoint {
         if job.compression {
             shared.encoder.start_thread(driver.clone())?;
         }
-        Ok((Self { rank, world_size: job.get_world_size(), budgets, driver, shared }, run))
+        Ok((Self { rank, world_size: job.get_world_size(), driver, shared }, run))
     }
 
     pub(crate) fn create_relay_lookup(&self) -> RelayLookup {
@@ -346,17 +354,21 @@ impl WideAreaEndpoint {
     }
 
     pub(crate) fn get_budgets(&self) -> Arc<MessageBudgets> {
-        self.budgets.clone()
+        self.shared.budgets.clone()
     }
 
     /// See [`Endpoint::try_send`](crate::Endpoint::try_send).
     #[inline]
     pub(crate) fn try_send(&self, header: SendHeader, fill: impl FnOnce(&mut [u8])) -> bool {
-        let may_queue = self.may_queue_send() && header.destination < self.world_size;
-        let Some(send) = ShortSend::copy_message(&self.budgets, header, fill) else { return false };
-        if may_queue && let Some(mut entries) = self.shared.post_queue.lock_entries() {
-            entries.push(Post::ShortSend(send));
-            return true;
+        let may_queue = self.get_failure_count() == 0 && header.destination < self.world_size;
+        let (length, is_blocking) = (header.length, header.mode == SendMode::Blocking);
+        let Some(send) = ShortSend::copy_message(header, fill) else { return false };
+        if may_queue && let Some(mut producer) = self.shared.post_queue.lock_producer() {
+            let is_charged = producer.reservation.try_charge_copy(&self.shared.budgets, length, is_blocking);
+            if is_charged {
+                producer.entries.push(Post::ShortSend(send));
+            }
+            return is_charged;
         }
         self.post_directly(|engine, now| engine.try_send(now, send))
     }
@@ -371,7 +383,7 @@ impl WideAreaEndpoint {
             touch_pages(&*send.buffer, length);
         }
         // The caller needs the sequence number of a long send, and waits for a blocking one.
-        let may_queue = length <= MAX_UNRECEIVED_LENGTH && send.mode != SendMode::Blocking && self.may_queue_send();
+        let may_queue = length <= MAX_UNRECEIVED_LENGTH && send.mode != SendMode::Blocking;
         self.post_request(Post::Send(send, request.clone(), envelope), may_queue);
         request
     }
@@ -384,21 +396,12 @@ impl WideAreaEndpoint {
         request
     }
 
-    /// Returns whether a send cannot get an error that its posting call must report.
-    #[inline]
-    fn may_queue_send(&self) -> bool {
-        // Beside the queue's entries, the engine may lack those of a running drain.
-        self.shared.post_queue.is_open()
-            && self.get_failure_count() == 0
-            && self.budgets.has_room_for_sends(2 * MAX_ENTRY_COUNT + 1)
-    }
-
     #[inline]
     fn post_request(&self, post: Post, may_queue: bool) {
         let Shared { post_queue, operation_count, .. } = &*self.shared;
         let may_queue = may_queue && operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT;
-        if may_queue && let Some(mut entries) = post_queue.lock_entries() {
-            return entries.push(post);
+        if may_queue && let Some(mut producer) = post_queue.lock_producer() {
+            return producer.entries.push(post);
         }
         self.post_directly(|engine, now| {
             self.shared.update_operations(|operations| post.post_operation(engine, now, operations))
@@ -411,7 +414,7 @@ impl WideAreaEndpoint {
         self.driver.with_engine(|engine, now| {
             self.shared.drain_post_queue(engine, now);
             let result = post(engine, now);
-            if engine.check_running().is_ok() {
+            if self.shared.may_queue_posts(engine) {
                 self.shared.post_queue.record_post(now);
             }
             result

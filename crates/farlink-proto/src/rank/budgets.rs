@@ -16,6 +16,8 @@ use crate::wire::pool::PooledBuffer;
 
 /// The charge against the send budget for the state of one message.
 const MESSAGE_OVERHEAD: u64 = 512;
+/// The size of a block of a [`CopyReservation`].
+const RESERVATION_SIZE: u64 = 64 << 10;
 /// A blocking send that has not fitted `send_buffer` is copied once one part in this many is free.
 const RESUMPTION_DIVISOR: u64 = 16;
 /// The memory of an unmatched message without its payload: its entries in the tables and indexes of matching and storage.
@@ -168,8 +170,21 @@ impl MessageBudgets {
 
     /// Charges a copy of `length` bytes to `send_buffer`, if it fits.
     pub fn try_charge_copy(self: &Arc<Self>, length: u64, may_use_reserve: bool) -> Option<CopyCharge> {
+        self.try_charge_bytes(self.compute_charge(length), may_use_reserve)
+    }
+
+    #[inline]
+    fn compute_charge(&self, length: u64) -> u64 {
         // A message of exactly `send_buffer` bytes fits too.
-        let byte_count = length.saturating_add(MESSAGE_OVERHEAD).min(self.send_buffer).max(length);
+        length.saturating_add(MESSAGE_OVERHEAD).min(self.send_buffer).max(length)
+    }
+
+    /// Returns the charge that a [`CopyReservation`] has given up for a copy of `length` bytes.
+    pub(crate) fn adopt_charge(self: &Arc<Self>, length: u64) -> CopyCharge {
+        CopyCharge { budgets: self.clone(), byte_count: self.compute_charge(length), is_in_flight: false }
+    }
+
+    fn try_charge_bytes(self: &Arc<Self>, byte_count: u64, may_use_reserve: bool) -> Option<CopyCharge> {
         let add_charge =
             |used| fits_budget(self.send_buffer, used, byte_count, may_use_reserve).then(|| used + byte_count);
         self.copied_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_charge).ok()?;
@@ -208,6 +223,28 @@ impl Drop for CopyCharge {
     fn drop(&mut self) {
         let sum = if self.is_in_flight { &self.budgets.in_flight_bytes } else { &self.budgets.copied_bytes };
         sum.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
+}
+
+/// Charges a series of copies to `send_buffer` in blocks. For each copy, the cache line of the sum would move between the
+/// posting thread and the thread that handles the acknowledgments.
+#[derive(Default)]
+pub struct CopyReservation {
+    block: Option<CopyCharge>,
+}
+
+impl CopyReservation {
+    /// Like [`MessageBudgets::try_charge_copy`]. After `true`, the charge belongs to a send that the caller must pass to
+    /// [`RankEngine::post_charged_send`](crate::RankEngine::post_charged_send).
+    #[inline]
+    pub fn try_charge_copy(&mut self, budgets: &Arc<MessageBudgets>, length: u64, may_use_reserve: bool) -> bool {
+        let byte_count = budgets.compute_charge(length);
+        if self.block.as_ref().is_none_or(|block| block.byte_count < byte_count) {
+            self.block = None;
+            self.block = (budgets.try_charge_bytes(RESERVATION_SIZE.max(byte_count), false))
+                .or_else(|| budgets.try_charge_bytes(byte_count, may_use_reserve));
+        }
+        self.block.as_mut().map(|block| block.byte_count -= byte_count).is_some()
     }
 }
 

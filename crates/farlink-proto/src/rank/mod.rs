@@ -29,7 +29,7 @@ use std::time::Duration;
 use farlink_config::Job;
 
 use self::api::{RankEvent, RankOptions};
-pub use self::budgets::{CopyCharge, MessageBudgets, OutstandingSend, ReceiveCredit};
+pub use self::budgets::{CopyCharge, CopyReservation, MessageBudgets, OutstandingSend, ReceiveCredit};
 pub use self::compression::EncodingJob;
 use self::connections::{ConnectionRole, RelayConnections};
 use self::identity::Identity;

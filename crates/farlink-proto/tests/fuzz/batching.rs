@@ -41,7 +41,7 @@ fn copied_sends_stay_within_send_buffer_and_leave_a_reserve_to_blocking_ones() {
     let mut cluster = Cluster::join_with_budgets(BUDGET);
     let try_send = |cluster: &mut Cluster, mode| {
         let header = SendHeader { destination: 2, context: 0, tag: 0, layout: Layout::BYTES, mode, length: 128 };
-        ShortSend::copy_message(&cluster.ranks[0].get_budgets(), header, |packed| packed.fill(1))
+        ShortSend::copy_message(header, |packed| packed.fill(1))
             .is_some_and(|send| cluster.ranks[0].try_send(cluster.now, send))
     };
     assert!(!try_send(&mut cluster, SendMode::Synchronous));

@@ -7,10 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use farlink_codec::{ByteOrder, Layout};
 use farlink_collective::{Action, CallSequence, CollectiveError, Executor, Memory, Reducer, Schedule, StepId};
-use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendMode, SendRequest};
+use farlink_proto::{Error, Pattern, RankSet, ReceiveRequest, SendHeader, SendMode, SendRequest};
 
 use self::buffers::{IncomingMessage, Loan, Message, OutgoingMessage};
 use crate::{CompletionQueue, Endpoint, Request};
+
+/// Beside the copy of a longer message, its request costs little.
+const MAX_DIRECT_SEND_LENGTH: usize = 4 << 10;
 
 /// The collective traffic of one communicator.
 #[derive(Debug)]
@@ -148,6 +151,17 @@ impl CollectiveCall {
             Action::Send { id, destination, tag, data, trailer } => {
                 // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
                 let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
+                let length = data.get_length() + trailer.len();
+                let header =
+                    SendHeader { destination, context, tag, layout: Layout::BYTES, mode, length: length as u64 };
+                let fill = |packed: &mut [u8]| {
+                    let (start, end) = packed.split_at_mut(data.get_length());
+                    data.read_range(0, start);
+                    end.copy_from_slice(&trailer);
+                };
+                if length <= MAX_DIRECT_SEND_LENGTH && endpoint.try_send(header, fill) {
+                    return self.executor.handle_sent(id, Ok(()));
+                }
                 let (message, loan) = OutgoingMessage::new(data, trailer);
                 let (layout, buffer) = (Layout::BYTES, Box::new(message));
                 let request = endpoint.post_send(SendRequest { destination, context, tag, layout, mode, buffer });

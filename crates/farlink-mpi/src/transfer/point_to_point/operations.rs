@@ -84,7 +84,7 @@ impl Send {
 
 impl Operation for Send {
     fn poll_completion(&mut self) -> Option<Completion> {
-        let Some(completion) = self.request.take_completion() else {
+        let Some(completion) = self.request.take_completion_mut() else {
             // A copied send continues without an owner. The next operation with the peer reports a later failure.
             return self.source.as_ref()?.try_copy(self.budget.as_ref()?).then(|| Ok(()).into());
         };
@@ -161,7 +161,7 @@ impl Operation for Receive {
         if self.stall.is_some() {
             return self.is_cancelled.then(create_cancelled);
         }
-        let completion = self.request.is_complete().then(|| self.request.take_completion())??;
+        let completion = self.request.is_complete().then(|| self.request.take_completion_mut())??;
         let envelope = match completion.result {
             Ok(envelope) => envelope,
             Err(farlink_proto::Error::Cancelled) => return Some(create_cancelled()),

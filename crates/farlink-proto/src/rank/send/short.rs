@@ -1,14 +1,12 @@
 //! Short sends that complete within their posting call. They need no buffer object, no operation and no event.
 
-use std::sync::Arc;
-
 use farlink_codec::Layout;
 
 use crate::Time;
 use crate::defect::Defect;
 use crate::rank::RankEngine;
 use crate::rank::api::{OperationId, SendMode, SendRequest};
-use crate::rank::budgets::{CopyCharge, MessageBudgets};
+use crate::rank::budgets::CopyCharge;
 use crate::rank::send::inline_budget::ALWAYS_INLINE_LENGTH;
 use crate::rank::send::outbound::Source;
 use crate::wire::routed::{Channel, MessageClass};
@@ -36,32 +34,25 @@ pub struct SendHeader {
 pub struct ShortSend {
     header: SendHeader,
     payload: ShortPayload,
-    charge: CopyCharge,
 }
 
 impl ShortSend {
-    /// Lets `fill` write the packed message. Returns `None` if `header` is that of a long or a synchronous send, or if the
-    /// copy does not fit `send_buffer`.
+    /// Lets `fill` write the packed message. Returns `None` if `header` is that of a long or a synchronous send.
     #[inline]
-    pub fn copy_message(
-        budgets: &Arc<MessageBudgets>,
-        header: SendHeader,
-        fill: impl FnOnce(&mut [u8]),
-    ) -> Option<Self> {
-        if header.length > ALWAYS_INLINE_LENGTH || header.mode == SendMode::Synchronous {
-            return None;
-        }
-        let charge = budgets.try_charge_copy(header.length, header.mode == SendMode::Blocking)?;
-        let mut payload = [0; ALWAYS_INLINE_LENGTH as usize];
-        fill(&mut payload[..header.length as usize]);
-        Some(Self { header, payload, charge })
+    pub fn copy_message(header: SendHeader, fill: impl FnOnce(&mut [u8])) -> Option<Self> {
+        let is_short = header.length <= ALWAYS_INLINE_LENGTH && header.mode != SendMode::Synchronous;
+        is_short.then(|| {
+            let mut send = Self { header, payload: [0; _] };
+            fill(&mut send.payload[..send.header.length as usize]);
+            send
+        })
     }
 }
 
 /// A send that a pair has yet to number.
 pub(crate) enum NewSend {
     Posted(OperationId, SendRequest),
-    Copied(ShortSend),
+    Copied(ShortSend, CopyCharge),
 }
 
 impl NewSend {
@@ -69,7 +60,9 @@ impl NewSend {
     pub fn describe_message(&self) -> (u32, Channel, u64) {
         match self {
             Self::Posted(_, send) => (send.destination, (send.context, send.tag), send.buffer.get_length()),
-            Self::Copied(ShortSend { header, .. }) => (header.destination, (header.context, header.tag), header.length),
+            Self::Copied(ShortSend { header, .. }, _) => {
+                (header.destination, (header.context, header.tag), header.length)
+            }
         }
     }
 
@@ -83,7 +76,7 @@ impl NewSend {
             Self::Posted(operation, SendRequest { context, layout, mode, buffer, .. }) => {
                 (create_class(context, layout, mode, buffer.is_buffered()), mode, Source::new(operation, buffer), None)
             }
-            Self::Copied(ShortSend { header: SendHeader { context, layout, mode, .. }, payload, charge }) => {
+            Self::Copied(ShortSend { header: SendHeader { context, layout, mode, .. }, payload }, charge) => {
                 (create_class(context, layout, mode, false), mode, Source::Short(payload), Some(charge))
             }
         }
@@ -91,22 +84,28 @@ impl NewSend {
 }
 
 impl RankEngine {
-    /// Returns whether `send` is accepted. Otherwise [`post_send`](Self::post_send) reports the error.
+    /// Completes `send` at once if its copy fits `send_buffer`, and returns whether it has. Otherwise nothing has happened,
+    /// and [`post_send`](Self::post_send) waits for room or reports the error.
     pub fn try_send(&mut self, now: Time, send: ShortSend) -> bool {
-        let may_send = self.check_send(send.header.destination).is_ok();
-        if may_send {
-            self.post_short_send(now, send);
-        }
-        may_send
+        let (SendHeader { destination, length, mode, .. }, budgets) = (&send.header, &self.pairs.resources.budgets);
+        let may_send = self.check_send(*destination).is_ok();
+        let charge = may_send.then(|| budgets.try_charge_copy(*length, *mode == SendMode::Blocking)).flatten();
+        charge.map(|charge| self.add_short_send(now, send, charge)).is_some()
     }
 
-    /// Posts a send whose completion the front end has reported, before finalize. Finalize reports its failure.
-    pub fn post_short_send(&mut self, now: Time, send: ShortSend) {
-        if let Err(error) = self.run_state.check_peer(send.header.destination) {
-            self.pairs.resources.late_error.get_or_insert(error);
-            return;
+    /// Posts a send whose completion the front end has reported before finalize, and whose copy it has charged with
+    /// [`CopyReservation::try_charge_copy`](crate::CopyReservation::try_charge_copy). Finalize reports its failure.
+    pub fn post_charged_send(&mut self, now: Time, send: ShortSend) {
+        let charge = self.pairs.resources.budgets.adopt_charge(send.header.length);
+        match self.run_state.check_peer(send.header.destination) {
+            Ok(()) => self.add_short_send(now, send, charge),
+            Err(error) => _ = self.pairs.resources.late_error.get_or_insert(error),
         }
-        self.transmitter.add_message(now, &mut self.pairs, &self.connections, NewSend::Copied(send));
+    }
+
+    #[inline]
+    fn add_short_send(&mut self, now: Time, send: ShortSend, charge: CopyCharge) {
+        self.transmitter.add_message(now, &mut self.pairs, &self.connections, NewSend::Copied(send, charge));
         self.batch_output(now);
     }
 }
