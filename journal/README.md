@@ -236,6 +236,7 @@ Bugs:
 - [Another user could replace the preloaded library](bug-foreign-library-directory.md)
 - [A forked child hid the death of its rank](bug-forked-child-hides-exit.md)
 - [A forked child kept its rank's connections to relays](bug-forked-child-keeps-relay-connections.md)
+- [Postponing signal handlers](postponed-signals.md)
 - [A signal handler inside a cross-site send silenced its rank](bug-handler-inside-send.md)
 - [Under Hydra, the ranks beside a crashed one were only silent](bug-hydra-kills-the-site.md)
 - [Under Hydra, another site lost the code of `MPI_Abort`](bug-hydra-replaces-abort-code.md)
@@ -278,6 +279,7 @@ Bugs:
 
 ## MPI calls after a failure
 
+- [One deadline after a failure, and the tracking of calls](checkpoint-timeout.md)
 Bugs:
 
 - [After a verdict, `MPI_Finalize` waited for a rank in a site-local collective](bug-deadlock-after-verdict.md)

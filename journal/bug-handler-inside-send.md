@@ -1,5 +1,7 @@
 # A signal handler inside a cross-site send silenced its rank
 
+[Postponed signals](postponed-signals.md) have since closed the cases of asynchronous signals.
+
 **Found by** an independent, model-run review of the changes, and by tests of the Rust API and of third-party software.
 
 **Symptom.** A handler that ran longer than `failure_timeout` made its rank unreachable. `MPI_Abort` from a handler was late, and lost its code.

@@ -55,6 +55,11 @@ impl Function<'_> {
         }
     }
 
+    fn takes_request(&self) -> bool {
+        let is_request_handler = self.action.starts_with("completion::") || self.action.starts_with("request::");
+        (is_request_handler && !self.action.contains("file_polls")) || self.action.contains("_claimed")
+    }
+
     /// Returns the expression that serves `call`.
     fn format_body(&self) -> String {
         let Self { argument_count, action, operands, .. } = *self;
@@ -71,18 +76,25 @@ impl Function<'_> {
                 let request = if extra_count > 0 { decode(argument_count - 1) } else { String::new() };
                 format!("{}({arguments})?.{action}({request})", operands[0])
             }
-            handler => format!("{handler}(call, {})", (0..argument_count).map(decode).collect::<String>()),
+            handler => {
+                let is_constructor = self.tracker.is_some_and(|tracker| tracker.contains("_constructor"));
+                let hook =
+                    if is_constructor { ".inspect_err(checkpoint_deadline::record_constructor_error)" } else { "" };
+                format!("{handler}(call, {}){hook}", (0..argument_count).map(decode).collect::<String>())
+            }
         }
     }
 
     /// Returns the call of the function's tracker in `src/failure/call_activity.rs` with `body`, or `body` if it has none.
-    fn format_tracked_body(&self, body: String) -> String {
+    fn format_tracked_body(&self, export: &str, body: String) -> String {
         let comm_index = || self.argument_count - self.list_form_parameters().len() - 1;
+        let op_index = || comm_index() - 1 - usize::from(self.operands[0] == "reduction::reduce_to_root");
+        let is_reduction = self.operands.first().is_some_and(|handler| handler.starts_with("reduction::"));
         let tracker = match self.action {
+            "run_blocking" if is_reduction => Some(format!("track_reduction:{}:{}", op_index(), comm_index())),
             "run_blocking" => Some(format!("track_collective:{}", comm_index())),
-            "start_request" | "create_persistent_request" if self.operands[0].starts_with("reduction::") => {
-                let has_root = self.operands[0] == "reduction::reduce_to_root";
-                Some(format!("track_reduction_request:{}", comm_index() - 1 - usize::from(has_root)))
+            "start_request" | "create_persistent_request" if is_reduction => {
+                Some(format!("track_reduction_request:{}", op_index()))
             }
             _ => self.tracker.map(str::to_owned),
         };
@@ -90,32 +102,40 @@ impl Function<'_> {
         let mut parts = tracker.split(':');
         let name = parts.next().expect("a split has a first part");
         let words: String = parts.map(|index| format!("word{index}, ")).collect();
-        format!("call_activity::{name}({words} || {{ {body} }})")
+        format!("call_activity::{name}(&{export}.function, {words} || {{ {body} }})")
     }
 
-    /// Appends the C function with `suffix` to `code`.
-    fn write_c_function(&self, suffix: &str, code: &mut String) {
+    /// Appends the C function with `suffix` and the unique `index` to `code`.
+    fn write_c_function(&self, suffix: &str, index: usize, code: &mut String) {
         let (name, body, is_large) = (format!("{}{suffix}", self.name), self.format_body(), !suffix.is_empty());
         let has_profiling_name = name.starts_with("MPI_") || name.starts_with("MPIX_");
         let native_name = if has_profiling_name { format!("P{name}") } else { name.clone() };
         let (parameters, words) = format_words(self.argument_count);
         // A ready send may be a standard one. It must be, because a wildcard receive is not posted natively.
         let target_name = native_name.replace("Rsend", "Send").replace("Irsend", "Isend");
-        writeln!(code, "static {name}_NATIVE: Symbol = Symbol::new(c\"{target_name}\");").unwrap();
+        let export = format!("{name}_EXPORT");
+        let takes_request = self.takes_request();
+        writeln!(
+            code,
+            "static {export}: Export = Export {{ native: Symbol::new(c\"{target_name}\"), takes_request: {takes_request}, \
+             function: Function {{ name: \"{name}\", index: {index}, describe_wait: call_activity::describe_wait }} }}; \
+             const _: () = assert!({index} < MAX_FUNCTION_COUNT);"
+        )
+        .unwrap();
         writeln!(
             code,
             "#[inline(never)] unsafe extern \"C-unwind\" fn serve_{name}({parameters}) -> i32 {{ unsafe {{ \
-             Call::new(\"{name}\", &{name}_NATIVE, {is_large}, &[{words}]).run_handler(|call| {body}) }} }}"
+             Call::new(&{export}, {is_large}, &[{words}]).run_handler(|call| {body}) }} }}"
         )
         .unwrap();
         let shortcut = self.operands.iter().find(|operand| operand.starts_with("shortcut::"));
         let attempt = shortcut.map_or(String::new(), |shortcut| {
-            format!("if let Some(code) = {shortcut}(&{name}_NATIVE, [{words}]) {{ return code; }}")
+            format!("if let Some(code) = {shortcut}(&{export}.native, [{words}]) {{ return code; }}")
         });
         // Tools, Open MPI's Fortran bindings and MPICH's `mpi_f08` call the profiling names.
         let public_symbol = has_profiling_name.then(|| (&name, format_tool_call(&native_name, &words)));
         for (symbol, tool_call) in public_symbol.into_iter().chain([(&native_name, String::new())]) {
-            let body = self.format_tracked_body(format!("{attempt} serve_{name}({words})"));
+            let body = self.format_tracked_body(&export, format!("{attempt} serve_{name}({words})"));
             let body = format!("{tool_call}\n{body}");
             write_export(code, symbol, &parameters, &body);
         }
@@ -129,10 +149,13 @@ impl Function<'_> {
         let kinds = kinds.split(' ').chain(self.list_form_parameters().iter().copied());
         let kinds: String = kinds.map(|kind| format!("Parameter::{kind}, ")).collect();
         let (name, lower_name, body) = (self.name, self.name.to_lowercase(), self.format_body());
+        let export = format!("{name}_EXPORT");
+        let body = format!("Call::new(&{export}, is_large, words).run_handler(|call| {body})");
+        let (body, (_, names)) = (self.format_tracked_body(&export, body), format_words(self.argument_count));
         writeln!(
             code,
-            "static {name}_BINDING: Binding = Binding {{ name: \"{name}\", native: &{name}_NATIVE, \
-             parameters: &[{kinds}], handler: |call| unsafe {{ {body} }} }};"
+            "#[allow(unused_variables)] static {name}_BINDING: Binding = Binding {{ parameters: &[{kinds}], \
+             serve: |is_large, words| unsafe {{ let [{names}] = *words else {{ unreachable!() }}; {body} }} }};"
         )
         .unwrap();
         // The last argument is the error code. The caller ignores the result.
@@ -166,7 +189,7 @@ fn main() {
         println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
     }
     let table = fs::read_to_string("functions.txt").expect("cannot read functions.txt");
-    let mut code = String::new();
+    let (mut code, mut export_count) = (String::new(), 0);
     for line in table.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         let mut fields: Vec<&str> = line.split_whitespace().collect();
         let tracker = fields.pop_if(|field| field.starts_with("track_"));
@@ -177,7 +200,8 @@ fn main() {
         if *action != "native" {
             let function = Function { name, argument_count, action, operands, tracker };
             for suffix in ["", "_c"].into_iter().filter(|suffix| suffix.is_empty() || suffix == variant) {
-                function.write_c_function(suffix, &mut code);
+                function.write_c_function(suffix, export_count, &mut code);
+                export_count += 1;
             }
             function.write_fortran_function(&mut code);
         }

@@ -8,6 +8,8 @@ use sha2::{Digest, Sha256};
 
 use crate::{Address, BitRate, ConfigError, Sensor, job_file, read_text};
 
+pub(crate) const DEFAULT_CHECKPOINT_TIMEOUT: Duration = Duration::from_hours(1);
+
 /// The contents of a job file. Sites and relays are identified by their index, in file order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -51,6 +53,8 @@ pub struct Job {
     pub abort_signal: Option<i32>,
     /// The time between `abort_signal` and the abort.
     pub abort_grace_period: Duration,
+    /// How long an MPI site may continue after a failure, once one of its ranks has finalized or failed a constructor.
+    pub checkpoint_timeout: Duration,
     /// What an MPI call does that Farlink cannot serve across sites.
     pub unsupported_calls: UnsupportedCalls,
     /// The sites, in world rank order.
@@ -236,6 +240,7 @@ impl Job {
             max_status_range_count: 16,
             abort_signal: None,
             abort_grace_period: Duration::from_mins(1),
+            checkpoint_timeout: DEFAULT_CHECKPOINT_TIMEOUT,
             unsupported_calls: UnsupportedCalls::default(),
             sites: Vec::new(),
             relays: Vec::new(),

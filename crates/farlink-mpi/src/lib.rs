@@ -12,7 +12,7 @@
 //! | `abi` | The native library's constants, memory layouts and functions |
 //! | `state` | The session, and the tables of handles |
 //! | `objects` | Datatypes, groups, communicators, topologies and reduction operations |
-//! | `failure` | Error handlers, and the end of a site |
+//! | `failure` | Error and signal handlers, the tracking of calls, and the end of a site |
 //! | `transfer` | Operations in progress, and the one loop that waits for them and for native operations |
 //! | `lifecycle` | Joins and leaves the job |
 //! | `handlers` | The exported functions of `functions.txt`. `call` decodes their arguments, after `shortcut` has forwarded common site-local calls |

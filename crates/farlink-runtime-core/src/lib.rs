@@ -20,5 +20,5 @@ pub use notifier::Notifier;
 pub use options::{JoinOptions, StartError};
 pub use request::{Completion, Path, Request};
 pub use send_failures::SendFailures;
-pub use signals::{spawn_progress_thread, spawn_with_blocked_signals};
+pub use signals::{deferral, run_with_blocked_signals, spawn_progress_thread};
 pub use wildcard::{Branch, Target, split_receive};

@@ -33,7 +33,10 @@ mod wide_area;
 pub use collective::{CollectiveCall, CollectiveChannel};
 pub use completion_queue::CompletionQueue;
 pub use endpoint::{ClaimedMessage, Endpoint};
-pub use farlink_runtime_core::{Completion, JoinOptions, Notifier, Request, StartError, calls, spawn_progress_thread};
+pub use farlink_runtime_core::{
+    Completion, JoinOptions, Notifier, Request, StartError, calls, deferral, run_with_blocked_signals,
+    spawn_progress_thread,
+};
 pub use run_record::{RunRecord, RunStage, get_record_path};
 pub use source_watch::SourceWatch;
 pub use wide_area::WideAreaEndpoint;

@@ -23,7 +23,7 @@ use crate::{JoinOptions, StartError};
 use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
 use farlink_runtime_core::Notifier;
 use farlink_runtime_core::Target;
-use farlink_runtime_core::spawn_with_blocked_signals;
+use farlink_runtime_core::run_with_blocked_signals;
 use farlink_runtime_core::{Path, Request};
 
 /// The longest wait for a relay to confirm an abort, and for the last frames to be written.
@@ -303,7 +303,7 @@ impl WideAreaEndpoint {
             hook_shared.drain_events(engine);
         };
         let driver_options = DriverOptions::new(job.clone(), &secret);
-        let driver = Arc::new(spawn_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?);
+        let driver = Arc::new(run_with_blocked_signals(|| Driver::start(engine, driver_options, hook))?);
 
         let epilogue_shared = shared.clone();
         driver.set_epilogue(move || epilogue_shared.wake_threads());
@@ -554,8 +554,10 @@ impl WideAreaEndpoint {
     fn wait_for_result<T>(&self, attempt: impl Fn(&mut RankEngine) -> Option<T>) -> T {
         let run_attempt = || self.with_engine(|engine, _| attempt(engine));
         let mut result = run_attempt();
-        if result.is_none() {
-            self.shared.notifier.sleep_until(None, || {
+        while result.is_none() {
+            // The wait lasts as long as an outage.
+            farlink_runtime_core::deferral::allow_signals(|| ());
+            self.shared.notifier.sleep_until(Some(Instant::now() + Duration::from_millis(100)), || {
                 result = run_attempt();
                 result.is_some()
             });

@@ -5,7 +5,8 @@ use farlink_collective::{Block, Data, Payload, Reducer, Reduction, Root, Schedul
 
 use crate::assembler::unpack_message;
 use crate::element::{pack_elements, unpack_elements};
-use crate::{Communicator, Element, Error, Operation, Result};
+use crate::tracking::COLLECTIVE;
+use crate::{Communicator, Element, Error, Operation, Result, Source, Tag};
 
 /// Collective operations.
 ///
@@ -116,18 +117,21 @@ impl Communicator {
             is_portable: O::IS_PORTABLE,
             is_in_place: false,
         };
-        let mut reducer = |left: &[u8], right: &mut [u8]| {
+        let combine = |left: &[u8], right: &mut [u8]| {
             for (left, right) in unpack_elements(left).zip(right.chunks_exact_mut(T::PACKED_SIZE)) {
                 operation.combine_values(left, T::unpack_element(right)).pack_element(right);
             }
         };
+        let tracker = self.get_endpoint().get_call_tracker();
+        let mut reducer = |left: &[u8], right: &mut [u8]| tracker.suspend_call(|| combine(left, right));
         Ok(unpack_outputs(&self.run_schedule(plan(data, &reduction), Some(&mut reducer))?))
     }
 
     /// Returns the pieces of all outputs. Only the result of a reduction has more than one.
     fn run_schedule(&self, schedule: Schedule, reducer: Option<&mut Reducer<'_>>) -> Result<Vec<Bytes>> {
         let endpoint = self.get_endpoint();
-        let outputs = self.0.channel.start_call(schedule).wait_outputs(endpoint, reducer);
+        let call = self.0.channel.start_call(schedule);
+        let outputs = self.track_wait(&COLLECTIVE, Source::Any, Tag::Any, || call.wait_outputs(endpoint, reducer));
         Ok(outputs.map_err(Error::from_collective)?.into_iter().flatten().collect())
     }
 }

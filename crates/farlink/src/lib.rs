@@ -39,6 +39,7 @@ mod request;
 #[allow(unsafe_code)]
 mod scope;
 mod session;
+mod tracking;
 mod unwind;
 
 pub use communicator::Communicator;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::assembler::{Assembler, unpack_message};
 use crate::element::{pack_range, unpack_elements};
+use crate::tracking::{PROBE, RECEIVE, SEND};
 use crate::unwind::abort_on_panic;
 use crate::{Communicator, Element, Error, Request, Result, open_scope};
 
@@ -157,7 +158,8 @@ impl Communicator {
             return Ok(());
         }
         open_scope(|scope| {
-            scope.post_send(self, destination, tag, values, SendMode::Blocking)?.wait_completion().result.map(drop)
+            let request = scope.post_send(self, destination, tag, values, SendMode::Blocking)?;
+            request.wait_in_call(&SEND, destination.into(), tag.into()).map(drop)
         })
     }
 
@@ -192,7 +194,7 @@ impl Communicator {
         if let Some(envelope) = self.get_endpoint().try_receive(&pattern, group.map(Arc::as_ref), capacity, write) {
             return self.convert_result(Ok(envelope))?.check_primitives::<T>();
         }
-        open_scope(|scope| scope.start_receive(self, source, tag, buffer)?.wait_completion().result)
+        open_scope(|scope| scope.start_receive(self, source, tag, buffer)?.wait_in_call(&RECEIVE, source, tag))
     }
 
     /// Receives a message of any length into a new vector. If the message ends between the primitives of an
@@ -202,8 +204,9 @@ impl Communicator {
         source: impl Into<Source>,
         tag: impl Into<Tag>,
     ) -> Result<(Vec<T>, Status)> {
-        let mut request = self.post_receive(source.into(), tag.into(), Box::new(Vec::<u8>::new()))?;
-        let completion = self.get_endpoint().wait_request(&mut request);
+        let (source, tag) = (source.into(), tag.into());
+        let mut request = self.post_receive(source, tag, Box::new(Vec::<u8>::new()))?;
+        let completion = self.track_wait(&RECEIVE, source, tag, || self.get_endpoint().wait_request(&mut request));
         let status = self.convert_result(completion.result)?.check_primitives::<T>()?;
         let packed = completion.buffer.downcast::<Vec<u8>>().expect("the endpoint returns the posted buffer");
         Ok((unpack_elements(&packed).collect(), status))
@@ -252,11 +255,12 @@ impl Communicator {
         let (_, group) = self.create_pattern(source, tag)?;
         let watch = group.map(|group| SourceWatch::start_watch(self.get_endpoint(), group.clone()));
         let mut result = None;
-        self.get_endpoint().wait_until(None, || {
+        let condition = || {
             let stall = watch.as_ref().and_then(SourceWatch::find_stall);
             result = self.find_message(source, tag).transpose().or_else(|| Some(self.convert_result(Err(stall?))));
             result.is_some()
-        });
+        };
+        self.track_wait(&PROBE, source, tag, || self.get_endpoint().wait_until(None, condition));
         result.expect("the wait has no deadline")
     }
 

@@ -5,9 +5,11 @@ use std::fmt;
 use std::time::Instant;
 
 use farlink_runtime::CompletionQueue;
+use farlink_runtime::calls::Function;
 
 use crate::point_to_point::StatusCheck;
-use crate::{Communicator, Result, Status};
+use crate::tracking::{WAIT, track_wait};
+use crate::{Communicator, Result, Source, Status, Tag};
 
 /// The outcome of a non-blocking operation.
 #[derive(Debug)]
@@ -54,7 +56,19 @@ impl<B> Request<B> {
     /// A receive from [`Source::Any`](crate::Source::Any) fails with [`Error::PeerFinalized`](crate::Error) if the other
     /// members have all finalized, and no send that this rank has started to itself matches it.
     pub fn wait_completion(mut self) -> Completion<B> {
-        let completion = self.communicator.get_endpoint().wait_request(&mut self.operation);
+        let endpoint = self.communicator.get_endpoint();
+        let completion = track_wait(endpoint, &WAIT, || endpoint.wait_request(&mut self.operation));
+        self.convert_completion(completion)
+    }
+
+    /// Like [`wait_completion`](Self::wait_completion), for the blocking `function` that has started this operation.
+    pub(crate) fn wait_in_call(mut self, function: &'static Function, peer: Source, tag: Tag) -> Result<Status> {
+        let wait = || self.communicator.get_endpoint().wait_request(&mut self.operation);
+        let completion = self.communicator.track_wait(function, peer, tag, wait);
+        self.convert_completion(completion).result
+    }
+
+    fn convert_completion(&self, completion: farlink_runtime::Completion) -> Completion<B> {
         let result = self.communicator.convert_result(completion.result).and_then(self.check_status);
         Completion { buffer: (self.recover_buffer)(completion.buffer), result, completed_at: completion.time }
     }
@@ -174,7 +188,7 @@ impl<K, B> RequestSet<K, B> {
     fn wait_next(&mut self, deadline: Option<Instant>) -> Option<(K, Completion<B>)> {
         let mut entry = None;
         let endpoint = self.communicator.as_ref()?.get_endpoint();
-        endpoint.wait_until(deadline, || {
+        let condition = || {
             entry = entry.take().or_else(|| self.queue.pop_completed());
             if entry.is_some() || deadline.is_some() {
                 return entry.is_some();
@@ -192,7 +206,12 @@ impl<K, B> RequestSet<K, B> {
                 });
             }
             entry.is_some()
-        });
+        };
+        // A wait with a deadline ends by itself.
+        match deadline {
+            Some(_) => endpoint.wait_until(deadline, condition),
+            None => track_wait(endpoint, &WAIT, || endpoint.wait_until(None, condition)),
+        };
         entry.map(|(key, request)| (key, request.wait_completion()))
     }
 }

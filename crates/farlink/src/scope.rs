@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::element::pack_range;
 use crate::point_to_point::{SliceBuffer, StatusCheck, recover_slice};
+use crate::tracking::{WAIT, track_wait};
 use crate::unwind::abort_on_panic;
 use crate::{Communicator, Element, Request, Result, Source, Status, Tag};
 
@@ -172,15 +173,17 @@ impl<'scope> Scope<'scope, '_> {
         }
         for ScopedOperation { communicator, request, .. } in operations.iter() {
             let mut result = Ok(());
-            communicator.get_endpoint().wait_until(None, || {
-                communicator.get_endpoint().fail_stalled_receive(request);
+            let endpoint = communicator.get_endpoint();
+            let condition = || {
+                endpoint.fail_stalled_receive(request);
                 while result.is_ok()
                     && let Some(operation) = queue.pop_completed()
                 {
                     result = operation.take_result();
                 }
                 result.is_err() || request.is_completion_taken()
-            });
+            };
+            track_wait(endpoint, &WAIT, || endpoint.wait_until(None, condition));
             result?;
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use farlink_collective::{ContextAllocator, WORLD_CONTEXT};
 use farlink_runtime::Endpoint;
 
+use crate::tracking::{FINALIZE, track_wait};
 use crate::{Communicator, Error, Job, JoinOptions, RankStatistics, Result, StartError, Status};
 
 /// The state that all communicators of a session share.
@@ -76,7 +77,8 @@ impl Session {
     /// A failure of any rank or link of the job, an unreceived message above 64 KiB at any rank, the failure of a send that
     /// no other call has reported, or [`Error::UnreceivedMessages`]. The session is finalized in each case.
     pub fn finalize_job(self) -> Result<()> {
-        let report = self.world.get_endpoint().finalize();
+        let endpoint = self.world.get_endpoint();
+        let report = track_wait(endpoint, &FINALIZE, || endpoint.finalize());
         match (report.error, report.unreceived_message_count) {
             (Some(error), _) => Err(Error::from_endpoint(error, Status::from_world_envelope)),
             (None, 0) => Ok(()),

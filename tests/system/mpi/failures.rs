@@ -72,29 +72,13 @@ test_libraries!(exchange_does_not_wait_for_its_send_after_a_failure, [open_mpi, 
     }
 });
 
-#[track_caller]
-fn expect_sender_output(mode: &str, expected_line: &str, checkpoint_count: usize) {
-    let fixture = Fixture::new([Mpi::OpenMpi; 2], "sends_after_failure.c", &[]);
-    let outcome = fixture.run_program(&format!("{LONG_TIMEOUT}\n{}", crate::SMALL_BUDGETS), &[mode]);
-    assert!(outcome.output.contains(expected_line) && !outcome.output.contains(": failed: "), "{}", outcome.output);
-    assert_eq!(count_checkpoints(&fixture), checkpoint_count, "{}", outcome.output);
-}
-
-/// The exchange should return, as it does with a buffer in host memory.
-#[test]
-fn known_issue_exchange_waits_for_a_staged_send_after_a_failure() {
-    expect_sender_output("staged", "the send blocks", 0);
-}
-
-/// The send should return, because its destination has made the matching call.
-#[test]
-fn known_issue_send_waits_for_a_receive_that_a_failed_exchange_has_cancelled() {
-    expect_sender_output("plain", "the send blocks", 0);
-}
-
 #[test]
 fn known_issue_exchanges_after_a_failure_are_copied_beyond_the_budgets() {
-    expect_sender_output("copies", "the copies exceed the budgets", 2);
+    let fixture = Fixture::new([Mpi::OpenMpi; 2], "sends_after_failure.c", &[]);
+    let outcome = fixture.run_program(&format!("{LONG_TIMEOUT}\n{}", crate::SMALL_BUDGETS), &["copies"]);
+    let has_symptom = outcome.output.contains("the copies exceed the budgets");
+    assert!(has_symptom && !outcome.output.contains(": failed: "), "{}", outcome.output);
+    assert_eq!(count_checkpoints(&fixture), 2, "{}", outcome.output);
 }
 
 #[test]
@@ -144,29 +128,9 @@ test_libraries!(failed_disconnect_ends_every_freed_send, [open_mpi, mpich], |mpi
     assert!(count_checkpoints(&fixture) == 2 && !outcome.output.contains(": failed: "), "{}", outcome.output);
 });
 
-/// The call should fail, because a member has.
 #[test]
-fn known_issue_disconnect_waits_for_a_freed_request_after_a_failure() {
-    let fixture = Fixture::new([Mpi::Mpich; 2], "calls_after_failure.c", &[]);
-    let outcome = fixture.run_program(LONG_TIMEOUT, &["disconnect"]);
-    assert!(outcome.output.contains("MPI_Comm_disconnect blocks"), "{}", outcome.output);
-}
-
-/// Both ranks should write their checkpoints, as they do after a blocking duplication.
-#[test]
-fn known_issue_omitted_non_blocking_duplication_blocks_site_local_constructors() {
+fn omitted_blocking_duplication_permits_a_checkpoint() {
     expect_checkpoints_after_failure(Mpi::OpenMpi, "omitted-blocking");
-    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_failure.c", &[]);
-    let outcome = fixture.run_program(LONG_TIMEOUT, &["omitted-non-blocking"]);
-    assert!(count_checkpoints(&fixture) == 0 && outcome.output.contains("MPI_Comm_dup blocks"), "{}", outcome.output);
-}
-
-/// Both ranks should write their checkpoints, because each has made every call.
-#[test]
-fn known_issue_several_failed_duplications_block_site_local_constructors() {
-    let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_failure.c", &[]);
-    let outcome = fixture.run_program(LONG_TIMEOUT, &["several-non-blocking"]);
-    assert!(count_checkpoints(&fixture) == 0 && outcome.output.contains("MPI_Comm_dup blocks"), "{}", outcome.output);
 }
 
 /// A collective callback hangs there, because the other members need not make that call.

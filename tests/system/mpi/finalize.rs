@@ -14,7 +14,7 @@ fn create_fixture(implementations: [Mpi; 2]) -> Fixture {
 }
 
 #[track_caller]
-fn expect_site_end(outcome: &Outcome, site: &str, reason: &str) {
+pub fn expect_site_end(outcome: &Outcome, site: &str, reason: &str) {
     let is_reason = |line: &str| line.contains(&format!("farlink: site {site:?}: ")) && line.contains(reason);
     assert!(outcome.output.lines().any(is_reason), "{}", outcome.output);
     assert_ne!(outcome.get_exit_status(site), 0, "{}", outcome.output);
@@ -268,12 +268,6 @@ fn thread_that_parks_after_its_rank_has_finalized_does_not_hide_a_deadlock() {
 #[test]
 fn custom_error_handler_does_not_hide_a_deadlock_in_a_collective() {
     expect_deadlocks(&run_work_variant("unused-handler").0);
-}
-
-/// The handler never runs, so both sites should end as deadlocked. The waiting ranks end by their own alarms, 5 s after that.
-#[test]
-fn known_issue_receive_with_a_custom_error_handler_waits_for_a_rank_that_has_finalized() {
-    expect_checkpoints("unused-handler-receive");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 #[macro_use]
 mod fixture;
 
+mod checkpoint_timeout;
 mod exports;
 mod failures;
 mod finalize;

@@ -138,37 +138,35 @@ fn abort_from_the_handler_of_a_page_fault_in_a_cross_site_send_keeps_its_code() 
     assert!(outcome.output.contains(ABORT_LINE) && outcome.get_exit_status("atmosphere") == 7, "{}", outcome.output);
 }
 
-/// The other site should learn the code, as it does if the handler interrupts no MPI call.
 #[test]
-fn known_issue_abort_from_a_signal_handler_inside_a_send_loses_its_code() {
+fn abort_from_a_signal_handler_inside_a_send_keeps_its_code() {
     let mut fixture = create_handler_fixture();
-    // The connection to a second relay sometimes carries the abort.
+    // A second relay would have a connection that the interrupted send does not hold.
     fixture.site_keys = "relays = 1";
     let outcome = fixture.run_program("expect = 'fails'", &["write", "abort"]);
     assert_eq!(outcome.count_lines("the handler runs"), 1, "{}", outcome.output);
-    let has_lost_code = !outcome.output.contains(ABORT_LINE) && outcome.output.contains("ended without finalizing");
-    assert!(has_lost_code, "{}", outcome.output);
+    assert!(outcome.output.contains(ABORT_LINE) && outcome.get_exit_status("atmosphere") == 7, "{}", outcome.output);
 }
 
-#[track_caller]
-fn expect_unreachable_rank(trigger: &str) {
-    let outcome = create_handler_fixture().run_program("expect = 'fails'\nfailure_timeout = '3s'", &[trigger, "sleep"]);
+#[test]
+fn long_signal_handler_inside_a_send_is_no_failure() {
+    let outcome = create_handler_fixture().expect_success("failure_timeout = '3s'", &["write", "sleep"]);
+    assert_eq!(outcome.count_lines("the handler runs"), 1, "{}", outcome.output);
+}
+
+/// The rank should stay reachable, but it holds the lock of the local path, and the handler of a fault cannot be postponed.
+#[test]
+fn known_issue_long_handler_of_a_page_fault_in_a_site_local_send_makes_its_rank_unreachable() {
+    let scenario_head = "expect = 'fails'\nfailure_timeout = '3s'";
+    let outcome = create_handler_fixture().run_program(scenario_head, &["local-fault", "sleep"]);
     let symptoms = ["the handler runs", "rank 0 of site \"ocean\"", "failure_timeout"];
     assert!(symptoms.iter().all(|symptom| outcome.output.contains(symptom)), "{}", outcome.output);
     assert_ne!(outcome.get_exit_status("ocean"), 0, "{}", outcome.output);
 }
 
-/// A rank that computes in a signal handler should stay reachable, but this one holds its connection to a relay.
-#[test]
-fn known_issue_long_signal_handler_inside_a_send_makes_its_rank_unreachable() {
-    expect_unreachable_rank("write");
-}
-
-/// This one holds the lock of the local path.
-#[test]
-fn known_issue_long_signal_handler_inside_a_site_local_send_makes_its_rank_unreachable() {
-    expect_unreachable_rank("local-fault");
-}
+test_libraries!(postponed_signals_keep_their_semantics, [open_mpi, mpich], |mpi| {
+    Fixture::new([mpi; 2], "postponed_signals.c", &["-rdynamic"]).expect_success("", &[]);
+});
 
 // Linux would select a thread of the native library, or the program's second one, if the main thread blocked the signal.
 test_libraries!(signal_during_a_cross_site_send_reaches_the_main_thread, [open_mpi, mpich], |mpi| {

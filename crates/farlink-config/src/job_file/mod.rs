@@ -56,6 +56,7 @@ struct JobTable {
     attachment: Option<crate::Attachment>,
     abort_signal: Option<Spanned<String>>,
     abort_grace_period: Option<Spanned<Timeout>>,
+    checkpoint_timeout: Option<Spanned<Timeout>>,
     unsupported_calls: Option<crate::UnsupportedCalls>,
     site: Vec<SiteTable>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -113,6 +114,7 @@ pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError
     for (key, value, setting) in [
         ("failure_timeout", &table.failure_timeout, &mut job.failure_timeout),
         ("join_timeout", &table.join_timeout, &mut job.join_timeout),
+        ("checkpoint_timeout", &table.checkpoint_timeout, &mut job.checkpoint_timeout),
         ("abort_grace_period", &table.abort_grace_period, &mut job.abort_grace_period),
     ] {
         if let Some(value) = value {
@@ -307,6 +309,8 @@ pub(crate) fn format_job(job: &Job) -> String {
         attachment: job.attachment,
         abort_signal: abort_signal.map(|(name, _)| add_span((*name).to_owned())),
         abort_grace_period: abort_signal.map(|_| add_span(Timeout(job.abort_grace_period))),
+        checkpoint_timeout: (job.checkpoint_timeout != crate::job::DEFAULT_CHECKPOINT_TIMEOUT)
+            .then(|| add_span(Timeout(job.checkpoint_timeout))),
         unsupported_calls: Some(job.unsupported_calls).filter(|policy| *policy != Default::default()),
         site: sites.collect(),
         link: links.collect(),

@@ -7,6 +7,7 @@
 use super::error::{Error, Result, check_code};
 use crate::abi::*;
 use crate::loader::{Symbol, find_symbol};
+use farlink_runtime::deferral::allow_signals;
 
 /// An argument of a native function.
 pub trait Word {
@@ -98,7 +99,7 @@ impl<T: Value> Word for &mut Variable<T> {
 #[inline]
 pub unsafe fn call_symbol(symbol: &Symbol, name: &str, words: &[usize]) -> Result<()> {
     // SAFETY: guaranteed by the caller.
-    match unsafe { symbol.call_function(words) } {
+    match allow_signals(|| unsafe { symbol.call_function(words) }) {
         Some(code) => check_code(code),
         None => Err(Error::new(ErrorClass::Unsupported, format!("the native MPI library does not have {name}"))),
     }

@@ -14,6 +14,7 @@ use super::constants::get_abi;
 use super::error::Result;
 use super::native;
 use crate::loader::{Symbol, find_object, find_symbol};
+use farlink_runtime::deferral::allow_signals;
 
 /// `PREDEFINED_COMMUNICATOR_PAD`: the least size of a predefined communicator.
 pub const PREDEFINED_SIZE: usize = 512;
@@ -44,7 +45,9 @@ unsafe fn delete_table_entries(object: usize, offset: usize) -> bool {
     const ATTRIBUTE_KIND: usize = 1;
     static DELETE_ALL: Symbol = Symbol::new(c"ompi_attr_delete_all");
     // SAFETY: the function takes the kind, the object, and its table or null.
-    unsafe { DELETE_ALL.call_function(&[ATTRIBUTE_KIND, object, *((object + offset) as *const usize)]) == Some(0) }
+    allow_signals(|| unsafe {
+        DELETE_ALL.call_function(&[ATTRIBUTE_KIND, object, *((object + offset) as *const usize)])
+    }) == Some(0)
 }
 
 /// Finds and tests the table, and returns whether `delete_attributes` can use it. Call this in `MPI_Init`.

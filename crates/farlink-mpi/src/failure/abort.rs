@@ -4,7 +4,7 @@
 //! in calls that nothing can interrupt, and a launcher need not intervene. The local path reports the loss to every rank
 //! of the site. Each then publishes a declared failure for the whole site, and exits by itself. After a rank's exit, a
 //! program that handles errors first gets `failure_timeout` for its checkpoint. A failure of the wide area alone ends
-//! no process, unless it leaves the site [deadlocked](super::deadlock).
+//! no process, unless it leaves the site [deadlocked](super::deadlock), or a rank [gives up](super::checkpoint_deadline).
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;
@@ -16,11 +16,13 @@ use std::time::{Duration, Instant};
 
 use farlink_proto::{Cause, Failure, convert_abort_code, find_abort_code};
 
-use super::deadlock::wait_for_deadlock;
+use super::checkpoint_deadline;
+use super::deadlock::DeadlockSearch;
 use super::native_creation::wait_for_stranded_creation;
 use crate::abi::error::{Error, Result};
 use crate::abi::{ErrorClass, get_abi, native};
 use crate::state::session::{Session, find_session, get_session};
+use farlink_runtime::deferral::allow_signals;
 
 /// Starts a thread that operations which are already posted depend on, or ends the job.
 pub fn require_thread(name: &str, body: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
@@ -43,6 +45,8 @@ const SITE_EXIT_DELAY: Duration = Duration::from_millis(300);
 const FAILURE_TIMEOUT: Duration = EXIT_REPORT_TIMEOUT.saturating_add(OUTPUT_DELAY);
 /// The time that the native library gets to abort, or to finalize a failed job. Either may wait for a lost rank.
 pub const NATIVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An input of the watcher thread.
 enum Event {
@@ -130,7 +134,12 @@ fn wait_after_failure(session: &Session, cause: &Cause) {
 }
 
 fn sleep_until(time: Instant) {
-    thread::sleep(time.saturating_duration_since(Instant::now()));
+    allow_signals(|| thread::sleep(time.saturating_duration_since(Instant::now())));
+}
+
+fn compute_stagger() -> Duration {
+    let site_rank = farlink_config::RankEnvironment::read_variables().map_or(0, |environment| environment.rank);
+    STAGGER_DELAY * (u32::BITS - site_rank.leading_zeros())
 }
 
 fn exit_process(status: u8) -> ! {
@@ -147,7 +156,6 @@ fn notify_watcher(event: Event) {
 pub fn start_watching() -> Result<()> {
     // SAFETY: `pthread_self` has no precondition.
     MAIN_THREAD.get_or_init(|| unsafe { libc::pthread_self() });
-    super::call_activity::record_main_thread();
     let (session, (sender, receiver)) = (get_session(), channel());
     farlink_runtime::spawn_progress_thread("farlink-abort", move || run_watcher(session, &receiver))
         .map_err(|error| Error::new(ErrorClass::Other, error.to_string()))?;
@@ -172,7 +180,7 @@ pub fn limit_native_finalize(cause: &Cause) {
 pub fn end_finalized_site(cause: &Cause) -> ! {
     notify_watcher(Event::SiteFailure(Instant::now(), cause.clone()));
     loop {
-        thread::park();
+        allow_signals(thread::park);
     }
 }
 
@@ -224,7 +232,7 @@ fn run_watcher(session: &'static Session, events: &Receiver<Event>) {
             Ok(Event::Failure(cause)) => {
                 announce_failure(session, &cause);
                 if !std::mem::replace(&mut has_failure, true) {
-                    watch_for_deadlock(session, cause);
+                    limit_waits_after_failure(session, cause);
                 }
             }
             Ok(Event::RankLoss(cause)) => schedule_site_end(session, cause),
@@ -262,27 +270,51 @@ fn schedule_site_end(session: &Session, cause: Cause) {
     }
 }
 
-/// Ends the site if its ranks wait for one that has omitted a call after the declared failure with `cause`.
-fn watch_for_deadlock(session: &'static Session, cause: Cause) {
-    let timeout = session.endpoint.get_job().failure_timeout.max(NATIVE_TIMEOUT);
+/// Returns why the site must end, once it is deadlocked or this rank's deadline has passed.
+fn wait_for_deadlock_or_deadline(session: &Session) -> String {
+    let (failure_time, mut search) = (Instant::now(), DeadlockSearch::new(session));
+    let timeout = session.endpoint.get_job().checkpoint_timeout;
+    loop {
+        search.wait_for_token(Instant::now() + SAMPLE_INTERVAL);
+        let omission = checkpoint_deadline::find_omission(failure_time);
+        if let Some((omission, _)) = omission.filter(|(_, duration)| *duration >= timeout) {
+            thread::sleep(compute_stagger());
+            return format!(
+                "rank {} {omission}, and the site has not ended within checkpoint_timeout ({timeout:?}) after a failure",
+                session.rank
+            );
+        }
+        if let Some(description) = search.advance_search(omission.map(|(omission, _)| omission)) {
+            return description;
+        }
+    }
+}
+
+/// Ends the site if its ranks wait for one that has given up after the declared failure with `cause`.
+fn limit_waits_after_failure(session: &'static Session, cause: Cause) {
     let watch = move || {
-        let omission = wait_for_deadlock(session, timeout);
-        print_line(&format!(
-            "deadlock after a failure: {omission}, and each rank of the site that has not finalized \
-             has waited for other ranks in one MPI call for {timeout:?}"
-        ));
+        let reason = wait_for_deadlock_or_deadline(session);
+        // Many ranks may have the same deadline.
+        if !session.endpoint.get_wide_area().get_failures().contains(&create_site_failure(session, cause.clone())) {
+            print_line(&reason);
+        }
         notify_watcher(Event::SiteFailure(Instant::now(), cause));
     };
     if let Err(error) = farlink_runtime::spawn_progress_thread("farlink-abort", watch) {
-        print_line(&format!("warning: rank {} cannot watch for a deadlock: {error}", session.rank));
+        print_line(&format!("warning: rank {} cannot apply checkpoint_timeout: {error}", session.rank));
     }
+}
+
+fn create_site_failure(session: &Session, cause: Cause) -> Failure {
+    let world = 0..session.endpoint.get_job().get_world_size();
+    Failure { first: session.site_ranks.clone().into(), second: world.into(), cause }
 }
 
 /// Fails every operation of other sites with this one, and exits after the grace period.
 fn end_site(session: &Session, cause: Cause) -> ! {
-    let (wide_area, world) = (session.endpoint.get_wide_area(), 0..session.endpoint.get_job().get_world_size());
+    let wide_area = session.endpoint.get_wide_area();
     let (grace_end, _) = announce_failure(session, &cause);
-    wide_area.report_failure(Failure { first: session.site_ranks.clone().into(), second: world.into(), cause });
+    wide_area.report_failure(create_site_failure(session, cause));
     sleep_until(grace_end.max(Instant::now()) + SITE_EXIT_DELAY);
     let code = find_abort_code(&wide_area.get_failures()).unwrap_or(1);
     // Only the launcher can end a paused rank, and the native abort asks it to. That call may block.
@@ -317,10 +349,9 @@ fn abort_site(code: i32) -> ! {
 
 /// Prints `reason` and aborts every site, unless a lower rank with the same reason has done so.
 pub fn abort_everywhere(reason: &str, code: i32) -> ! {
-    let site_rank = farlink_config::RankEnvironment::read_variables().map_or(0, |environment| environment.rank);
-    let stagger = STAGGER_DELAY * (u32::BITS - site_rank.leading_zeros());
+    let stagger = compute_stagger();
     let Some(session) = find_session() else {
-        thread::sleep(stagger.max(REPORT_DELAY * u32::from(site_rank > 0)));
+        thread::sleep(stagger.max(REPORT_DELAY * u32::from(!stagger.is_zero())));
         print_line(reason);
         thread::sleep(OUTPUT_DELAY);
         exit_process(convert_abort_code(code))
@@ -335,7 +366,7 @@ pub fn abort_everywhere(reason: &str, code: i32) -> ! {
     notify_watcher(Event::Abort(Instant::now() + delay, code));
     print_line(&format!("rank {}: {reason}", session.rank));
     session.endpoint.abort_job(code);
-    thread::sleep(delay);
+    sleep_until(Instant::now() + delay);
     abort_site(code)
 }
 

@@ -1,65 +1,71 @@
-//! Tells another thread what the main thread waits for. `functions.txt` names the tracker of each call that can wait.
+//! Records the calls that can wait in the rank's [tracker](farlink_runtime::calls), and interprets them for its samples.
 //!
-//! A tracker takes some of the call's arguments, which must be valid for it, and the body of the exported function. In
-//! any other call, the main thread counts as active.
+//! `functions.txt` names the tracker function of each. That takes the exported function, some of the call's arguments,
+//! which must be valid for it, and the body. In any other call, a thread counts as active.
 #![allow(unsafe_code, clippy::missing_safety_doc)]
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use parking_lot::Mutex;
+use farlink_proto::Time;
+use farlink_runtime::calls::{CallArguments, CommunicatorId, Function, Peer, Tag, ThreadRecord, WaitTarget};
 
-use super::collective_log::{self, CollectiveId, GroupId};
-use crate::abi::{Comm, Op, Slot};
+use super::collective_log::{self, CollectiveId};
+use crate::abi::{Comm, Op, Slot, get_abi};
+use crate::objects::communicator::inspect_communicator;
 use crate::objects::operator::kernel::is_predefined;
-use crate::state::handle_table::HandleTable;
+use crate::state::session::find_session;
+use farlink_runtime::deferral::defer_signals;
 
-/// A call that only other ranks can end.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Wait {
-    /// A send, receive or probe, or a wait for requests that only move messages.
-    Message,
-    /// A site-local collective. It may work for any time once all members have entered it.
-    Collective(CollectiveId),
-    /// `MPI_Intercomm_create`, before the local leader has announced the remote group.
-    Leader,
-    /// `MPI_Finalize`, after the program's callbacks.
-    Finalize,
-}
-
-const ACTIVE: u8 = 0;
-const IN_MESSAGE_WAIT: u8 = 1;
-const IN_COLLECTIVE: u8 = 2;
-const IN_FINALIZE: u8 = 3;
-const IN_LEADER_WAIT: u8 = 4;
-/// Marks a state that has not been stored again since the last sample.
-const SAMPLED_BIT: u8 = 8;
-
-/// A window's handle has the representation of a communicator's.
+/// A window's handle has the representation of a communicator's, and another value.
 type Window = Comm;
 
-static MAIN_THREAD_ID: AtomicUsize = AtomicUsize::new(0);
-/// The return of a nested call ends the outer one too, which errs toward an active thread.
-static MAIN_THREAD_STATE: AtomicU8 = AtomicU8::new(ACTIVE);
-static MAIN_THREAD_COLLECTIVE: Mutex<Option<CollectiveId>> = Mutex::new(None);
-/// Whether a point-to-point call or a wait may run a function of the program, access a file, or wait for a process
-/// outside the job.
+/// The `peer` of a call that has none. Its `tag` then has the bits below.
+const NO_PEER: u32 = 1 << 31;
+const HAS_COMMUNICATOR_BIT: u32 = 1;
+const IS_COLLECTIVE_BIT: u32 = 2;
+const MAY_WORK_BIT: u32 = 4;
+
+pub(super) const FINALIZE_NAME: &str = "MPI_Finalize";
+
+/// Whether any call may run a function of the program, access a file, or wait for a process outside the job.
 static HAS_OTHER_WORK: AtomicBool = AtomicBool::new(false);
-static WINDOW_GROUPS: HandleTable<Window, Option<GroupId>> = HandleTable::new();
+static LEADER_WAIT_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-#[inline(always)]
-fn get_thread_id() -> usize {
-    // SAFETY: `pthread_self` has no precondition.
-    unsafe { libc::pthread_self() as usize }
+thread_local! {
+    /// It is quicker to reach than the tracker's own table.
+    static RECORD: Cell<Option<&'static ThreadRecord>> = const { Cell::new(None) };
 }
 
 #[inline(always)]
-fn is_main_thread() -> bool {
-    get_thread_id() == MAIN_THREAD_ID.load(Relaxed)
+fn find_record() -> Option<&'static ThreadRecord> {
+    RECORD.get().or_else(assign_record)
 }
 
-pub fn record_main_thread() {
-    MAIN_THREAD_ID.store(get_thread_id(), Relaxed);
+#[cold]
+fn assign_record() -> Option<&'static ThreadRecord> {
+    RECORD.set(Some(find_session()?.endpoint.get_call_tracker().get_thread_record()));
+    RECORD.get()
+}
+
+/// See [`ThreadRecord::record_wait_start`].
+pub fn record_wait_start(time: Time) {
+    find_record().inspect(|record| record.record_wait_start(time));
+}
+
+/// See [`ThreadRecord::count_call`].
+#[inline(always)]
+pub fn count_call(function: Option<&'static Function>) {
+    find_record().inspect(|record| record.count_call(function));
+}
+
+/// Runs `handler`, a function of the program that interrupts a call. This is async-signal-safe.
+pub fn suspend_call<T>(handler: impl FnOnce() -> T) -> T {
+    match find_session() {
+        Some(session) => session.endpoint.get_call_tracker().suspend_call(handler),
+        None => handler(),
+    }
 }
 
 pub fn record_other_work() {
@@ -67,96 +73,154 @@ pub fn record_other_work() {
 }
 
 #[inline(always)]
-fn run_in_state<T>(state: u8, body: impl FnOnce() -> T) -> T {
-    let is_main_thread = is_main_thread();
-    if is_main_thread {
-        MAIN_THREAD_STATE.store(state, Release);
+fn track_call<T>(function: &'static Function, comm: Comm, peer: u32, tag: u32, body: impl FnOnce() -> T) -> T {
+    match find_record() {
+        Some(record) => record.track_call(function, CallArguments { communicator: comm.0 as u64, peer, tag }, body),
+        None => body(),
     }
-    let result = body();
-    if is_main_thread {
-        MAIN_THREAD_STATE.store(ACTIVE, Relaxed);
-    }
-    result
 }
 
 #[inline]
-fn run_collective(group: Option<GroupId>, body: impl FnOnce() -> i32) -> i32 {
-    let Some(id) = group.map(collective_log::enter_collective) else { return body() };
-    if is_main_thread() {
-        *MAIN_THREAD_COLLECTIVE.lock() = Some(id);
-    }
-    run_in_state(IN_COLLECTIVE, body)
+fn run_collective(function: &'static Function, comm: usize, bits: u32, body: impl FnOnce() -> i32) -> i32 {
+    let comm = Comm::from_word(comm);
+    collective_log::enter_collective(collective_log::find_group_id(comm));
+    track_call(function, comm, NO_PEER, bits | HAS_COMMUNICATOR_BIT | IS_COLLECTIVE_BIT, body)
 }
 
+/// Runs the part of `MPI_Finalize` that follows the program's callbacks, which MPICH runs inside its native call.
 pub fn track_finalize<T>(wait: impl FnOnce() -> T) -> T {
-    run_in_state(IN_FINALIZE, wait)
+    static FINALIZE: Function = Function { name: FINALIZE_NAME, index: 0, describe_wait: |_| WaitTarget::default() };
+    super::checkpoint_deadline::record_finalize();
+    track_call(&FINALIZE, Comm(0), NO_PEER, 0, || defer_signals(wait))
 }
 
-/// Runs a part of a call whose tracker is `track_message_wait`.
+/// Runs the part of `MPI_Intercomm_create` before the local leader has announced the remote group.
 pub fn track_leader_wait<T>(wait: impl FnOnce() -> T) -> T {
-    let result = run_in_state(IN_LEADER_WAIT, wait);
-    if is_main_thread() {
-        MAIN_THREAD_STATE.store(IN_MESSAGE_WAIT, Release);
-    }
+    LEADER_WAIT_COUNT.fetch_add(1, Relaxed);
+    let result = wait();
+    LEADER_WAIT_COUNT.fetch_sub(1, Relaxed);
     result
+}
+
+pub fn is_waiting_for_leader() -> bool {
+    LEADER_WAIT_COUNT.load(Relaxed) > 0
 }
 
 #[inline(always)]
-pub fn track_message_wait(body: impl FnOnce() -> i32) -> i32 {
-    run_in_state(IN_MESSAGE_WAIT, body)
+pub fn track_message(
+    function: &'static Function,
+    peer: usize,
+    tag: usize,
+    comm: usize,
+    body: impl FnOnce() -> i32,
+) -> i32 {
+    track_call(function, Comm::from_word(comm), peer as u32, tag as u32, body)
+}
+
+#[inline(always)]
+pub fn track_completion(function: &'static Function, body: impl FnOnce() -> i32) -> i32 {
+    track_call(function, Comm(0), NO_PEER, 0, body)
 }
 
 #[inline]
-pub fn track_collective(comm: usize, body: impl FnOnce() -> i32) -> i32 {
-    run_collective(collective_log::find_group_id(Comm::from_word(comm)), body)
+pub fn track_collective(function: &'static Function, comm: usize, body: impl FnOnce() -> i32) -> i32 {
+    run_collective(function, comm, 0, body)
 }
 
-pub unsafe fn track_communicator_free(comm_pointer: usize, body: impl FnOnce() -> i32) -> i32 {
+#[inline]
+pub fn track_reduction(function: &'static Function, op: usize, comm: usize, body: impl FnOnce() -> i32) -> i32 {
+    run_collective(function, comm, if is_predefined(Op::from_word(op)) { 0 } else { MAY_WORK_BIT }, body)
+}
+
+pub fn track_file_opening(function: &'static Function, comm: usize, body: impl FnOnce() -> i32) -> i32 {
+    run_collective(function, comm, MAY_WORK_BIT, body)
+}
+
+/// `build.rs` also passes the errors of this and the next kind to the [deadline](super::checkpoint_deadline).
+pub fn track_constructor(function: &'static Function, comm: usize, body: impl FnOnce() -> i32) -> i32 {
+    run_collective(function, comm, 0, body)
+}
+
+/// Serves the constructors whose participants are not the members of `comm`.
+pub fn track_group_constructor(function: &'static Function, comm: usize, body: impl FnOnce() -> i32) -> i32 {
+    track_call(function, Comm::from_word(comm), NO_PEER, HAS_COMMUNICATOR_BIT, body)
+}
+
+pub unsafe fn track_communicator_free(_: &Function, comm_pointer: usize, body: impl FnOnce() -> i32) -> i32 {
     // SAFETY: guaranteed by the caller.
     let (comm, code) = (unsafe { Slot::<Comm>::new(comm_pointer) }.read(), body());
     // A delete callback may have used the communicator.
-    comm.into_iter().for_each(collective_log::remove_communicator);
+    comm.into_iter().for_each(collective_log::remove_handle);
     code
 }
 
-pub unsafe fn track_window_creation(comm: usize, window_pointer: usize, body: impl FnOnce() -> i32) -> i32 {
-    let group = collective_log::find_group_id(Comm::from_word(comm));
-    let code = run_collective(group, body);
+/// Runs the part of `MPI_Comm_disconnect` that waits for operations and members, before any delete callback.
+pub fn track_disconnect<T>(comm: Comm, wait: impl FnOnce() -> T) -> T {
+    static DISCONNECT: Function = Function { name: "MPI_Comm_disconnect", index: 0, describe_wait };
+    track_call(&DISCONNECT, comm, NO_PEER, HAS_COMMUNICATOR_BIT, wait)
+}
+
+pub unsafe fn track_window_creation(
+    function: &'static Function,
+    comm: usize,
+    window_pointer: usize,
+    body: impl FnOnce() -> i32,
+) -> i32 {
+    let code = run_collective(function, comm, 0, body);
     // SAFETY: guaranteed by the caller.
     if let (0, Ok(window)) = (code, unsafe { Slot::<Window>::new(window_pointer) }.read()) {
-        WINDOW_GROUPS.insert(window, group);
+        collective_log::insert_window(window, Comm::from_word(comm));
     }
     code
 }
 
-pub fn track_window_collective(window: usize, body: impl FnOnce() -> i32) -> i32 {
-    run_collective(WINDOW_GROUPS.find_value(Window::from_word(window)).flatten(), body)
+pub fn track_window_collective(function: &'static Function, window: usize, body: impl FnOnce() -> i32) -> i32 {
+    let window = Window::from_word(window);
+    let group = collective_log::find_known_group_id(window);
+    collective_log::enter_collective(group);
+    if group.is_some() { track_call(function, window, NO_PEER, IS_COLLECTIVE_BIT, body) } else { body() }
 }
 
-pub unsafe fn track_window_free(window_pointer: usize, body: impl FnOnce() -> i32) -> i32 {
+pub unsafe fn track_window_free(function: &'static Function, window_pointer: usize, body: impl FnOnce() -> i32) -> i32 {
     // SAFETY: guaranteed by the caller.
-    let window = unsafe { Slot::<Window>::new(window_pointer) }.read();
-    run_collective(window.ok().and_then(|window| WINDOW_GROUPS.remove(window)?), body)
+    let Ok(window) = unsafe { Slot::<Window>::new(window_pointer) }.read() else { return body() };
+    let code = track_window_collective(function, window.0, body);
+    collective_log::remove_handle(window);
+    code
 }
 
 /// Serves the calls after which a wait need not be one for the ranks of the job.
-pub fn track_other_work(body: impl FnOnce() -> i32) -> i32 {
+pub fn track_other_work(_: &Function, body: impl FnOnce() -> i32) -> i32 {
     record_other_work();
     body()
 }
 
 /// A user operation of a non-blocking or persistent reduction runs inside a later call.
-pub fn track_reduction_request(op: usize, body: impl FnOnce() -> i32) -> i32 {
-    if is_predefined(Op::from_word(op)) { body() } else { track_other_work(body) }
+pub fn track_reduction_request(function: &Function, op: usize, body: impl FnOnce() -> i32) -> i32 {
+    if is_predefined(Op::from_word(op)) { body() } else { track_other_work(function, body) }
 }
 
-/// Returns the wait that the main thread has stayed in since the previous sample.
-pub fn sample_wait() -> Option<Wait> {
-    match MAIN_THREAD_STATE.fetch_or(SAMPLED_BIT, Acquire) ^ SAMPLED_BIT {
-        IN_MESSAGE_WAIT if !HAS_OTHER_WORK.load(Relaxed) => Some(Wait::Message),
-        IN_LEADER_WAIT if !HAS_OTHER_WORK.load(Relaxed) => Some(Wait::Leader),
-        IN_COLLECTIVE => MAIN_THREAD_COLLECTIVE.lock().map(Wait::Collective),
-        IN_FINALIZE => Some(Wait::Finalize),
-        _ => None,
+/// Returns the site-local collective that a call with `arguments` is, if any.
+pub(super) fn find_collective(arguments: CallArguments) -> Option<CollectiveId> {
+    let is_collective = arguments.peer == NO_PEER && arguments.tag & IS_COLLECTIVE_BIT != 0;
+    is_collective.then(|| collective_log::find_last_collective(Comm(arguments.communicator as usize)))?
+}
+
+/// It calls nothing in the native library.
+pub fn describe_wait(arguments: CallArguments) -> WaitTarget {
+    let (abi, CallArguments { communicator: handle, peer, tag }) = (get_abi(), arguments);
+    let (has_peer, bits) = if peer == NO_PEER { (false, tag) } else { (true, HAS_COMMUNICATOR_BIT) };
+    let (communicator, specific_peer) = inspect_communicator(Comm(handle as usize), |communicator| {
+        let world_rank = communicator.get_peers().get_member(peer as usize);
+        (CommunicatorId::Context(communicator.context), world_rank.map(Peer::WorldRank))
+    })
+    .unwrap_or((CommunicatorId::Native(handle), (peer < NO_PEER).then_some(Peer::CommunicatorRank(peer))));
+    let peer = if peer as i32 == abi.any_source { Some(Peer::Any) } else { specific_peer };
+    WaitTarget {
+        communicator: (bits & HAS_COMMUNICATOR_BIT != 0).then_some(communicator),
+        peer,
+        tag: has_peer.then(|| if tag as i32 == abi.any_tag { Tag::Any } else { Tag::Value(tag.into()) }),
+        collective: find_collective(arguments).map(|id| id.group.describe_group()),
+        may_work: bits & MAY_WORK_BIT != 0 || HAS_OTHER_WORK.load(Relaxed),
     }
 }

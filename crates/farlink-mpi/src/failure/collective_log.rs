@@ -5,6 +5,7 @@
 
 use std::hash::BuildHasher;
 
+use farlink_runtime::calls::NativeCollective;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,12 @@ pub struct GroupId {
     pub member_count: u32,
 }
 
+impl GroupId {
+    pub fn describe_group(self) -> NativeCollective {
+        NativeCollective { group_id: self.member_hash, member_count: self.member_count }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CollectiveId {
     pub group: GroupId,
@@ -31,7 +38,8 @@ pub struct CollectiveId {
     sequence_number: u64,
 }
 
-static COMMUNICATOR_GROUPS: HandleTable<Comm, Option<GroupId>> = HandleTable::new();
+/// The groups of communicators and windows.
+static HANDLE_GROUPS: HandleTable<Comm, Option<GroupId>> = HandleTable::new();
 static ENTERED_COUNTS: Mutex<FxHashMap<GroupId, u64>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
 
 /// Frees `handle`. Returns `None` if a sampled member is outside the site, such as a spawned process.
@@ -58,23 +66,37 @@ fn compute_group_id(comm: Comm, site_group: GroupHandle) -> Option<GroupId> {
 
 /// Returns the id of the members of `comm`, if they are all at this site.
 pub fn find_group_id(comm: Comm) -> Option<GroupId> {
-    COMMUNICATOR_GROUPS.find_value(comm).unwrap_or_else(|| {
+    HANDLE_GROUPS.find_value(comm).unwrap_or_else(|| {
         let session = find_session().filter(|_| comm != get_abi().comm_null)?;
         let id = find_communicator(comm).is_none().then(|| compute_group_id(comm, session.site_group)).flatten();
-        COMMUNICATOR_GROUPS.insert(comm, id);
+        HANDLE_GROUPS.insert(comm, id);
         id
     })
 }
 
-pub fn remove_communicator(comm: Comm) {
-    COMMUNICATOR_GROUPS.remove(comm);
+/// Like `find_group_id`, also for a window, but without a call of the native library.
+pub fn find_known_group_id(handle: Comm) -> Option<GroupId> {
+    HANDLE_GROUPS.find_value(handle)?
 }
 
-pub fn enter_collective(group: GroupId) -> CollectiveId {
-    let mut counts = ENTERED_COUNTS.lock();
-    let count = counts.entry(group).or_default();
-    *count += 1;
-    CollectiveId { group, sequence_number: *count }
+pub fn insert_window(window: Comm, comm: Comm) {
+    HANDLE_GROUPS.insert(window, find_known_group_id(comm));
+}
+
+pub fn remove_handle(handle: Comm) {
+    HANDLE_GROUPS.remove(handle);
+}
+
+pub fn enter_collective(group: Option<GroupId>) {
+    if let Some(group) = group {
+        *ENTERED_COUNTS.lock().entry(group).or_default() += 1;
+    }
+}
+
+/// Returns the last collective that this rank has entered among the members of a communicator or a window.
+pub fn find_last_collective(handle: Comm) -> Option<CollectiveId> {
+    let group = find_known_group_id(handle)?;
+    Some(CollectiveId { group, sequence_number: *ENTERED_COUNTS.lock().get(&group)? })
 }
 
 pub fn has_entered(id: CollectiveId) -> bool {

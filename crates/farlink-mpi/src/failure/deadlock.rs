@@ -1,53 +1,38 @@
-//! Finds a site that waits forever for ranks that have omitted a call after a declared failure.
+//! Finds a site whose ranks are all blocked after a declared failure, so that it need not wait for the
+//! [deadline](super::checkpoint_deadline).
 //!
-//! A rank that gets an error may finalize without its part in a site-local call, and the native library cannot fail that
-//! call at the other ranks. Nor can Farlink fail an `MPI_Intercomm_create` that its local leader omits: only that rank knows
-//! whether the call involves another site. But the ranks may also be writing a checkpoint, which takes any time. So the site
-//! ends only if no rank can return from its call. A rank is *passive* if it has been in one [`Wait`] for `failure_timeout`,
-//! no rank of another site can still send to it, and ending it would cut off no cross-site message, thread or signal handler.
-//! The site is deadlocked if every rank is passive, some have not finalized, one shows an [`Omission`], and each collective
-//! that a rank is in has a member that has not entered it.
+//! A rank is *passive* while its [sampled](farlink_runtime::calls) threads stay in their calls, no rank of another site can
+//! still send to it, and none of its cross-site messages is in transit. A call that may work counts only if it is a
+//! site-local collective. The site is deadlocked if every rank is passive, some have not finalized, and each such collective
+//! has a member that has not entered it. A long native transfer looks the same. So the ranks must have been passive for
+//! `failure_timeout` if one shows an [`Omission`], and otherwise for `checkpoint_timeout`.
 //!
 //! One token circulates in the site, as in Dijkstra's termination detection. An active rank keeps it, and restarts the
 //! search once it is passive. Each round counts the ranks that have entered one collective, and selects the next one.
 
-use std::fmt;
 use std::time::{Duration, Instant};
 
+use farlink_runtime::calls::Wait;
 use serde::{Deserialize, Serialize};
 
-use super::call_activity::{Wait, sample_wait};
+use super::call_activity::{FINALIZE_NAME, find_collective, is_waiting_for_leader};
+use super::checkpoint_deadline::Omission;
 use super::collective_log::{self, CollectiveId};
+use super::signal_handlers::has_unwrapped_handler;
 use crate::state::session::Session;
-use crate::state::thread_activity::is_program_idle;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The evidence that a call has been omitted. Each variant has a world rank.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Omission {
-    Finalized(u32),
-    WaitsForLeader(u32),
-}
-
-impl fmt::Display for Omission {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Finalized(rank) => write!(formatter, "rank {rank} has called MPI_Finalize"),
-            Self::WaitsForLeader(rank) => {
-                write!(formatter, "rank {rank} waits for the local_leader of MPI_Intercomm_create")
-            }
-        }
-    }
-}
+/// Shorter values of the two timeouts do not apply here.
+const MIN_PASSIVE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Token {
     /// The rank at which each round of this search begins and ends.
     origin: u32,
-    /// The least of the ranks' omissions.
-    omission: Option<Omission>,
+    /// The least of the omissions, with its world rank.
+    omission: Option<(Omission, u32)>,
     has_blocked_rank: bool,
+    /// Whether a rank has been passive for less than `checkpoint_timeout`.
+    has_recent_activity: bool,
     /// The collective of this round. The first round has none.
     collective: Option<CollectiveId>,
     entered_count: u32,
@@ -59,7 +44,7 @@ enum RoundResult {
     /// The site may still make progress.
     Restart,
     NextRound(Token),
-    Deadlock(Omission),
+    Deadlock(Option<(Omission, u32)>),
 }
 
 impl Token {
@@ -67,29 +52,23 @@ impl Token {
         Self { origin, ..Self::default() }
     }
 
-    fn add_omission(&mut self, omission: Omission) {
-        self.omission = self.omission.into_iter().chain([omission]).min();
-    }
-
-    fn add_rank(&mut self, rank: u32, wait: Wait) {
+    fn add_rank(&mut self, waits: &[Wait], omission: Option<(Omission, u32)>, has_recent_activity: bool) {
+        self.omission = self.omission.into_iter().chain(omission).min();
+        self.has_blocked_rank |= waits.iter().any(|wait| wait.function != FINALIZE_NAME);
+        self.has_recent_activity |= has_recent_activity;
         self.entered_count += u32::from(self.collective.is_some_and(collective_log::has_entered));
-        self.has_blocked_rank |= wait != Wait::Finalize;
-        match wait {
-            Wait::Finalize => self.add_omission(Omission::Finalized(rank)),
-            Wait::Leader => self.add_omission(Omission::WaitsForLeader(rank)),
-            Wait::Collective(id) if Some(id) > self.collective => {
-                self.next_collective = self.next_collective.into_iter().chain([id]).min();
-            }
-            Wait::Collective(_) | Wait::Message => {}
-        }
+        let collectives = waits.iter().filter_map(|wait| find_collective(wait.arguments));
+        self.next_collective = collectives.filter(|id| Some(*id) > self.collective).chain(self.next_collective).min();
     }
 
     fn end_round(self) -> RoundResult {
         let can_complete = self.collective.is_some_and(|id| self.entered_count >= id.group.member_count);
-        match (self.omission.filter(|_| self.has_blocked_rank && !can_complete), self.next_collective) {
-            (None, _) => RoundResult::Restart,
-            (Some(omission), None) => RoundResult::Deadlock(omission),
-            (Some(_), collective) => RoundResult::NextRound(Self { collective, ..Self::new(self.origin) }),
+        if can_complete || !self.has_blocked_rank || (self.omission.is_none() && self.has_recent_activity) {
+            return RoundResult::Restart;
+        }
+        match self.next_collective {
+            None => RoundResult::Deadlock(self.omission),
+            collective => RoundResult::NextRound(Self { collective, ..Self::new(self.origin) }),
         }
     }
 }
@@ -105,37 +84,72 @@ fn has_open_remote_rank(session: &Session) -> bool {
     })
 }
 
-/// Returns once the site is deadlocked. Only one rank of the site returns.
-pub fn wait_for_deadlock(session: &Session, timeout: Duration) -> Omission {
-    let (endpoint, rank) = (&session.endpoint, session.rank);
-    let mut held_token = (rank == session.site_ranks.start).then(|| Token::new(rank));
-    let (mut active_time, mut needs_restart) = (Instant::now(), true);
-    loop {
-        endpoint.sleep_until(Some(Instant::now() + SAMPLE_INTERVAL), || {
-            let Some(bytes) = endpoint.take_site_token() else { return false };
-            held_token = Some(postcard::from_bytes(&bytes).expect("all ranks run one release"));
+/// One rank's part in the search.
+pub struct DeadlockSearch<'a> {
+    session: &'a Session,
+    held_token: Option<Token>,
+    /// The last sample at which a cross-site message was in transit, or a call or a signal handler may have worked.
+    work_time: Instant,
+    needs_restart: bool,
+}
+
+impl<'a> DeadlockSearch<'a> {
+    pub fn new(session: &'a Session) -> Self {
+        let held_token = (session.rank == session.site_ranks.start).then(|| Token::new(session.rank));
+        Self { session, held_token, work_time: Instant::now(), needs_restart: true }
+    }
+
+    pub fn wait_for_token(&mut self, deadline: Instant) {
+        self.session.endpoint.sleep_until(Some(deadline), || {
+            let Some(bytes) = self.session.endpoint.take_site_token() else { return false };
+            self.held_token = Some(postcard::from_bytes(&bytes).expect("all ranks run one release"));
             true
         });
-        let is_idle = || is_program_idle() && !endpoint.get_wide_area().has_message_in_transit();
-        let Some(wait) = sample_wait().filter(|_| is_idle()) else {
-            (active_time, needs_restart) = (Instant::now(), true);
-            continue;
-        };
-        let is_passive = || active_time.elapsed() >= timeout && !has_open_remote_rank(session);
-        let Some(mut token) = held_token.take_if(|_| is_passive()) else { continue };
-        if std::mem::take(&mut needs_restart) {
+    }
+
+    /// Samples this rank, which has given up by `omission`, and passes the token on. Returns the description of a
+    /// deadlock, at only one rank of the site.
+    pub fn advance_search(&mut self, omission: Option<Omission>) -> Option<String> {
+        let (endpoint, rank) = (&self.session.endpoint, self.session.rank);
+        let long_timeout = endpoint.get_job().checkpoint_timeout.max(MIN_PASSIVE_TIME);
+        let short_timeout = endpoint.get_job().failure_timeout.clamp(MIN_PASSIVE_TIME, long_timeout);
+        let activity = endpoint.get_call_tracker().sample_activity();
+        let may_work = |wait: &Wait| wait.target.may_work && wait.target.collective.is_none();
+        if activity.waits.iter().any(may_work)
+            || has_unwrapped_handler()
+            || endpoint.get_wide_area().has_message_in_transit()
+        {
+            self.work_time = Instant::now();
+        }
+        let passive_time = activity.unchanged_time.unwrap_or_default().min(self.work_time.elapsed());
+        if passive_time < short_timeout {
+            self.needs_restart = true;
+            return None;
+        }
+        let mut token = self.held_token.take_if(|_| !has_open_remote_rank(self.session))?;
+        if std::mem::take(&mut self.needs_restart) {
             token = Token::new(rank);
         } else if token.origin == rank {
             token = match token.end_round() {
-                RoundResult::Deadlock(omission) => return omission,
+                RoundResult::Deadlock(omission) => {
+                    let (evidence, timeout) = omission.map_or((String::new(), long_timeout), |(omission, rank)| {
+                        (format!("rank {rank} {omission}, and "), short_timeout)
+                    });
+                    return Some(format!(
+                        "deadlock after a failure: {evidence}each rank of the site that has not finalized has waited \
+                         for other ranks in one MPI call for {timeout:?}"
+                    ));
+                }
                 RoundResult::NextRound(token) => token,
                 RoundResult::Restart => {
-                    (held_token, needs_restart) = (Some(Token::new(rank)), true);
-                    continue;
+                    (self.held_token, self.needs_restart) = (Some(Token::new(rank)), true);
+                    return None;
                 }
             };
         }
-        token.add_rank(rank, wait);
+        let omission = omission.or(is_waiting_for_leader().then_some(Omission::LeaderWait));
+        token.add_rank(&activity.waits, omission.map(|omission| (omission, rank)), passive_time < long_timeout);
         endpoint.pass_site_token(postcard::to_stdvec(&token).expect("a token is serializable"));
+        None
     }
 }

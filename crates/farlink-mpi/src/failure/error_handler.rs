@@ -122,6 +122,6 @@ pub fn raise_error(function: &str, comm: Option<Comm>, error: Error) -> i32 {
     }
     let code = get_error_code(function, &error);
     // MPICH returns the code itself.
-    let _ = native::call_error_handler(comm, code);
+    let _ = super::call_activity::suspend_call(|| native::call_error_handler(comm, code));
     code
 }

@@ -3,22 +3,35 @@
 
 use std::cell::Cell;
 
+use farlink_runtime::calls::Function;
+
 use crate::abi::error::{Error, Result, check_code};
 use crate::abi::{
     Address, Comm, Count, Counts, Datatype, ErrorClass, ErrorHandler, GroupHandle, Info, Message, Op, Request, Slot,
     Statuses, Value, get_abi,
 };
-use crate::failure::{abort, error_handler};
+use crate::failure::{abort, call_activity, error_handler};
 use crate::loader::Symbol;
 use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator};
 use crate::objects::group;
 use crate::transfer::progress;
+use farlink_runtime::deferral::{allow_signals, defer_signals};
+
+/// An exported function.
+pub struct Export {
+    pub function: Function,
+    pub native: Symbol,
+    /// Whether it acts on requests or a message, and has no communicator argument.
+    pub takes_request: bool,
+}
 
 /// The call that a handler serves.
 pub struct Call<'a> {
     /// The function's name, such as `MPI_Send`.
     pub name: &'static str,
-    native: &'static Symbol,
+    export: &'static Export,
+    /// Whether the call concerns a communicator that spans sites, and so counts in the function's totals.
+    is_spanning: Cell<bool>,
     /// Whether this is the large-count (`_c`) variant.
     is_large: bool,
     words: &'a [usize],
@@ -29,16 +42,24 @@ pub struct Call<'a> {
 impl<'a> Call<'a> {
     /// # Safety
     ///
-    /// `words` must be valid arguments of `native`, as the MPI standard defines them.
+    /// `words` must be valid arguments of `export`, as the MPI standard defines them.
     #[inline(always)]
-    pub unsafe fn new(name: &'static str, native: &'static Symbol, is_large: bool, words: &'a [usize]) -> Self {
-        Self { name, native, is_large, words, error_target: Cell::new(None) }
+    pub unsafe fn new(export: &'static Export, is_large: bool, words: &'a [usize]) -> Self {
+        let (name, is_spanning) = (export.function.name, Cell::new(export.takes_request));
+        Self { name, export, is_spanning, is_large, words, error_target: Cell::new(None) }
     }
 
     /// Runs `handler`, and returns the call's error code.
     #[inline(always)]
     pub fn run_handler(&self, handler: impl FnOnce(&Self) -> Result<()>) -> i32 {
-        handler(self).map_or_else(|error| self.report_error(error), |()| 0)
+        defer_signals(
+            #[inline(always)]
+            || {
+                let result = handler(self);
+                call_activity::count_call(self.is_spanning.get().then_some(&self.export.function));
+                result.map_or_else(|error| self.report_error(error), |()| 0)
+            },
+        )
     }
 
     /// Invokes the error handler unless that has happened, and returns the error code.
@@ -69,8 +90,9 @@ impl<'a> Call<'a> {
     #[inline(always)]
     pub fn forward_natively(&self) -> Result<()> {
         progress::record_native_use();
+        self.is_spanning.set(self.is_spanning.get() && !self.export.takes_request);
         // SAFETY: guaranteed by the caller of `new`.
-        match unsafe { self.native.call_function(self.words) } {
+        match allow_signals(|| unsafe { self.export.native.call_function(self.words) }) {
             Some(code) => check_code(code),
             None => Err(Error::new(ErrorClass::Unsupported, "the native MPI library does not have this function")),
         }
@@ -159,7 +181,9 @@ define_arguments! {
         if call.error_target.get().is_none() && handle != get_abi().comm_null {
             call.set_error_target(handle);
         }
-        AnyCommunicator { handle, spanning: find_communicator(handle) }
+        let spanning = find_communicator(handle);
+        call.is_spanning.set(call.is_spanning.get() || spanning.is_some());
+        AnyCommunicator { handle, spanning }
     };
 }
 

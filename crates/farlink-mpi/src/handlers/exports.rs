@@ -4,7 +4,9 @@
 //! conventions. One signature therefore serves every ABI.
 #![allow(unsafe_code, non_snake_case, non_upper_case_globals, clippy::undocumented_unsafe_blocks)]
 
-use super::call::Call;
+use farlink_runtime::calls::{Function, MAX_FUNCTION_COUNT};
+
+use super::call::{Call, Export};
 use super::collective::{distribution, neighborhood, operator, reduction};
 use super::communicator::{self, attribute, constructors, intercommunicator};
 use super::fortran::{Binding, NativeBinding, Parameter};
@@ -12,7 +14,7 @@ use super::point_to_point::{self, probe};
 use super::request::{self, completion};
 use super::topology::{self, cartesian, graph};
 use super::{datatype, environment, error_handler, group, lifecycle, shortcut};
-use crate::failure::call_activity;
+use crate::failure::{call_activity, checkpoint_deadline};
 use crate::loader::{Symbol, ToolHook, call_address};
 use crate::transfer::point_to_point::{BUFFERED, READY, STANDARD, SYNCHRONOUS};
 

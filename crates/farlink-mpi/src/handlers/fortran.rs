@@ -7,8 +7,6 @@
 use std::ffi::CStr;
 use std::sync::{LazyLock, OnceLock};
 
-use super::call::Call;
-use crate::abi::error::Result;
 use crate::abi::fortran::{has_wide_integers, list_manglings};
 use crate::abi::native::{Variable, Word};
 use crate::abi::{Array, Comm, Datatype, Request, Slot, get_abi};
@@ -38,11 +36,10 @@ pub enum Parameter {
 
 /// One form of one collective.
 pub struct Binding {
-    pub name: &'static str,
-    pub native: &'static Symbol,
     /// Those of the C function.
     pub parameters: &'static [Parameter],
-    pub handler: fn(&Call) -> Result<()>,
+    /// Serves the C form of the arguments, which is that of the large-count variant if the flag is set.
+    pub serve: unsafe fn(bool, &[usize]) -> i32,
 }
 
 /// The native definition of one Fortran symbol, resolved on first use.
@@ -169,7 +166,7 @@ impl Binding {
         // SAFETY: these are the same arguments in their C form, in which arrays of 8-byte integers are those of the
         // large-count variant. The handler retains no array, and forwards no call on this communicator.
         unsafe {
-            let code = Call::new(self.name, self.native, has_wide_integers(), &arguments).run_handler(self.handler);
+            let code = (self.serve)(has_wide_integers(), &arguments);
             if let (0, Some(output)) = (code, find_argument(Parameter::Request)) {
                 output.write_value(convert_handle(&REQUEST_TO_FORTRAN, request.get().0) as i32);
             }

@@ -2,16 +2,18 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use farlink_runtime::calls::ignore_started_threads;
+
 use super::call::Call;
 use crate::abi::error::{Error, Result, check_code};
 use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi, native};
 use crate::failure::abort::{self, abort_everywhere};
-use crate::failure::launcher;
+use crate::failure::{launcher, signal_handlers};
 use crate::lifecycle::background_finalize::{finalize_in_background, wait_for_finalizer};
 use crate::lifecycle::session::{FINALIZE_CODE, HAS_LEFT_JOB, join_job, leave_job};
 use crate::loader::{check_fortran_library, redirect_native_symbols};
 use crate::state::session::{find_session, is_launched};
-use crate::state::thread_activity;
+use farlink_runtime::deferral::allow_signals;
 
 static OPEN_SESSION_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -46,10 +48,11 @@ pub fn initialize_session(call: &Call) -> Result<()> {
     let redirection = redirect_native_symbols()
         .and_then(|()| check_fortran_library())
         .map_err(|cause| Error::new(ErrorClass::Other, cause));
-    thread_activity::record_native_threads(|| call.forward_natively())?;
+    ignore_started_threads(|| call.forward_natively())?;
     // A spawned process may inherit the environment, but is not a rank of the job.
     if is_launched() && native::get_parent()? == get_abi().comm_null {
         redirection.and_then(|()| join_job()).unwrap_or_else(|error| abort::abort_with_error(call.name, &error));
+        signal_handlers::wrap_handlers();
     }
     Ok(())
 }
@@ -80,7 +83,9 @@ pub fn finalize_session(call: &Call) -> Result<()> {
     if !is_library_finalized {
         // The site's other ranks may wait in their native finalize until this one ends its MPI session, or exits.
         finalize_in_background(&session.endpoint);
-    } else if let (Some(farlink_proto::Error::Failed(cause)), 0) = (session.endpoint.finalize().error, code) {
+    } else if let (Some(farlink_proto::Error::Failed(cause)), 0) =
+        (allow_signals(|| session.endpoint.finalize()).error, code)
+    {
         abort::end_finalized_site(&cause);
     }
     abort::stop_watching();

@@ -7,6 +7,7 @@ mod image;
 mod library;
 mod load_hook;
 mod memory_file;
+mod next_function;
 mod page_protection;
 mod profiling;
 mod redirection;
@@ -20,5 +21,6 @@ pub use self::library::{
     redirect_native_symbols,
 };
 pub use self::load_hook::check_fortran_library;
+pub use self::next_function::NextFunction;
 pub use self::profiling::ToolHook;
 pub use self::shared_object::{find_next_definition, list_definitions};

@@ -3,4 +3,3 @@
 pub mod formats;
 pub mod handle_table;
 pub mod session;
-pub mod thread_activity;

@@ -25,7 +25,7 @@ pub use self::thread_states::{are_other_threads_parked, ignore_started_threads};
 pub struct Function {
     /// Its name, such as `MPI_Recv`.
     pub name: &'static str,
-    /// Unique within the front end, and below [`MAX_FUNCTION_COUNT`].
+    /// Unique among the counted functions of the front end, and below [`MAX_FUNCTION_COUNT`].
     pub index: usize,
     /// Interprets the arguments of a blocking call. It runs on the sampling thread, possibly after the call has returned.
     pub describe_wait: fn(CallArguments) -> WaitTarget,
@@ -71,6 +71,15 @@ pub enum Tag {
     Value(i64),
 }
 
+/// The members of a collective that the native MPI library serves. It may work for any time once all are in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NativeCollective {
+    /// The same at each member.
+    pub group_id: u64,
+    /// The number of members, which are all at one site.
+    pub member_count: u32,
+}
+
 /// What a call waits for, as far as its arguments say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WaitTarget {
@@ -80,6 +89,8 @@ pub struct WaitTarget {
     pub peer: Option<Peer>,
     /// Present if `peer` is.
     pub tag: Option<Tag>,
+    /// Absent on a communicator that spans sites.
+    pub collective: Option<NativeCollective>,
     /// Whether the call may run a function of the program, access a file, or wait for a process outside the job.
     pub may_work: bool,
 }
@@ -156,6 +167,11 @@ impl CallTracker {
 
     /// Returns whether any thread is in a blocking call. It makes no system call.
     pub fn has_blocking_call(&self) -> bool {
+        self.records.has_call()
+    }
+
+    /// Returns whether any thread is in a blocking call. It makes no system call.
+    pub fn is_in_call(&self) -> bool {
         self.records.has_call()
     }
 

@@ -5,15 +5,9 @@
 
 #define IS_MODE(name) (strcmp(arguments[1], name) == 0)
 
-static const char *volatile blocked_line = "MPI_Comm_dup blocks\n";
-
-static void report_blocked_call(int signal_number) {
-    _exit(write(STDOUT_FILENO, blocked_line, strlen(blocked_line)) < 0 ? 1 : signal_number);
-}
-
 static void report_crash(int signal_number) {
-    blocked_line = "MPI_Comm_disconnect crashes\n";
-    report_blocked_call(signal_number);
+    static const char line[] = "MPI_Comm_disconnect crashes\n";
+    _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
 }
 
 static int delete_count;
@@ -65,10 +59,7 @@ int main(int argument_count, char **arguments) {
         if (rank == 0) {
             MPI_Irecv(&value, 1, MPI_INT, 1, 0, parent, &request);
             MPI_Request_free(&request);
-            blocked_line = "MPI_Comm_disconnect blocks\n";
-            signal(SIGALRM, report_blocked_call), alarm(5);
             CHECK(MPI_Comm_disconnect(&parent) != MPI_SUCCESS);
-            alarm(0);
         }
     } else if (IS_MODE("reuse")) {
         reuse_buffer_after_disconnect(parent);
@@ -112,8 +103,6 @@ int main(int argument_count, char **arguments) {
         for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
         CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS && delete_count == 1);
     }
-    signal(SIGALRM, report_blocked_call);
-    alarm(IS_MODE("omitted-non-blocking") || IS_MODE("several-non-blocking") ? 5 : 0);
     CHECK(MPI_Comm_dup(site, &site_duplicate) == MPI_SUCCESS);
     write_checkpoint();
     MPI_Barrier(site);

@@ -160,8 +160,6 @@ static int finalize_with_callback(MPI_Comm_delete_attr_function *callback, MPI_C
     return finish_test();
 }
 
-static void end_wait(int signal_number) { write_checkpoint(), _exit(1); }
-
 /* Each site's first rank finalizes after its error. The other one waits for it, or computes for longer than any timeout. */
 static int finalize_after_failure(void) {
     MPI_Comm site;
@@ -226,7 +224,7 @@ static int work_beside_calls(void) {
         MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
         if (setjmp(recovery_point)) write_slow_checkpoint(), _exit(1);
     }
-    if (!is_first && strstr(variant, "unused-handler") != NULL) {
+    if (!is_first && is_variant("unused-handler")) {
         MPI_Comm_create_errhandler(jump_from_handler, &handler);
         MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);
     }
@@ -252,10 +250,6 @@ static int work_beside_calls(void) {
     if (is_variant("parked-threads")) pthread_mutex_lock(&held_mutex), pthread_create(&thread, NULL, call_and_park, NULL);
     if (is_variant("undeferred-signal")) {
         sigaction(SIGALRM, &(struct sigaction){.sa_handler = save_on_signal, .sa_flags = SA_NODEFER | SA_RESETHAND}, NULL), alarm(1);
-    }
-    if (is_variant("unused-handler-receive")) {
-        signal(SIGALRM, end_wait), alarm(10);
-        MPI_Recv(NULL, 0, MPI_INT, 0, 0, site_comm, MPI_STATUS_IGNORE);
     }
     MPI_Barrier(site_comm);
     return 1;

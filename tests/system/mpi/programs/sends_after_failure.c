@@ -9,11 +9,6 @@ enum { LENGTH = 8 << 20, COPY_COUNT = 16 };
 
 static char *values;
 
-static void report_blocked_send(int signal_number) {
-    static const char line[] = "the send blocks\n";
-    _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
-}
-
 static void unprotect_values(int signal_number) { mprotect(values, LENGTH, PROT_READ); }
 
 static long read_resident_bytes(void) {
@@ -55,10 +50,8 @@ int main(int argument_count, char **arguments) {
     } else if (rank == 0) {
         /* The kernel cannot read this buffer, so Farlink stages it like device memory. */
         if (IS_MODE("staged")) signal(SIGSEGV, unprotect_values), mprotect(values, LENGTH, PROT_NONE);
-        signal(SIGALRM, report_blocked_send), alarm(5);
         if (IS_MODE("plain")) MPI_Send(values, LENGTH, MPI_CHAR, 1, 0, MPI_COMM_WORLD);
         else CHECK(exchange_values(1, 3) != MPI_SUCCESS);
-        alarm(0);
     }
     MPI_Barrier(site);
     write_checkpoint();

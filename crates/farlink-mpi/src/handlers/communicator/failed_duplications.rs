@@ -3,6 +3,7 @@
 use parking_lot::Mutex;
 
 use crate::abi::Comm;
+use crate::failure::checkpoint_deadline;
 use crate::objects::retention::Retained;
 use crate::transfer::request::{NativeOperation, Operation};
 
@@ -10,6 +11,8 @@ static DUPLICATIONS: Mutex<Vec<(NativeOperation, [Retained<Comm>; 2])>> = Mutex:
 
 /// Retains the parent and the duplicate in `handles` until `native` is known to have completed.
 pub(super) fn add_duplication(native: NativeOperation, handles: [Comm; 2]) {
+    // Other members may omit the call, and Open MPI orders later constructors behind it.
+    checkpoint_deadline::record_failed_constructor();
     DUPLICATIONS.lock().push((native, handles.map(Retained::new)));
 }
 

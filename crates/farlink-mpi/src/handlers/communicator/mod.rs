@@ -12,6 +12,7 @@ use farlink_collective::Group;
 use super::call::Call;
 use crate::abi::error::Result;
 use crate::abi::{Comm, GroupHandle, Slot, get_abi, native};
+use crate::failure::call_activity::track_disconnect;
 use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator, run_free};
 use crate::objects::group::{self, Similarity};
 use crate::objects::retention::defer_free;
@@ -80,8 +81,10 @@ pub fn compare_communicators(
 pub fn disconnect_communicator(call: &Call, handle: Slot<Comm>) -> Result<()> {
     if let Some(communicator) = find_communicator(handle.read()?) {
         call.set_error_target(communicator.handle);
-        request::wait_for_freed_requests(&communicator)?;
-        collective::wait_for_members(&communicator)?;
+        track_disconnect(communicator.handle, || {
+            request::wait_for_freed_requests(&communicator)?;
+            collective::wait_for_members(&communicator)
+        })?;
     }
     run_free(handle.read()?, || call.forward_natively().and_then(|()| handle.read()))
 }

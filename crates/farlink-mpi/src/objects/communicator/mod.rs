@@ -11,7 +11,7 @@ use farlink_collective::Group;
 use farlink_proto::RankSet;
 
 pub use self::collective_state::{REQUEST_CONTEXT_BIT, SITE_CONTEXT_BIT, State};
-pub use self::registry::{find_communicator, may_span_sites};
+pub use self::registry::{find_communicator, inspect_communicator, may_span_sites};
 use self::wildcard_turn::WildcardTurn;
 use super::copy_budget::CopyBudget;
 use super::group::{self, HandleCache};

@@ -4,7 +4,7 @@ use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::Spanning;
+use super::{Communicator, Spanning};
 use crate::abi::Comm;
 use crate::abi::error::Result;
 use crate::state::handle_table::HandleTable;
@@ -39,6 +39,11 @@ pub fn find_communicator(handle: Comm) -> Option<Spanning> {
         let id = found.freeing_thread.load(Ordering::Relaxed);
         id == 0 || id == get_thread_id()
     })
+}
+
+/// Serves Farlink's own threads. They must hold no reference, because the drop of the last one calls the native library.
+pub fn inspect_communicator<T>(handle: Comm, inspect: impl FnOnce(&Communicator) -> T) -> Option<T> {
+    COMMUNICATORS.update(|entries| entries.get(&handle).map(|communicator| inspect(communicator)))
 }
 
 /// Returns false only for a communicator within the site.

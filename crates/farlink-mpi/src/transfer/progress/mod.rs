@@ -7,7 +7,7 @@ mod spin;
 mod timer_role;
 
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farlink_net::read_clock;
 use farlink_proto::Time;
@@ -20,7 +20,12 @@ use self::schedule::Schedule;
 use self::spin::{Pause, SpinPolicy};
 use self::timer_role::TimerRole;
 use super::request::{Completion, Operation, background};
+use crate::failure::call_activity::record_wait_start;
 use crate::state::session::get_session;
+use farlink_runtime::deferral::allow_signals;
+
+/// A sleep postpones the signal handlers of its thread.
+const MAX_RELIEVED_SLEEP: Duration = Duration::from_secs(1);
 
 static SCHEDULE: Schedule = Schedule::new();
 static WATCHERS: LazyLock<Notifier> = LazyLock::new(Notifier::default);
@@ -74,7 +79,7 @@ fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: imp
     // Any other wait may end for a reason that does not wake it, such as a declared failure.
     let is_relieved = !role.try_take() && matches!(wakeup, Wakeup::AnyRequest(_));
     if is_relieved {
-        duration = duration.max(SCHEDULE.compute_unlimited_interval(now));
+        duration = duration.max(SCHEDULE.compute_unlimited_interval(now).min(MAX_RELIEVED_SLEEP));
     }
     let (deadline, mut value, mut has_slept) = (Some(Instant::now() + duration), None, false);
     let condition = || {
@@ -105,9 +110,14 @@ fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeu
     }
     let (endpoint, mut now) = (&get_session().endpoint, read_clock());
     let mut policy = SpinPolicy::new(now, has_native_part, endpoint.get_ranks_per_processor());
-    let mut role = TimerRole::default();
+    let (mut role, start_time) = (TimerRole::default(), now);
     loop {
         let pause = policy.select_pause(now, SCHEDULE.measure_idle_time(now));
+        // A shorter wait is not worth the clock reading at its end.
+        if pause != Pause::Spin {
+            record_wait_start(start_time);
+            allow_signals(|| ());
+        }
         if pause == Pause::Yield {
             std::thread::yield_now();
             policy.record_yield(now, read_clock());

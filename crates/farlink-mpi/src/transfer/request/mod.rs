@@ -10,6 +10,7 @@ pub mod pending;
 use std::sync::Arc;
 use std::task::Waker;
 
+use farlink_runtime::calls::are_other_threads_parked;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::handle_hasher::HandleHasher;
@@ -21,7 +22,6 @@ use crate::abi::{Request, Slot, Status};
 use crate::objects::communicator::Spanning;
 use crate::state::handle_table::HandleTable;
 use crate::state::session::get_session;
-use crate::state::thread_activity::are_other_threads_parked;
 
 /// The outcome of an operation.
 #[derive(Clone)]

@@ -1,0 +1,44 @@
+# One deadline after a failure, and the tracking of calls
+
+## Problem
+
+After a failure, a rank may finalize without its part in a site-local call, which the native library cannot fail at the other ranks. A detector ended
+such a site only with a proof that nothing could still work. Each case without a proof was a hang until the end of the allocation: the known issues
+had six rows of them, and a rank that polled, or had an error handler, a blocked signal or a second thread in MPI, disabled the detector.
+The detector knew only the main thread, and guessed from signal masks in `/proc` whether a handler ran. Reports of who waits for whom need the same knowledge.
+
+## Design
+
+1. **The deadline** (`failure/checkpoint_deadline.rs`). A rank that finalizes or fails a constructor ends its own site `checkpoint_timeout` after the later of
+   that and the failure. It needs no message, because that rank lives as long as its site.
+2. **The tracker** (`farlink-runtime-core/src/calls`). A blocking call stores a sequence number, its function and three raw arguments in its thread's record.
+   A sampler dates the call, translates the arguments, and decides whether the rank is blocked. The waiting time of a function counts from the
+   first yield of its wait, after 20 µs, so a call that does not wait reads no clock.
+3. **The token** now reads the tracker. It also ends a site at which all ranks are blocked and none has given up, but only after `checkpoint_timeout`.
+   Three of the six hangs are of that kind, which the deadline alone would have left.
+4. [Wrapped signal handlers](postponed-signals.md) say exactly when they run.
+
+## Options that lost
+
+Only the chosen design was built. These were rejected by reading them against the existing tests.
+
+| Option | Why |
+| --- | --- |
+| The deadline alone | A blocked site of 480 nodes would idle for an hour instead of ten minutes |
+| No question to the kernel about other threads | A thread outside MPI is either an idle OpenMP or BLAS worker, or writes a checkpoint. Calling it active makes each hybrid program wait for the deadline. Calling it idle loses the checkpoint. Processor time does not help, because a thread that waits for a disk uses none, and `libgomp` parks with a raw system call that no wrapper sees. So one scan of `/proc/self/task` stays, and runs only while no call has changed |
+| No counts of site-local collectives | `MPI_File_open` and reductions with a user operation could then never count as blocked |
+| End a blocked site after `failure_timeout` although no rank has given up | A long native transfer looks the same, and local traffic is promised to work |
+| A clock reading at both ends of each call | About 40 ns, or 3% at 750,000 calls a second |
+| A sampling thread for the totals | 100 wake-ups a second in each rank, for figures that are only estimates |
+| Peers and tags of the requests in a Wait | A table entry in each `MPI_Isend` and `MPI_Irecv`. The engines already know their unmatched receives |
+
+## What went wrong
+
+- The first tests cut the link 5 s after the join. With 20 jobs on four cores, the cut preceded the programs' `MPI_Comm_split`. Their failure now follows the program's progress.
+- One of about 100 runs without a rank that gives up did not end within its minute, at a load average of 146 and a `failure_timeout` of ten minutes. It did not recur in 90 runs with
+  diagnostics. The probable cause is a remote rank whose [exit had no report](bug-lost-exit-report.md), and which thus could still send. The tests no longer depend on that report.
+
+## Limits
+
+A site at which no rank gives up, and one polls or may have other work, keeps waiting, as it does natively. A native transfer that lasts longer than the timeout still looks like a wait.
+The totals omit the time of calls that never wait, such as `MPI_Isend` and `MPI_Test`.

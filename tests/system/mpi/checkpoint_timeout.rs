@@ -1,0 +1,92 @@
+//! After a failure, `checkpoint_timeout` ends the waits that nothing else ends, and a blocked site ends sooner.
+
+use crate::finalize::expect_site_end;
+use crate::fixture::{Fixture, Mpi, Outcome};
+
+const SHORT_DEADLINE_PROLOGUE: &str = r#"job=$PWD/job-$$.toml
+    { echo 'checkpoint_timeout = "3s"'; cat "$FARLINK_CONFIG"; } > "$job"
+    export FARLINK_CONFIG="$job""#;
+const EXPIRY: &str = "and the site has not ended within checkpoint_timeout (3s) after a failure";
+
+/// Runs a program whose second site dies. Returns also the number of checkpoints.
+fn run_program(mpi: Mpi, source: &str, mode: &str, has_short_deadline: bool) -> (Outcome, usize) {
+    let mut fixture = Fixture::new([mpi; 2], source, &[]);
+    // The launcher may kill rank 2 before its exit is reported. It can then still send until `failure_timeout`.
+    let (prologue, failure_timeout) = if has_short_deadline { (SHORT_DEADLINE_PROLOGUE, "20s") } else { ("", "5s") };
+    (fixture.prologue, fixture.timeout) = (prologue, "1m");
+    let scenario_head = format!("expect = 'fails'\nfailure_timeout = '{failure_timeout}'\n{}", crate::SMALL_BUDGETS);
+    let outcome = fixture.run_program(&scenario_head, &[mode]);
+    assert!(!outcome.output.contains(": failed: "), "{}", outcome.output);
+    let has_checkpoint = |rank: &u32| fixture.directory.path().join(format!("checkpoint-{rank}")).exists();
+    (outcome, (0..2).filter(has_checkpoint).count())
+}
+
+#[track_caller]
+fn expect_end_by_deadline(mpi: Mpi, source: &str, mode: &str, reason: &str) {
+    expect_site_end(&run_program(mpi, source, mode, true).0, "ocean", reason);
+}
+
+#[test]
+fn site_ends_although_a_rank_polls_for_one_that_has_finalized() {
+    expect_end_by_deadline(Mpi::OpenMpi, "abandoned_site.c", "poll", &format!("0 has called MPI_Finalize, {EXPIRY}"));
+}
+
+#[test]
+fn site_ends_although_a_waiting_rank_has_a_custom_error_handler() {
+    let reason = format!("0 has called MPI_Finalize, {EXPIRY}");
+    expect_end_by_deadline(Mpi::Mpich, "abandoned_site.c", "error-handler", &reason);
+}
+
+#[test]
+fn site_ends_when_a_failed_duplication_blocks_a_site_local_constructor() {
+    for mode in ["omitted-non-blocking", "several-non-blocking"] {
+        let reason = format!("has failed to create a communicator, {EXPIRY}");
+        expect_end_by_deadline(Mpi::OpenMpi, "calls_after_failure.c", mode, &reason);
+    }
+}
+
+#[test]
+fn site_continues_without_a_limit_until_a_rank_gives_up() {
+    let (outcome, checkpoint_count) = run_program(Mpi::Mpich, "abandoned_site.c", "late-finalize", true);
+    assert!(checkpoint_count == 1 && !outcome.output.contains("deadlock"), "{}", outcome.output);
+}
+
+/// The line of a deadlock in which no rank has given up.
+const DEADLOCK: &str = "deadlock after a failure: each rank of the site";
+
+#[test]
+fn site_ends_when_a_disconnect_waits_for_a_freed_request() {
+    expect_end_by_deadline(Mpi::Mpich, "calls_after_failure.c", "disconnect", DEADLOCK);
+}
+
+#[test]
+fn site_ends_when_a_send_waits_for_a_receive_that_a_failed_exchange_has_cancelled() {
+    expect_end_by_deadline(Mpi::OpenMpi, "sends_after_failure.c", "plain", DEADLOCK);
+}
+
+#[test]
+fn site_ends_when_an_exchange_waits_for_a_staged_send() {
+    expect_end_by_deadline(Mpi::OpenMpi, "sends_after_failure.c", "staged", DEADLOCK);
+}
+
+#[track_caller]
+fn expect_end_before_deadline(mpi: Mpi, mode: &str) {
+    let (outcome, _) = run_program(mpi, "abandoned_site.c", mode, false);
+    expect_site_end(&outcome, "ocean", "deadlock after a failure: rank 0 has called MPI_Finalize");
+}
+
+#[test]
+fn rank_whose_threads_all_wait_is_blocked() {
+    expect_end_before_deadline(Mpi::OpenMpi, "threads");
+}
+
+#[test]
+fn rank_with_a_masked_signal_and_an_unused_undeferred_handler_is_blocked() {
+    expect_end_before_deadline(Mpi::Mpich, "unused-signals");
+}
+
+#[test]
+fn checkpoint_in_a_signal_handler_without_a_wrapper_is_no_deadlock() {
+    let (outcome, checkpoint_count) = run_program(Mpi::Mpich, "abandoned_site.c", "unwrapped-signal", false);
+    assert!(checkpoint_count == 1 && !outcome.output.contains("deadlock"), "{}", outcome.output);
+}
