@@ -40,6 +40,28 @@ pub fn fill_with_crc(
     digest.finalize() as u32
 }
 
+/// Returns [`compute_canonical_crc`] of `data`, and passes consecutive parts of `data` to `visit_part` while the CRC has
+/// left them in the cache.
+pub fn visit_with_crc(
+    layout: &Layout,
+    offset: u64,
+    data: &[u8],
+    byte_order: ByteOrder,
+    mut visit_part: impl FnMut(&[u8]),
+) -> u32 {
+    if byte_order == ByteOrder::Big || data.len() <= FILL_SIZE {
+        let crc = compute_canonical_crc(layout, offset, data, byte_order);
+        visit_part(data);
+        return crc;
+    }
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    for part in data.chunks(FILL_SIZE) {
+        digest.update(part);
+        visit_part(part);
+    }
+    digest.finalize() as u32
+}
+
 /// Returns the CRC32C of the little-endian form of `data`, the bytes of a message from `offset` in `byte_order`.
 ///
 /// The result is the same before and after a correct conversion, so it also checks the conversion.

@@ -5,7 +5,7 @@ pub mod compression;
 mod layout;
 mod memory;
 
-pub use checksum::{compute_canonical_crc, compute_crc, fill_with_crc};
+pub use checksum::{compute_canonical_crc, compute_crc, fill_with_crc, visit_with_crc};
 pub use layout::{Layout, LayoutError};
 pub use memory::{copy_to_cold_memory, prefetch_value, request_huge_pages, trim_heap};
 

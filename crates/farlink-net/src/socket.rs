@@ -14,7 +14,7 @@ use crate::quic::QuicListener;
 use crate::shared::Target;
 
 /// Linux reports a socket as writable while less than half of this is unsent, so a stalled stream holds back at
-/// most one chunk and a half.
+/// most one chunk and 256 KiB.
 const BULK_UNSENT_LIMIT: u32 = 512 << 10;
 /// The same for a control connection on the LAN. The frames for a paused rank then wait in the relay's engine, which
 /// charges them to `relay_memory`, and not in a socket buffer of several megabytes.

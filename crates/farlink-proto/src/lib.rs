@@ -57,6 +57,6 @@ pub use wire::campaign::{CampaignRequest, CampaignView, Notice};
 pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;
 pub use wire::{
-    Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, Hop, INITIAL_SEQUENCE, MAX_PAYLOAD_LENGTH, PooledBuffer, WireError,
-    decode_operator_response, describe_frame, encode_operator_request,
+    BIG_PACKET_LENGTH, Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, Hop, INITIAL_SEQUENCE, MAX_PAYLOAD_LENGTH,
+    PooledBuffer, WireError, decode_operator_response, describe_frame, encode_operator_request,
 };

@@ -46,7 +46,7 @@ enum Storage {
 impl Storage {
     /// Returns a buffer of `length` bytes that starts with the content.
     fn into_buffer(self, length: usize) -> PooledBuffer {
-        let (head, pipe) = match self {
+        let (head, mut pipe) = match self {
             Self::Memory(buffer) => return buffer,
             Self::Pipe(head, pipe) => (head, pipe),
         };

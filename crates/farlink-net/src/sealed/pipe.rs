@@ -1,9 +1,10 @@
-//! A pipe that holds the pages of one ciphertext between two sockets, so that the relay never copies it.
+//! Pipes that hold the pages of one ciphertext between two sockets, so that the relay never copies it.
 //!
 //! A pipe has one slot for each page of its size, and a slot holds one fragment of a packet. The kernel charges the
-//! slots, used or not, to the user's quota, `fs.pipe-user-pages-soft`. So a pipe grows only when it is full, and few
-//! are kept for reuse.
+//! slots, used or not, to the user's quota, `fs.pipe-user-pages-soft`. So a pipe grows only when it is full. At the
+//! default of `fs.pipe-max-size`, the ciphertext continues in another pipe.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
@@ -18,11 +19,13 @@ use rustix::process::{Resource, getrlimit};
 /// The total size of a process's pipes: three quarters of the default quota.
 const MAX_TOTAL_SIZE: usize = 48 << 20;
 /// The part of `MAX_TOTAL_SIZE` that empty pipes may keep.
-const MAX_IDLE_SIZE: usize = 8 << 20;
+const MAX_IDLE_SIZE: usize = MAX_TOTAL_SIZE / 2;
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The kernel's default size, with pages of 4 KiB.
 const INITIAL_SIZE: usize = 64 << 10;
-/// A pipe grows to this multiple of the ciphertext's length. It is then full only if the fragments use less than half
+/// The default of `fs.pipe-max-size`.
+const MAX_PIPE_SIZE: usize = 1 << 20;
+/// The pipes grow to this multiple of the ciphertext's length. They are then full only if the fragments use less than half
 /// of the pages that they keep allocated.
 const SIZE_FACTOR: usize = 2;
 /// A process has at most one pipe for this many descriptors of its limit, which leaves the others to its connections.
@@ -81,6 +84,8 @@ struct KernelPipe {
     write_end: OwnedFd,
     size: Reservation,
     _count: Reservation,
+    /// The bytes that it holds.
+    length: usize,
 }
 
 impl KernelPipe {
@@ -88,7 +93,25 @@ impl KernelPipe {
         let count = Reservation::reserve_amount(&PIPE_COUNT, 1, *MAX_PIPE_COUNT)?;
         let size = Reservation::reserve_amount(&TOTAL_SIZE, INITIAL_SIZE, MAX_TOTAL_SIZE)?;
         let (read_end, write_end) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
-        Some(Self { read_end, write_end, size, _count: count })
+        Some(Self { read_end, write_end, size, _count: count, length: 0 })
+    }
+
+    /// Returns an empty pipe of at most `max_size`, unless a limit on descriptors or pipe sizes is reached.
+    fn acquire_pipe(max_size: usize) -> Option<Self> {
+        let idle_pipe = IDLE_PIPES.lock().pop().map(|(_, pipe)| pipe);
+        let mut pipe = idle_pipe.or_else(Self::create_pipe)?;
+        if pipe.size.amount > max_size {
+            pipe.set_size(max_size)?;
+        }
+        Some(pipe)
+    }
+
+    /// Keeps the empty pipe for reuse, within `MAX_IDLE_SIZE`.
+    fn release_pipe(self) {
+        let mut idle_pipes = IDLE_PIPES.lock();
+        if idle_pipes.iter().map(|(_, pipe)| pipe.size.amount).sum::<usize>() + self.size.amount <= MAX_IDLE_SIZE {
+            idle_pipes.push((Instant::now(), self));
+        }
     }
 
     /// Fails if `size` exceeds a limit of this module or of the kernel.
@@ -100,89 +123,84 @@ impl KernelPipe {
     }
 }
 
+/// A queue of bytes, in one or more pipes of the kernel. It is filled before any bytes are removed.
 #[derive(Debug)]
 pub(super) struct Pipe {
-    /// Absent only during the drop.
-    kernel_pipe: Option<KernelPipe>,
+    /// Only the last one can be empty.
+    parts: VecDeque<KernelPipe>,
     max_size: usize,
-    length: usize,
 }
 
 impl Pipe {
     /// Returns a pipe for `length` bytes, unless a limit on descriptors or pipe sizes is reached.
     pub fn acquire_pipe(length: usize) -> Option<Self> {
-        let idle_pipe = IDLE_PIPES.lock().pop().map(|(_, kernel_pipe)| kernel_pipe);
-        let mut kernel_pipe = idle_pipe.or_else(KernelPipe::create_pipe)?;
         let max_size = (SIZE_FACTOR * length).next_power_of_two();
-        if kernel_pipe.size.amount > max_size {
-            kernel_pipe.set_size(max_size)?;
+        Some(Self { parts: [KernelPipe::acquire_pipe(max_size)?].into(), max_size })
+    }
+
+    fn get_last_part(&mut self) -> &mut KernelPipe {
+        self.parts.back_mut().expect("no bytes have been removed")
+    }
+
+    /// Adds slots, and returns whether that was permitted.
+    pub fn increase_size(&mut self) -> bool {
+        if self.parts.iter().map(|part| part.size.amount).sum::<usize>() >= self.max_size {
+            return false;
         }
-        Some(Self { kernel_pipe: Some(kernel_pipe), max_size, length: 0 })
+        match self.get_last_part() {
+            part if part.size.amount < MAX_PIPE_SIZE => part.set_size(2 * part.size.amount),
+            _ => KernelPipe::acquire_pipe(MAX_PIPE_SIZE).map(|part| self.parts.push_back(part)),
+        }
+        .is_some()
     }
 
-    fn get_kernel_pipe(&self) -> &KernelPipe {
-        self.kernel_pipe.as_ref().expect("only the drop takes kernel_pipe")
+    pub fn get_length(&self) -> usize {
+        self.parts.iter().map(|part| part.length).sum()
     }
 
-    /// Doubles the size, and returns whether that was permitted.
-    pub fn double_size(&mut self) -> bool {
-        let kernel_pipe = self.kernel_pipe.as_mut().filter(|kernel_pipe| kernel_pipe.size.amount < self.max_size);
-        kernel_pipe.and_then(|kernel_pipe| kernel_pipe.set_size(2 * kernel_pipe.size.amount)).is_some()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.length == 0
-    }
-
-    pub fn is_full(&self) -> bool {
-        let mut descriptors = [PollFd::new(&self.get_kernel_pipe().write_end, PollFlags::OUT)];
+    pub fn is_full(&mut self) -> bool {
+        let mut descriptors = [PollFd::new(&self.get_last_part().write_end, PollFlags::OUT)];
         rustix::event::poll(&mut descriptors, Some(&Timespec::default())) != Ok(1)
     }
 
     /// Moves at most `limit` bytes from `socket`. It fails with `WouldBlock` also if the pipe is full.
     pub fn splice_from_socket(&mut self, socket: impl AsFd, limit: usize) -> io::Result<usize> {
-        let size =
-            rustix::pipe::splice(socket, None, &self.get_kernel_pipe().write_end, None, limit, SpliceFlags::NONBLOCK)?;
-        self.length += size;
+        let part = self.get_last_part();
+        let size = rustix::pipe::splice(socket, None, &part.write_end, None, limit, SpliceFlags::NONBLOCK)?;
+        part.length += size;
         PIPED_BYTES.fetch_add(size, Ordering::Relaxed);
         Ok(size)
     }
 
-    /// A closed socket raises `SIGPIPE`.
+    /// The pipe must not be empty. A closed socket raises `SIGPIPE`.
     pub fn splice_to_socket(&mut self, socket: impl AsFd) -> io::Result<()> {
-        let flags = SpliceFlags::NONBLOCK | SpliceFlags::MORE;
-        let size = rustix::pipe::splice(&self.get_kernel_pipe().read_end, None, socket, None, self.length, flags)?;
+        let (part, flags) = (&self.parts[0], SpliceFlags::NONBLOCK | SpliceFlags::MORE);
+        let size = rustix::pipe::splice(&part.read_end, None, socket, None, part.length, flags)?;
         self.record_removal(size);
         SPLICED_BYTES.fetch_add(size as u64, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Copies the content to the start of `destination`.
-    pub fn read_content(mut self, mut destination: &mut [u8]) {
-        while !self.is_empty() {
-            let size =
-                rustix::io::read(&self.get_kernel_pipe().read_end, &mut *destination).expect("the pipe is not empty");
+    /// Moves bytes to the start of `destination` until it is full or the pipe is empty.
+    pub fn read_content(&mut self, mut destination: &mut [u8]) {
+        while !destination.is_empty() && self.get_length() > 0 {
+            let size = rustix::io::read(&self.parts[0].read_end, &mut *destination).expect("the pipe is not empty");
             destination = &mut destination[size..];
             self.record_removal(size);
         }
     }
 
     fn record_removal(&mut self, size: usize) {
-        self.length -= size;
+        self.parts[0].length -= size;
         PIPED_BYTES.fetch_sub(size, Ordering::Relaxed);
+        self.parts.pop_front_if(|part| part.length == 0).into_iter().for_each(KernelPipe::release_pipe);
     }
 }
 
 impl Drop for Pipe {
     fn drop(&mut self) {
+        PIPED_BYTES.fetch_sub(self.get_length(), Ordering::Relaxed);
         // The bytes of an abandoned ciphertext must not precede the next one.
-        let empty_pipe = self.kernel_pipe.take().filter(|_| self.is_empty());
-        self.record_removal(self.length);
-        let Some(kernel_pipe) = empty_pipe else { return };
-        let mut idle_pipes = IDLE_PIPES.lock();
-        if idle_pipes.iter().map(|(_, pipe)| pipe.size.amount).sum::<usize>() + kernel_pipe.size.amount <= MAX_IDLE_SIZE
-        {
-            idle_pipes.push((Instant::now(), kernel_pipe));
-        }
+        self.parts.drain(..).filter(|part| part.length == 0).for_each(KernelPipe::release_pipe);
     }
 }

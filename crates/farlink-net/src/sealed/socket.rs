@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use farlink_proto::{Frame, MAX_PAYLOAD_LENGTH, PooledBuffer};
+use farlink_proto::{BIG_PACKET_LENGTH, Frame, MAX_PAYLOAD_LENGTH, PooledBuffer};
 use mio::net::TcpStream;
 use rustix::net::{RecvFlags, SendFlags};
 
@@ -54,7 +54,7 @@ impl Section {
         match result.as_ref().map_err(io::Error::kind) {
             Err(ErrorKind::WouldBlock) if pipe.is_full() => {
                 // The copy frees pages that are mostly empty, which the next socket would hold for a round trip.
-                if !pipe.double_size() {
+                if !pipe.increase_size() {
                     self.move_to_memory();
                 }
             }
@@ -85,11 +85,17 @@ pub(crate) fn encode_plain_records(plaintext: &[u8]) -> Vec<u8> {
     records
 }
 
-/// The bytes of a section that the socket has not accepted: `head`, and then either `body` or the content of `pipe`.
+/// The bytes of a section that the socket has not accepted: `head`, `body`, and the content of `pipe`.
 struct UnsentSection {
     head: Bytes,
     body: Bytes,
     pipe: Option<Pipe>,
+}
+
+impl UnsentSection {
+    fn get_piped_length(&self) -> usize {
+        self.pipe.as_ref().map_or(0, Pipe::get_length)
+    }
 }
 
 pub(crate) struct SectionSocket<S: AsFd + AsRawFd = TcpStream> {
@@ -186,8 +192,8 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
         let Some((length, storage)) = detach_ciphertext(frame) else { return };
         assert!(self.unsent_section.is_none(), "a write has two sections");
         let (head, body, pipe) = match storage {
-            Storage::Pipe(head, pipe) if !self.copies_output => (head, Bytes::new(), Some(pipe)),
-            storage => (Vec::new(), storage.into_buffer(length).into_bytes(), None),
+            Storage::Pipe(head, pipe) => (head, Bytes::new(), Some(pipe)),
+            Storage::Memory(buffer) => (Vec::new(), buffer.into_bytes(), None),
         };
         let head = [&[SECTION_TYPE][..], &encode_length(length), &head].concat().into();
         self.unsent_section = Some(UnsentSection { head, body, pipe });
@@ -294,8 +300,13 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
                 // Through the C library, whose `send` the tests of signal handlers intercept.
                 return socket2::SockRef::from(&*self.socket).send_with_flags(records, libc::MSG_NOSIGNAL);
             };
-            if let Some(pipe) = section.pipe.as_mut().filter(|pipe| !pipe.is_empty()) {
-                if section.head.is_empty() {
+            if let Some(pipe) = section.pipe.as_mut().filter(|pipe| section.body.is_empty() && pipe.get_length() > 0) {
+                if self.copies_output {
+                    // One packet at a time, so that the buffer stays in the L2 cache.
+                    let mut buffer = PooledBuffer::allocate(pipe.get_length().min(BIG_PACKET_LENGTH));
+                    pipe.read_content(buffer.as_mut());
+                    section.body = buffer.into_bytes();
+                } else if section.head.is_empty() {
                     pipe.splice_to_socket(&*self.socket)?;
                 } else {
                     let flags = SendFlags::NOSIGNAL | SendFlags::MORE;
@@ -303,14 +314,15 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
                 }
                 continue;
             }
-            let slices = [&section.head[..], &section.body, records].map(IoSlice::new);
+            let is_last_part = section.get_piped_length() == 0;
+            let slices = [&section.head[..], &section.body, if is_last_part { records } else { &[] }].map(IoSlice::new);
             let mut size = rustix::net::sendmsg(&*self.socket, &slices, &mut Default::default(), SendFlags::NOSIGNAL)?;
             for bytes in [&mut section.head, &mut section.body] {
                 let length = size.min(bytes.len());
                 bytes.advance(length);
                 size -= length;
             }
-            self.unsent_section.take_if(|section| section.head.is_empty() && section.body.is_empty());
+            self.unsent_section.take_if(|section| is_last_part && section.head.is_empty() && section.body.is_empty());
             if size > 0 {
                 return Ok(size);
             }

@@ -201,7 +201,7 @@ fn inserted_removed_or_resized_section_ends_the_connection() {
         (&[&wire[..wire.len() - RECORD.len()], &wire].concat()[..], "follows another section"),
         (&RECORD, "no section of its length"),
         (&longer_wire, "no section of its length"),
-        (&[0xf0, 0, 8, 0, 1], "524289 bytes has an invalid length"),
+        (&[0xf0, 0, 32, 0, 1], "2097153 bytes has an invalid length"),
         (&[0xf0, 0, 0, 0, 0], "0 bytes has an invalid length"),
     ] {
         let error = receive_frames(&mut frames.clone(), wire, 1 << 20, true).unwrap_err();
@@ -279,10 +279,29 @@ fn reused_pipe_holds_nothing_of_an_abandoned_ciphertext() {
     }
 }
 
-/// The default quota holds 64 pipes of the size that the longest ciphertext may need.
+/// The default quota holds 64 pipes of the size that such a ciphertext may need.
 #[test]
 fn pipes_for_hundreds_of_long_ciphertexts_fit_the_quota_and_grow_to_a_limit() {
     let count = 200.min(crate::raise_descriptor_limit(4096) as usize / 32);
     let mut pipes = Vec::from_iter((0..count).map(|_| Pipe::acquire_pipe(512 << 10).unwrap()));
-    assert_eq!((0..10).take_while(|_| pipes[count - 1].double_size()).count(), 4);
+    assert_eq!((0..10).take_while(|_| pipes[count - 1].increase_size()).count(), 4);
+}
+
+/// Each write is one fragment of 4 KiB, as from a network card, so the ciphertext needs more slots than one pipe has.
+#[test]
+fn ciphertext_continues_in_a_second_pipe() {
+    let (source, mut peer) = std::os::unix::net::UnixStream::pair().unwrap();
+    source.set_nonblocking(true).unwrap();
+    let expected = Vec::from_iter((0..MAX_PAYLOAD_LENGTH).map(|index| (index % 251) as u8));
+    let mut pipe = Pipe::acquire_pipe(expected.len()).unwrap();
+    for fragment in expected.chunks(4096) {
+        peer.write_all(fragment).unwrap();
+        let end = pipe.get_length() + fragment.len();
+        while pipe.get_length() < end {
+            assert!(pipe.splice_from_socket(&source, end - pipe.get_length()).is_ok() || pipe.increase_size());
+        }
+    }
+    let mut actual = vec![0; expected.len()];
+    actual.chunks_mut(300_000).for_each(|part| pipe.read_content(part));
+    assert!(actual == expected && pipe.get_length() == 0);
 }

@@ -16,7 +16,11 @@ use super::pool::PooledBuffer;
 /// The size of a frame header in bytes.
 pub const HEADER_LENGTH: usize = 22;
 /// The largest payload of a frame.
-pub const MAX_PAYLOAD_LENGTH: usize = 512 << 10;
+pub const MAX_PAYLOAD_LENGTH: usize = 2 << 20;
+/// A frame with this payload fits the largest packet of BIG TCP. The rest of a longer one waits for TCP's pacing timer.
+pub const BIG_PACKET_LENGTH: usize = 504 << 10;
+/// The most bytes of a message that one step copies or encodes.
+pub(crate) const MAX_PIECE_LENGTH: u64 = 512 << 10;
 /// The largest metadata of a frame. A report with fragmented rank sets is the largest message.
 const MAX_METADATA_LENGTH: usize = 16 << 20;
 const SHORT_METADATA_LENGTH: usize = 512;

@@ -12,7 +12,7 @@ pub(crate) mod probe;
 pub(crate) mod routed;
 
 pub use describe::{Hop, describe_frame};
-pub use frame::{Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, MAX_PAYLOAD_LENGTH, WireError};
+pub use frame::{BIG_PACKET_LENGTH, Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, MAX_PAYLOAD_LENGTH, WireError};
 pub use handshake::{decode_operator_response, encode_operator_request};
 pub use pool::PooledBuffer;
 

@@ -8,12 +8,14 @@ use farlink_codec::Layout;
 use farlink_config::{Job, RunLabel};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::frame::OriginalSeal;
+use crate::wire::frame::{MAX_PAYLOAD_LENGTH, MAX_PIECE_LENGTH, OriginalSeal};
 use crate::wire::launch::Rejection;
 use crate::{Frame, Lane, Pattern, RankSet};
 
 /// The most message data in one frame, before compression.
-pub(crate) const MAX_DECODED_LENGTH: u64 = 4 << 20;
+pub(crate) const MAX_DECODED_LENGTH: u64 = (MAX_COMPRESSION_RATIO - 1) * MAX_PIECE_LENGTH + MAX_PAYLOAD_LENGTH as u64;
+/// A chunk that compresses better than this fills a frame as if it did not.
+pub(crate) const MAX_COMPRESSION_RATIO: u64 = 8;
 
 /// From this [`Route::failure_count`] on, a pair has one frame in flight on the lane, and searches for a working path.
 pub(crate) const PROBING_FAILURE_COUNT: u32 = 2;

@@ -9,8 +9,7 @@ use farlink_codec::Layout;
 use super::block::Block;
 use super::search::SearchState;
 use crate::rank::receive::sink::Piece;
-use crate::wire::frame::MAX_PAYLOAD_LENGTH;
-use crate::wire::routed::{Chunk, MAX_DECODED_LENGTH, Position};
+use crate::wire::routed::{Chunk, MAX_COMPRESSION_RATIO, Position};
 
 /// The size of the widest primitive.
 const MAX_PRIMITIVE_SIZE: u64 = 16;
@@ -25,7 +24,7 @@ impl EncodedChunk {
     /// Returns by how much less than its raw length the chunk fills a frame, which also has a limit after decoding.
     fn get_saved_capacity(&self) -> u64 {
         let length = u64::from(self.header.length);
-        length - (self.bytes.len() as u64).max(length * MAX_PAYLOAD_LENGTH as u64 / MAX_DECODED_LENGTH)
+        length - (self.bytes.len() as u64).max(length / MAX_COMPRESSION_RATIO)
     }
 }
 

@@ -5,7 +5,7 @@ use farlink_config::Job;
 use super::job::EncodingJob;
 use crate::Time;
 use crate::rank::pair_table::PairTable;
-use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::frame::MAX_PIECE_LENGTH;
 use crate::wire::hop::Grant;
 
 /// A chunk and its references fit the L2 cache.
@@ -65,7 +65,7 @@ impl EncoderSchedule {
             *policy = FramePolicy {
                 is_encoding,
                 may_add_step: grant.may_add_step,
-                frame_length: u64::from(grant.full_length).clamp(1, MAX_PAYLOAD_LENGTH as u64),
+                frame_length: u64::from(grant.full_length).clamp(1, MAX_PIECE_LENGTH),
             };
         }
     }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use super::rate::{FastController, Feedback, MIN_SLOW_CHUNK_LENGTH, RateControl, SLOW_CAPACITY, SlowController};
 use crate::Time;
 use crate::relay::context::Context;
-use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::frame::{BIG_PACKET_LENGTH, MAX_PAYLOAD_LENGTH};
 
 /// On a fast link a chunk takes this long at the pacing rate, and has at least that length.
 const CHUNK_DURATION: Duration = Duration::from_micros(2000);
 pub(super) const MIN_CHUNK_LENGTH: u64 = 8 << 10;
-/// A frame of this length fits the largest packet of BIG TCP. The rest of a longer one would wait for TCP's pacing timer.
-const MAX_CHUNK_LENGTH: u64 = 504 << 10;
+/// Beyond `BIG_PACKET_LENGTH`, a chunk has as many such packets as take this long (journal/long-frames.md).
+const LONG_CHUNK_DURATION: Duration = Duration::from_micros(1500);
 /// Grants and queued frames cover this much transmission time, which absorbs the ranks' scheduling delays.
 const GRANT_HORIZON: Duration = Duration::from_millis(40);
 /// Unconfirmed bytes may reach this multiple of what the rate needs in a round. The excess covers loss recovery.
@@ -268,7 +268,9 @@ impl LinkEstimate {
         if let Some(controller) = &self.slow_controller {
             return controller.get_chunk_length().min(MIN_CHUNK_LENGTH);
         }
-        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length.min(MAX_CHUNK_LENGTH))
+        let long_length = self.convert_to_bytes(LONG_CHUNK_DURATION).min(self.max_chunk_length);
+        let limit = (long_length / BIG_PACKET_LENGTH as u64).max(1) * BIG_PACKET_LENGTH as u64;
+        self.convert_to_bytes(CHUNK_DURATION).clamp(MIN_CHUNK_LENGTH, self.max_chunk_length.min(limit))
     }
 
     /// Returns the bytes that grants and queued frames should cover.

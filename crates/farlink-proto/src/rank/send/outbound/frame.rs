@@ -1,7 +1,7 @@
 //! A frame whose content is decided, and whose payload is read and checksummed afterwards.
 
 use farlink_codec::compression::ChunkFormat;
-use farlink_codec::{ByteOrder, Layout, compute_canonical_crc, fill_with_crc};
+use farlink_codec::{ByteOrder, Layout, fill_with_crc, visit_with_crc};
 use postcard::experimental::serialized_size;
 
 use super::source::Source;
@@ -136,8 +136,10 @@ fn read_chunk(
         let (range, mut crc) = (offset..offset + destination.len() as u64, 0);
         let mut encrypt_values = |values: &[u8]| {
             // The CRC loads the values into the cache, which the cipher alone does more slowly than both together.
-            crc = compute_canonical_crc(layout, offset, values, byte_order);
-            cipher.encrypt_part(Some(values), destination);
+            let mut unfilled = &mut *destination;
+            crc = visit_with_crc(layout, offset, values, byte_order, |part| {
+                cipher.encrypt_part(Some(part), unfilled.split_off_mut(..part.len()).expect("the lengths are equal"));
+            });
         };
         if source.visit_range(range, &mut encrypt_values) {
             return crc;

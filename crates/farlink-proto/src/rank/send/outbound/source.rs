@@ -8,7 +8,7 @@ use farlink_codec::Layout;
 use crate::rank::api::{Error, OperationId, RankEvent, SendBuffer};
 use crate::rank::receive::sink::Piece;
 use crate::rank::send::short::ShortPayload;
-use crate::wire::frame::MAX_PAYLOAD_LENGTH;
+use crate::wire::frame::MAX_PIECE_LENGTH;
 use crate::wire::pool::PooledBuffer;
 
 type SharedBuffer = Arc<Box<dyn SendBuffer>>;
@@ -68,7 +68,7 @@ impl Source {
 
     /// Copies and removes the start of `range`, in a size that the buffer pool recycles.
     fn copy_piece(&self, layout: &Layout, Range { start, end }: &mut Range<u64>) -> Option<Piece> {
-        let limit = *start + MAX_PAYLOAD_LENGTH as u64;
+        let limit = *start + MAX_PIECE_LENGTH;
         let piece_end = if *end <= limit { *end } else { layout.align_down(limit) };
         let offset = std::mem::replace(start, piece_end);
         (offset < *end).then(|| {

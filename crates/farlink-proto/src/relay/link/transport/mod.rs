@@ -26,7 +26,7 @@ use super::peer::{Peer, StreamPolicy};
 use crate::relay::api::RelayEvent;
 use crate::relay::context::Context;
 use crate::wire::hop::StreamCounts;
-use crate::{CongestionControl, MAX_PAYLOAD_LENGTH, TcpSample, Time};
+use crate::{BIG_PACKET_LENGTH, CongestionControl, MAX_PAYLOAD_LENGTH, TcpSample, Time};
 
 /// The most QUIC streams between two relays.
 pub const MAX_UDP_STREAM_COUNT: usize = 64;
@@ -304,6 +304,9 @@ impl LinkTransport {
         }
         let limit = if self.tcp_count.has_doubled() || policy != StreamPolicy::Tcp {
             SMALL_CHUNK_LENGTH
+        } else if self.get_congestion_control() != Some(CongestionControl::Bbr) {
+            // A longer chunk takes several round trips in a window that a loss or an idle period has reduced.
+            BIG_PACKET_LENGTH as u64
         } else {
             MAX_PAYLOAD_LENGTH as u64
         };
