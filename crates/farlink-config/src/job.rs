@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sha2::{Digest, Sha256};
 
-use crate::{Address, BitRate, ConfigError, Sensor, job_file, read_text};
+use crate::{Address, BitRate, ConfigError, RunName, Sensor, job_file, read_text};
 
 pub(crate) const DEFAULT_CHECKPOINT_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -15,6 +15,8 @@ pub(crate) const DEFAULT_CHECKPOINT_TIMEOUT: Duration = Duration::from_hours(1);
 pub struct Job {
     /// The job's name.
     pub name: String,
+    /// The name of the run, if it shares the relays with others. No job file sets it: `--run` does.
+    pub run_name: Option<RunName>,
     /// The secret file, resolved against the job file's directory.
     pub secret_file: PathBuf,
     /// How long a cut or a silent rank is tolerated.
@@ -197,6 +199,17 @@ impl Job {
         self.get_attachment(site) != Attachment::Direct && self.sites[site].relays.len() > 2
     }
 
+    /// Returns the most ranks and forwarders of `site` that connect to one of its relays.
+    pub fn count_relay_clients(&self, site: usize) -> usize {
+        let Site { ranks, relays, .. } = &self.sites[site];
+        // The job file has no node count. This allows for 4,096 forwarders and ranks that bypass theirs.
+        match self.get_attachment(site) {
+            Attachment::Shared => ranks.len().min(Self::MAX_DIRECT_RANK_COUNT),
+            Attachment::Direct => ranks.len(),
+            Attachment::Subset => ranks.len() + relays.len(),
+        }
+    }
+
     /// Returns the bytes of earlier messages that one rank of `site` may keep, half for each direction.
     ///
     /// By default the site's ranks share 128 GiB, since a larger job divides the same boundary among more ranks.
@@ -224,6 +237,7 @@ impl Job {
     pub fn new(name: impl Into<String>, secret_file: impl Into<PathBuf>) -> Self {
         Self {
             name: name.into(),
+            run_name: None,
             secret_file: secret_file.into(),
             failure_timeout: Duration::from_mins(10),
             rank_timeout: None,
@@ -337,14 +351,18 @@ impl Job {
             settings.push((format!("ranks of site {}", site.name), site.ranks.len().to_string()));
             settings.push((format!("the relay names of site {}", site.name), format!("{relay_names:?}")));
         }
+        settings.extend(self.run_name.as_ref().map(|name| ("the run name".to_owned(), name.to_string())));
         settings
     }
 
     /// Returns a hash of [`Job::list_shared_settings`].
     pub fn compute_digest(&self) -> u64 {
-        let text = format!("{:?}", self.list_shared_settings());
-        Sha256::digest(text)[..8].iter().fold(0, |digest, byte| digest << 8 | u64::from(*byte))
+        hash_text(&format!("{:?}", self.list_shared_settings()))
     }
+}
+
+pub(crate) fn hash_text(text: &str) -> u64 {
+    Sha256::digest(text)[..8].iter().fold(0, |digest, byte| digest << 8 | u64::from(*byte))
 }
 
 fn report_unknown<'a>(kind: &str, name: &str, known_names: impl Iterator<Item = &'a str>) -> ConfigError {

@@ -1,6 +1,6 @@
 //! The limit on open files.
 
-use farlink_config::{Attachment, BulkTransport, Job, Relay};
+use farlink_config::{BulkTransport, Job, Relay};
 use farlink_proto::{MAX_UDP_STREAM_COUNT, compute_max_tcp_stream_count};
 
 /// A control and a bulk connection.
@@ -12,13 +12,7 @@ const FIXED_DESCRIPTOR_COUNT: u64 = 64;
 
 /// Returns the number of descriptors that `job.relays[relay]` needs, also while both listeners are flooded.
 pub fn count_required_descriptors(job: &Job, relay: usize) -> u64 {
-    let site = &job.sites[job.relays[relay].site];
-    // The job file has no node count. This allows for 4,096 forwarders and ranks that bypass theirs.
-    let client_count = match job.get_attachment(job.relays[relay].site) {
-        Attachment::Shared => site.ranks.len().min(Job::MAX_DIRECT_RANK_COUNT),
-        Attachment::Direct => site.ranks.len(),
-        Attachment::Subset => site.ranks.len() + site.relays.len(),
-    };
+    let client_count = job.count_relay_clients(job.relays[relay].site);
     // A QUIC connection has a socket and a timer, and its handshakes have a listener of their own.
     let (udp_count, handshake_factor) = match job.bulk_transport {
         BulkTransport::Tcp => (0, 2),
@@ -37,6 +31,12 @@ pub fn count_required_descriptors(job: &Job, relay: usize) -> u64 {
         + job.relays.iter().filter(|peer| peer.site != job.relays[relay].site).map(count_for_peer).sum::<u64>()
         + handshake_factor * farlink_net::MAX_HANDSHAKE_COUNT as u64
         + FIXED_DESCRIPTOR_COUNT
+}
+
+/// Returns how many ranks and forwarders of all runs can connect to `job.relays[relay]` with `limit` descriptors.
+pub(crate) fn count_permitted_clients(job: &Job, relay: usize, limit: u64) -> usize {
+    let spare_count = limit.saturating_sub(count_required_descriptors(job, relay)) / DESCRIPTORS_PER_RANK;
+    job.count_relay_clients(job.relays[relay].site).saturating_add(spare_count as usize)
 }
 
 /// The hard `RLIMIT_NOFILE` is too low for a relay.

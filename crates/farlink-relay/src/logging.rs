@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::{Job, RunLabel, Secret};
+use farlink_config::{Job, RunLabel, RunName, Secret};
 use farlink_proto::{RankSet, RelayEvent, RunStatus, RunTotals};
 
 use crate::health::{FunctionHealth, Surveyor, WaitHealth};
@@ -49,8 +49,9 @@ fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
         }
         RelayEvent::Refused(refusal) => tracing::warn!(error = refusal.to_string(), "refused a connection"),
         RelayEvent::DrainChanged(state) => tracing::info!(?state, "drain state changed"),
-        RelayEvent::Failure(failure) => {
-            tracing::error!(cause = failure.cause.to_string(), "the job reported a failure")
+        RelayEvent::Failure { run_name, failure } => {
+            let run = run_name.as_ref().map(RunName::as_str);
+            tracing::error!(run, cause = failure.cause.to_string(), "the job reported a failure")
         }
     }
 }

@@ -14,6 +14,7 @@ use farlink_proto::{Demultiplexer, DrainState, Network, PooledBuffer, RelayEngin
 use parking_lot::Mutex;
 
 use crate::corruption::CorruptibleEngine;
+use crate::descriptors::count_permitted_clients;
 use crate::host_name::HostNameMonitor;
 use crate::listeners::bind_listeners;
 use crate::log_limit::SUPPRESSED_LINE_COUNT;
@@ -75,7 +76,7 @@ pub struct Relay {
 impl Relay {
     /// Binds the addresses of `job.relays[index]` and starts to forward.
     pub fn start(job: Arc<Job>, index: usize, secret: &Secret, options: RelayOptions) -> Result<Arc<Self>, StartError> {
-        DescriptorLimit::raise_limit(&job, index)?;
+        let max_client_count = count_permitted_clients(&job, index, DescriptorLimit::raise_limit(&job, index)?);
         memory::configure_allocator();
         let settings = &job.relays[index];
         let mut listeners = bind_listeners(settings, Network::Lan, BulkTransport::Tcp)?;
@@ -100,6 +101,7 @@ impl Relay {
                 ..DriverOptions::new(job.clone(), secret)
             },
         )?;
+        driver.with_engine(|inner, _| inner.engine.set_max_client_count(max_client_count));
         let sensors = job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&settings.name));
         let states = sensors.clone().map(|sensor| SensorState::new(sensor.clone(), Instant::now())).collect();
         let health = Mutex::new(Health { sensors: states, host_name_reason: None, stop_reason: None });

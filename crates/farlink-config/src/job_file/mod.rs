@@ -99,6 +99,19 @@ struct Timeout(#[serde(with = "crate::duration")] Duration);
 #[serde(transparent)]
 struct Size(#[serde(with = "crate::size")] u64);
 
+/// Names appear in paths, metrics and logs, so their characters are restricted.
+pub(crate) fn check_name(name: &str) -> Result<(), String> {
+    let is_valid = name.chars().count() <= MAX_NAME_LENGTH
+        && name.starts_with(char::is_alphanumeric)
+        && name.chars().all(|character| character.is_alphanumeric() || "-_.".contains(character));
+    is_valid.then_some(()).ok_or_else(|| {
+        format!(
+            "invalid name {name:?}: expected 1 to {MAX_NAME_LENGTH} letters, digits, '-', '_' or '.', starting with a \
+             letter or digit"
+        )
+    })
+}
+
 pub(crate) fn parse_job(text: &str, directory: &Path) -> Result<Job, ConfigError> {
     let table: JobTable = parse_toml(text).map_err(|error| layout::explain_error(text, error))?;
     let validator = Validator { text };
@@ -183,18 +196,9 @@ impl Validator<'_> {
         self.reject_value(location, format!("{key} = {value} is out of range {minimum} to {maximum}"))
     }
 
-    /// Names appear in paths, metrics and logs, so their characters are restricted.
     fn check_name<'a>(&self, location: &'a Spanned<String>) -> Result<&'a str, ConfigError> {
         let name = location.get_ref();
-        let is_valid = name.chars().count() <= MAX_NAME_LENGTH
-            && name.starts_with(char::is_alphanumeric)
-            && name.chars().all(|character| character.is_alphanumeric() || "-_.".contains(character));
-        if is_valid {
-            return Ok(name);
-        }
-        let expected =
-            format!("1 to {MAX_NAME_LENGTH} letters, digits, '-', '_' or '.', starting with a letter or digit");
-        self.reject_value(location, format!("invalid name {name:?}: expected {expected}"))
+        check_name(name).map(|()| name.as_str()).or_else(|message| self.reject_value(location, message))
     }
 
     fn find_signal(&self, location: &Spanned<String>) -> Result<i32, ConfigError> {

@@ -28,6 +28,7 @@ struct Trunk {
     /// Whether it is in a [`WriteSchedule`].
     is_scheduled: bool,
     lane: Option<Lane>,
+    max_batch_delay: Duration,
     segment_size: Option<u32>,
 }
 
@@ -85,15 +86,13 @@ pub struct Demultiplexer {
     last_time: Time,
     /// Indexed by lane.
     schedules: [WriteSchedule; 2],
-    max_batch_delay: Duration,
 }
 
 impl Demultiplexer {
     /// Wraps `engine`, which has no accepted connection yet.
     pub fn new(engine: RelayEngine) -> Self {
         let (unidentified, trunks, channels, idle_deadlines, actions, last_time, schedules) = Default::default();
-        let max_batch_delay = engine.compute_batch_delay();
-        Self { engine, unidentified, trunks, channels, idle_deadlines, actions, last_time, schedules, max_batch_delay }
+        Self { engine, unidentified, trunks, channels, idle_deadlines, actions, last_time, schedules }
     }
 
     fn translate_actions(&mut self) {
@@ -101,7 +100,9 @@ impl Demultiplexer {
             match action {
                 Action::Wake(connection) if self.channels.contains_key(&connection) => self.mark_ready(connection),
                 Action::Classify { connection, lane } if self.channels.contains_key(&connection) => {
+                    let max_batch_delay = self.engine.compute_batch_delay(connection);
                     let connection = self.channels[&connection].trunk;
+                    self.get_trunk(connection).max_batch_delay = max_batch_delay;
                     if self.get_trunk(connection).lane.replace(lane).is_none() {
                         self.actions.push_back(Action::Classify { connection, lane });
                     }
@@ -147,14 +148,14 @@ impl Demultiplexer {
     /// Collects the frames of an idle trunk, and returns whether all of them wait for a later write.
     fn delay_output(&mut self, id: ConnectionId) -> bool {
         let trunk = self.trunks.get_mut(&id).expect("a trunk outlives its channels");
-        let Some(lane) = trunk.lane.filter(|_| trunk.is_idle && !self.max_batch_delay.is_zero()) else { return false };
+        let Some(lane) = trunk.lane.filter(|_| trunk.is_idle && !trunk.max_batch_delay.is_zero()) else { return false };
         while trunk.fetch_frame(&mut self.engine, &mut self.channels) {
             if trunk.output_length >= BATCH_LENGTH || !trunk.output.back().is_some_and(is_delayable) {
                 return false;
             }
         }
         if !trunk.is_scheduled {
-            trunk.is_scheduled = self.schedules[lane as usize].delay_write(self.last_time, id, self.max_batch_delay);
+            trunk.is_scheduled = self.schedules[lane as usize].delay_write(self.last_time, id, trunk.max_batch_delay);
         }
         trunk.is_scheduled
     }

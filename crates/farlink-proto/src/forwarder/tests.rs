@@ -41,6 +41,7 @@ fn take_write(engine: &mut impl Engine, connection: ConnectionId) -> Vec<Frame> 
 fn create_frame(transmission: Option<u64>) -> Frame {
     let route = Route {
         run_id: 1,
+        run_key: Default::default(),
         source: 1,
         destination: 1,
         transmission,
@@ -61,7 +62,7 @@ fn create_hello(job: &Job, rank: u32, lane: Lane) -> Frame {
         supervisor: None,
         byte_order: ByteOrder::Little,
     };
-    encode_hello(job.compute_digest(), 0, Client::Rank { identity, launch: Default::default(), lane })
+    encode_hello(job.compute_digest(), None, 0, Client::Rank { identity, launch: Default::default(), lane })
 }
 
 impl Fixture {

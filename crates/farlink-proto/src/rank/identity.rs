@@ -5,11 +5,13 @@ use std::sync::Arc;
 use farlink_config::{Job, Site};
 
 use super::membership::failure_detector::FailureDetector;
+use crate::wire::routed::RunKey;
 use crate::{RankSet, Time};
 
 #[derive(Clone)]
 pub(crate) struct Identity {
     pub job: Arc<Job>,
+    pub run_key: RunKey,
     pub rank: u32,
     pub site: usize,
 }
@@ -17,7 +19,7 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn new(job: Arc<Job>, rank: u32) -> Self {
         assert!(rank < job.get_world_size(), "rank {rank} is outside the job");
-        Self { site: job.find_site_of_rank(rank), job, rank }
+        Self { run_key: RunKey::new(job.get_named_run().as_ref()), site: job.find_site_of_rank(rank), job, rank }
     }
 
     pub fn get_own_site(&self) -> &Site {

@@ -454,6 +454,7 @@ mod tests {
     fn create_slow_context(lane: Lane) -> TransmitContext {
         let route = Route {
             run_id: 1,
+            run_key: Default::default(),
             source: 0,
             destination: 2,
             transmission: None,

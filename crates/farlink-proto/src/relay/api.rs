@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farlink_config::{Job, RunLabel};
+use farlink_config::{Job, NamedRun, RunLabel, RunName};
 use serde::{Deserialize, Serialize};
 
 pub use super::link::{
@@ -14,6 +14,9 @@ pub use super::run::site_end::SiteEnd;
 use crate::{
     CampaignRequest, CampaignView, CloseReason, Launch, RankSet, RunLog, RunTotals, SignalRequest, Startup, WireError,
 };
+
+/// The most runs with a name that a set of relays serves at once.
+pub const MAX_NAMED_RUN_COUNT: usize = 32;
 
 /// The progress of a drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,15 @@ pub enum Refusal {
     /// Two live processes have the name `relay`, and this is not the one in use.
     #[error("two processes run as relay {relay:?}, and the other one is in use; stop the one that was replaced")]
     RelayInUse { relay: String },
+    /// The client's run would exceed [`MAX_NAMED_RUN_COUNT`].
+    #[error("the relays serve {limit} named runs, which is their limit; submit this run when one of them has ended")]
+    TooManyRuns { limit: usize },
+    /// The client's run would exceed the relay's limit on open files.
+    #[error(
+        "with this run, {client_count} ranks would connect to the relay, and its limit on open files permits {limit}; \
+         submit this run when another has ended, or raise `ulimit -Hn` on the gateway"
+    )]
+    TooManyClients { client_count: usize, limit: usize },
 }
 
 /// The reason why a connection to a relay failed.
@@ -227,7 +239,7 @@ pub enum RelayEvent {
     /// The drain state changed.
     DrainChanged(DrainState),
     /// The relay learned a declared failure.
-    Failure(crate::Failure),
+    Failure { run_name: Option<RunName>, failure: crate::Failure },
 }
 
 /// Counters and gauges of a relay engine. Byte counts are frame bytes, without TLS or packet headers.
@@ -369,7 +381,18 @@ pub struct RunStatus {
     pub waits: Vec<crate::waits::SiteWaits>,
 }
 
-/// Everything that a relay reports to an operator.
+/// A relay's view of one run name with one set of rank counts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedRunStatus {
+    /// The name and the rank counts.
+    pub run: NamedRun,
+    /// The time since a rank, `farlink exec` or `farlink launch` last used it at any relay.
+    pub idle_time: Duration,
+    /// Whether it counts toward [`MAX_NAMED_RUN_COUNT`]: a run is in progress, may resume, or waits to join.
+    pub is_active: bool,
+}
+
+/// Everything that a relay reports to an operator. Its ranks and runs are those with the request's run name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayStatus {
     /// Index into `Job::relays`.
@@ -393,6 +416,8 @@ pub struct RelayStatus {
     pub last_mismatch: Option<(String, Duration)>,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,
+    /// All run names that the relay knows.
+    pub named_runs: Vec<NamedRunStatus>,
     /// Absent unless the request was [`OperatorRequest::AwaitSiteEnd`].
     pub site_end: Option<SiteEnd>,
     /// Absent unless the request was [`OperatorRequest::ExchangeNotices`].

@@ -42,17 +42,10 @@ impl NoticeTable {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Campaigns {
-    notices: NoticeTable,
-    /// When this relay's batch job ends.
-    end_time: Option<Time>,
-}
-
 impl RelayEngine {
     /// Records that the batch job of this relay ends after `time_left`.
     pub fn set_time_left(&mut self, now: Time, time_left: Duration) {
-        self.campaigns.end_time = Some(self.context.clock.convert_reading(now) + time_left);
+        self.end_time = Some(self.context.clock.convert_reading(now) + time_left);
     }
 
     pub(crate) fn handle_campaign_request(&mut self, now: Time, request: CampaignRequest) -> CampaignView {
@@ -64,20 +57,20 @@ impl RelayEngine {
         let run = label.and_then(|label| {
             let run_id = self.find_labelled_run(&label)?;
             self.request_signals(run_id, &signals);
-            Some((label, self.membership.runs.get_run(run_id)?.run_log.clone()))
+            Some((label, self.slot.membership.runs.get_run(run_id)?.run_log.clone()))
         });
         let linked = self.links.iter().filter(|link| link.iter_heard_peers().next().is_some());
         CampaignView {
-            notices: self.campaigns.notices.list_notices(now),
+            notices: self.slot.notices.list_notices(now),
             linked_sites: linked.map(|link| link.get_site()).collect(),
             run,
             run_labels: self.list_run_labels(now),
-            relay_time_left: self.campaigns.end_time.map(|time| time - now),
+            relay_time_left: self.end_time.map(|time| time - now),
         }
     }
 
     fn list_run_labels(&self, now: Time) -> Vec<(Duration, Option<RunLabel>)> {
-        let runs = &self.membership.runs;
+        let runs = &self.slot.membership.runs;
         // A heartbeat sets both the totals and the label. Before one, a labelled run may seem to have none.
         let heard = runs.iter_runs().filter(|(_, run)| !run.totals.is_empty());
         let find_age = |run_id| runs.find_run_time(&self.context, Some(run_id), now);
@@ -86,14 +79,14 @@ impl RelayEngine {
 
     /// Returns the latest run with `label`. A script may start several in one attempt.
     fn find_labelled_run(&self, label: &RunLabel) -> Option<u64> {
-        let runs = self.membership.runs.iter_runs().filter(|(_, run)| run.label.as_ref() == Some(label));
+        let runs = self.slot.membership.runs.iter_runs().filter(|(_, run)| run.label.as_ref() == Some(label));
         runs.max_by_key(|(_, run)| run.active_time).map(|(run_id, _)| run_id)
     }
 
     /// Fails this site's ranks in the run `run_id`, unless they have finalized. A batch system kills ranks together with
     /// their `farlink exec`, and the ranks of a lost node would keep their numbers for `failure_timeout`.
     fn declare_site_ended(&mut self, now: Time, run_id: u64) {
-        let (job, runs) = (self.context.job.clone(), &mut self.membership.runs);
+        let (job, runs) = (self.context.job.clone(), &mut self.slot.membership.runs);
         let site = &job.sites[self.context.site];
         let status = "the command of its `farlink launch` has ended".to_owned();
         let cause = Cause::Exited { rank: site.ranks.start, site: site.name.clone(), status };
@@ -106,7 +99,7 @@ impl RelayEngine {
     }
 
     pub(crate) fn request_signals(&mut self, run_id: u64, signals: &[SignalRequest]) {
-        if self.membership.runs.add_signals(run_id, signals) {
+        if self.slot.membership.runs.add_signals(run_id, signals) {
             self.context.invalidate_routes();
         }
     }
@@ -115,7 +108,7 @@ impl RelayEngine {
     /// passes a notice to its peers, and each peer to its siblings.
     pub(crate) fn handle_notice(&mut self, now: Time, sender: usize, notice: &Notice) {
         let job = self.context.job.clone();
-        if notice.site >= job.sites.len() || !self.campaigns.notices.store_notice(now, notice) {
+        if notice.site >= job.sites.len() || !self.slot.notices.store_notice(now, notice) {
             return;
         }
         // The author's relay omits its siblings: they would take the author's own request for a repetition.
@@ -124,7 +117,7 @@ impl RelayEngine {
             false => sender == self.context.relay,
         };
         for relay in Vec::from_iter(self.list_neighbors(now).into_iter().filter(is_recipient)) {
-            self.send_route_message(relay, RouteMessage::Notice(Box::new(notice.clone())));
+            self.send_route_message(relay, RouteMessage::Notice(job.get_named_run(), Box::new(notice.clone())));
         }
     }
 }

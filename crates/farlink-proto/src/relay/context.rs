@@ -9,10 +9,11 @@ use farlink_config::Job;
 use super::api::{RelayEvent, RelayStatistics};
 use super::budget::Budget;
 use super::clock::Clock;
+use super::delivery::Delivery;
 use super::timers::Timers;
 use crate::connection::ConnectionTable;
 use crate::wire::handshake::{Client, RelayIdentity, encode_hello};
-use crate::wire::routed::{JOIN_RUN_ID, Route};
+use crate::wire::routed::{JOIN_RUN_ID, Route, RunKey};
 use crate::{Frame, Lane, Network, Refusal, Time};
 
 /// Events beyond this count are discarded, in case the owner does not read them.
@@ -35,6 +36,7 @@ pub(crate) enum Role {
     /// An operator or a refused client, which closes the connection after the answer.
     Answered,
     Rank {
+        key: RunKey,
         rank: u32,
         lane: Lane,
     },
@@ -46,7 +48,9 @@ pub(crate) enum Role {
 }
 
 pub(crate) struct Context {
+    /// The job of the selected `RunSlot`. Those of two slots differ only in their run names and rank counts.
     pub job: Arc<Job>,
+    /// The digest of the relay's own job.
     pub job_digest: u64,
     /// Index into `Job::relays`.
     pub relay: usize,
@@ -56,6 +60,7 @@ pub(crate) struct Context {
     /// See [`RelayIdentity::is_serving`].
     pub is_serving: bool,
     pub budget: Budget,
+    pub delivery: Delivery,
     pub table: ConnectionTable<Role>,
     pub clock: Clock,
     pub timers: Timers,
@@ -81,6 +86,7 @@ impl Context {
             start_time: now,
             is_serving: false,
             budget: Budget::new(&job),
+            delivery: Delivery::new(job.sites.len()),
             table: ConnectionTable::default(),
             clock: Clock::new(now),
             timers: Timers::new(now),
@@ -113,7 +119,7 @@ impl Context {
     }
 
     pub fn encode_hello(&self, relay: usize, client: Client) -> Frame {
-        encode_hello(self.job_digest, relay, client)
+        encode_hello(self.job_digest, None, relay, client)
     }
 
     pub fn push_event(&mut self, event: RelayEvent) {

@@ -54,7 +54,7 @@ impl RelayEngine {
         let rate = self.links[self.find_link_index(site)].get_rate();
         let count = self.loan_pool.lend_frames(now, requested_count, rate);
         let connection =
-            self.attachments.get_attachment(rank).and_then(|process| process.get_connection(Lane::Control));
+            self.slot.attachments.get_attachment(rank).and_then(|process| process.get_connection(Lane::Control));
         if let Some(connection) = connection.filter(|_| count > 0) {
             let loan = RelayMessage::Loan { site, count, is_complete: count == requested_count };
             send_rank_control(&mut self.context, connection, encode_hop_message(&loan));

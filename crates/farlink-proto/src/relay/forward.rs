@@ -5,17 +5,40 @@ use bytes::Bytes;
 use super::RelayEngine;
 use super::run::ranks::deliver_control_frame;
 use crate::defect::Defect;
-use crate::wire::routed::{Acknowledgment, Body, JOIN_RUN_ID, JoinMessage, Route, Transfer, encode_routed_frame};
+use crate::wire::routed::{
+    Acknowledgment, Body, JOIN_RUN_ID, JoinMessage, Route, RunKey, Transfer, encode_routed_frame,
+};
 use crate::{Cause, Frame, Lane, Time, WireError};
 
 impl RelayEngine {
     /// Forwards a frame from the local rank `sender`, or else from a peer relay.
-    pub(crate) fn forward_frame(&mut self, now: Time, frame: Frame, sender: Option<u32>) -> Result<(), WireError> {
+    pub(crate) fn forward_frame(
+        &mut self,
+        now: Time,
+        frame: Frame,
+        sender: Option<(RunKey, u32)>,
+    ) -> Result<(), WireError> {
         let route: Route = frame.decode_message()?;
+        if sender.is_some_and(|sender| sender != (route.run_key, route.source)) {
+            return Err(WireError("the frame is misrouted"));
+        }
+        let result =
+            self.with_slot(route.run_key, |engine| engine.check_and_route_frame(now, route, frame, sender.is_none()));
+        result.unwrap_or_else(|| {
+            self.context.drop_frame(route, false);
+            Ok(())
+        })
+    }
+
+    fn check_and_route_frame(
+        &mut self,
+        now: Time,
+        route: Route,
+        frame: Frame,
+        is_inbound: bool,
+    ) -> Result<(), WireError> {
         let is_local = self.context.job.sites[self.context.site].ranks.contains(&route.destination);
-        if route.source.max(route.destination) >= self.context.job.get_world_size()
-            || sender.map_or(!is_local, |rank| rank != route.source)
-        {
+        if route.source.max(route.destination) >= self.context.job.get_world_size() || (is_inbound && !is_local) {
             return Err(WireError("the frame is misrouted"));
         }
         self.route_frame(now, route, frame)
@@ -46,7 +69,12 @@ impl RelayEngine {
             link.forward_control_frame(now, context, route, frame);
             self.record_held_bytes();
         } else if link.queue_bulk_frame(context, route, frame) {
-            self.attachments.grants.record_frame(now, site, length + u64::from(route.saved_length), link.get_rate());
+            self.slot.attachments.grants.record_frame(
+                now,
+                site,
+                length + u64::from(route.saved_length),
+                link.get_rate(),
+            );
             context.statistics.saved_bytes += u64::from(route.saved_length);
             self.record_held_bytes();
             self.dispatch_frames(now, index);
@@ -64,19 +92,20 @@ impl RelayEngine {
         else {
             return None;
         };
-        let (run, rank) = (self.membership.runs.get_run(run_id)?, route.destination);
+        let (run, rank) = (self.slot.membership.runs.get_run(run_id)?, route.destination);
         // Only a leader's declared failure shows that a process which this relay has not heard in the run belonged to it.
         let has_rank = |cause: &Cause| matches!(cause, Cause::ManyFailed { ranks, .. } if ranks.contains(rank));
-        let has_exited_in_join = self.attachments.get_attachment(rank).is_some_and(|process| process.has_unjoined_exit)
-            && run.run_log.failures.iter().any(|failure| has_rank(&failure.cause));
+        let has_exited_in_join =
+            self.slot.attachments.get_attachment(rank).is_some_and(|process| process.has_unjoined_exit)
+                && run.run_log.failures.iter().any(|failure| has_rank(&failure.cause));
         (run.exited_ranks.contains(rank) || has_exited_in_join).then(|| {
-            let reverse = Route::for_join(route.destination, route.source);
+            let reverse = Route::for_join(route.run_key, route.destination, route.source);
             (reverse, encode_routed_frame(reverse, &Body::Join(JoinMessage::ReportedExit { run_id }), Bytes::new()))
         })
     }
 
     fn deliver_frame(&mut self, now: Time, route: Route, mut frame: Frame) -> Result<(), WireError> {
-        let attachment = self.attachments.get_attachment(route.destination);
+        let attachment = self.slot.attachments.get_attachment(route.destination);
         let Some((connection, attachment)) =
             attachment.and_then(|attachment| Some((attachment.get_connection(route.lane)?, attachment)))
         else {
@@ -87,7 +116,7 @@ impl RelayEngine {
         if route.lane == Lane::Control {
             self.context.statistics.control_frames += 1;
             deliver_control_frame(&mut self.context, connection, frame);
-        } else if self.attachments.deliver_bulk_frame(now, &mut self.context, connection, route, frame) {
+        } else if self.slot.attachments.deliver_bulk_frame(now, &mut self.context, connection, route, frame) {
             self.answer_source(now, route, |transmission| Body::Queued { transmission });
         }
         self.record_held_bytes();
@@ -97,7 +126,9 @@ impl RelayEngine {
     /// Tells the sources of lost bulk frames that they need not wait for their timers.
     pub(crate) fn report_lost_frames(&mut self, now: Time) {
         while let Some((route, is_overflow)) = self.context.poll_lost_frame() {
-            self.answer_source(now, route, |transmission| Body::Dropped { transmission, is_overflow });
+            self.with_slot(route.run_key, |engine| {
+                engine.answer_source(now, route, |transmission| Body::Dropped { transmission, is_overflow })
+            });
         }
     }
 
@@ -112,7 +143,7 @@ impl RelayEngine {
 
     pub(crate) fn sum_held_bytes(&self) -> u64 {
         self.links.iter().map(|link| link.sum_held_bytes()).sum::<u64>()
-            + self.attachments.get_delivery_bytes()
+            + self.context.delivery.get_bytes()
             + self.context.table.get_total_charged_memory()
     }
 

@@ -10,7 +10,7 @@ use super::siblings::Siblings;
 use super::timers::Timer;
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::wire::handshake::{Client, Hello, PROTOCOL_VERSION, encode_answer};
-use crate::{Action, ConnectError, ConnectionId, Frame, Launch, Network, Time, WireError};
+use crate::{Action, ConnectError, ConnectionId, Frame, Network, Time, WireError};
 
 /// A refused peer dials again within this time.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
@@ -19,7 +19,6 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 pub(crate) struct Listener {
     deadlines: VecDeque<(Time, ConnectionId)>,
     last_refusal: Option<(Time, String)>,
-    last_mismatch: Option<(Time, String)>,
 }
 
 impl Listener {
@@ -63,10 +62,7 @@ impl Listener {
         });
         context.table.get_connection_mut(id).into_iter().for_each(|connection| connection.role = role);
         match role {
-            Role::Rank { lane, .. } => {
-                self.last_mismatch = None;
-                context.table.push_action(Action::Classify { connection: id, lane });
-            }
+            Role::Rank { lane, .. } => context.table.push_action(Action::Classify { connection: id, lane }),
             Role::Peer(role) => context.table.push_action(Action::Classify { connection: id, lane: role.lane }),
             _ => {}
         }
@@ -77,24 +73,6 @@ impl Listener {
         self.last_refusal = Some((now, description));
     }
 
-    /// Records the `refusal` of the LAN client that sent `hello`, if that may be a rank with another release or job file.
-    /// Returns its rank and its launch if it is known to be one.
-    pub fn record_mismatch(&mut self, now: Time, hello: &Frame, refusal: &Refusal) -> Option<(u32, Launch)> {
-        let (client, rank) = match (refusal, hello.decode_message()) {
-            (Refusal::VersionMismatch { .. }, _) => ("a rank or a command", None),
-            (Refusal::JobMismatch { .. }, Ok(Hello { client: Client::Rank { identity, launch, .. }, .. })) => {
-                ("a rank", Some((identity.rank, launch)))
-            }
-            _ => return None,
-        };
-        self.last_mismatch = Some((now, format!("{client} of its site, because {refusal}")));
-        rank
-    }
-
-    pub fn get_last_mismatch(&self, now: Time) -> Option<(String, Duration)> {
-        self.last_mismatch.as_ref().map(|(time, description)| (description.clone(), now - *time))
-    }
-
     /// Returns the last failure to dial `peer`, or the recent refusal of a client if that says more about its silence.
     pub fn explain_peer_error(&self, now: Time, peer: &Peer) -> Option<ConnectError> {
         let is_unexplained = !peer.is_live() && !peer.get_error().is_some_and(ConnectError::is_misconfiguration);
@@ -103,18 +81,22 @@ impl Listener {
     }
 }
 
-/// Returns the client of a hello on `network`, if this relay serves it there.
+/// Returns the hello in `frame`, unless it has another protocol version.
+pub(crate) fn decode_hello(frame: &Frame) -> Result<Result<Hello, Refusal>, WireError> {
+    match frame.decode_message()? {
+        PROTOCOL_VERSION => frame.decode_message().map(Ok),
+        version => Ok(Err(Refusal::VersionMismatch { relay: PROTOCOL_VERSION, client: version })),
+    }
+}
+
+/// Refuses a `hello` on `network`, unless this relay serves its client there. `job_digest` is that of `context.job`.
 pub(crate) fn check_hello(
-    context: &Context,
+    (context, job_digest): (&Context, u64),
     siblings: &Siblings,
     network: Network,
-    frame: &Frame,
-) -> Result<Result<Client, Refusal>, WireError> {
-    let (job, version) = (&context.job, frame.decode_message()?);
-    if version != PROTOCOL_VERSION {
-        return Ok(Err(Refusal::VersionMismatch { relay: PROTOCOL_VERSION, client: version }));
-    }
-    let hello: Hello = frame.decode_message()?;
+    hello: &Hello,
+) -> Result<(), Refusal> {
+    let job = &context.job;
     let is_expected = match &hello.client {
         Client::Rank { identity, .. } => {
             network == Network::Lan && job.sites[context.site].ranks.contains(&identity.rank)
@@ -125,11 +107,11 @@ pub(crate) fn check_hello(
         Client::Sibling { relay, .. } => network == Network::Lan && siblings.expects_relay(*relay),
         Client::Operator(_) => true,
     };
-    Ok(if hello.job_digest != context.job_digest {
+    if hello.job_digest != job_digest {
         Err(Refusal::JobMismatch { settings: job.list_shared_settings() })
     } else if hello.relay != context.relay || !is_expected {
         Err(Refusal::WrongListener { relay: job.relays[context.relay].name.clone() })
     } else {
-        Ok(hello.client)
-    })
+        Ok(())
+    }
 }

@@ -3,16 +3,15 @@
 //! | Part | Owns |
 //! | --- | --- |
 //! | `Listener` | Accepted connections until their hello |
-//! | `Attachments` | This site's ranks and their grants |
+//! | `RunSlot` | For each run name: this site's ranks and their grants, the reports on them, their statuses and notices |
 //! | `SiteLink` | The data plane toward one other site |
 //! | `Prober` | The liveness probes, whose answers alone decide whether a link is up |
-//! | `Membership`, `Siblings` | The reports on ranks and runs, and their exchange within the site |
-//! | `Views` | The statuses that ranks get |
+//! | `Siblings` | The exchange of reports within the site |
 //! | `RouteTable` | The tests of the paths for operators, and the results of all relays |
-//! | `Campaigns` | The notices of `farlink launch` |
 //! | `Drain` | Leaving service |
 //!
-//! The parts share only a `Context`, and never call the engine.
+//! The parts share only a `Context`, and never call the engine. An event of one run is handled within `with_slot`, which
+//! selects that run's slot and job. Outside it, the slot without a name is selected.
 
 pub(crate) mod api;
 mod budget;
@@ -20,6 +19,7 @@ pub(crate) mod campaigns;
 mod clock;
 mod context;
 mod control_loans;
+mod delivery;
 mod drain;
 mod forward;
 mod lan_monitor;
@@ -45,18 +45,20 @@ use self::context::{Context, PeerRole, Role};
 use self::control_loans::LoanPool;
 use self::drain::Drain;
 use self::link::{LinkInput, LocalState, Peer, SiteLink};
-use self::listener::{Listener, check_hello};
+use self::listener::{Listener, check_hello, decode_hello};
 use self::prober::{Answer, Prober};
 use self::routes::RouteTable;
-use self::run::membership::{Membership, REPORT_INTERVAL};
-use self::run::ranks::{Attachments, RankInput};
-use self::run::views::Views;
+use self::run::membership::{REPORT_INTERVAL, Refresh};
+use self::run::ranks::RankInput;
+use self::run::sharing::share_grants;
+use self::run::slot::{RunSlot, SlotList};
+use self::run::slot_table::SlotAccess;
 use self::siblings::{SiblingInput, Siblings};
 use self::succession::RankRelease;
 use self::timers::Timer;
-use crate::wire::handshake::{Client, encode_answer};
-use crate::wire::hop::SiblingReport;
-use crate::wire::probe::ProbeMessage;
+use crate::wire::handshake::{Client, Hello, encode_answer};
+use crate::wire::hop::{SiblingReport, SlotReport};
+use crate::wire::probe::{ProbeMessage, ProbeReport};
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Refusal, Time, WireError};
 
 /// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
@@ -64,14 +66,15 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(30);
 /// After a longer pause, connection attempts start again.
 const LONG_PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 
-/// Borrows the fields of an engine one by one, which leaves its `context` and its `views` free.
+/// Borrows the fields of an engine one by one, which leaves its `context` and its slot's `views` free.
 macro_rules! borrow_view_sources {
     ($engine:expr) => {
         $crate::relay::run::views::ViewSources {
-            attachments: &$engine.attachments,
+            key: $engine.slot.key,
+            attachments: &$engine.slot.attachments,
             links: &$engine.links,
             listener: &$engine.listener,
-            membership: &$engine.membership,
+            membership: &$engine.slot.membership,
             prober: &$engine.prober,
             siblings: &$engine.siblings,
             is_draining: $engine.drain.is_requested(),
@@ -86,18 +89,21 @@ use borrow_view_sources;
 pub struct RelayEngine {
     context: Context,
     listener: Listener,
-    attachments: Attachments,
+    /// The selected slot.
+    slot: Box<RunSlot>,
+    #[allow(clippy::vec_box, reason = "`with_slot` swaps pointers")]
+    other_slots: Vec<Box<RunSlot>>,
+    max_client_count: usize,
     /// One for each other site, in the job's order.
     links: Vec<SiteLink>,
     prober: Prober,
-    membership: Membership,
     siblings: Siblings,
-    views: Views,
     drain: Drain,
     loan_pool: LoanPool,
     release: RankRelease,
     routes: RouteTable,
-    campaigns: campaigns::Campaigns,
+    /// When this relay's batch job ends.
+    end_time: Option<Time>,
     annotations: Vec<String>,
 }
 
@@ -112,17 +118,17 @@ impl RelayEngine {
         let other_sites = (0..context.job.sites.len()).filter(|site| *site != context.site);
         Self {
             listener: Listener::default(),
-            attachments: Attachments::new(&context),
+            slot: RunSlot::new(now, &context),
+            other_slots: Vec::new(),
+            max_client_count: usize::MAX,
             links: other_sites.map(|site| SiteLink::new(now, &context, site)).collect(),
             prober: Prober::new(now, &context),
-            membership: Membership::new(&context),
             siblings: Siblings::new(&context),
-            views: Views::default(),
             drain: Drain::default(),
             loan_pool: LoanPool::default(),
             release: RankRelease::default(),
             routes: RouteTable::default(),
-            campaigns: Default::default(),
+            end_time: None,
             annotations: Vec::new(),
             context,
         }
@@ -157,7 +163,8 @@ impl RelayEngine {
     fn apply_effects(&mut self, now: Time) {
         self.report_lost_frames(now);
         if self.context.take_stale_routes() {
-            self.membership.schedule_refresh(now, &mut self.context, self.attachments.count_ranks());
+            let rank_count = self.get_slots().iter_slots().map(|slot| slot.attachments.count_ranks()).sum();
+            self.slot.membership.schedule_refresh(now, &mut self.context, rank_count);
         }
     }
 
@@ -168,21 +175,52 @@ impl RelayEngine {
     }
 
     fn issue_grants(&mut self, now: Time, index: usize) {
-        let (link, grants) = (&self.links[index], &mut self.attachments.grants);
-        if grants.has_demand(link.get_site()) {
-            let plan = link.plan_grants(&self.context);
-            grants.issue_grants(now, &mut self.context, link.get_site(), plan);
+        let site = self.links[index].get_site();
+        if !self.get_slots().has_demand(site) {
+            return;
         }
+        let plan = self.links[index].plan_grants(&self.context);
+        if self.other_slots.is_empty() {
+            self.slot.attachments.grants.issue_grants(now, &mut self.context, site, plan);
+        } else {
+            let slots = [&mut self.slot].into_iter().chain(&mut self.other_slots).map(Box::as_mut);
+            share_grants(now, &mut self.context, slots, (site, plan));
+        }
+    }
+
+    /// Returns the role of the connection, and the answer to its `hello`.
+    fn handle_hello(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        network: Network,
+        mut hello: Hello,
+    ) -> Result<(Role, Frame), Refusal> {
+        let (run, access) = (hello.run.take(), SlotAccess::classify_client(&hello.client));
+        self.enter_slot(now, (run.as_ref(), access), |engine| {
+            if access != SlotAccess::Query {
+                engine.slot.record_own_use(now);
+            }
+            let conflict = engine.find_name_conflict(now).filter(|_| access == SlotAccess::Submission);
+            let refusal =
+                check_hello((&engine.context, engine.slot.job_digest), &engine.siblings, network, &hello).err();
+            let Some(refusal) = refusal.or(conflict) else { return engine.admit_client(now, id, hello.client) };
+            if network == Network::Lan {
+                engine.record_lan_refusal(now, Some(&hello.client), &refusal);
+            }
+            Err(refusal)
+        })?
     }
 
     /// Returns the role of the client's connection, and the answer to its hello.
     fn admit_client(&mut self, now: Time, id: ConnectionId, client: Client) -> Result<(Role, Frame), Refusal> {
         let role = match client {
             Client::Rank { identity, launch, lane } => {
-                self.attachments.admit_rank(now, &mut self.context, &self.membership.runs, identity)?;
-                self.attachments.attach_rank(now, &mut self.context, identity, id, lane);
+                self.slot.attachments.admit_rank(now, &mut self.context, &self.slot.membership.runs, identity)?;
+                self.slot.attachments.attach_rank(now, &mut self.context, identity, id, lane);
                 self.record_attached_launch(now, identity, launch);
-                Role::Rank { rank: identity.rank, lane }
+                self.slot.last_mismatch = None;
+                Role::Rank { key: self.slot.key, rank: identity.rank, lane }
             }
             Client::Relay { relay, identity, lane, stream_id } => {
                 let ((link, context), role) = (self.borrow_link(relay), PeerRole { relay, lane, slot: None });
@@ -191,7 +229,7 @@ impl RelayEngine {
             }
             Client::Sibling { relay, identity } => {
                 self.siblings.adopt_connection(now, &mut self.context, (relay, identity), id)?;
-                self.membership.request_report(&mut self.context);
+                self.slot.membership.request_report(&mut self.context);
                 Role::Sibling { relay }
             }
             Client::Operator(request) => {
@@ -202,23 +240,27 @@ impl RelayEngine {
     }
 
     fn handle_frame(&mut self, now: Time, id: ConnectionId, role: Role, frame: Frame) -> Result<(), WireError> {
-        if let Role::Rank { lane: Lane::Bulk, .. } = role {
-            self.routes.record_rank_frame(id, frame.get_payload_length());
+        if let Role::Rank { key, lane: Lane::Bulk, .. } = role {
+            self.routes.record_rank_frame(key, id, frame.get_payload_length());
         }
         match role {
             Role::Accepted(network) => {
-                let client = check_hello(&self.context, &self.siblings, network, &frame)?;
-                if let (Err(refusal), Network::Lan) = (&client, network) {
-                    self.record_lan_refusal(now, &frame, refusal);
+                let hello = decode_hello(&frame)?;
+                if let (Err(refusal), Network::Lan) = (&hello, network) {
+                    self.record_lan_refusal(now, None, refusal);
                 }
-                let result = client.and_then(|client| self.admit_client(now, id, client));
+                let result = hello.and_then(|hello| self.handle_hello(now, id, network, hello));
                 self.listener.answer_client(now, &mut self.context, id, network, result);
             }
-            Role::Rank { rank, .. } if frame.is_routed => self.forward_frame(now, frame, Some(rank))?,
-            Role::Rank { rank, .. } => {
-                let input =
-                    self.attachments.handle_message(now, &mut self.context, &mut self.membership.runs, rank, &frame)?;
-                self.handle_rank_input(self.context.clock.get_time(), rank, input)?;
+            Role::Rank { key, rank, .. } if frame.is_routed => self.forward_frame(now, frame, Some((key, rank)))?,
+            Role::Rank { key, rank, .. } => {
+                let result = self.with_slot(key, |engine| {
+                    let RunSlot { attachments, membership, .. } = &mut *engine.slot;
+                    let input =
+                        attachments.handle_message(now, &mut engine.context, &mut membership.runs, rank, &frame)?;
+                    engine.handle_rank_input(engine.context.clock.get_time(), rank, input)
+                });
+                result.expect("a slot outlives the connections of its ranks")?;
             }
             Role::Peer(role) => {
                 let (link, context) = self.borrow_link(role.relay);
@@ -242,7 +284,8 @@ impl RelayEngine {
         let own_time = message.get_receiver_time().filter(|(incarnation, _)| *incarnation == context.incarnation);
         let now = context.clock.correct_time(own_time.map(|(_, time)| time));
         let create_report = |context: &Context, relay, is_full_size| {
-            self.membership.create_probe_report(now, context, relay, is_full_size)
+            let slots = SlotList(&self.slot, &self.other_slots).create_probe_reports(now, context, relay, is_full_size);
+            ProbeReport { slots, ..ProbeReport::default() }
         };
         let estimate_time = |clock: &Clock, relay| estimate_peer_time(&self.links, clock, relay);
         let answer =
@@ -251,7 +294,11 @@ impl RelayEngine {
             let (link, context) = self.borrow_link(relay);
             // The report of a process that is not in use would replace the true one.
             if link.admit_probed_process(now, context, relay, identity, is_dialed) {
-                self.membership.handle_probe_report(now, &mut self.context, relay, send_time, report);
+                for report in report.slots {
+                    self.with_slot(report.key, |engine| {
+                        engine.slot.membership.handle_probe_report(now, &mut engine.context, relay, send_time, report)
+                    });
+                }
             }
             self.record_echo(now, relay, send_time);
         }
@@ -262,18 +309,22 @@ impl RelayEngine {
         match input {
             RankInput::Heartbeat(run) => {
                 let resume_time = self.context.clock.get_resume_time();
-                self.membership.lan.record_heartbeat(now, resume_time, |site| self.prober.get_answered_times(site)[0]);
+                self.slot
+                    .membership
+                    .lan
+                    .record_heartbeat(now, resume_time, |site| self.prober.get_answered_times(site)[0]);
                 if let Some((run_id, run_log, totals)) = run {
-                    self.membership.runs.merge_run_log(now, &mut self.context, run_id, &run_log);
-                    self.membership.runs.record_totals(run_id, rank, totals);
-                    let label = self.attachments.get_attachment(rank).and_then(|process| process.launch.label.as_ref());
-                    self.membership.runs.record_label(run_id, label);
+                    self.slot.membership.runs.merge_run_log(now, &mut self.context, run_id, &run_log);
+                    self.slot.membership.runs.record_totals(run_id, rank, totals);
+                    let label =
+                        self.slot.attachments.get_attachment(rank).and_then(|process| process.launch.label.as_ref());
+                    self.slot.membership.runs.record_label(run_id, label);
                 }
-                self.views.send_status(now, &mut self.context, borrow_view_sources!(self), rank, true);
+                self.slot.views.send_status(now, &mut self.context, borrow_view_sources!(self), rank, true);
             }
             RankInput::Backlog => (0..self.links.len()).for_each(|index| self.issue_grants(now, index)),
             RankInput::Stall { peer, duration } => {
-                self.routes.rank_reports.record_stall(now, &self.context, [rank, peer], duration)?
+                self.slot.rank_reports.record_stall(now, &self.context, [rank, peer], duration)?
             }
             RankInput::Padding => {}
             RankInput::Activity(report) => self.record_activity(now, rank, *report),
@@ -285,8 +336,8 @@ impl RelayEngine {
     fn handle_link_input(&mut self, now: Time, relay: usize, input: LinkInput) -> Result<(), WireError> {
         match input {
             LinkInput::Routed(frame) => self.forward_frame(now, frame, None)?,
-            LinkInput::Reports { time, echo_time, contact, reports } => {
-                self.membership.handle_reports(now, &mut self.context, relay, time, (contact, reports));
+            LinkInput::Reports { time, echo_time, slots } => {
+                self.handle_slot_reports(now, relay, time, slots);
                 echo_time.into_iter().for_each(|time| self.record_echo(now, relay, time));
             }
             LinkInput::Routes(message) => self.handle_route_message(now, relay, message)?,
@@ -297,26 +348,28 @@ impl RelayEngine {
 
     fn handle_sibling_input(&mut self, now: Time, relay: usize, input: SiblingInput) -> Result<(), WireError> {
         match input {
-            SiblingInput::Connected => self.membership.request_report(&mut self.context),
+            SiblingInput::Connected => self.slot.membership.request_report(&mut self.context),
             SiblingInput::Report { time, report } => self.handle_sibling_report(now, relay, time, report),
             SiblingInput::Routes(message) => self.handle_route_message(now, relay, message)?,
         }
         Ok(())
     }
 
-    fn handle_sibling_report(&mut self, now: Time, relay: usize, time: Option<Time>, report: SiblingReport) {
-        if self.context.job.has_relay_subsets(self.context.site) {
-            let is_missing = |peer: &usize| find_peer(&self.links, *peer).is_some_and(|peer| !peer.is_live());
-            self.siblings.record_missing_peers(now, relay, report.live_peers.into_iter().filter(is_missing));
+    /// Handles the `reports` of another `relay`, which were sent at `send_time` or later.
+    fn handle_slot_reports(&mut self, now: Time, relay: usize, send_time: Option<Time>, reports: Vec<SlotReport>) {
+        for SlotReport { name, age, contact, runs } in reports {
+            self.enter_reported_slot(now, name, |engine| {
+                let time = send_time.map(|time| time - age);
+                engine.slot.membership.handle_reports(now, &mut engine.context, relay, time, (contact, runs));
+            });
         }
-        self.membership.handle_reports(
-            now,
-            &mut self.context,
-            relay,
-            time.map(|time| time - report.age),
-            (Default::default(), report.runs),
-        );
-        let Some(time) = time else { return self.membership.request_report(&mut self.context) };
+    }
+
+    fn handle_sibling_report(&mut self, now: Time, relay: usize, time: Option<Time>, report: SiblingReport) {
+        let is_missing = |peer: &usize| find_peer(&self.links, *peer).is_some_and(|peer| !peer.is_live());
+        self.siblings.record_missing_peers(now, relay, report.live_peers.into_iter().filter(is_missing));
+        self.handle_slot_reports(now, relay, time, report.slots);
+        let Some(time) = time else { return self.slot.membership.request_report(&mut self.context) };
         for (site, ages) in (0..self.context.job.sites.len()).zip(report.answer_ages) {
             self.update_heard_time(now, site, |prober| {
                 prober.record_sibling_times(now, site, ages.map(|age| Some(time - age?)))
@@ -328,29 +381,33 @@ impl RelayEngine {
     fn record_echo(&mut self, now: Time, relay: usize, send_time: Time) {
         let site = self.context.job.relays[relay].site;
         let was_up = self.prober.is_up(now, site);
-        let has_all_ranks = !was_up && self.membership.has_all_ranks(now, &self.context, site);
+        let has_all_ranks = !was_up && self.get_slots().has_all_ranks(now, &self.context, site);
         self.update_heard_time(now, site, |prober| prober.record_echo(now, site, send_time, has_all_ranks));
         self.context.timers.schedule_timer(Timer::Links, (!was_up).then_some(now));
     }
 
     /// Applies `update`, and tells the ranks at once if that ends a silence of `site`.
     fn update_heard_time(&mut self, now: Time, site: usize, update: impl FnOnce(&mut Prober)) {
-        let get_link_time =
-            |prober: &Prober| self.membership.lan.filter_link_time(site, prober.get_answered_times(site)[0]);
-        let previous_time = get_link_time(&self.prober);
+        let previous_time = self.prober.get_answered_times(site)[0];
         update(&mut self.prober);
-        if get_link_time(&self.prober) > previous_time && previous_time < Some(now - 5 * REPORT_INTERVAL) {
-            self.membership.request_announcement(&mut self.context);
-        }
+        let link_times = [previous_time, self.prober.get_answered_times(site)[0]];
+        self.for_each_slot(|engine| {
+            let [previous_time, time] = link_times.map(|time| engine.slot.membership.lan.filter_link_time(site, time));
+            if time > previous_time && previous_time < Some(now - 5 * REPORT_INTERVAL) {
+                engine.slot.membership.request_announcement(&mut engine.context);
+            }
+        });
     }
 
     fn close_connection(&mut self, now: Time, id: ConnectionId, error: ConnectError) {
         match self.get_role(id) {
-            Some(Role::Rank { rank, lane }) => {
-                if error == ConnectError::Closed(CloseReason::NoCarrier) {
-                    self.membership.lan.record_carrier_loss(now);
-                }
-                self.attachments.detach_rank(&mut self.context, rank, lane);
+            Some(Role::Rank { key, rank, lane }) => {
+                self.with_slot(key, |engine| {
+                    if error == ConnectError::Closed(CloseReason::NoCarrier) {
+                        engine.slot.membership.lan.record_carrier_loss(now);
+                    }
+                    engine.slot.attachments.detach_rank(&mut engine.context, rank, lane);
+                });
             }
             Some(Role::Peer(role)) => {
                 let (link, context) = self.borrow_link(role.relay);
@@ -367,17 +424,18 @@ impl RelayEngine {
         match timer {
             Timer::Handshakes => self.listener.expire_handshakes(now, context),
             Timer::Grants => {
-                self.attachments.grants.expire_grants(now, context);
+                self.for_each_slot(|engine| engine.slot.attachments.grants.expire_grants(now, &mut engine.context));
                 (0..self.links.len()).for_each(|index| self.issue_grants(now, index));
             }
             Timer::Probes => self.prober.run_timers(now, context),
             Timer::Links => {
                 let is_any_overloaded = self.links.iter().any(|link| link.has_new_overload(now));
+                let slots = SlotList(&self.slot, &self.other_slots);
                 for link in &mut self.links {
                     let site = link.get_site();
-                    link.update_transport(now, context, || self.attachments.grants.sum_backlogs(site));
+                    link.update_transport(now, context, || slots.sum_backlogs(site));
                     link.run_timers(now, context, &mut self.prober, is_any_overloaded);
-                    link.update_limit(now, context, self.attachments.grants.has_demand(link.get_site()));
+                    link.update_limit(now, context, slots.has_demand(site));
                     link.update_rate_limit(context, &self.siblings, self.drain.is_requested());
                 }
                 let bytes_in_flight = self.links.iter().map(|link| link.estimate_bytes_in_flight(context)).max();
@@ -388,8 +446,13 @@ impl RelayEngine {
             }
             Timer::Siblings => self.siblings.run_timers(now, context),
             Timer::Routes => self.run_route_timer(now),
-            Timer::Refresh => self.refresh_membership(now),
-            Timer::StatusPush => self.views.push_statuses(now, context, borrow_view_sources!(self)),
+            Timer::Refresh => {
+                self.remove_expired_slots(now);
+                self.refresh_membership(now);
+            }
+            Timer::StatusPush => self.for_each_slot(|engine| {
+                engine.slot.views.push_statuses(now, &mut engine.context, borrow_view_sources!(engine))
+            }),
             Timer::Pacer => {
                 for index in 0..self.links.len() {
                     self.links[index].flush_control_frames(now, &mut self.context);
@@ -403,16 +466,18 @@ impl RelayEngine {
     fn record_lateness(&mut self, now: Time, lateness: Duration) {
         self.context.record_timer_lateness(lateness);
         if lateness > PAUSE_THRESHOLD {
-            self.attachments.discount_pause(now, lateness);
+            self.context.delivery.discount_pause(now, lateness);
+            self.for_each_slot(|engine| engine.slot.attachments.discount_pause(now, lateness));
             let is_long = lateness > LONG_PAUSE_THRESHOLD;
             self.links.iter_mut().for_each(|link| link.discount_pause(now, &mut self.context, lateness, is_long));
         }
     }
 
     fn update_drain(&mut self, now: Time) {
+        let delivery_bytes = self.context.delivery.get_bytes();
         let is_unused = || {
-            self.attachments.get_delivery_bytes() == 0
-                && self.attachments.grants.is_idle()
+            delivery_bytes == 0
+                && SlotList(&self.slot, &self.other_slots).iter_slots().all(|slot| slot.attachments.grants.is_idle())
                 && self.links.iter().all(|link| link.has_acknowledged_drain() && !link.has_payload())
         };
         if self.drain.update_state(now, &mut self.context, is_unused) {
@@ -421,15 +486,11 @@ impl RelayEngine {
     }
 
     fn send_peer_messages(&mut self, now: Time, has_reports: bool) {
-        let ((report_time, reports), delivery_bytes) =
-            (self.membership.get_reports(), self.attachments.get_delivery_bytes());
         let local = LocalState {
-            reports,
-            report_time,
-            lan: &self.membership.lan,
+            slots: SlotList(&self.slot, &self.other_slots),
             is_draining: self.drain.is_requested(),
-            delivery_state: self.attachments.get_delivery_state(now),
-            delivery_bytes,
+            delivery_state: self.context.delivery.get_state(now),
+            delivery_bytes: self.context.delivery.get_bytes(),
         };
         self.links.iter_mut().for_each(|link| link.send_messages(now, &mut self.context, local, has_reports));
     }
@@ -446,7 +507,7 @@ impl RelayEngine {
         };
         let has_host_name = matches!(relay.lan_address, Address::Name { .. });
         if self.release.poll_release(now, has_host_name && self.links.iter().any(may_be_replaced)) {
-            self.attachments.close_all_connections(&mut self.context);
+            self.for_each_slot(|engine| engine.slot.attachments.close_all_connections(&mut engine.context));
             self.siblings.close_all_connections(now, &mut self.context);
         }
     }
@@ -456,30 +517,56 @@ impl RelayEngine {
         self.release.get_count()
     }
 
-    /// Recomputes the reports and the views, and sends those that have changed.
+    /// Recomputes the reports and the views of all slots, and sends those that have changed.
     fn refresh_membership(&mut self, now: Time) {
         self.release_ranks_if_replaced(now);
-        self.check_waits(now);
-        self.membership.lan.check_silence(now, self.context.clock.get_resume_time());
-        let refresh = self.membership.refresh_reports(now, &mut self.context, &mut self.attachments);
-        self.context.is_serving = !self.drain.is_requested()
-            && self.membership.get_reports().1.iter().any(|report| !report.attached.is_empty());
-        if refresh.is_report_due {
+        let mut refreshes = Vec::new();
+        self.for_each_slot(|engine| refreshes.push(engine.refresh_slot(now)));
+        let served_count = self.get_slots().iter_slots().filter(|slot| slot.has_attached_ranks()).count();
+        self.context.is_serving = !self.drain.is_requested() && served_count > 0;
+        self.context.delivery.is_shared = served_count > 1;
+        let is_report_due = refreshes.iter().any(|refresh| refresh.is_report_due);
+        if is_report_due {
             self.send_peer_messages(now, true);
-            let sites: Vec<_> = self.links.iter().filter(|link| link.has_good_path()).map(SiteLink::get_site).collect();
-            let list_ages = |site| self.prober.get_answered_times(site).map(|time| time.map(|time| now - time));
-            let answer_ages: Vec<_> = (0..self.context.job.sites.len()).map(list_ages).collect();
-            let live_peers = Vec::from_iter(self.links.iter().flat_map(SiteLink::iter_heard_peers));
-            let paths = (sites.as_slice(), live_peers.as_slice(), self.drain.is_requested());
-            self.siblings.send_reports(now, &mut self.context, self.membership.get_reports(), paths, &answer_ages);
+            self.send_sibling_reports(now);
         }
-        if refresh.needs_status_push {
-            self.membership.lan.record_push(now, |site| self.prober.get_answered_times(site)[0]);
-        }
-        if refresh.has_grown {
+        if refreshes.iter().any(|refresh| refresh.has_grown) {
             self.prober.start_announcement(now, &mut self.context);
         }
-        self.views.update_views(now, &mut self.context, borrow_view_sources!(self), refresh.needs_status_push);
+        let mut refreshes = refreshes.into_iter();
+        self.for_each_slot(|engine| {
+            let needs_status_push = refreshes.next().expect("each slot has a refresh").needs_status_push;
+            engine.slot.membership.schedule_report(now, &mut engine.context, is_report_due);
+            if needs_status_push {
+                engine.slot.membership.lan.record_push(now, |site| engine.prober.get_answered_times(site)[0]);
+            }
+            engine.slot.views.update_views(now, &mut engine.context, borrow_view_sources!(engine), needs_status_push);
+        });
+    }
+
+    fn refresh_slot(&mut self, now: Time) -> Refresh {
+        // The ranks dial again, and get the refusal.
+        if self.slot.has_attached_ranks() && self.find_name_conflict(now).is_some() {
+            self.slot.attachments.close_all_connections(&mut self.context);
+        }
+        self.check_waits(now);
+        let slot = &mut *self.slot;
+        slot.membership.lan.check_silence(now, self.context.clock.get_resume_time());
+        let refresh = slot.membership.refresh_reports(now, &mut self.context, &mut slot.attachments);
+        if slot.has_attached_ranks() {
+            slot.record_own_use(now);
+        }
+        refresh
+    }
+
+    fn send_sibling_reports(&mut self, now: Time) {
+        let sites: Vec<_> = self.links.iter().filter(|link| link.has_good_path()).map(SiteLink::get_site).collect();
+        let list_ages = |site| self.prober.get_answered_times(site).map(|time| time.map(|time| now - time));
+        let answer_ages: Vec<_> = (0..self.context.job.sites.len()).map(list_ages).collect();
+        let live_peers = Vec::from_iter(self.links.iter().flat_map(SiteLink::iter_heard_peers));
+        let paths = (sites.as_slice(), live_peers.as_slice(), self.drain.is_requested());
+        let reports = self.get_slots().create_sibling_reports(now);
+        self.siblings.send_reports(&mut self.context, &reports, paths, &answer_ages);
     }
 }
 

@@ -1,6 +1,9 @@
 //! What the owner of a relay and its operators see and request.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use farlink_config::Job;
 
 use super::RelayEngine;
 use super::api::{DrainState, OperatorRequest, RelayEvent, RelayStatistics, RelayStatus, RunStatus};
@@ -8,9 +11,9 @@ use super::link::SiteLink;
 use super::run::launches::LaunchRecord;
 use super::run::runs::RunState;
 use super::timers::Timer;
-use crate::wire::handshake::RankIdentity;
+use crate::wire::handshake::{Client, RankIdentity};
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame, list_join_recipients};
-use crate::{Cause, Frame, Lane, RankSet, Refusal, RunLog, RunTotals, Startup, Time};
+use crate::{Cause, Lane, RankSet, Refusal, RunLog, RunTotals, Startup, Time};
 
 impl RelayEngine {
     /// Sets the lines, such as sensor readings, that [`get_status`](Self::get_status) passes on.
@@ -23,15 +26,21 @@ impl RelayEngine {
         self.listener.record_refusal(self.context.clock.convert_reading(now), description);
     }
 
-    /// Records the `refusal` of the LAN client that sent `hello`. A rank with another job file ends, and the report of its
-    /// supervisor is refused too, so this counts as its exit.
-    pub(crate) fn record_lan_refusal(&mut self, now: Time, hello: &Frame, refusal: &Refusal) {
-        if let Some((rank, launch)) = self.listener.record_mismatch(now, hello, refusal) {
-            let (job, ranks) = (&self.context.job, &self.context.job.sites[self.context.site].ranks);
-            let status = format!("relay {} refused it, because {refusal}", job.relays[self.context.relay].name);
-            let rank = if ranks.contains(&rank) { rank } else { ranks.start };
-            self.report_early_exit(now, rank, status, &LaunchRecord::new(now, launch));
-        }
+    /// Records the `refusal` of a LAN `client`, if that may be a rank with another release or job file. The latter ends,
+    /// and the report of its supervisor is refused too, so this counts as its exit.
+    pub(crate) fn record_lan_refusal(&mut self, now: Time, client: Option<&Client>, refusal: &Refusal) {
+        let subject = match (refusal, client) {
+            (Refusal::VersionMismatch { .. }, _) => "a rank or a command",
+            (Refusal::JobMismatch { .. }, Some(Client::Rank { identity, launch, .. })) => {
+                let (job, ranks) = (&self.context.job, &self.context.job.sites[self.context.site].ranks);
+                let status = format!("relay {} refused it, because {refusal}", job.relays[self.context.relay].name);
+                let rank = if ranks.contains(&identity.rank) { identity.rank } else { ranks.start };
+                self.report_early_exit(now, rank, status, &LaunchRecord::new(now, launch.clone()));
+                "a rank"
+            }
+            _ => return,
+        };
+        self.slot.last_mismatch = Some((now, format!("{subject} of its site, because {refusal}")));
     }
 
     /// Returns the counters and gauges.
@@ -61,14 +70,21 @@ impl RelayEngine {
         self.drain.get_state()
     }
 
-    /// Returns everything that an operator sees.
+    /// Returns everything that an operator without a run name sees.
     pub fn get_status(&self, now: Time) -> RelayStatus {
         self.describe_job(self.context.clock.convert_reading(now))
     }
 
+    /// Returns the job and the status for each run name, beginning with those of [`get_status`](Self::get_status).
+    pub fn list_statuses(&mut self, now: Time) -> Vec<(Arc<Job>, RelayStatus)> {
+        let mut statuses = Vec::new();
+        self.for_each_slot(|engine| statuses.push((engine.slot.job.clone(), engine.get_status(now))));
+        statuses
+    }
+
     fn describe_job(&self, now: Time) -> RelayStatus {
         let describe_run = |(run_id, run): (u64, &RunState)| {
-            let (heard, _) = self.membership.collect_heard_ranks(now, |other| other == Some(run_id));
+            let (heard, _) = self.slot.membership.collect_heard_ranks(now, |other| other == Some(run_id));
             let totals = RunTotals::combine_ranks(run.totals.values());
             RunStatus {
                 run_id,
@@ -77,6 +93,7 @@ impl RelayEngine {
                 rank_totals: Vec::new(),
                 waits: run.waits.describe_sites(now, &self.context.job, self.context.relay),
                 age: self
+                    .slot
                     .membership
                     .runs
                     .find_run_time(&self.context, Some(run_id), now)
@@ -88,15 +105,18 @@ impl RelayEngine {
                 totals,
             }
         };
-        let mut runs: Vec<_> = self.membership.runs.iter_runs().map(describe_run).collect();
+        let mut runs: Vec<_> = self.slot.membership.runs.iter_runs().map(describe_run).collect();
         runs.sort_by_key(|run| run.idle_time);
         let reachable = super::borrow_view_sources!(self).compute_routes(None).reachable;
-        let (startup, last_wait) = (self.membership.describe_startup(now), self.membership.startup.get_last_wait(now));
-        let stalls = Vec::from_iter(self.routes.rank_reports.find_local_stall(now, &self.context));
+        let (startup, last_wait) =
+            (self.slot.membership.describe_startup(now), self.slot.membership.startup.get_last_wait(now));
+        let stalls = Vec::from_iter(self.slot.rank_reports.find_local_stall(now, &self.context));
         let mut status = RelayStatus { reachable, startup, last_wait, runs, stalls, ..self.describe_relay(now) };
-        status.routes = self.describe_routes(now);
+        (status.routes, status.named_runs) = (self.describe_routes(now), self.list_named_runs(now));
         for (view, peer) in status.peers.iter_mut().zip(self.links.iter().flat_map(SiteLink::get_peers)) {
-            peer.get_session().iter_attachments().for_each(|(_, ranks)| view.attached.insert_all(ranks));
+            peer.get_session()
+                .iter_slot_attachments(self.slot.key)
+                .for_each(|(_, ranks)| view.attached.insert_all(ranks));
         }
         status
     }
@@ -105,14 +125,10 @@ impl RelayEngine {
     fn describe_relay(&self, now: Time) -> RelayStatus {
         let peers = self.links.iter().flat_map(|link| link.get_peers().iter().map(move |peer| (link, peer)));
         let describe_link = |link: &SiteLink| {
-            let (site, rank_wait) = (link.get_site(), self.routes.rank_reports.find_payload_wait(now, link.get_site()));
+            let (site, rank_wait) = (link.get_site(), self.slot.rank_reports.find_payload_wait(now, link.get_site()));
             let acknowledgment_time =
-                self.attachments.get_acknowledgment_times(site)[Lane::Bulk as usize].unwrap_or_default();
-            link.describe_link(
-                now,
-                self.attachments.grants.sum_backlogs(site),
-                rank_wait.min(Some(now - acknowledgment_time)),
-            )
+                self.context.delivery.acknowledgment_times[site][Lane::Bulk as usize].unwrap_or_default();
+            link.describe_link(now, self.get_slots().sum_backlogs(site), rank_wait.min(Some(now - acknowledgment_time)))
         };
         RelayStatus {
             relay: self.context.relay,
@@ -121,10 +137,15 @@ impl RelayEngine {
             drain_reasons: self.drain.list_reasons(),
             reachable: RankSet::default(),
             startup: Startup::default(),
-            join_wait_time: self.membership.startup.get_wait_duration(now),
+            join_wait_time: self.slot.membership.startup.get_wait_duration(now),
             last_wait: None,
-            last_mismatch: self.listener.get_last_mismatch(now),
+            last_mismatch: self
+                .slot
+                .last_mismatch
+                .as_ref()
+                .map(|(time, description)| (description.clone(), now - *time)),
             runs: Vec::new(),
+            named_runs: Vec::new(),
             site_end: None,
             campaign: None,
             peers: peers
@@ -165,8 +186,8 @@ impl RelayEngine {
             }
             OperatorRequest::ReportInitialization { rank } => {
                 // Only the lowest rank prints what its site waits for.
-                let is_lowest = self.membership.startup.report_initialization(now, &self.context, rank);
-                let startup = if is_lowest { self.membership.describe_startup(now) } else { Startup::default() };
+                let is_lowest = self.slot.membership.startup.report_initialization(now, &self.context, rank);
+                let startup = if is_lowest { self.slot.membership.describe_startup(now) } else { Startup::default() };
                 return RelayStatus { startup, ..self.describe_relay(now) };
             }
             OperatorRequest::ReportLaunch(launch) => {
@@ -196,14 +217,14 @@ impl RelayEngine {
             OperatorRequest::GetRankTotals { run_id } => {
                 let mut status = self.describe_job(now);
                 status.runs.retain(|run| run.run_id == run_id);
-                for (run, state) in status.runs.iter_mut().zip(self.membership.runs.get_run(run_id)) {
+                for (run, state) in status.runs.iter_mut().zip(self.slot.membership.runs.get_run(run_id)) {
                     run.rank_totals = state.totals.iter().map(|(rank, totals)| (*rank, *totals)).collect();
                 }
                 return status;
             }
             OperatorRequest::AwaitSiteEnd { run_id, rank, code } => {
                 let is_own_rank = self.context.job.sites[self.context.site].ranks.contains(&rank);
-                let site_end = is_own_rank.then(|| self.membership.runs.add_waiting_rank(run_id, rank, code));
+                let site_end = is_own_rank.then(|| self.slot.membership.runs.add_waiting_rank(run_id, rank, code));
                 return RelayStatus { site_end, ..self.describe_relay(now) };
             }
             OperatorRequest::ReportExit { rank, supervisor, status } => {
@@ -216,26 +237,29 @@ impl RelayEngine {
     }
 
     fn report_exit(&mut self, now: Time, rank: u32, supervisor: u64, status: String) {
-        let attachment = self.attachments.get_attachment(rank);
+        let attachment = self.slot.attachments.get_attachment(rank);
         let Some(attachment) = attachment.filter(|attachment| attachment.get_identity().supervisor == Some(supervisor))
         else {
             return self.report_unattached_exit(now, rank, supervisor, status);
         };
         let Some(run_id) = attachment.get_run_id() else {
-            let failed_run_id = self.membership.runs.find_run_failed_since(now, &self.context, attachment.start_time);
+            let failed_run_id =
+                self.slot.membership.runs.find_run_failed_since(now, &self.context, attachment.start_time);
             self.send_exit_to_leaders(now, attachment.get_identity(), &status);
-            self.attachments.record_unjoined_exit(rank);
+            self.slot.attachments.record_unjoined_exit(rank);
             return match failed_run_id {
                 // The process was waiting for its welcome, so its end is the last activity of that run.
-                Some(run_id) => self.membership.runs.merge_run_log(now, &mut self.context, run_id, &RunLog::default()),
+                Some(run_id) => {
+                    self.slot.membership.runs.merge_run_log(now, &mut self.context, run_id, &RunLog::default())
+                }
                 None => self.report_unjoined_exit(now, rank, status),
             };
         };
-        if !self.membership.runs.get_run(run_id).is_some_and(|run| run.run_log.confirmed.contains(rank)) {
+        if !self.slot.membership.runs.get_run(run_id).is_some_and(|run| run.run_log.confirmed.contains(rank)) {
             let cause = Cause::Exited { rank, site: self.context.job.sites[self.context.site].name.clone(), status };
-            self.membership.runs.add_failure(now, &mut self.context, run_id, rank.into(), cause);
+            self.slot.membership.runs.add_failure(now, &mut self.context, run_id, rank.into(), cause);
         }
-        self.membership.runs.record_exit(run_id, rank);
+        self.slot.membership.runs.record_exit(run_id, rank);
     }
 
     /// Tells the leaders that may have committed to a run with the process `identity` that it has ended.
@@ -243,8 +267,9 @@ impl RelayEngine {
         let RankIdentity { rank, incarnation, .. } = identity;
         let body = Body::Join(JoinMessage::Exited { incarnation, status: status.to_owned() });
         for leader in list_join_recipients(&self.context.job, rank).iter_ranks() {
-            let frame = encode_routed_frame(Route::for_join(rank, leader), &body, Bytes::new());
-            self.forward_frame(now, frame, Some(rank)).expect("the route is valid, and the frame has no payload");
+            let frame = encode_routed_frame(Route::for_join(self.slot.key, rank, leader), &body, Bytes::new());
+            self.forward_frame(now, frame, Some((self.slot.key, rank)))
+                .expect("the route is valid, and the frame has no payload");
         }
     }
 }

@@ -13,7 +13,7 @@ use super::timers::Timer;
 use crate::connection::{Dialer, Silence};
 use crate::time::PeerClock;
 use crate::wire::handshake::{Client, RelayIdentity, decode_answer};
-use crate::wire::hop::{RouteMessage, RunReport, SiblingMessage, SiblingReport, encode_hop_message};
+use crate::wire::hop::{RouteMessage, SiblingMessage, SiblingReport, SlotReport, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Network, Refusal, Time, WireError};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -218,18 +218,16 @@ impl Siblings {
     /// The parameters are the fields of a [`SiblingReport`].
     pub fn send_reports(
         &self,
-        now: Time,
         context: &mut Context,
-        (report_time, runs): (Time, &[RunReport]),
+        slots: &[SlotReport],
         (sites, live_peers, is_draining): (&[usize], &[usize], bool),
         answer_ages: &[[Option<Duration>; 2]],
     ) {
         for (sibling, connection) in self.0.values().filter_map(|sibling| Some((sibling, sibling.connection?))) {
-            let (timestamp, age) = (context.clock.create_timestamp(&sibling.clock), now - report_time);
+            let timestamp = context.clock.create_timestamp(&sibling.clock);
             let report = SiblingReport {
                 timestamp,
-                age,
-                runs: runs.into(),
+                slots: slots.into(),
                 sites: sites.into(),
                 live_peers: live_peers.into(),
                 is_draining,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farlink_codec::ByteOrder;
-use farlink_config::Job;
+use farlink_config::{Job, NamedRun};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub(crate) struct Hello {
     /// The relay that the dialer expects at this address.
     pub relay: usize,
     pub client: Client,
+    /// `job_digest` is that of the relay's job with this name and these rank counts.
+    pub run: Option<NamedRun>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,8 +72,8 @@ impl RelayIdentity {
     }
 }
 
-pub(crate) fn encode_hello(job_digest: u64, relay: usize, client: Client) -> Frame {
-    Frame::encode_message(false, &Hello { version: PROTOCOL_VERSION, job_digest, relay, client })
+pub(crate) fn encode_hello(job_digest: u64, run: Option<NamedRun>, relay: usize, client: Client) -> Frame {
+    Frame::encode_message(false, &Hello { version: PROTOCOL_VERSION, job_digest, relay, client, run })
 }
 
 /// The answer to a rank or a relay is a [`RelayIdentity`], and the answer to an operator is the status.
@@ -85,7 +87,7 @@ pub(crate) fn decode_answer<T: DeserializeOwned>(frame: &Frame) -> Result<T, Con
 
 /// Returns the only frame that an operator sends on a new connection to either address of `relay`.
 pub fn encode_operator_request(job: &Job, relay: usize, request: OperatorRequest) -> Frame {
-    encode_hello(job.compute_digest(), relay, Client::Operator(request))
+    encode_hello(job.compute_digest(), job.get_named_run(), relay, Client::Operator(request))
 }
 
 /// Decodes the relay's answer to an operator request.

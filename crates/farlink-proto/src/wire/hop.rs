@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use farlink_config::RunLabel;
+use farlink_config::{NamedRun, RunLabel};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rank_times::RankAges;
 use crate::time::Timestamp;
 use crate::waits::{ActivityReport, SiteWaits};
 use crate::wire::launch::{LabelMismatch, LaunchReport, StartFailure};
+use crate::wire::routed::RunKey;
 use crate::wire::{INITIAL_BYTE_COUNT, MAX_PAYLOAD_LENGTH};
 use crate::{ConnectError, Frame, Lane, RankSet, RouteRow, RunLog, RunTotals, Time};
 
@@ -260,10 +261,7 @@ pub(crate) enum PeerMessage {
         timestamp: Timestamp,
         /// As in a heartbeat. It makes the report an answered liveness probe.
         echo_time: Option<Time>,
-        /// The time since the reports were made.
-        age: Duration,
-        contact: ContactAges,
-        runs: Vec<RunReport>,
+        slots: Vec<SlotReport>,
     },
     /// On a bulk stream. It tests the stream, and its payload measures the link.
     Padding,
@@ -277,9 +275,18 @@ pub(crate) enum PeerMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RouteMessage {
     Request { test_id: u32 },
-    Row { version: RowVersion, row: Box<RouteRow> },
-    Notice(Box<crate::Notice>),
-    Waits { run_id: u64, view: Box<SiteWaits> },
+    Row { version: RowVersion, rows: Box<SlotRows> },
+    Notice(Option<NamedRun>, Box<crate::Notice>),
+    Waits { key: RunKey, run_id: u64, view: Box<SiteWaits> },
+}
+
+/// The result of one route test.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotRows {
+    /// Its ranks are those of the runs without a name.
+    pub row: RouteRow,
+    /// These have only the fields about ranks.
+    pub named_rows: Vec<(RunKey, RouteRow)>,
 }
 
 /// Orders the rows of one relay, which may arrive on several paths.
@@ -299,9 +306,7 @@ pub(crate) enum SiblingMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct SiblingReport {
     pub timestamp: Timestamp,
-    /// The age of `runs`.
-    pub age: Duration,
-    pub runs: Vec<RunReport>,
+    pub slots: Vec<SlotReport>,
     /// The sites to which the sender has a good path.
     pub sites: Vec<usize>,
     /// The relays of other sites that the sender hears.
@@ -389,6 +394,30 @@ pub(crate) struct SourceReport {
     pub read_bytes: u64,
     /// That relay's last `PeerHeartbeat::capacity`.
     pub capacity: u64,
+}
+
+/// A relay's reports on the runs with one [`RunKey`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SlotReport {
+    pub name: Option<NamedRunUse>,
+    /// The time since `runs` were made.
+    pub age: Duration,
+    /// Only for other sites.
+    pub contact: ContactAges,
+    pub runs: Vec<RunReport>,
+}
+
+impl SlotReport {
+    pub fn compute_key(&self) -> RunKey {
+        RunKey::new(self.name.as_ref().map(|name| &name.run))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NamedRunUse {
+    pub run: NamedRun,
+    /// The time since a process of the run last used the sender, if that is recent.
+    pub age: Option<Duration>,
 }
 
 /// A relay's own ranks in one run, or with `run_id` absent, those that have not joined.

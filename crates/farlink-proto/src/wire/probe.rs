@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::liveness::Direction;
 use crate::wire::handshake::RelayIdentity;
 use crate::wire::hop::{ContactAges, encode_hop_message};
+use crate::wire::routed::RunKey;
 use crate::{Frame, RankSet, RunLog, Time};
 
 /// Fills a jumbo packet.
@@ -62,10 +63,17 @@ impl ProbeMessage {
 /// The part of a site's reports that a declared failure needs. It fits a short packet, and omits what does not.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ProbeReport {
-    /// The time since the oldest of those reports was made.
-    pub age: Duration,
     /// The time since the newest answered full-size probe of any relay, indexed by the sender's `Direction`.
     pub full_size_ages: [Option<Duration>; 2],
+    pub slots: Vec<SlotProbe>,
+}
+
+/// The part of a [`ProbeReport`] on the runs with one key.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SlotProbe {
+    pub key: RunKey,
+    /// The time since the oldest of the site's reports was made.
+    pub age: Duration,
     pub contact: ContactAges,
     /// Each run id, with the run time of that report, heard ranks of the sender's site and facts of the run.
     pub runs: Vec<(Option<u64>, Option<Duration>, RankSet, RunLog)>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use farlink_codec::Layout;
-use farlink_config::{Job, RunLabel};
+use farlink_config::{Job, NamedRun, RunLabel};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::frame::{MAX_PAYLOAD_LENGTH, MAX_PIECE_LENGTH, OriginalSeal};
@@ -23,11 +23,25 @@ pub(crate) const PROBING_FAILURE_COUNT: u32 = 2;
 /// The `run_id` of join frames, which belong to no run.
 pub(crate) const JOIN_RUN_ID: u64 = 0;
 
+/// Identifies a run name and its rank counts. Rank numbers have a meaning only together with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RunKey(u64);
+
+impl RunKey {
+    /// The key of the runs without a name. It takes one byte of a frame.
+    pub const UNNAMED: Self = Self(0);
+
+    pub fn new(run: Option<&NamedRun>) -> Self {
+        run.map_or(Self::UNNAMED, |run| Self(run.compute_digest().max(1)))
+    }
+}
+
 /// The prefix of a routed frame's metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Route {
     #[serde(with = "postcard::fixint::le")]
     pub run_id: u64,
+    pub run_key: RunKey,
     pub source: u32,
     pub destination: u32,
     /// Numbers the frames of one rank pair and direction that need an acknowledgment. A resend has a new number.
@@ -241,9 +255,10 @@ pub(crate) fn list_join_recipients(job: &Job, rank: u32) -> RankSet {
 
 impl Route {
     /// Returns the route of a [`JoinMessage`].
-    pub fn for_join(source: u32, destination: u32) -> Self {
+    pub fn for_join(run_key: RunKey, source: u32, destination: u32) -> Self {
         Self {
             run_id: JOIN_RUN_ID,
+            run_key,
             source,
             destination,
             transmission: None,

@@ -301,7 +301,12 @@ impl RelayConnections {
             label: self.launch.label.clone(),
             age: now - *self.launch.start_time.get_or_insert(now),
         };
-        let hello = encode_hello(self.job_digest, session.relay, Client::Rank { identity, launch, lane });
+        let hello = encode_hello(
+            self.job_digest,
+            self.identity.job.get_named_run(),
+            session.relay,
+            Client::Rank { identity, launch, lane },
+        );
         let timeout = session.get_replacement_timeout();
         session.get_dialer(lane).handle_connected(now, &mut self.table, connection, hello, timeout);
         timers.schedule_timer(Timer::Connections, now + timeout);
@@ -574,7 +579,7 @@ impl RelayConnections {
         // Each rank repeats its request, so answers must not accumulate behind those that the commit has queued.
         let is_backlogged = self.sessions.iter().any(|session| session.join_answers.len() > MAX_QUEUED_ANSWER_COUNT);
         for (destination, path, message) in messages {
-            let route = Route::for_join(self.identity.rank, destination);
+            let route = Route::for_join(self.identity.run_key, self.identity.rank, destination);
             let frame = encode_routed_frame(route, &Body::Join(message), Bytes::new());
             for index in self.select_join_relays(now, destination, path) {
                 let Some(connection) = self.sessions[index].get_connection(Lane::Control) else { continue };

@@ -124,9 +124,10 @@ impl Transmitter {
         (peer, pair): (u32, &Pair),
         expected_delay: Duration,
     ) -> TransmitContext {
-        let Identity { job, rank, site } = &self.identity;
+        let Identity { job, run_key, rank, site } = &self.identity;
         let route = Route {
             run_id: connections.get_run_id().expect("only a run has pairs"),
+            run_key: *run_key,
             source: *rank,
             destination: peer,
             transmission: None,

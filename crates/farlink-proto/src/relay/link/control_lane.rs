@@ -219,6 +219,7 @@ mod tests {
     fn create_route(transmission: Option<u64>) -> Route {
         Route {
             run_id: 1,
+            run_key: Default::default(),
             source: 0,
             destination: 4,
             transmission,

@@ -45,7 +45,7 @@ use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
-use crate::wire::hop::{ContactAges, PeerHeartbeat, PeerMessage, RouteMessage, RunReport};
+use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReport};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
@@ -63,12 +63,11 @@ const MAX_IDLE_INPUT_LENGTH: u64 = 100;
 /// What a frame from a peer means for the other parts of the relay.
 pub(crate) enum LinkInput {
     Routed(Frame),
-    /// `time` is a lower bound of when the reports were made. They answer a heartbeat of `echo_time`.
+    /// `time` is a lower bound of when the reports were sent. They answer a heartbeat of `echo_time`.
     Reports {
         time: Option<Time>,
         echo_time: Option<Time>,
-        contact: ContactAges,
-        reports: Vec<RunReport>,
+        slots: Vec<SlotReport>,
     },
     /// More frames may leave now.
     Feedback,
@@ -353,13 +352,13 @@ impl SiteLink {
                 self.handle_heartbeat(now, context, index, heartbeat)?;
                 Some(LinkInput::Feedback)
             }
-            PeerMessage::Report { timestamp, echo_time, age, contact, runs } => {
+            PeerMessage::Report { timestamp, echo_time, slots } => {
                 let now = context.clock.correct_time(timestamp.receiver_time);
-                let time = timestamp.get_send_time(now).or(context.table.get_handshake_time(id)).map(|time| time - age);
-                if peer.get_session_mut().record_attachments(&runs) {
+                let time = timestamp.get_send_time(now).or(context.table.get_handshake_time(id));
+                if peer.get_session_mut().record_attachments(&slots) {
                     context.invalidate_routes();
                 }
-                Some(LinkInput::Reports { time, echo_time, contact, reports: runs })
+                Some(LinkInput::Reports { time, echo_time, slots })
             }
             PeerMessage::Padding => None,
             PeerMessage::Routes(message) => Some(LinkInput::Routes(message)),
@@ -428,9 +427,8 @@ impl SiteLink {
     pub fn forward_control_frame(&mut self, now: Time, context: &mut Context, route: Route, frame: Frame) {
         let count = self.peers.len();
         let indexes = (0..count).map(|offset| (context.get_own_index() + offset) % count);
-        let costs = indexes.filter_map(|index| {
-            Some((self.peers[index].compute_route_cost(&self.estimate, route.destination)?, index))
-        });
+        let costs =
+            indexes.filter_map(|index| Some((self.peers[index].compute_route_cost(&self.estimate, &route)?, index)));
         let Some((_, best)) = costs.clone().min_by_key(|(cost, _)| *cost) else {
             return context.statistics.dropped_frames += u64::from(route.run_id != JOIN_RUN_ID);
         };

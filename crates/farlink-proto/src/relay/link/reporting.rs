@@ -8,13 +8,9 @@ use super::feedback::measure_link_queue;
 use super::peer::Peer;
 use crate::Time;
 use crate::relay::context::Context;
-use crate::relay::lan_monitor::LanMonitor;
-use crate::relay::run::membership::REPORT_INTERVAL;
+use crate::relay::run::slot::SlotList;
 use crate::relay::timers::Timer;
-use crate::summary::is_fragmented;
-use crate::wire::hop::{
-    DeliveryState, PeerHeartbeat, PeerMessage, RunReport, SourceReport, StreamCounts, encode_hop_message,
-};
+use crate::wire::hop::{DeliveryState, PeerHeartbeat, PeerMessage, SourceReport, StreamCounts, encode_hop_message};
 
 /// A relay that has just become live has a share without ranks for this long. It measures the link with padding meanwhile.
 const ATTACHMENT_PERIOD: Duration = Duration::from_secs(5);
@@ -22,10 +18,7 @@ const ATTACHMENT_PERIOD: Duration = Duration::from_secs(5);
 /// What the other parts of the relay contribute to those messages.
 #[derive(Clone, Copy)]
 pub(crate) struct LocalState<'a> {
-    pub reports: &'a [RunReport],
-    /// When they were made.
-    pub report_time: Time,
-    pub lan: &'a LanMonitor,
+    pub slots: SlotList<'a>,
     pub is_draining: bool,
     pub delivery_state: DeliveryState,
     /// The bytes that this relay's ranks have not read.
@@ -112,7 +105,7 @@ impl Reporter<'_> {
         let stream_counts = peer.get_streams_mut().list_read_counts(self.context, is_complete);
         let session = peer.get_session();
         let source_count = sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
-        let has_subsets = self.context.job.has_relay_subsets(self.context.site);
+        let has_subsets = local.slots.iter_slots().any(|slot| slot.job.has_relay_subsets(self.context.site));
         let heartbeat = PeerHeartbeat {
             timestamp: session.create_timestamp(&self.context.clock),
             echo_time: session.get_echo(),
@@ -139,25 +132,11 @@ impl Reporter<'_> {
     }
 
     fn send_report(&mut self, peer: &Peer) {
-        let (now, job, mut runs) = (self.now, &self.context.job, self.local.reports.to_vec());
-        runs.iter_mut().for_each(|run| run.submissions.clear());
-        runs.iter_mut().filter(|run| !run.heard.is_empty()).for_each(|run| run.label = None);
-        let site = job.relays[peer.get_relay()].site;
-        let (relays, turn) =
-            (&job.sites[site].relays, self.context.relay + (now - Time(0)).div_duration_f64(REPORT_INTERVAL) as usize);
-        // The progress of a large finalize is long. One peer gets it, and passes it on to its siblings.
-        if job.has_relay_subsets(site) && peer.get_relay() != relays.start + turn % relays.len() {
-            let sets = runs.iter_mut().flat_map(|run| run.run_log.list_sets_mut());
-            sets.filter(|set| is_fragmented(set)).for_each(|set| *set = Default::default());
-        }
         let (timestamp, echo_time) =
             (peer.get_session().create_timestamp(&self.context.clock), peer.get_session().get_echo());
         let send_time = peer.get_session().get_heartbeat().and_then(|heartbeat| heartbeat.timestamp.receiver_time);
-        if !self.local.lan.may_report_ranks(send_time) {
-            runs.iter_mut().for_each(|run| run.heard = Default::default());
-        }
-        let contact = self.local.lan.describe_contact(self.local.report_time, site);
-        let report = PeerMessage::Report { timestamp, echo_time, age: now - self.local.report_time, contact, runs };
+        let slots = self.local.slots.create_peer_reports(self.now, self.context, peer.get_relay(), send_time);
+        let report = PeerMessage::Report { timestamp, echo_time, slots };
         self.control.send_frame(self.context, peer, encode_hop_message(&report), true);
     }
 }

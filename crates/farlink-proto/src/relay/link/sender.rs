@@ -151,8 +151,7 @@ impl BulkSender {
             return None;
         }
         let mut entries = self.queue.iter().take(MAX_LOOKAHEAD_COUNT).enumerate();
-        let (index, (route, frame)) =
-            entries.find(|(_, (route, _))| peer.get_session().can_deliver(route.destination))?;
+        let (index, (route, frame)) = entries.find(|(_, (route, _))| peer.get_session().can_deliver(route))?;
         let length = frame.get_length() as u64;
         // The path of a resend depends on its `failure_count`.
         if route.failure_count > 0 || write_length + length > estimate.get_chunk_length() {
@@ -208,7 +207,7 @@ fn select_stream(
         };
         // The cheapest peer may be the one that damages payloads, which only the receiving rank notices.
         let is_due = failure_count > PROBING_FAILURE_COUNT as usize && retry_index == Some(index);
-        let cost = peer.compute_route_cost(estimate, route.destination)?;
+        let cost = peer.compute_route_cost(estimate, &route)?;
         Some(if is_due && peer.is_live() && !peer.is_unverified() { PathCost::default() } else { cost })
     };
     // A peer without a stream comes last: a frame that waits for it blocks the queue, and none may ever connect.

@@ -7,7 +7,7 @@ use crate::liveness::Direction;
 use crate::relay::context::Context;
 use crate::wire::handshake::PROTOCOL_VERSION;
 use crate::wire::hop::encode_hop_message;
-use crate::wire::probe::{ProbeMessage, ProbeReport, encode_padded_message};
+use crate::wire::probe::{ProbeMessage, ProbeReport, SlotProbe, encode_padded_message};
 use crate::{Action, ConnectionId, Engine, Frame, RelayEngine, RunLog, Time};
 
 const RUN_ID: u64 = 7;
@@ -49,7 +49,8 @@ fn add_fact(frame: &Frame) -> Frame {
     let mut message = frame.decode_message::<ProbeMessage>().unwrap();
     if let ProbeMessage::Answer { report, .. } | ProbeMessage::Confirmation { report, .. } = &mut message {
         let run_log = RunLog { closed: 4.into(), ..RunLog::default() };
-        *report = ProbeReport { runs: vec![(Some(RUN_ID), None, 4.into(), run_log)], ..ProbeReport::default() };
+        let slot = SlotProbe { runs: vec![(Some(RUN_ID), None, 4.into(), run_log)], ..SlotProbe::default() };
+        *report = ProbeReport { slots: vec![slot], ..ProbeReport::default() };
     }
     encode_hop_message(&message)
 }
@@ -70,7 +71,7 @@ fn get_heard_time(engine: &RelayEngine) -> Option<Time> {
 }
 
 fn has_fact(engine: &RelayEngine) -> bool {
-    engine.membership.runs.get_run(RUN_ID).is_some()
+    engine.slot.membership.runs.get_run(RUN_ID).is_some()
 }
 
 fn create_request(header: (u32, u64, usize, usize), time: Time, full_size: Option<Direction>) -> Frame {

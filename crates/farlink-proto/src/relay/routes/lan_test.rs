@@ -12,6 +12,7 @@ use super::{MAX_TEST_DURATION, PATH_TIMEOUT, TICK_INTERVAL};
 use crate::load::compute_load_allowance;
 use crate::relay::context::Context;
 use crate::relay::run::ranks::{Attachment, Attachments};
+use crate::relay::run::slot::RunSlot;
 use crate::wire::hop::{RelayMessage, encode_hop_message, encode_padding};
 use crate::{ConnectionId, Lane, Time};
 
@@ -51,10 +52,10 @@ pub(super) struct LanTest {
 }
 
 impl LanTest {
-    pub fn new(now: Time, context: &Context, attachments: &Attachments, frame_length: u64) -> Self {
-        let pending_ranks = Vec::from_iter(attachments.iter_attachments().map(|(rank, _)| rank));
+    pub fn new(now: Time, slot: &RunSlot, site: usize, frame_length: u64) -> Self {
+        let pending_ranks = Vec::from_iter(slot.attachments.iter_attachments().map(|(rank, _)| rank));
         let pacing_duration = TICK_INTERVAL * (pending_ranks.len() / MAX_ATTEMPTS_PER_TICK) as u32;
-        let timeout = PATH_TIMEOUT + pacing_duration + 8 * compute_load_allowance(&context.job, context.site);
+        let timeout = PATH_TIMEOUT + pacing_duration + 8 * compute_load_allowance(&slot.job, site);
         let (paths, attempts) = Default::default();
         Self { frame_length, start_time: now, timeout, pending_ranks, paths, attempts }
     }

@@ -14,12 +14,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::lan_test::{LanTest, Trunks};
-use self::rank_reports::RankReports;
+pub(crate) use self::rank_reports::RankReports;
 use self::row::{PathState, RouteReport, RouteRow};
 use self::wan_test::WanTest;
 use super::RelayEngine;
+use super::context::Context;
+use super::run::slot::{RunSlot, SlotList};
+use super::run::slot_table::SlotAccess;
 use super::timers::Timer;
-use crate::wire::hop::{MAX_TEST_FRAME_LENGTH, RouteMessage, RowVersion};
+use crate::wire::hop::{MAX_TEST_FRAME_LENGTH, RouteMessage, RowVersion, SlotRows};
+use crate::wire::routed::RunKey;
 use crate::{ConnectionId, Network, Time, WireError};
 
 /// The interval at which a running test checks its evidence.
@@ -43,7 +47,8 @@ const MONITORING_SPACING: u32 = 20;
 
 struct RouteTest {
     start_time: Time,
-    lan: LanTest,
+    /// Each test writes the fields about ranks to its own row.
+    lans: Vec<(RunKey, LanTest, RouteRow)>,
     /// Indexed like `RelayEngine::links`.
     links: Vec<WanTest>,
     row: RouteRow,
@@ -52,7 +57,7 @@ struct RouteTest {
 #[derive(Default)]
 pub(crate) struct RouteTable {
     /// By relay, the last row with the time of its arrival.
-    rows: BTreeMap<usize, (Time, RowVersion, RouteRow)>,
+    rows: BTreeMap<usize, (Time, RowVersion, SlotRows)>,
     test: Option<RouteTest>,
     test_count: u64,
     /// The ids of the last requests, the newest first, and those of them that wait for the next test.
@@ -71,7 +76,6 @@ pub(crate) struct RouteTable {
     /// The greatest segment size of any connection so far.
     lan_segment_size: Option<u32>,
     wan_segment_size: Option<u32>,
-    pub rank_reports: RankReports,
 }
 
 impl RouteTable {
@@ -81,9 +85,10 @@ impl RouteTable {
     }
 
     /// Records a frame from the bulk `connection` of a rank.
-    pub fn record_rank_frame(&mut self, connection: ConnectionId, payload_length: usize) {
-        if let Some(test) = &mut self.test {
-            test.lan.record_inbound_frame(&self.trunks, connection, payload_length as u64);
+    pub fn record_rank_frame(&mut self, key: RunKey, connection: ConnectionId, payload_length: usize) {
+        if let Some((_, lan, _)) = self.test.as_mut().and_then(|test| test.lans.iter_mut().find(|entry| entry.0 == key))
+        {
+            lan.record_inbound_frame(&self.trunks, connection, payload_length as u64);
         }
     }
 
@@ -93,9 +98,11 @@ impl RouteTable {
     }
 
     /// Iterates over the rows, each with its present age.
-    fn iter_rows(&self, now: Time) -> impl Iterator<Item = (RowVersion, RouteRow)> {
-        self.rows.values().map(move |(arrival_time, version, row)| {
-            (*version, RouteRow { age: row.age.saturating_add(now - *arrival_time), ..row.clone() })
+    fn iter_rows(&self, now: Time) -> impl Iterator<Item = (RowVersion, SlotRows)> {
+        self.rows.values().map(move |(arrival_time, version, rows)| {
+            let mut rows = rows.clone();
+            rows.row.age = rows.row.age.saturating_add(now - *arrival_time);
+            (*version, rows)
         })
     }
 }
@@ -115,19 +122,22 @@ impl RelayEngine {
 
     /// Records that the accepted connection `channel` is a part of `trunk`.
     pub(crate) fn record_trunk(&mut self, channel: ConnectionId, trunk: ConnectionId) {
+        let rank_count: usize =
+            self.get_slots().iter_slots().map(|slot| slot.job.sites[self.context.site].ranks.len()).sum();
         let (trunks, context) = (&mut self.routes.trunks, &self.context);
         // A rank has two channels, so most entries are then of closed ones.
-        if trunks.len() > 8 * context.job.sites[context.site].ranks.len() {
+        if trunks.len() > 8 * rank_count {
             trunks.retain(|channel, _| context.table.get_connection(*channel).is_some());
         }
         trunks.insert(channel, trunk);
     }
 
     pub(crate) fn describe_routes(&self, now: Time) -> RouteReport {
-        RouteReport {
-            rows: self.routes.iter_rows(now).map(|(_, row)| row).collect(),
-            neighbors: self.list_neighbors(now),
-        }
+        let select_row = |(_, SlotRows { row, named_rows })| match self.slot.key {
+            RunKey::UNNAMED => row,
+            key => row.replace_ranks(named_rows.into_iter().find(|entry| entry.0 == key).unwrap_or_default().1),
+        };
+        RouteReport { rows: self.routes.iter_rows(now).map(select_row).collect(), neighbors: self.list_neighbors(now) }
     }
 
     pub(super) fn list_neighbors(&self, now: Time) -> Vec<usize> {
@@ -180,18 +190,27 @@ impl RelayEngine {
             RouteMessage::Request { test_id } if self.queue_test(now, test_id) => self.spread_request(now, test_id),
             // The rows may have been lost with a connection.
             RouteMessage::Request { test_id } => {
-                let rows = self.routes.iter_rows(now).filter(|(_, row)| row.test_ids.contains(&test_id));
-                Vec::from_iter(rows).iter().for_each(|(version, row)| self.send_row(sender, *version, row));
+                let rows = self.routes.iter_rows(now).filter(|(_, rows)| rows.row.test_ids.contains(&test_id));
+                Vec::from_iter(rows).iter().for_each(|(version, rows)| self.send_row(sender, *version, rows));
             }
-            RouteMessage::Notice(notice) => self.handle_notice(now, sender, &notice),
-            RouteMessage::Waits { run_id, view } => self.record_wait_view(now, sender, run_id, *view)?,
-            RouteMessage::Row { version, row } => {
-                self.check_row(&row)?;
+            // Without room for the slot, the notice is lost, and its author's next one replaces it.
+            RouteMessage::Notice(run, notice) => {
+                let _ = self.enter_slot(now, (run.as_ref(), SlotAccess::Member), |engine| {
+                    engine.slot.record_use(now);
+                    engine.handle_notice(now, sender, &notice);
+                });
+            }
+            RouteMessage::Waits { key, run_id, view } => {
+                self.with_slot(key, |engine| engine.record_wait_view(now, sender, run_id, *view)).transpose()?;
+            }
+            RouteMessage::Row { version, rows } => {
+                let row = &rows.row;
+                self.check_row(row)?;
                 let is_known = self.routes.rows.get(&row.relay).is_some_and(|(_, known, _)| {
                     known.incarnation == version.incarnation && known.test_count >= version.test_count
                 });
                 if !is_known && row.relay != self.context.relay {
-                    self.publish_row(now, version, *row);
+                    self.publish_row(now, version, *rows);
                 }
             }
         }
@@ -205,15 +224,16 @@ impl RelayEngine {
         is_valid.then_some(()).ok_or(WireError("a row of the route table names an unknown relay"))
     }
 
-    fn publish_row(&mut self, now: Time, version: RowVersion, row: RouteRow) {
-        self.list_neighbors(now).into_iter().for_each(|relay| self.send_row(relay, version, &row));
-        self.routes.rows.insert(row.relay, (now, version, row));
+    fn publish_row(&mut self, now: Time, version: RowVersion, rows: SlotRows) {
+        self.list_neighbors(now).into_iter().for_each(|relay| self.send_row(relay, version, &rows));
+        self.routes.rows.insert(rows.row.relay, (now, version, rows));
     }
 
-    /// Sends `row` unless it belongs to another relay that reaches `recipient` itself.
-    fn send_row(&mut self, recipient: usize, version: RowVersion, row: &RouteRow) {
+    /// Sends `rows` unless they belong to another relay that reaches `recipient` itself.
+    fn send_row(&mut self, recipient: usize, version: RowVersion, rows: &SlotRows) {
+        let row = &rows.row;
         if row.relay == self.context.relay || (row.relay != recipient && !row.neighbors.contains(&recipient)) {
-            self.send_route_message(recipient, RouteMessage::Row { version, row: Box::new(row.clone()) });
+            self.send_route_message(recipient, RouteMessage::Row { version, rows: Box::new(rows.clone()) });
         }
     }
 
@@ -224,14 +244,18 @@ impl RelayEngine {
         }
         if self.routes.test.is_none() && !self.routes.queued_ids.is_empty() {
             self.routes.test = Some(self.start_test(now));
-            self.send_new_wait_views(now);
+            self.for_each_slot(|engine| engine.send_new_wait_views(now));
         }
-        let Some(RouteTest { lan, links, row, .. }) = &mut self.routes.test else { return };
-        lan.advance_test(now, &mut self.context, (&self.attachments, &self.routes.trunks), row);
+        let Some(RouteTest { lans, links, row, .. }) = &mut self.routes.test else { return };
+        lans.retain_mut(|(key, lan, row)| {
+            let slot = SlotList(&self.slot, &self.other_slots).find_slot(*key);
+            slot.inspect(|slot| lan.advance_test(now, &mut self.context, (&slot.attachments, &self.routes.trunks), row))
+                .is_some()
+        });
         for (test, link) in links.iter_mut().zip(&mut self.links) {
             test.advance_test(now, &mut self.context, link, row);
         }
-        let is_finished = lan.is_finished() && links.iter().all(WanTest::is_finished);
+        let is_finished = lans.iter().all(|(_, lan, _)| lan.is_finished()) && links.iter().all(WanTest::is_finished);
         if let Some(test) = self.routes.test.take_if(|_| is_finished) {
             self.finish_test(now, test);
         }
@@ -258,26 +282,32 @@ impl RelayEngine {
         routes.monitoring_interval = intervals.fold(MONITORING_INTERVAL, Duration::max);
         let test_ids = std::mem::take(&mut routes.queued_ids);
         let frame_length = routes.lan_segment_size.map_or(0, u64::from).max(FULL_FRAME_LENGTH);
+        let create_lan_test =
+            |slot: &RunSlot| (slot.key, LanTest::new(now, slot, context.site, frame_length), RouteRow::default());
         RouteTest {
             start_time: now,
-            lan: LanTest::new(now, context, &self.attachments, frame_length),
+            lans: SlotList(&self.slot, &self.other_slots).iter_slots().map(create_lan_test).collect(),
             links,
             row: RouteRow { relay: context.relay, test_ids, ..RouteRow::default() },
         }
     }
 
-    fn finish_test(&mut self, now: Time, RouteTest { start_time, mut row, .. }: RouteTest) {
+    fn finish_test(&mut self, now: Time, RouteTest { start_time, lans, mut row, .. }: RouteTest) {
         row.peers.sort_unstable_by_key(|(relay, _)| *relay);
         let neighbors = self.list_neighbors(now);
-        let (routes, context, attachments) = (&mut self.routes, &self.context, || self.attachments.iter_attachments());
+        let mut named_rows = Vec::new();
+        for (key, _, rank_row) in lans {
+            let slot = self.get_slots().find_slot(key).expect("a removed slot has left the test");
+            match describe_local_paths(now, &self.context, slot, rank_row) {
+                rank_row if key == RunKey::UNNAMED => row = row.replace_ranks(rank_row),
+                rank_row => named_rows.extend((rank_row != RouteRow::default()).then_some((key, rank_row))),
+            }
+        }
+        let (routes, context) = (&mut self.routes, &self.context);
         let lost_peers = row.peers.iter().filter(|(_, state)| *state == PathState::Lost).map(|(relay, _)| *relay);
         routes.loss_times =
             lost_peers.map(|relay| (relay, routes.loss_times.get(&relay).copied().unwrap_or(start_time))).collect();
         let siblings = self.siblings.iter_connections().filter(|(_, id)| context.table.has_small_segments(*id));
-        let local_paths = attachments()
-            .filter(|(rank, attachment)| row.passed_ranks.contains(*rank) && !attachment.small_segment_peers.is_empty())
-            .map(|(rank, attachment)| (rank, &attachment.small_segment_peers));
-        let worst_path = local_paths.max_by_key(|(_, peers)| peers.count_ranks());
         routes.tested_ids.retain(|(time, _)| now - *time < MAX_TEST_DURATION);
         row.test_ids.iter().for_each(|test_id| routes.tested_ids.push_front((now, *test_id)));
         routes.tested_ids.truncate(2 * MAX_QUEUED_ID_COUNT);
@@ -286,14 +316,25 @@ impl RelayEngine {
             neighbors,
             age: now - start_time,
             is_draining: self.drain.is_requested(),
-            has_paused_ranks: attachments().any(|(_, attachment)| attachment.is_paused()),
             small_segment_siblings: siblings.map(|(relay, _)| relay).collect(),
-            small_segment_pairs: worst_path.map(|(rank, peers)| (rank, peers.clone())),
-            local_stall: routes.rank_reports.find_local_stall(now, context),
             ..row
         };
         (routes.test_count, routes.last_test.0) = (routes.test_count + 1, now);
         let version = RowVersion { incarnation: context.incarnation, test_count: routes.test_count };
-        self.publish_row(now, version, row);
+        self.publish_row(now, version, SlotRows { row, named_rows });
+    }
+}
+
+/// Adds what the ranks of `slot` have reported to the `row` of their test.
+fn describe_local_paths(now: Time, context: &Context, slot: &RunSlot, row: RouteRow) -> RouteRow {
+    let local_paths = (slot.attachments.iter_attachments())
+        .filter(|(rank, attachment)| row.passed_ranks.contains(*rank) && !attachment.small_segment_peers.is_empty())
+        .map(|(rank, attachment)| (rank, &attachment.small_segment_peers));
+    let worst_path = local_paths.max_by_key(|(_, peers)| peers.count_ranks());
+    RouteRow {
+        has_paused_ranks: slot.attachments.iter_attachments().any(|(_, attachment)| attachment.is_paused()),
+        small_segment_pairs: worst_path.map(|(rank, peers)| (rank, peers.clone())),
+        local_stall: slot.rank_reports.find_local_stall(now, context),
+        ..row
     }
 }

@@ -50,6 +50,12 @@ pub struct RouteRow {
 }
 
 impl RouteRow {
+    /// Returns this row with the fields of `other` that are about ranks.
+    pub(crate) fn replace_ranks(self, other: Self) -> Self {
+        let Self { relay, test_ids, age, is_draining, neighbors, peers, small_segment_siblings, .. } = self;
+        Self { relay, test_ids, age, is_draining, neighbors, peers, small_segment_siblings, ..other }
+    }
+
     /// Returns the state of the path to the peer `relay`, if that was connected.
     pub fn get_path_state(&self, relay: usize) -> Option<PathState> {
         self.peers.iter().find(|(peer, _)| *peer == relay).map(|(_, state)| *state)

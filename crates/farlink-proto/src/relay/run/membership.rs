@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use farlink_config::Job;
+
 use crate::relay::context::Context;
 use crate::relay::lan_monitor::LanMonitor;
 use crate::relay::run::launches::Launches;
@@ -11,7 +13,7 @@ use crate::relay::run::runs::{RunState, Runs};
 use crate::relay::run::startup::{Startup, StartupReports};
 use crate::relay::timers::Timer;
 use crate::wire::hop::{ContactAges, RunReport};
-use crate::wire::probe::ProbeReport;
+use crate::wire::probe::SlotProbe;
 use crate::{RankSet, RunLog, Time};
 
 /// The longest interval between two reports to the peers.
@@ -79,6 +81,14 @@ impl Membership {
     pub fn request_report(&mut self, context: &mut Context) {
         self.next_report_time = Time(0);
         context.invalidate_routes();
+    }
+
+    /// Schedules the next regular report. `has_sent_report` says whether one has just left, which may be for another slot.
+    pub fn schedule_report(&mut self, now: Time, context: &mut Context, has_sent_report: bool) {
+        if has_sent_report {
+            self.next_report_time = now + REPORT_INTERVAL;
+        }
+        context.timers.schedule_timer(Timer::Refresh, self.next_report_time);
     }
 
     /// Makes a refresh push a status to the ranks. Their next heartbeat can be too late: another outage may follow.
@@ -163,7 +173,7 @@ impl Membership {
         context: &mut Context,
         relay: usize,
         send_time: Time,
-        report: ProbeReport,
+        report: SlotProbe,
     ) {
         let create_report =
             |(run_id, run_time, heard, run_log)| RunReport { run_id, run_time, heard, run_log, ..RunReport::default() };
@@ -180,9 +190,8 @@ impl Membership {
     ///
     /// This relay is no route to the ranks of the others, so a report of them on a working link would keep a pair without
     /// a route from failing. They serve only a site with subsets after an outage, and full-size probes follow none.
-    pub fn create_probe_report(&self, now: Time, context: &Context, peer: usize, is_full_size: bool) -> ProbeReport {
+    pub fn create_probe_report(&self, now: Time, context: &Context, peer: usize, includes_siblings: bool) -> SlotProbe {
         let relays = &context.job.sites[context.site].relays;
-        let includes_siblings = context.job.has_relay_subsets(context.site) && !is_full_size;
         let siblings = self
             .other_reports
             .range(relays.clone())
@@ -206,20 +215,20 @@ impl Membership {
             is_active.then(|| (own.run_id, run_time, select_ranges(&heard, now), shorten_run_log(&own.run_log)))
         };
         let contact = self.lan.describe_contact(oldest_time, context.job.relays[peer].site);
-        ProbeReport {
+        SlotProbe {
             age: now - oldest_time,
             contact,
             runs: self.reports.iter().filter_map(describe_run).collect(),
-            ..ProbeReport::default()
+            ..SlotProbe::default()
         }
     }
 
-    /// Returns whether recent reports have every rank of this site and of `site`.
-    pub fn has_all_ranks(&self, now: Time, context: &Context, site: usize) -> bool {
+    /// Returns whether recent reports have every rank of both `sites`.
+    pub fn has_all_ranks(&self, now: Time, job: &Job, sites: [usize; 2]) -> bool {
         let mut heard = RankSet::default();
         let recent = self.iter_reports().filter(|(time, _)| now - *time < MAX_REPORT_AGE);
         recent.for_each(|(_, report)| heard.insert_all(&report.heard));
-        [context.site, site].iter().all(|site| heard.contains_all(&context.job.sites[*site].ranks.clone().into()))
+        sites.iter().all(|site| heard.contains_all(&job.sites[*site].ranks.clone().into()))
     }
 
     /// Recomputes this relay's reports.
@@ -262,11 +271,7 @@ impl Membership {
             report.run_time = self.runs.find_run_time(context, report.run_id, self.report_time);
         }
         reports[0].launches = Some(Box::new(self.launches.create_report(self.report_time)));
-        if is_report_due {
-            self.next_report_time = now + REPORT_INTERVAL;
-        }
         (self.reports, self.refresh_time) = (reports, now);
-        context.timers.schedule_timer(Timer::Refresh, self.next_report_time);
 
         let (waiting, heard_time) = self.collect_heard_ranks(now, |run_id| run_id.is_none());
         self.startup.update_wait(now, waiting, heard_time, &self.runs);
@@ -341,12 +346,13 @@ fn select_ranges(ranks: &RankSet, now: Time) -> RankSet {
     selected
 }
 
+pub(super) fn measure_length(value: &impl serde::Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("serialization is infallible")
+}
+
 /// Returns `run_log` if it fits a probe, and otherwise as many of its first declared failures as do. A rank that saw the sets
 /// without a declared failure that preceded them could finalize without its error.
 fn shorten_run_log(run_log: &RunLog) -> RunLog {
-    fn measure_length(value: &impl serde::Serialize) -> usize {
-        postcard::experimental::serialized_size(value).expect("serialization is infallible")
-    }
     if measure_length(run_log) <= MAX_PROBE_RUN_LOG_LENGTH {
         return run_log.clone();
     }

@@ -5,7 +5,11 @@ pub(crate) mod launches;
 pub(crate) mod membership;
 pub(crate) mod ranks;
 pub(crate) mod runs;
+pub(crate) mod sharing;
 pub(crate) mod site_end;
+pub(crate) mod slot;
+mod slot_reports;
+pub(crate) mod slot_table;
 pub(crate) mod startup;
 #[cfg(test)]
 mod startup_tests;

@@ -127,7 +127,9 @@ impl Runs {
         if has_changed {
             self.has_changed |= !run.run_log.failures.is_empty();
             let failures = &run.run_log.failures[failure_count..];
-            failures.iter().for_each(|failure| context.push_event(RelayEvent::Failure(failure.clone())));
+            for failure in failures.iter().cloned() {
+                context.push_event(RelayEvent::Failure { run_name: context.job.run_name.clone(), failure });
+            }
             context.invalidate_routes();
         }
         if self.runs.len() > RETAINED_RUN_COUNT {

@@ -23,14 +23,20 @@ fn probe_report_hides_no_waiting_rank() {
         sender.handle_request(now, OperatorRequest::ReportInitialization { rank });
     }
     sender.handle_timeout(now);
-    let count_waiting_ranks = |engine: &RelayEngine| engine.membership.describe_startup(now).started.count_ranks();
+    let count_waiting_ranks = |engine: &RelayEngine| engine.slot.membership.describe_startup(now).started.count_ranks();
 
-    let reports = (Default::default(), sender.membership.get_reports().1.to_vec());
-    receiver.membership.handle_reports(now, &mut receiver.context, 0, Some(now - Duration::from_millis(400)), reports);
+    let reports = (Default::default(), sender.slot.membership.get_reports().1.to_vec());
+    receiver.slot.membership.handle_reports(
+        now,
+        &mut receiver.context,
+        0,
+        Some(now - Duration::from_millis(400)),
+        reports,
+    );
     assert_eq!(count_waiting_ranks(&receiver), 100);
-    let report = sender.membership.create_probe_report(now, &sender.context, 1, false);
-    receiver.membership.handle_probe_report(now, &mut receiver.context, 0, now, report);
+    let report = sender.slot.membership.create_probe_report(now, &sender.context, 1, false);
+    receiver.slot.membership.handle_probe_report(now, &mut receiver.context, 0, now, report);
     assert_eq!(count_waiting_ranks(&receiver), 100);
     let later = now + Duration::from_millis(700);
-    assert!((1..100).contains(&receiver.membership.describe_startup(later).started.count_ranks()));
+    assert!((1..100).contains(&receiver.slot.membership.describe_startup(later).started.count_ranks()));
 }

@@ -15,6 +15,7 @@ use crate::summary::Summarizer;
 use crate::wire::hop::{
     JoinReport, LinkReport, RelayMessage, Routes, RunReport, Status, Subscription, encode_hop_message, readdress_status,
 };
+use crate::wire::routed::RunKey;
 use crate::{ConnectError, Frame, Lane, RunLog, Time};
 
 /// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
@@ -71,6 +72,7 @@ type StatusKey = (Time, Option<u64>, usize);
 /// The parts of the relay that a view describes.
 #[derive(Clone, Copy)]
 pub(crate) struct ViewSources<'a> {
+    pub key: RunKey,
     pub attachments: &'a Attachments,
     pub links: &'a [SiteLink],
     pub listener: &'a Listener,
@@ -84,8 +86,9 @@ impl ViewSources<'_> {
     /// Ranks that have not joined reach the ranks of every run. The others reach only those of their own.
     pub fn compute_routes(&self, run_id: Option<u64>) -> Routes {
         let paths = self.links.iter().flat_map(SiteLink::iter_paths);
-        let remote =
-            paths.flat_map(|(cost, peer)| peer.get_session().iter_attachments().map(move |entry| (cost, entry)));
+        let remote = paths.flat_map(|(cost, peer)| {
+            peer.get_session().iter_slot_attachments(self.key).map(move |entry| (cost, entry))
+        });
         let own = self
             .membership
             .get_reports()
@@ -104,9 +107,9 @@ impl ViewSources<'_> {
 
     /// Returns whether this relay's ranks gain by another one. During a cut of the whole link they do not. One good path
     /// does not suffice, because the subset of a remote rank may consist of the peers that this relay does not hear.
-    fn is_impaired(&self, now: Time) -> bool {
+    fn is_impaired(&self, now: Time, context: &Context) -> bool {
         (self.is_draining && !self.siblings.is_empty())
-            || self.siblings.has_missing_peer(now)
+            || (context.job.has_relay_subsets(context.site) && self.siblings.has_missing_peer(now))
             || self.links.iter().any(|link| !link.has_good_path() && self.siblings.has_good_path(now, link.get_site()))
     }
 
@@ -117,7 +120,7 @@ impl ViewSources<'_> {
                 routes,
                 disruption_count: context.get_disruption_count(),
                 run_log: run.run_log.clone(),
-                is_impaired: self.is_impaired(now),
+                is_impaired: self.is_impaired(now, context),
                 join_report: None,
             };
         }
@@ -146,7 +149,7 @@ impl ViewSources<'_> {
                 [lan.filter_link_time(site, link_time), full_size_time].map(|time| time.map(|time| now - time));
             let contact = lan.describe_remote_contact(now, site);
             let acknowledgment_ages =
-                self.attachments.get_acknowledgment_times(site).map(|time| time.map(|time| now - time));
+                context.delivery.acknowledgment_times[site].map(|time| time.map(|time| now - time));
             let overflow_age = link.get_overflow_time().map(|time| now - time);
             reports[site] = LinkReport {
                 round_trip_time,

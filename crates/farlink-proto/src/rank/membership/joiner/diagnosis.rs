@@ -46,7 +46,9 @@ pub(super) fn find_conflict(identity: &Identity, connections: &RelayConnections)
             }
             // If each submission holds some of the relays, this one outlasts the other, and then gets all of them.
             Refusal::SubmissionContested => Some((create_error(), 3 * GRACE_PERIOD)),
-            Refusal::SubmissionWaiting => Some((create_error(), GRACE_PERIOD)),
+            Refusal::SubmissionWaiting | Refusal::TooManyRuns { .. } | Refusal::TooManyClients { .. } => {
+                Some((create_error(), GRACE_PERIOD))
+            }
             Refusal::SubmissionReplaced => Some((create_error(), Duration::ZERO)),
             _ => None,
         }

@@ -29,6 +29,7 @@ use crate::relay::succession::Succession;
 use crate::relay::timers::Timer;
 use crate::wire::handshake::RelayIdentity;
 use crate::wire::hop::{DeliveryState, PeerHeartbeat, SourceReport, StreamCounts};
+use crate::wire::routed::Route;
 use crate::{ConnectError, ConnectionId, Lane, Refusal, Time, WireError};
 
 /// Traffic avoids a peer after this silence plus its response time.
@@ -183,8 +184,8 @@ impl Peer {
         })
     }
 
-    pub(super) fn compute_route_cost(&self, estimate: &LinkEstimate, destination: u32) -> Option<PathCost> {
-        self.compute_path_cost(estimate).filter(|_| self.session.can_deliver(destination))
+    pub(super) fn compute_route_cost(&self, estimate: &LinkEstimate, route: &Route) -> Option<PathCost> {
+        self.compute_path_cost(estimate).filter(|_| self.session.can_deliver(route))
     }
 
     /// Returns whether the peer seems to have failed. A draining relay holds little or nothing, and one whose bulk bytes

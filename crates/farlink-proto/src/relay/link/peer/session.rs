@@ -6,11 +6,21 @@ use super::copies::ReceivedCopies;
 use super::measure::{DelayFilter, DeliveryFilter, StableDelayFilter, Weight};
 use crate::relay::clock::Clock;
 use crate::time::{PeerClock, Timestamp};
-use crate::wire::hop::{PeerHeartbeat, RunReport};
+use crate::wire::hop::{PeerHeartbeat, SlotReport};
+use crate::wire::routed::{Route, RunKey};
 use crate::{RankSet, Time};
 
 /// Heartbeats that arrive closer together than this were held up on the way.
 const HEARTBEAT_BURST_GAP: Duration = Duration::from_millis(1);
+
+/// The ranks with one key to which a peer can deliver.
+#[derive(PartialEq)]
+struct SlotAttachments {
+    key: RunKey,
+    by_run: Vec<(Option<u64>, RankSet)>,
+    /// The union of `by_run`.
+    ranks: RankSet,
+}
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -28,10 +38,7 @@ pub(crate) struct Session {
     echo_time: Option<Time>,
     /// When bulk bytes of this process last arrived.
     bulk_input_time: Option<Time>,
-    /// The ranks to which it can deliver, for each run.
-    run_attachments: Vec<(Option<u64>, RankSet)>,
-    /// Their union.
-    attached: RankSet,
+    slots: Vec<SlotAttachments>,
 }
 
 impl Session {
@@ -132,19 +139,33 @@ impl Session {
     }
 
     /// Takes the attached ranks from `reports`, and returns whether they have changed.
-    pub fn record_attachments(&mut self, reports: &[RunReport]) -> bool {
-        let run_attachments: Vec<_> = reports.iter().map(|report| (report.run_id, report.attached.clone())).collect();
-        self.attached = RankSet::default();
-        reports.iter().for_each(|report| self.attached.insert_all(&report.attached));
-        std::mem::replace(&mut self.run_attachments, run_attachments) != self.run_attachments
+    pub fn record_attachments(&mut self, reports: &[SlotReport]) -> bool {
+        let collect_ranks = |report: &SlotReport| {
+            let mut ranks = RankSet::default();
+            report.runs.iter().for_each(|run| ranks.insert_all(&run.attached));
+            let by_run = report.runs.iter().map(|run| (run.run_id, run.attached.clone())).collect();
+            SlotAttachments { key: report.compute_key(), by_run, ranks }
+        };
+        let mut slots = Vec::from_iter(reports.iter().map(collect_ranks));
+        slots.sort_by_key(|slot| slot.key);
+        std::mem::replace(&mut self.slots, slots) != self.slots
     }
 
+    /// Iterates over the attached ranks of every run, whatever its key.
     pub fn iter_attachments(&self) -> impl Iterator<Item = (Option<u64>, &RankSet)> {
-        self.run_attachments.iter().map(|(run_id, ranks)| (*run_id, ranks))
+        self.slots.iter().flat_map(|slot| &slot.by_run).map(|(run_id, ranks)| (*run_id, ranks))
     }
 
-    pub fn can_deliver(&self, rank: u32) -> bool {
-        self.attached.contains(rank)
+    pub fn iter_slot_attachments(&self, key: RunKey) -> impl Iterator<Item = (Option<u64>, &RankSet)> {
+        self.find_slot(key).into_iter().flat_map(|slot| &slot.by_run).map(|(run_id, ranks)| (*run_id, ranks))
+    }
+
+    fn find_slot(&self, key: RunKey) -> Option<&SlotAttachments> {
+        self.slots.iter().find(|slot| slot.key == key)
+    }
+
+    pub fn can_deliver(&self, route: &Route) -> bool {
+        self.find_slot(route.run_key).is_some_and(|slot| slot.ranks.contains(route.destination))
     }
 }
 

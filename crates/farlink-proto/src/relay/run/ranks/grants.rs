@@ -50,6 +50,7 @@ impl OpenGrant {
 }
 
 /// What a link can take now.
+#[derive(Clone, Copy)]
 pub(crate) struct GrantPlan {
     /// The memory budget of grants and queued frames, and the bytes that they should cover.
     pub limit: u64,
@@ -104,6 +105,11 @@ impl Grants {
 
     pub fn has_demand(&self, site: usize) -> bool {
         self.schedulers[site].has_demand()
+    }
+
+    /// Returns the bytes of the active and of the recently expired grants toward `site`.
+    pub fn get_open_bytes(&self, site: usize) -> [u64; 2] {
+        [self.schedulers[site].granted_bytes, self.schedulers[site].expired_bytes]
     }
 
     /// Returns whether no rank holds or wants a grant.

@@ -14,7 +14,7 @@ use self::submissions::Submissions;
 use self::table::RankTable;
 use crate::load::{compute_batch_delay, compute_load_allowance};
 use crate::relay::RelayEngine;
-use crate::relay::context::Context;
+use crate::relay::context::{Context, Role};
 use crate::relay::run::launches::LaunchRecord;
 use crate::relay::run::runs::Runs;
 use crate::relay::unconfirmed::Unconfirmed;
@@ -22,8 +22,7 @@ use crate::time::PeerClock;
 use crate::time::Timestamp;
 use crate::wire::handshake::RankIdentity;
 use crate::wire::hop::{
-    AcknowledgmentAge, ByteCounts, DeliveryState, MemberState, RANK_HEARTBEAT_INTERVAL, RankMessage, RunReport,
-    Subscription,
+    AcknowledgmentAge, ByteCounts, MemberState, RANK_HEARTBEAT_INTERVAL, RankMessage, RunReport, Subscription,
 };
 use crate::wire::routed::Route;
 use crate::{ConnectionId, Frame, Lane, RankSet, RunLog, RunTotals, Time, WireError};
@@ -32,15 +31,11 @@ use crate::{ConnectionId, Frame, Lane, RankSet, RunLog, RunTotals, Time, WireErr
 pub(crate) const HEARD_DURATION: Duration = Duration::from_millis(750);
 /// A rank's connections are closed after this silence, which releases the memory that they hold.
 const DETACHMENT_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A relay that holds payload for its ranks, and hears none of them for this long, asks its peers to avoid it.
-const ISOLATION_TIMEOUT: Duration = Duration::from_millis(150);
 /// A rank's bulk queue is long from one part in this many of the sum at which frames are dropped, and from those minimums
 /// of the sum and of the queue itself. The remainder holds what arrives until the sources have slowed down.
 const LONG_QUEUE_DIVISOR: u64 = 8;
 const MIN_LONG_QUEUE_SUM: u64 = 64 << 20;
 const MIN_LONG_QUEUE_BYTES: u64 = 8 << 20;
-/// Operators see slow receivers for this long after a long queue, which spans the regrowth of the sources' windows.
-const SLOW_RANK_DURATION: Duration = Duration::from_millis(500);
 /// Control frames for a rank that has this many bytes unwritten are dropped.
 const CONTROL_QUEUE_LIMIT: u64 = 1 << 20;
 /// The same limit while all queues together exceed their budget.
@@ -161,28 +156,14 @@ pub(crate) struct Attachments {
     table: RankTable<Attachment>,
     submissions: Submissions,
     pub grants: Grants,
-    /// The unconfirmed bytes of all ranks' bulk connections.
+    /// The unconfirmed bytes of these ranks' bulk connections.
     delivery_bytes: u64,
-    /// `SLOW_RANK_DURATION` after the last frame that found a long or a full queue.
-    slow_ranks_end: Time,
-    /// When any rank last sent a message, or `delivery_bytes` last rose from zero.
-    input_time: Time,
-    /// By site and lane, when any rank last got an acknowledgment.
-    acknowledgment_times: Vec<[Option<Time>; 2]>,
 }
 
 impl Attachments {
     pub fn new(context: &Context) -> Self {
         let table = RankTable::new(context.job.sites[context.site].ranks.clone());
-        Self {
-            table,
-            submissions: Submissions::default(),
-            grants: Grants::new(context),
-            delivery_bytes: 0,
-            slow_ranks_end: Time(0),
-            input_time: Time(0),
-            acknowledgment_times: vec![[None; 2]; context.job.sites.len()],
-        }
+        Self { table, submissions: Submissions::default(), grants: Grants::new(context), delivery_bytes: 0 }
     }
 
     pub fn count_ranks(&self) -> usize {
@@ -203,24 +184,6 @@ impl Attachments {
 
     pub fn iter_attachments(&self) -> impl Iterator<Item = (u32, &Attachment)> {
         self.table.iter()
-    }
-
-    pub fn get_delivery_bytes(&self) -> u64 {
-        self.delivery_bytes
-    }
-
-    pub fn get_acknowledgment_times(&self, site: usize) -> [Option<Time>; 2] {
-        self.acknowledgment_times[site]
-    }
-
-    pub fn get_delivery_state(&self, now: Time) -> DeliveryState {
-        if self.delivery_bytes > 0 && now - self.input_time > ISOLATION_TIMEOUT {
-            DeliveryState::Isolated
-        } else if now < self.slow_ranks_end {
-            DeliveryState::Slow
-        } else {
-            DeliveryState::Prompt
-        }
     }
 
     /// Gives the number to a process that [`admit_rank`](Self::admit_rank) has accepted.
@@ -271,6 +234,7 @@ impl Attachments {
         } else {
             let unconfirmed = std::mem::take(&mut attachment.unconfirmed);
             self.delivery_bytes -= unconfirmed.get_bytes();
+            context.delivery.release_bytes(unconfirmed.get_bytes());
             self.grants.close_account(rank);
             context.report_lost_frames(unconfirmed.iter_routes());
         }
@@ -286,7 +250,7 @@ impl Attachments {
         frame: &Frame,
     ) -> Result<RankInput, WireError> {
         let attachment = self.table.get_mut(&rank).expect("a rank's connection has an attachment");
-        self.input_time = now;
+        context.delivery.record_input(now);
         match frame.decode_message()? {
             RankMessage::Heartbeat {
                 timestamp,
@@ -308,7 +272,8 @@ impl Attachments {
                 attachment.heartbeat_time = attachment.heartbeat_time.max(timestamp.get_send_time(now));
                 (attachment.run_id, attachment.input_time) = (run_id, now);
                 for AcknowledgmentAge { site, lane, age } in acknowledgment_ages {
-                    let times = self
+                    let times = context
+                        .delivery
                         .acknowledgment_times
                         .get_mut(site)
                         .ok_or(WireError("a heartbeat names an unknown site"))?;
@@ -323,7 +288,9 @@ impl Attachments {
             RankMessage::BulkReport { read_bytes, finished_grant_count, backlogs } => {
                 let backlogs = backlogs.into_iter().filter(|(site, _)| *site != context.site);
                 self.grants.handle_report(rank, finished_grant_count, backlogs)?;
-                self.delivery_bytes -= attachment.unconfirmed.confirm_frames(read_bytes);
+                let released_bytes = attachment.unconfirmed.confirm_frames(read_bytes);
+                self.delivery_bytes -= released_bytes;
+                context.delivery.release_bytes(released_bytes);
                 Ok(RankInput::Backlog)
             }
             RankMessage::Stall { peer, duration } => Ok(RankInput::Stall { peer, duration }),
@@ -344,10 +311,9 @@ impl Attachments {
         frame: Frame,
     ) -> bool {
         let unconfirmed = &mut self.table.get_mut(&route.destination).expect("the rank has a connection").unconfirmed;
-        // One rank may hold as much as remains free, so a slow receiver leaves room for the others.
-        let weighted_bytes = unconfirmed.get_bytes() + self.delivery_bytes;
+        let weighted_bytes = context.delivery.weigh_bytes(unconfirmed.get_bytes(), self.delivery_bytes);
         if weighted_bytes >= context.budget.delivery {
-            self.slow_ranks_end = now + SLOW_RANK_DURATION;
+            context.delivery.record_long_queue(now);
             context.drop_frame(route, true);
             return false;
         }
@@ -355,18 +321,17 @@ impl Attachments {
             && weighted_bytes >= (context.budget.delivery / LONG_QUEUE_DIVISOR).max(MIN_LONG_QUEUE_SUM);
         let length = frame.get_length() as u64;
         unconfirmed.add_frame(context.table.send_frame(connection, frame), length, Some(route));
-        self.input_time = if self.delivery_bytes == 0 { now } else { self.input_time };
+        context.delivery.add_frame(now, length);
         self.delivery_bytes += length;
         context.statistics.inbound_bytes += length;
         if is_queue_long {
-            self.slow_ranks_end = now + SLOW_RANK_DURATION;
+            context.delivery.record_long_queue(now);
         }
         is_queue_long
     }
 
     /// Discounts a pause of this process, in which silence means nothing.
     pub fn discount_pause(&mut self, now: Time, duration: Duration) {
-        self.input_time = now.min(self.input_time + duration);
         self.table
             .values_mut()
             .for_each(|attachment| attachment.input_time = now.min(attachment.input_time + duration));
@@ -417,8 +382,11 @@ impl RelayEngine {
         self.context.table.poll_frame(connection)
     }
 
-    pub(crate) fn compute_batch_delay(&self) -> Duration {
-        compute_batch_delay(&self.context.job, self.context.site)
+    /// Returns how long the frames for the rank on `connection` may wait to share a write.
+    pub(crate) fn compute_batch_delay(&self, connection: ConnectionId) -> Duration {
+        let Some(Role::Rank { key, .. }) = self.get_role(connection) else { return Duration::ZERO };
+        let slot = self.get_slots().find_slot(key);
+        slot.map_or(Duration::ZERO, |slot| compute_batch_delay(&slot.job, self.context.site))
     }
 }
 
