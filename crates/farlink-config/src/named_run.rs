@@ -65,21 +65,23 @@ impl NamedRun {
 impl Job {
     /// Returns the name and the rank counts, if this job has a `run_name`.
     pub fn get_named_run(&self) -> Option<NamedRun> {
-        let name = self.run_name.clone()?;
-        Some(NamedRun { name, rank_counts: self.sites.iter().map(|site| site.ranks.len() as u32).collect() })
+        Some(NamedRun { name: self.run_name.clone()?, rank_counts: self.list_rank_counts() })
     }
 
-    /// Returns this job with the name and the rank counts of `run`, unless no job file of these sites can have them.
-    pub fn derive_named_job(&self, run: &NamedRun) -> Option<Self> {
-        let world_size: u64 = run.rank_counts.iter().copied().map(u64::from).sum();
-        if run.rank_counts.len() != self.sites.len()
-            || run.rank_counts.contains(&0)
-            || world_size > Self::MAX_WORLD_SIZE.into()
+    /// Returns the rank count of each site.
+    pub fn list_rank_counts(&self) -> Vec<u32> {
+        self.sites.iter().map(|site| site.ranks.len() as u32).collect()
+    }
+
+    /// Returns this job with `run_name` and `rank_counts`, unless no job file of these sites can have those counts.
+    pub fn derive_run_job(&self, run_name: Option<&RunName>, rank_counts: &[u32]) -> Option<Self> {
+        let world_size: u64 = rank_counts.iter().copied().map(u64::from).sum();
+        if rank_counts.len() != self.sites.len() || rank_counts.contains(&0) || world_size > Self::MAX_WORLD_SIZE.into()
         {
             return None;
         }
-        let (mut job, mut first_rank) = (Self { run_name: Some(run.name.clone()), ..self.clone() }, 0);
-        for (site, rank_count) in job.sites.iter_mut().zip(&run.rank_counts) {
+        let (mut job, mut first_rank) = (Self { run_name: run_name.cloned(), ..self.clone() }, 0);
+        for (site, rank_count) in job.sites.iter_mut().zip(rank_counts) {
             site.ranks = first_rank..first_rank + rank_count;
             first_rank += rank_count;
         }
@@ -101,10 +103,10 @@ mod tests {
     fn relay_derives_the_job_of_a_named_run_from_valid_rank_counts() {
         let (relay_job, job) = (create_job([2, 2], None), create_job([5, 3], Some("member-1")));
         let run = job.get_named_run().unwrap();
-        assert_eq!(relay_job.derive_named_job(&run).unwrap(), job);
+        assert_eq!(relay_job.derive_run_job(Some(&run.name), &run.rank_counts).unwrap(), job);
         assert_ne!(job.compute_digest(), create_job([5, 3], Some("member-2")).compute_digest());
         for rank_counts in [vec![5], vec![5, 3, 1], vec![5, 0], vec![u32::MAX, 2], vec![Job::MAX_WORLD_SIZE, 1]] {
-            assert_eq!(relay_job.derive_named_job(&NamedRun { rank_counts, ..run.clone() }), None);
+            assert_eq!(relay_job.derive_run_job(Some(&run.name), &rank_counts), None);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farlink_config::{Job, NamedRun, RunLabel, RunName};
+use farlink_config::{Job, RunLabel, RunName};
 use serde::{Deserialize, Serialize};
 
 pub use super::link::{
@@ -383,13 +383,15 @@ pub struct RunStatus {
 
 /// A relay's view of one run name with one set of rank counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NamedRunStatus {
-    /// The name and the rank counts.
-    pub run: NamedRun,
+pub struct RunNameStatus {
+    /// Absent for the runs without a name.
+    pub name: Option<RunName>,
+    /// Indexed like `Job::sites`.
+    pub rank_counts: Vec<u32>,
     /// The time since a rank, `farlink exec` or `farlink launch` last used it at any relay.
     pub idle_time: Duration,
-    /// Whether it counts toward [`MAX_NAMED_RUN_COUNT`]: a run is in progress, may resume, or waits to join.
-    pub is_active: bool,
+    /// Whether a run is in progress, or may resume.
+    pub is_running: bool,
 }
 
 /// Everything that a relay reports to an operator. Its ranks and runs are those with the request's run name.
@@ -416,8 +418,8 @@ pub struct RelayStatus {
     pub last_mismatch: Option<(String, Duration)>,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,
-    /// All run names that the relay knows.
-    pub named_runs: Vec<NamedRunStatus>,
+    /// The run names that the relay knows, and the runs without a name.
+    pub run_names: Vec<RunNameStatus>,
     /// Absent unless the request was [`OperatorRequest::AwaitSiteEnd`].
     pub site_end: Option<SiteEnd>,
     /// Absent unless the request was [`OperatorRequest::ExchangeNotices`].

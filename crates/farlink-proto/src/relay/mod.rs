@@ -57,8 +57,9 @@ use self::siblings::{SiblingInput, Siblings};
 use self::succession::RankRelease;
 use self::timers::Timer;
 use crate::wire::handshake::{Client, Hello, encode_answer};
-use crate::wire::hop::{SiblingReport, SlotReport};
-use crate::wire::probe::{ProbeMessage, ProbeReport};
+use crate::wire::hop::{SiblingReport, SlotReport, SlotReports};
+use crate::wire::probe::ProbeMessage;
+use crate::wire::routed::RunKey;
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Refusal, Time, WireError};
 
 /// A timer that runs this late shows that the relay itself was paused, so silence in that time means nothing.
@@ -284,8 +285,7 @@ impl RelayEngine {
         let own_time = message.get_receiver_time().filter(|(incarnation, _)| *incarnation == context.incarnation);
         let now = context.clock.correct_time(own_time.map(|(_, time)| time));
         let create_report = |context: &Context, relay, is_full_size| {
-            let slots = SlotList(&self.slot, &self.other_slots).create_probe_reports(now, context, relay, is_full_size);
-            ProbeReport { slots, ..ProbeReport::default() }
+            SlotList(&self.slot, &self.other_slots).create_probe_report(now, context, relay, is_full_size)
         };
         let estimate_time = |clock: &Clock, relay| estimate_peer_time(&self.links, clock, relay);
         let answer =
@@ -294,8 +294,8 @@ impl RelayEngine {
             let (link, context) = self.borrow_link(relay);
             // The report of a process that is not in use would replace the true one.
             if link.admit_probed_process(now, context, relay, identity, is_dialed) {
-                for report in report.slots {
-                    self.with_slot(report.key, |engine| {
+                for (key, report) in [(RunKey::UNNAMED, report.unnamed)].into_iter().chain(report.named) {
+                    self.with_slot(key, |engine| {
                         engine.slot.membership.handle_probe_report(now, &mut engine.context, relay, send_time, report)
                     });
                 }
@@ -356,8 +356,9 @@ impl RelayEngine {
     }
 
     /// Handles the `reports` of another `relay`, which were sent at `send_time` or later.
-    fn handle_slot_reports(&mut self, now: Time, relay: usize, send_time: Option<Time>, reports: Vec<SlotReport>) {
-        for SlotReport { name, age, contact, runs } in reports {
+    fn handle_slot_reports(&mut self, now: Time, relay: usize, send_time: Option<Time>, reports: SlotReports) {
+        let named = reports.named.into_iter().map(|(name, report)| (Some(name), report));
+        for (name, SlotReport { age, contact, runs }) in [(None, reports.unnamed)].into_iter().chain(named) {
             self.enter_reported_slot(now, name, |engine| {
                 let time = send_time.map(|time| time - age);
                 engine.slot.membership.handle_reports(now, &mut engine.context, relay, time, (contact, runs));
@@ -368,7 +369,8 @@ impl RelayEngine {
     fn handle_sibling_report(&mut self, now: Time, relay: usize, time: Option<Time>, report: SiblingReport) {
         let is_missing = |peer: &usize| find_peer(&self.links, *peer).is_some_and(|peer| !peer.is_live());
         self.siblings.record_missing_peers(now, relay, report.live_peers.into_iter().filter(is_missing));
-        self.handle_slot_reports(now, relay, time, report.slots);
+        let unnamed = SlotReport { age: report.age, contact: Default::default(), runs: report.runs };
+        self.handle_slot_reports(now, relay, time, SlotReports { unnamed, named: report.named });
         let Some(time) = time else { return self.slot.membership.request_report(&mut self.context) };
         for (site, ages) in (0..self.context.job.sites.len()).zip(report.answer_ages) {
             self.update_heard_time(now, site, |prober| {

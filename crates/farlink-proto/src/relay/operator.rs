@@ -112,7 +112,7 @@ impl RelayEngine {
             (self.slot.membership.describe_startup(now), self.slot.membership.startup.get_last_wait(now));
         let stalls = Vec::from_iter(self.slot.rank_reports.find_local_stall(now, &self.context));
         let mut status = RelayStatus { reachable, startup, last_wait, runs, stalls, ..self.describe_relay(now) };
-        (status.routes, status.named_runs) = (self.describe_routes(now), self.list_named_runs(now));
+        (status.routes, status.run_names) = (self.describe_routes(now), self.list_run_names(now));
         for (view, peer) in status.peers.iter_mut().zip(self.links.iter().flat_map(SiteLink::get_peers)) {
             peer.get_session()
                 .iter_slot_attachments(self.slot.key)
@@ -145,7 +145,7 @@ impl RelayEngine {
                 .as_ref()
                 .map(|(time, description)| (description.clone(), now - *time)),
             runs: Vec::new(),
-            named_runs: Vec::new(),
+            run_names: Vec::new(),
             site_end: None,
             campaign: None,
             peers: peers

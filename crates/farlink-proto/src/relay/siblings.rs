@@ -13,7 +13,7 @@ use super::timers::Timer;
 use crate::connection::{Dialer, Silence};
 use crate::time::PeerClock;
 use crate::wire::handshake::{Client, RelayIdentity, decode_answer};
-use crate::wire::hop::{RouteMessage, SiblingMessage, SiblingReport, SlotReport, encode_hop_message};
+use crate::wire::hop::{RouteMessage, SiblingMessage, SiblingReport, SlotReports, encode_hop_message};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Network, Refusal, Time, WireError};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -219,7 +219,7 @@ impl Siblings {
     pub fn send_reports(
         &self,
         context: &mut Context,
-        slots: &[SlotReport],
+        slots: &SlotReports,
         (sites, live_peers, is_draining): (&[usize], &[usize], bool),
         answer_ages: &[[Option<Duration>; 2]],
     ) {
@@ -227,7 +227,9 @@ impl Siblings {
             let timestamp = context.clock.create_timestamp(&sibling.clock);
             let report = SiblingReport {
                 timestamp,
-                slots: slots.into(),
+                age: slots.unnamed.age,
+                runs: slots.unnamed.runs.clone(),
+                named: slots.named.clone(),
                 sites: sites.into(),
                 live_peers: live_peers.into(),
                 is_draining,

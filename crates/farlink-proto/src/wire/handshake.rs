@@ -20,6 +20,7 @@ pub(crate) struct Hello {
     pub relay: usize,
     pub client: Client,
     /// `job_digest` is that of the relay's job with this name and these rank counts.
+    #[serde(with = "super::suffix")]
     pub run: Option<NamedRun>,
 }
 

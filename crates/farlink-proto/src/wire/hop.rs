@@ -214,7 +214,7 @@ pub(crate) struct LinkReport {
 }
 
 /// What a relay's ranks know of another site, in milliseconds before the time of a report. See `relay::lan_monitor`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ContactAges {
     /// The heard time of that site, at their last heartbeat.
     contact: Option<u64>,
@@ -261,7 +261,7 @@ pub(crate) enum PeerMessage {
         timestamp: Timestamp,
         /// As in a heartbeat. It makes the report an answered liveness probe.
         echo_time: Option<Time>,
-        slots: Vec<SlotReport>,
+        slots: SlotReports,
     },
     /// On a bulk stream. It tests the stream, and its payload measures the link.
     Padding,
@@ -274,10 +274,20 @@ pub(crate) enum PeerMessage {
 /// Between peers and between siblings. See `relay::routes`, `relay::campaigns` and `relay::waits`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RouteMessage {
-    Request { test_id: u32 },
-    Row { version: RowVersion, rows: Box<SlotRows> },
+    Request {
+        test_id: u32,
+    },
+    Row {
+        version: RowVersion,
+        rows: Box<SlotRows>,
+    },
     Notice(Option<NamedRun>, Box<crate::Notice>),
-    Waits { key: RunKey, run_id: u64, view: Box<SiteWaits> },
+    Waits {
+        run_id: u64,
+        view: Box<SiteWaits>,
+        #[serde(with = "super::suffix")]
+        key: RunKey,
+    },
 }
 
 /// The result of one route test.
@@ -286,6 +296,7 @@ pub(crate) struct SlotRows {
     /// Its ranks are those of the runs without a name.
     pub row: RouteRow,
     /// These have only the fields about ranks.
+    #[serde(with = "super::suffix")]
     pub named_rows: Vec<(RunKey, RouteRow)>,
 }
 
@@ -306,7 +317,9 @@ pub(crate) enum SiblingMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct SiblingReport {
     pub timestamp: Timestamp,
-    pub slots: Vec<SlotReport>,
+    /// The age of `runs`, which are those without a name.
+    pub age: Duration,
+    pub runs: Vec<RunReport>,
     /// The sites to which the sender has a good path.
     pub sites: Vec<usize>,
     /// The relays of other sites that the sender hears.
@@ -314,6 +327,8 @@ pub(crate) struct SiblingReport {
     pub is_draining: bool,
     /// The `heard_age` and the `full_size_age` of each site's `LinkReport`.
     pub answer_ages: Vec<[Option<Duration>; 2]>,
+    #[serde(with = "super::suffix")]
+    pub named: Vec<(NamedRunUse, SlotReport)>,
 }
 
 /// Feedback about the receiver's traffic, several times a round trip.
@@ -397,9 +412,8 @@ pub(crate) struct SourceReport {
 }
 
 /// A relay's reports on the runs with one [`RunKey`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SlotReport {
-    pub name: Option<NamedRunUse>,
     /// The time since `runs` were made.
     pub age: Duration,
     /// Only for other sites.
@@ -407,13 +421,14 @@ pub(crate) struct SlotReport {
     pub runs: Vec<RunReport>,
 }
 
-impl SlotReport {
-    pub fn compute_key(&self) -> RunKey {
-        RunKey::new(self.name.as_ref().map(|name| &name.run))
-    }
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SlotReports {
+    pub unnamed: SlotReport,
+    #[serde(with = "super::suffix")]
+    pub named: Vec<(NamedRunUse, SlotReport)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NamedRunUse {
     pub run: NamedRun,
     /// The time since a process of the run last used the sender, if that is recent.

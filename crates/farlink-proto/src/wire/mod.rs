@@ -10,6 +10,7 @@ pub(crate) mod launch;
 pub(crate) mod pool;
 pub(crate) mod probe;
 pub(crate) mod routed;
+mod suffix;
 
 pub use describe::{Hop, describe_frame};
 pub use frame::{BIG_PACKET_LENGTH, Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, MAX_PAYLOAD_LENGTH, WireError};

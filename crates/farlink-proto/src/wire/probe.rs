@@ -65,13 +65,14 @@ impl ProbeMessage {
 pub(crate) struct ProbeReport {
     /// The time since the newest answered full-size probe of any relay, indexed by the sender's `Direction`.
     pub full_size_ages: [Option<Duration>; 2],
-    pub slots: Vec<SlotProbe>,
+    pub unnamed: SlotProbe,
+    #[serde(with = "super::suffix")]
+    pub named: Vec<(RunKey, SlotProbe)>,
 }
 
 /// The part of a [`ProbeReport`] on the runs with one key.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SlotProbe {
-    pub key: RunKey,
     /// The time since the oldest of the site's reports was made.
     pub age: Duration,
     pub contact: ContactAges,

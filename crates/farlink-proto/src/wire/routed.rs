@@ -28,7 +28,7 @@ pub(crate) const JOIN_RUN_ID: u64 = 0;
 pub(crate) struct RunKey(u64);
 
 impl RunKey {
-    /// The key of the runs without a name. It takes one byte of a frame.
+    /// The key of the runs without a name.
     pub const UNNAMED: Self = Self(0);
 
     pub fn new(run: Option<&NamedRun>) -> Self {
@@ -38,8 +38,8 @@ impl RunKey {
 
 /// The prefix of a routed frame's metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRoute", into = "EncodedRoute")]
 pub(crate) struct Route {
-    #[serde(with = "postcard::fixint::le")]
     pub run_id: u64,
     pub run_key: RunKey,
     pub source: u32,
@@ -54,6 +54,52 @@ pub(crate) struct Route {
     pub failure_count: u32,
     /// The bytes that compression removed from the payload.
     pub saved_length: u32,
+}
+
+/// A [`Route`] on the wire, where [`RunKey::UNNAMED`] takes no byte.
+#[derive(Serialize, Deserialize)]
+struct EncodedRoute(#[serde(with = "postcard::fixint::le")] u64, [u32; 2], Option<u64>, Lane, Scope, [u32; 2]);
+
+#[derive(Serialize, Deserialize)]
+enum Scope {
+    Single,
+    Redundant,
+    Named { run_key: RunKey, is_redundant: bool },
+}
+
+impl From<Route> for EncodedRoute {
+    fn from(route: Route) -> Self {
+        let Route {
+            run_id,
+            run_key,
+            source,
+            destination,
+            transmission,
+            lane,
+            is_redundant,
+            failure_count,
+            saved_length,
+        } = route;
+        let scope = match (run_key, is_redundant) {
+            (RunKey::UNNAMED, false) => Scope::Single,
+            (RunKey::UNNAMED, true) => Scope::Redundant,
+            _ => Scope::Named { run_key, is_redundant },
+        };
+        Self(run_id, [source, destination], transmission, lane, scope, [failure_count, saved_length])
+    }
+}
+
+impl From<EncodedRoute> for Route {
+    fn from(route: EncodedRoute) -> Self {
+        let EncodedRoute(run_id, [source, destination], transmission, lane, scope, [failure_count, saved_length]) =
+            route;
+        let (run_key, is_redundant) = match scope {
+            Scope::Single => (RunKey::UNNAMED, false),
+            Scope::Redundant => (RunKey::UNNAMED, true),
+            Scope::Named { run_key, is_redundant } => (run_key, is_redundant),
+        };
+        Self { run_id, run_key, source, destination, transmission, lane, is_redundant, failure_count, saved_length }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

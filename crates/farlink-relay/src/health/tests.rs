@@ -56,7 +56,7 @@ pub(super) fn create_status(relay: usize) -> RelayStatus {
         join_wait_time: None,
         last_wait: None,
         last_mismatch: None,
-        named_runs: Vec::new(),
+        run_names: Vec::new(),
         site_end: None,
         campaign: None,
         runs: vec![RunStatus {

@@ -1,12 +1,12 @@
 //! Control frames toward another site: batching, redundant copies, and a rate limit that protects the heartbeats.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::estimate::LinkEstimate;
+use super::fair_queue::FairQueue;
 use super::pacer::Pacer;
 use super::peer::Peer;
-use crate::connection::{ConnectionTable, estimate_frame_memory, pop_and_shrink};
+use crate::connection::{ConnectionTable, estimate_frame_memory};
 use crate::relay::context::{Context, Role};
 use crate::relay::timers::Timer;
 use crate::wire::routed::Route;
@@ -58,7 +58,7 @@ struct QueuedFrame {
 pub(super) struct ControlLane {
     /// The routed frames that wait for the next batch. Those that expect no acknowledgment, mostly acknowledgments
     /// themselves, have the first queue: behind resends they would cause more of them.
-    queues: [VecDeque<QueuedFrame>; 2],
+    queues: [FairQueue<QueuedFrame>; 2],
     queued_bytes: [u64; 2],
     queued_memory: [u64; 2],
     /// Since when only frames of the first queue have left, while the second had one.
@@ -73,7 +73,8 @@ pub(super) struct ControlLane {
 }
 
 impl ControlLane {
-    /// Adds a frame to the next batch, unless its queue exceeds `MAX_WAIT` or its memory budget. Returns whether it did.
+    /// Adds a frame to the next batch, unless its queue exceeds `MAX_WAIT` or its memory budget, and no other run has more of it.
+    /// Returns whether it did.
     pub fn queue_frame(
         &mut self,
         now: Time,
@@ -84,15 +85,26 @@ impl ControlLane {
     ) -> bool {
         let priority = usize::from(route.transmission.is_some());
         let limit = ((estimate.get_control_rate() * MAX_WAIT.as_secs_f64()) as u64).max(MIN_QUEUE_LIMIT);
-        if self.queued_bytes[priority] > limit || self.queued_memory[priority] >= context.budget.control_lane / 2 {
+        while self.queued_bytes[priority] > limit || self.queued_memory[priority] >= context.budget.control_lane / 2 {
             self.record_overflow(now, context);
-            return false;
+            let Some(evicted) = self.queues[priority].evict_entry(route.run_key) else { return false };
+            self.release_frame(priority, &evicted.frame);
         }
+        let memory = estimate_frame_memory(&frame);
         self.queued_bytes[priority] += frame.get_length() as u64;
-        self.queued_memory[priority] += estimate_frame_memory(&frame);
-        self.queues[priority].push_back(QueuedFrame { peer_index, frame, is_redundant: route.is_redundant });
+        self.queued_memory[priority] += memory;
+        self.queues[priority].push_entry(
+            route.run_key,
+            QueuedFrame { peer_index, frame, is_redundant: route.is_redundant },
+            memory,
+        );
         self.backlog_start.get_or_insert(now);
         true
+    }
+
+    fn release_frame(&mut self, priority: usize, frame: &Frame) {
+        self.queued_bytes[priority] -= frame.get_length() as u64;
+        self.queued_memory[priority] -= estimate_frame_memory(frame);
     }
 
     fn record_overflow(&mut self, now: Time, context: &mut Context) {
@@ -156,13 +168,12 @@ impl ControlLane {
                 // A copy is worth its bytes only while no other frame has to wait for them.
                 let has_room = !estimate.is_slow() && self.compute_wait(estimate) < BURST_DURATION / 2;
                 let QueuedFrame { peer_index, frame, is_redundant } =
-                    pop_and_shrink(&mut self.queues[priority]).expect("the queue has a frame");
+                    self.queues[priority].pop_entry().expect("the queue has a frame");
                 let mut ids = peers[peer_index].get_connections().iter_control_ids();
                 let has_room =
                     has_room && ids.all(|id| context.table.get_queued_bytes(id) < MAX_REDUNDANT_QUEUE_LENGTH);
                 let (length, is_redundant) = (frame.get_length() as u64, is_redundant && has_room);
-                self.queued_bytes[priority] -= length;
-                self.queued_memory[priority] -= estimate_frame_memory(&frame);
+                self.release_frame(priority, &frame);
                 let charge = length << u8::from(is_redundant);
                 self.pacer.add_bytes(now, charge, rate, BURST_DURATION);
                 sent_bytes += charge;
@@ -243,7 +254,7 @@ mod tests {
                 let route = create_route((number % 2 == 0).then_some(number));
                 lane.queue_frame(now, (&mut context, &estimate), 0, create_padding(100), route);
             }
-            let entry_count: usize = lane.queues.iter().map(VecDeque::capacity).sum();
+            let entry_count: usize = lane.queues.iter().map(FairQueue::sum_capacities).sum();
             let memory = lane.queued_bytes.iter().sum::<u64>() + (entry_count * size_of::<QueuedFrame>()) as u64;
             assert!(memory <= context.job.get_base_relay_memory() / 32, "the queues use {memory} bytes");
             assert!(lane.compute_wait(&estimate) < 3 * MAX_WAIT);

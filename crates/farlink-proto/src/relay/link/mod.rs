@@ -6,6 +6,7 @@
 mod control_lane;
 mod dial_schedule;
 mod estimate;
+mod fair_queue;
 mod feedback;
 mod limit;
 mod pacer;
@@ -45,7 +46,7 @@ use super::siblings::Siblings;
 use super::succession::SuccessorProbes;
 use super::timers::Timer;
 use crate::wire::handshake::{RelayIdentity, decode_answer};
-use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReport};
+use crate::wire::hop::{PeerHeartbeat, PeerMessage, RouteMessage, SlotReports};
 use crate::wire::routed::{JOIN_RUN_ID, PROBING_FAILURE_COUNT, Route};
 use crate::{ConnectError, ConnectionId, Frame, Lane, Refusal, Time, TransportSample, WireError};
 
@@ -67,7 +68,7 @@ pub(crate) enum LinkInput {
     Reports {
         time: Option<Time>,
         echo_time: Option<Time>,
-        slots: Vec<SlotReport>,
+        slots: SlotReports,
     },
     /// More frames may leave now.
     Feedback,

@@ -50,7 +50,7 @@ fn add_fact(frame: &Frame) -> Frame {
     if let ProbeMessage::Answer { report, .. } | ProbeMessage::Confirmation { report, .. } = &mut message {
         let run_log = RunLog { closed: 4.into(), ..RunLog::default() };
         let slot = SlotProbe { runs: vec![(Some(RUN_ID), None, 4.into(), run_log)], ..SlotProbe::default() };
-        *report = ProbeReport { slots: vec![slot], ..ProbeReport::default() };
+        *report = ProbeReport { unnamed: slot, ..ProbeReport::default() };
     }
     encode_hop_message(&message)
 }

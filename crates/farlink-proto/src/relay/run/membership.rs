@@ -215,12 +215,7 @@ impl Membership {
             is_active.then(|| (own.run_id, run_time, select_ranges(&heard, now), shorten_run_log(&own.run_log)))
         };
         let contact = self.lan.describe_contact(oldest_time, context.job.relays[peer].site);
-        SlotProbe {
-            age: now - oldest_time,
-            contact,
-            runs: self.reports.iter().filter_map(describe_run).collect(),
-            ..SlotProbe::default()
-        }
+        SlotProbe { age: now - oldest_time, contact, runs: self.reports.iter().filter_map(describe_run).collect() }
     }
 
     /// Returns whether recent reports have every rank of both `sites`.

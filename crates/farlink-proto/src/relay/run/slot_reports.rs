@@ -7,22 +7,17 @@ use crate::relay::context::Context;
 use crate::relay::run::membership::{REPORT_INTERVAL, measure_length};
 use crate::relay::run::slot::{RunSlot, SlotList};
 use crate::summary::is_fragmented;
-use crate::wire::hop::SlotReport;
-use crate::wire::probe::SlotProbe;
+use crate::wire::hop::{SlotReport, SlotReports};
+use crate::wire::probe::{ProbeReport, SlotProbe};
 use crate::wire::routed::RunKey;
 
-/// A probe has further slots up to this many bytes, which suffices for the most runs while their rank sets are simple.
+/// A probe has named slots up to this many bytes, which suffices for the most runs while their rank sets are simple.
 const MAX_PROBE_LENGTH: usize = 4 << 10;
 
 impl RunSlot {
     fn create_report(&self, now: Time) -> SlotReport {
         let (report_time, runs) = self.membership.get_reports();
-        SlotReport {
-            name: self.describe_use(now),
-            age: now - report_time,
-            contact: Default::default(),
-            runs: runs.into(),
-        }
+        SlotReport { age: now - report_time, contact: Default::default(), runs: runs.into() }
     }
 
     /// `send_time` is when the relay `peer` sent its last message.
@@ -46,13 +41,22 @@ impl RunSlot {
 }
 
 impl<'a> SlotList<'a> {
-    /// Omits a named slot before its first refresh.
-    fn iter_reported_slots(self) -> impl Iterator<Item = &'a RunSlot> + Clone {
-        self.iter_slots().filter(|slot| slot.key == RunKey::UNNAMED || !slot.membership.get_reports().1.is_empty())
+    fn get_unnamed_slot(self) -> &'a RunSlot {
+        self.find_slot(RunKey::UNNAMED).expect("the slot without a name is never removed")
     }
 
-    pub fn create_sibling_reports(self, now: Time) -> Vec<SlotReport> {
-        self.iter_reported_slots().map(|slot| slot.create_report(now)).collect()
+    /// Omits a slot before its first refresh.
+    fn iter_named_slots(self) -> impl Iterator<Item = &'a RunSlot> {
+        self.iter_slots().filter(|slot| slot.key != RunKey::UNNAMED && !slot.membership.get_reports().1.is_empty())
+    }
+
+    fn collect_reports(self, now: Time, create_report: impl Fn(&RunSlot) -> SlotReport) -> SlotReports {
+        let named = self.iter_named_slots().filter_map(|slot| Some((slot.describe_use(now)?, create_report(slot))));
+        SlotReports { named: named.collect(), unnamed: create_report(self.get_unnamed_slot()) }
+    }
+
+    pub fn create_sibling_reports(self, now: Time) -> SlotReports {
+        self.collect_reports(now, |slot| slot.create_report(now))
     }
 
     /// `send_time` is when the relay `peer` sent its last message.
@@ -62,27 +66,27 @@ impl<'a> SlotList<'a> {
         context: &Context,
         peer: usize,
         send_time: Option<Time>,
-    ) -> Vec<SlotReport> {
-        self.iter_reported_slots().map(|slot| slot.create_peer_report(now, context, peer, send_time)).collect()
+    ) -> SlotReports {
+        self.collect_reports(now, |slot| slot.create_peer_report(now, context, peer, send_time))
     }
 
-    /// Returns the reports for a probe to the relay `peer`. If they are too long, successive probes have different ones.
-    pub fn create_probe_reports(self, now: Time, context: &Context, peer: usize, is_full_size: bool) -> Vec<SlotProbe> {
-        let is_needed = |slot: &&RunSlot| slot.key == RunKey::UNNAMED || !slot.is_removable(now);
-        let mut slots = Vec::from_iter(self.iter_reported_slots().filter(is_needed));
-        let first_index = (now - Time(0)).div_duration_f64(Duration::from_millis(1)) as usize % slots.len();
+    /// Returns the report for a probe to the relay `peer`. If it would be too long, successive probes have different slots.
+    pub fn create_probe_report(self, now: Time, context: &Context, peer: usize, is_full_size: bool) -> ProbeReport {
+        let mut slots = Vec::from_iter(self.iter_named_slots().filter(|slot| !slot.is_removable(now)));
+        let first_index = (now - Time(0)).div_duration_f64(Duration::from_millis(1)) as usize % slots.len().max(1);
         slots.rotate_left(first_index);
         let create_report = |slot: &RunSlot| {
             let includes_siblings = slot.job.has_relay_subsets(context.site) && !is_full_size;
-            SlotProbe { key: slot.key, ..slot.membership.create_probe_report(now, context, peer, includes_siblings) }
+            slot.membership.create_probe_report(now, context, peer, includes_siblings)
         };
         let mut length = 0;
-        let has_room = |report: &SlotProbe| {
+        let has_room = |entry: &(RunKey, SlotProbe)| {
             let previous_length = length;
-            length += measure_length(report);
+            length += measure_length(entry);
             previous_length < MAX_PROBE_LENGTH
         };
-        slots.into_iter().map(create_report).take_while(has_room).collect()
+        let named = slots.into_iter().map(|slot| (slot.key, create_report(slot))).take_while(has_room).collect();
+        ProbeReport { unnamed: create_report(self.get_unnamed_slot()), named, ..ProbeReport::default() }
     }
 
     /// Returns whether recent reports have every rank of this site and of `site`, for each run that is in progress.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use farlink_config::{Job, NamedRun};
 
 use crate::relay::RelayEngine;
-use crate::relay::api::{MAX_NAMED_RUN_COUNT, NamedRunStatus, OperatorRequest};
+use crate::relay::api::{MAX_NAMED_RUN_COUNT, OperatorRequest, RunNameStatus};
 use crate::relay::run::slot::{RunSlot, SlotList};
 use crate::wire::handshake::Client;
 use crate::wire::hop::NamedRunUse;
@@ -100,7 +100,7 @@ impl RelayEngine {
         match (run, slot) {
             (Some(run), None) => {
                 let create_refusal = || Refusal::JobMismatch { settings: self.slot.job.list_shared_settings() };
-                let job = self.slot.job.derive_named_job(run).ok_or_else(create_refusal)?;
+                let job = self.slot.job.derive_run_job(Some(&run.name), &run.rank_counts).ok_or_else(create_refusal)?;
                 if access == SlotAccess::Submission {
                     self.check_run_limits(now, &job)?;
                 }
@@ -183,11 +183,16 @@ impl RelayEngine {
         Some(Refusal::JobMismatch { settings: other.job.list_shared_settings() })
     }
 
-    /// Describes the named slots that have been used.
-    pub(crate) fn list_named_runs(&self, now: Time) -> Vec<NamedRunStatus> {
+    /// Omits the slot of a query, which has never been used.
+    pub(crate) fn list_run_names(&self, now: Time) -> Vec<RunNameStatus> {
         let describe_slot = |slot: &RunSlot| {
-            let (run, idle_time) = (slot.job.get_named_run()?, slot.find_idle_time(now)?);
-            Some(NamedRunStatus { run, idle_time, is_active: slot.is_active(now) })
+            let uptime = (slot.key == RunKey::UNNAMED).then(|| now - self.context.start_time);
+            Some(RunNameStatus {
+                name: slot.job.run_name.clone(),
+                rank_counts: slot.job.list_rank_counts(),
+                idle_time: slot.find_idle_time(now).or(uptime)?,
+                is_running: slot.has_open_run(now),
+            })
         };
         self.get_slots().iter_slots().filter_map(describe_slot).collect()
     }

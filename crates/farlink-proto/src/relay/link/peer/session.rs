@@ -6,7 +6,7 @@ use super::copies::ReceivedCopies;
 use super::measure::{DelayFilter, DeliveryFilter, StableDelayFilter, Weight};
 use crate::relay::clock::Clock;
 use crate::time::{PeerClock, Timestamp};
-use crate::wire::hop::{PeerHeartbeat, SlotReport};
+use crate::wire::hop::{PeerHeartbeat, SlotReport, SlotReports};
 use crate::wire::routed::{Route, RunKey};
 use crate::{RankSet, Time};
 
@@ -139,14 +139,15 @@ impl Session {
     }
 
     /// Takes the attached ranks from `reports`, and returns whether they have changed.
-    pub fn record_attachments(&mut self, reports: &[SlotReport]) -> bool {
-        let collect_ranks = |report: &SlotReport| {
+    pub fn record_attachments(&mut self, reports: &SlotReports) -> bool {
+        let collect_ranks = |key, report: &SlotReport| {
             let mut ranks = RankSet::default();
             report.runs.iter().for_each(|run| ranks.insert_all(&run.attached));
             let by_run = report.runs.iter().map(|run| (run.run_id, run.attached.clone())).collect();
-            SlotAttachments { key: report.compute_key(), by_run, ranks }
+            SlotAttachments { key, by_run, ranks }
         };
-        let mut slots = Vec::from_iter(reports.iter().map(collect_ranks));
+        let named = reports.named.iter().map(|(name, report)| collect_ranks(RunKey::new(Some(&name.run)), report));
+        let mut slots = Vec::from_iter(named.chain([collect_ranks(RunKey::UNNAMED, &reports.unnamed)]));
         slots.sort_by_key(|slot| slot.key);
         std::mem::replace(&mut self.slots, slots) != self.slots
     }
