@@ -10,6 +10,7 @@ mod checker;
 mod fault;
 mod fault_entry;
 mod history;
+mod neighbor;
 mod pair_link;
 mod parse;
 mod policer;
@@ -24,6 +25,7 @@ pub use checker::{check_history, compute_min_rate, compute_stall_deadline};
 pub use fault::{Fault, LanEffect, LinkEffect, LinkScope, SensorKind, Target, compute_available_rate};
 pub use fault_entry::{Action, FaultEntry};
 pub use history::{Event, EventKind, FailureCause, FaultRecord, History, Operation, Outcome, ProcessMemory};
+pub use neighbor::{Neighbor, NeighborFault};
 pub use pair_link::{PairExchanges, PairLink};
 pub use policer::Policer;
 pub use report::{

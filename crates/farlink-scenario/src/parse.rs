@@ -130,6 +130,10 @@ impl Scenario {
             let result = pair.validate_sites(self, index).and_then(|()| validate_link(&pair.apply_to(&self.link)));
             result.map_err(|error| error.prepend_key(index).prepend_key("pair_link"))?;
         }
+        for (index, neighbor) in self.neighbors.iter().enumerate() {
+            validate_neighbor(neighbor, self.sites.len())
+                .map_err(|error| error.prepend_key(index).prepend_key("neighbor"))?;
+        }
         if let Some(operations) = &self.operations {
             validate_operations(operations).map_err(|error| error.prepend_key("operations"))?;
         } else {
@@ -184,6 +188,18 @@ fn validate_link(link: &Link) -> Result<(), KeyError> {
     check_range("queue", link.queue, Duration::from_micros(100), Duration::from_secs(10))?;
     check_range("jitter", link.jitter, Duration::ZERO, Duration::from_secs(10))?;
     check_probability("loss", link.loss)
+}
+
+fn validate_neighbor(neighbor: &crate::Neighbor, site_count: usize) -> Result<(), KeyError> {
+    if neighbor.ranks.len() != site_count {
+        return Err(KeyError::new("ranks", format!("has {} values; expected {site_count}", neighbor.ranks.len())));
+    }
+    neighbor.ranks.iter().try_for_each(|rank_count| check_range("ranks", *rank_count, 1, 1000))?;
+    check_time("start", neighbor.start)?;
+    check_range("messages", neighbor.messages, 1, MAX_MESSAGE_COUNT)?;
+    check_range("window", neighbor.window, 1, 10_000)?;
+    check_range("length", neighbor.length, 0, 1 << 30)?;
+    neighbor.length.is_multiple_of(8).then_some(()).ok_or_else(|| KeyError::new("length", "is no multiple of 8 bytes"))
 }
 
 fn validate_operations(mix: &OperationMix) -> Result<(), KeyError> {

@@ -6,10 +6,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use farlink_config::{Address, BitRate, Job};
+use farlink_config::{Address, BitRate, Job, RunName};
 use serde::{Deserialize, Serialize};
 
 use crate::fault_entry::FaultEntry;
+use crate::neighbor::Neighbor;
 use crate::pair_link::PairLink;
 use crate::workload::{Plan, Workload, WorkloadError};
 
@@ -85,6 +86,11 @@ pub struct Scenario {
     pub workload: Workload,
     /// Random operations that replace `workload`. Only the simulator runs them.
     pub operations: Option<OperationMix>,
+    /// The name of the run. The relays' job then has other rank counts. Only the simulator uses it.
+    pub run: Option<RunName>,
+    /// Further runs on the same relays. Only the simulator runs them.
+    #[serde(rename = "neighbor", skip_serializing_if = "Vec::is_empty")]
+    pub neighbors: Vec<Neighbor>,
     /// The faults as written; [`crate::FaultSchedule`] resolves them.
     #[serde(rename = "fault", skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<FaultEntry>,
@@ -228,6 +234,7 @@ impl Scenario {
         (job.relay_memory, job.send_buffer) = (self.relay_memory, self.send_buffer);
         job.deadlock_timeout = self.deadlock_timeout;
         job.receive_buffer = self.receive_buffer;
+        job.run_name = self.run.clone();
         job.compression = self.compression;
         job.compression_history = self.compression_history.map(|size| size.as_u64());
         job.unsupported_calls = self.unsupported_calls;
@@ -357,6 +364,8 @@ impl Default for Scenario {
             pair_links: Vec::new(),
             workload: Workload::default(),
             operations: None,
+            run: None,
+            neighbors: Vec::new(),
             faults: Vec::new(),
         }
     }

@@ -20,6 +20,7 @@ const MAX_REQUEST_COUNT: u32 = 3;
 enum Machine {
     Gateway(usize),
     Node(usize),
+    Neighbor(usize),
 }
 
 /// An ARP entry.
@@ -60,6 +61,7 @@ impl Lans {
             Host::Relay(relay) => Machine::Gateway(relay),
             Host::Rank(rank) | Host::Supervisor(rank) => Machine::Node(self.rank_nodes[rank as usize]),
             Host::Forwarder(node) => Machine::Node(node),
+            Host::Neighbor(index) => Machine::Neighbor(index),
         }
     }
 

@@ -22,6 +22,8 @@ pub enum Host {
     Supervisor(u32),
     /// The forwarder of the node with this index, a part of the process of one of its ranks.
     Forwarder(usize),
+    /// A rank of another run, on a machine of its own.
+    Neighbor(usize),
 }
 
 /// The current state of one direction between two relays.

@@ -255,6 +255,10 @@ impl<E: Engine> Process<E> {
                     debug!("{:.4?} {:?} {socket:?} dials relay {relay} for {lane:?}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }
+                Action::ConnectForwarder { connection, .. } if matches!(self.host, Host::Neighbor(_)) => {
+                    let reason = CloseReason::Transport("a neighbor has no forwarder".to_owned());
+                    self.engine.handle_closed(self.read_clock(environment), connection, reason);
+                }
                 Action::ConnectForwarder { connection, lane, .. } => {
                     let Host::Rank(rank) = self.host else { unreachable!("only a rank dials a forwarder") };
                     let forwarder = Host::Forwarder(environment.transport.links.rank_nodes[rank as usize]);

@@ -214,6 +214,11 @@ impl Recorder {
         self.add_count(name, 1);
     }
 
+    pub fn record_maximum(&mut self, name: &str, value: u64) {
+        let maximum = self.measurements.counters.entry(name.to_owned()).or_default();
+        *maximum = value.max(*maximum);
+    }
+
     pub fn add_count(&mut self, name: &str, count: u64) {
         *self.measurements.counters.entry(name.to_owned()).or_default() += count;
     }

@@ -127,6 +127,9 @@ fn check_support(scenario: &Scenario, options: &RunOptions) -> Result<(), &'stat
             Err("only `farlink sim` stops a clock; use the action `pause`")
         }
         _ if scenario.operations.is_some() => Err("only `farlink sim` runs a scenario with an [operations] table"),
+        _ if scenario.run.is_some() || !scenario.neighbors.is_empty() => {
+            Err("only `farlink sim` runs a scenario with `run` or a [[neighbor]] table")
+        }
         _ if is_big_endian && options.big_endian_command.is_empty() => {
             Err("the scenario has big-endian processes, which need --big-endian-command")
         }

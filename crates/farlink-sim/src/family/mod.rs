@@ -7,6 +7,7 @@ mod black_holes;
 mod builder;
 mod cases;
 mod deadlocks;
+mod ensembles;
 mod fast_links;
 mod large_jobs;
 mod overlaps;
@@ -20,6 +21,7 @@ use self::black_holes::*;
 use self::builder::Builder;
 use self::cases::*;
 use self::deadlocks::*;
+use self::ensembles::*;
 use self::fast_links::*;
 use self::large_jobs::*;
 use self::overlaps::*;
@@ -161,6 +163,18 @@ pub static FAMILIES: &[Family] = &[
     define_family("flood-faults", "The same with the faults of a generated seed", |builder| {
         add_generated_faults(builder, create_flood)
     }),
+    define_family(
+        "ensemble",
+        "Other runs on the relays flood the link, and are killed, paused or revoked",
+        add_failing_neighbors,
+    ),
+    define_family("ensemble-outage", "The same with one outage of almost T", add_outage_beside_neighbors),
+    define_family(
+        "ensemble-restarts",
+        "The same while all relays of both sites restart",
+        add_restarts_beside_neighbors,
+    ),
+    define_family("ensemble-faults", "The same with the faults of a generated seed", add_faults_beside_neighbors),
     define_family("100gbps", "Surface fields through four relays a site at 100 Gbps", add_no_fault_at_100_gbps),
     define_family("100gbps-rare-loss", "The same with a loss of 1e-5", |builder| add_loss_at_100_gbps(builder, 1e-5)),
     define_family("100gbps-loss", "The same with a loss of 1e-3", |builder| add_loss_at_100_gbps(builder, 1e-3)),

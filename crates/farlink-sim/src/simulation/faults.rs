@@ -78,11 +78,12 @@ impl Simulation<'_> {
         (0..self.relays.len()).for_each(|relay| self.reconcile_relay(relay, &faults));
         (0..self.job.get_world_size()).for_each(|rank| self.reconcile_rank(rank, &faults));
         (0..self.forwarders.len()).for_each(|node| self.run_forwarder(node, Trigger::Poll));
+        self.start_neighbors();
         self.coordinate_ranks();
     }
 
     /// Returns whether `time` has come. If not, the processes are reconciled again then.
-    fn poll_deadline(&mut self, time: Duration) -> bool {
+    pub(super) fn poll_deadline(&mut self, time: Duration) -> bool {
         if time > self.environment.now {
             self.reconcile_time = Some(self.reconcile_time.map_or(time, |other| other.min(time)));
         }
@@ -149,8 +150,9 @@ impl Simulation<'_> {
         }
         let process = slot.process.get_or_insert_with(|| {
             environment.transport.start_listening(Host::Relay(relay));
-            let create_engine =
-                |now, incarnation| Demultiplexer::new(RelayEngine::new(now, self.job.clone(), relay, incarnation));
+            let create_engine = |now, incarnation| {
+                Demultiplexer::new(RelayEngine::new(now, self.relay_job.clone(), relay, incarnation))
+            };
             Process::start(environment, Host::Relay(relay), create_engine)
         });
         if was_paused {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod forwarders;
+mod neighbors;
 
 use std::hash::{Hash, Hasher};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -12,6 +13,7 @@ use farlink_config::{ConfigError, Job};
 use farlink_proto::{Demultiplexer, DrainState, RelayEvent};
 use farlink_scenario::{FaultSchedule, LinkKind, Promise, Report, Scenario, Violation, compute_stall_deadline};
 
+use self::neighbors::NeighborRank;
 use crate::application::{Application, Stage};
 use crate::link::Host;
 use crate::process::{Environment, Process, Serialization, Trigger};
@@ -67,9 +69,16 @@ fn create_slots<P>(count: usize) -> Vec<Slot<P>> {
     (0..count).map(|_| Slot { process: None, is_paused: false, needs_start: true }).collect()
 }
 
+/// The relays of a named run have one rank for each site, so that any use of their own rank counts is noticed.
+fn create_relay_job(job: &Job) -> Job {
+    let rank_counts = if job.run_name.is_some() { vec![1; job.sites.len()] } else { job.list_rank_counts() };
+    job.derive_run_job(None, &rank_counts).expect("the scenario is valid")
+}
+
 struct Simulation<'a> {
     scenario: &'a Scenario,
     job: Arc<Job>,
+    relay_job: Arc<Job>,
     program: Arc<Program>,
     environment: Environment,
     recorder: Recorder,
@@ -79,6 +88,7 @@ struct Simulation<'a> {
     supervisors: Vec<Slot<Process<ExitReporter>>>,
     /// Indexed by node.
     forwarders: Vec<Option<forwarders::Forwarder>>,
+    neighbors: Vec<NeighborRank<'a>>,
     /// The next time at which a process starts, an alarm trips or a drain's deadline expires.
     reconcile_time: Option<Duration>,
     sample_time: Duration,
@@ -103,6 +113,8 @@ impl<'a> Simulation<'a> {
             relays: create_slots(job.relays.len()),
             supervisors: create_slots(job.get_world_size() as usize),
             forwarders: scenario.list_node_ranks().iter().map(|_| None).collect(),
+            neighbors: neighbors::create_neighbor_ranks(scenario, &job),
+            relay_job: Arc::new(create_relay_job(&job)),
             job: Arc::new(job),
             program: Arc::new(program),
             reconcile_time: Some(Duration::ZERO),
@@ -173,6 +185,7 @@ impl<'a> Simulation<'a> {
                     }
                 }
             }
+            Host::Neighbor(index) => self.run_neighbor(index, trigger),
             Host::Forwarder(node) => self.run_forwarder(node, trigger),
             Host::Supervisor(rank) => {
                 let Some(process) = self.supervisors[rank as usize].get_running() else { return };
@@ -247,14 +260,19 @@ impl<'a> Simulation<'a> {
         };
         let applications = || self.ranks.iter().filter_map(|slot| slot.process.as_ref());
         let is_joining = applications().any(|application| matches!(application.stage, Stage::Joining { .. }));
-        let timeout = if is_joining { self.scenario.join_timeout } else { Duration::ZERO }
-            + compute_stall_deadline(self.scenario.failure_timeout);
+        let timeout =
+            if is_joining || !self.neighbors.is_empty() { self.scenario.join_timeout } else { Duration::ZERO }
+                + compute_stall_deadline(self.scenario.failure_timeout);
         let is_waiting = has_future_change || applications().any(|application| application.has_future_step(now));
-        self.ranks.iter().all(is_stopped) || (!is_waiting && now > self.recorder.last_activity + timeout + HANG_MARGIN)
+        (self.ranks.iter().all(is_stopped) && self.neighbors.iter().all(NeighborRank::has_ended))
+            || (!is_waiting && now > self.recorder.last_activity + timeout + HANG_MARGIN)
     }
 
     fn create_report(mut self) -> Report {
         (0..self.job.get_world_size()).for_each(|rank| self.stop_rank(rank, false));
+        for rank in self.neighbors.iter().filter(|rank| !rank.has_ended()) {
+            rank.add_count(&mut self.recorder, "hung_ranks", 1);
+        }
         (0..self.relays.len()).for_each(|relay| self.stop_relay(relay));
         let Self { mut recorder, mut environment, schedule, scenario, .. } = self;
         recorder.add_count("network.retransmission_timeouts", environment.transport.timeout_count);
