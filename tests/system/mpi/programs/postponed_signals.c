@@ -1,5 +1,4 @@
 /* Each rank sees only its own signal handlers, and gets the signals that interrupt its MPI calls as it does natively. */
-#include <setjmp.h>
 #include <signal.h>
 
 #include "check.h"
@@ -9,13 +8,12 @@ enum { QUEUED_COUNT = 3 };
 
 static volatile sig_atomic_t call_count, value_count, values[QUEUED_COUNT];
 static __thread int interrupts_write;
-static sigjmp_buf recovery_point;
 
 static void count_call(int signal_number) { call_count++; }
 
 static void record_value(int signal_number, siginfo_t *info, void *context) { values[value_count++] = info->si_value.sival_int; }
 
-static void jump_from_handler(int signal_number) { siglongjmp(recovery_point, 1); }
+static void save_on_signal(int signal_number) { write_checkpoint(); }
 
 static struct sigaction get_action(int signal_number) {
     struct sigaction action;
@@ -37,8 +35,8 @@ static void interrupt_write(void) {
 static void check_actions(void) {
     struct sigaction previous = get_action(SIGUSR2);
     CHECK(previous.sa_handler == count_call && !(previous.sa_flags & SA_SIGINFO));
-    CHECK(signal(SIGUSR2, SIG_IGN) == count_call && signal(SIGUSR2, jump_from_handler) == SIG_IGN);
-    CHECK(sigaction(SIGUSR2, &previous, &previous) == 0 && previous.sa_handler == jump_from_handler);
+    CHECK(signal(SIGUSR2, SIG_IGN) == count_call && signal(SIGUSR2, save_on_signal) == SIG_IGN);
+    CHECK(sigaction(SIGUSR2, &previous, &previous) == 0 && previous.sa_handler == save_on_signal);
     CHECK(raise(SIGUSR2) == 0 && call_count == 1);
     CHECK(sigaction(SIGKILL, &previous, NULL) == -1 && signal(-1, count_call) == SIG_ERR && signal(1000, count_call) == SIG_ERR);
     call_count = 0;
@@ -55,11 +53,11 @@ static void interrupt_send(void) {
     MPI_Send(NULL, 0, MPI_BYTE, 2, 1, MPI_COMM_WORLD);
 }
 
-/* Only the handler ends this probe. */
+/* Rank 3 ends the wait of rank 1 only after the handler has run inside it. */
 static void interrupt_wait(void) {
-    signal(SIGALRM, jump_from_handler);
-    if (!sigsetjmp(recovery_point, 1)) ualarm(100000, 0), MPI_Probe(3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), CHECK(0);
-    CHECK(raise(SIGUSR2) == 0 && call_count == 1);
+    if (rank == 1) signal(SIGALRM, save_on_signal), ualarm(100000, 0), MPI_Recv(NULL, 0, MPI_BYTE, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    while (rank == 3 && access("checkpoint-1", F_OK) != 0) usleep(1000);
+    if (rank == 3) MPI_Send(NULL, 0, MPI_BYTE, 1, 0, MPI_COMM_WORLD);
 }
 
 int main(void) {
@@ -69,7 +67,7 @@ int main(void) {
     check_actions();
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) interrupt_send();
-    if (rank == 1) interrupt_wait();
+    interrupt_wait();
     while (rank == 2 && status.MPI_TAG == 0) MPI_Recv(NULL, 0, MPI_BYTE, 0, MPI_ANY_TAG, MPI_COMM_WORLD, &status);
     MPI_Barrier(MPI_COMM_WORLD);
     return finish_test();
