@@ -32,6 +32,22 @@ Only the chosen design was built. These were rejected by reading them against th
 | A sampling thread for the totals | 100 wake-ups a second in each rank, for figures that are only estimates |
 | Peers and tags of the requests in a Wait | A table entry in each `MPI_Isend` and `MPI_Irecv`. The engines already know their unmatched receives |
 
+## Cost
+
+One rank of Open MPI repeats each call 200,000 times, with `MPI_PROC_NULL` as the peer. The times are the least of five alternating runs of release builds, on reserved cores of a busy
+machine; the slowest runs took up to 40% longer. Instructions are from callgrind. "After" includes the postponing of signals, and the other changes between cc639cc and 4bb3bf73.
+
+| Call | Before, ns | After, ns | Before, instructions | First version | After |
+| --- | --- | --- | --- | --- | --- |
+| Native `MPI_Send` | 10.0 | 11.3 | 133 | 168 | 161 |
+| Native `MPI_Barrier` on `MPI_COMM_SELF` | 64.5 | 50.3 | 306 | 481 | 382 |
+| Spanning `MPI_Comm_rank` | 34.0 | 37.7 | 128 | 238 | 195 |
+| Spanning `MPI_Isend` and `MPI_Wait` | 60.2 | 68.3 | 503 | 710 | 641 |
+| Spanning `MPI_Test` of a pending receive | 294 | 301 | 462 | 569 | 584 |
+
+That is 8 ns for each message, or 0.5% at 620,000 messages a second in one rank. The first version found the record by its pthread key, and ran the handler in the closure of
+`LocalKey::with`. Two or three calls of `__tls_get_addr` remain in each MPI call, because stable Rust cannot select the initial-exec model. The barrier takes one lock fewer.
+
 ## What went wrong
 
 - The first tests cut the link 5 s after the join. With 20 jobs on four cores, the cut preceded the programs' `MPI_Comm_split`. Their failure now follows the program's progress.

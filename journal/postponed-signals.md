@@ -21,7 +21,7 @@ library, or yields or sleeps in a wait. The same thread thus runs the handler, a
 ## Result
 
 A rank sends without a pause, and one `SIGALRM` runs a handler of 5 s at a `failure_timeout` of 1 s: 12 of 12 jobs succeed. The tests that showed an unreachable rank and a lost
-code of an abort are inverted.
+code of an abort are inverted. The [cost](checkpoint-timeout.md#cost) is part of that of the tracking.
 
 ## Limits
 
