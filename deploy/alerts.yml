@@ -1,14 +1,15 @@
 # Example Prometheus alert rules. They assume a scrape job named "farlink" with one target for each relay.
+# An alert about a run that has a name carries it in the label "run".
 groups:
   - name: farlink
     rules:
       - alert: FarlinkRunFailed
-        expr: max(farlink_verdicts) > 0
+        expr: max by (run) (farlink_verdicts) > 0
         labels: { severity: critical }
         annotations:
           summary: The run has a permanent failure. `farlink status` names the cause.
       - alert: FarlinkDeadlock
-        expr: max(farlink_deadlock_seconds) > 0
+        expr: max by (run) (farlink_deadlock_seconds) > 0
         labels: { severity: critical }
         annotations:
           summary: Every rank is blocked, and no message is in flight. `farlink status --ranks` shows who waits for whom.
@@ -24,7 +25,7 @@ groups:
         annotations:
           summary: The link from {{ $labels.local_site }} to {{ $labels.site }} has been down for {{ $value | humanizePercentage }} of failure_timeout.
       - alert: FarlinkLocalStall
-        expr: max(farlink_local_stall_seconds / farlink_failure_timeout_seconds) > 0.05
+        expr: max by (run) (farlink_local_stall_seconds / ignoring(run) group_left farlink_failure_timeout_seconds) > 0.05
         labels: { severity: critical }
         annotations:
           summary: Messages between two ranks of one site wait. `farlink status` names the ranks.
@@ -33,12 +34,13 @@ groups:
         # has lost its LAN, the ranks that other relays reach seem to have ended.
         expr: >
           (
-            max(
+            max by (run) (
               farlink_start_failed
               and on (instance) (farlink_peer_up == 1)
-              and on (instance) (farlink_reachable_ranks > bool 0) == scalar(max(farlink_reachable_ranks) > bool 0)
+              and on (instance, run)
+                (farlink_reachable_ranks > bool 0) == on (run) group_left () (max by (run) (farlink_reachable_ranks) > bool 0)
             )
-            or min(farlink_start_failed)
+            or min by (run) (farlink_start_failed)
           ) > 0
         labels: { severity: critical }
         annotations:
@@ -47,8 +49,8 @@ groups:
         # A relay that hears no peer may know only an earlier run.
         expr: >
           (
-            min(farlink_silent_ranks and on (instance) (farlink_run_known == 1) and on (instance) (farlink_peer_up == 1))
-            or min(farlink_silent_ranks and on (instance) (farlink_run_known == 1))
+            min by (run) (farlink_silent_ranks and on (instance, run) (farlink_run_known == 1) and on (instance) (farlink_peer_up == 1))
+            or min by (run) (farlink_silent_ranks and on (instance, run) (farlink_run_known == 1))
           ) > 0
         for: 30s
         labels: { severity: critical }
@@ -56,7 +58,7 @@ groups:
           summary: No relay hears {{ $value }} ranks.
       - alert: FarlinkRanksUnrouted
         # Each relay has the whole route table, unless a cut hides some relays from it.
-        expr: max(farlink_unrouted_ranks) > 0
+        expr: max by (run) (farlink_unrouted_ranks) > 0
         for: 30s
         labels: { severity: critical }
         annotations:

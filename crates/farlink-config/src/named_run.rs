@@ -18,6 +18,12 @@ pub const RUN_VARIABLE: &str = "FARLINK_RUN";
 pub struct RunName(String);
 
 impl RunName {
+    /// Parses the environment `variable`, if it is set.
+    pub fn read_variable(variable: &str) -> Result<Option<Self>, ConfigError> {
+        let name = crate::parse_variable::<String>(variable)?.map(Self::try_from).transpose();
+        name.map_err(|error| ConfigError::new(format!("{variable}: {error}")))
+    }
+
     /// Returns the name.
     pub fn as_str(&self) -> &str {
         &self.0

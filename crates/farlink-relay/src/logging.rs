@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use farlink_config::{Job, RunLabel, RunName, Secret};
-use farlink_proto::{RankSet, RelayEvent, RunStatus, RunTotals};
+use farlink_proto::{RankSet, RelayEvent, RelayStatus, RunStatus, RunTotals};
 
 use crate::health::{FunctionHealth, Surveyor, WaitHealth};
 
@@ -59,7 +59,7 @@ fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
 /// Logs the totals of this site once for each run, when the run has ended.
 #[derive(Debug)]
 pub(crate) struct SummaryLogger {
-    /// Asks the relays of this site.
+    /// Asks the relays of this site, with the job of the run that is being logged.
     surveyor: Surveyor,
     logged_run_ids: Vec<u64>,
 }
@@ -84,7 +84,7 @@ impl SummaryLogger {
         let waits = WaitHealth::summarize_run(job, &run.waits, &[]);
         if !waits.delays.is_empty() {
             let causes = Vec::from_iter(waits.delays.iter().map(|delay| &*delay.message)).join(". ");
-            tracing::info!(label, causes, "why the run's ranks waited");
+            tracing::info!(run = self.get_run_name(), label, causes, "why the run's ranks waited");
         }
         let own_functions = waits.functions.iter().filter(|entry| job.find_site(&entry.site) == self.surveyor.site);
         let describe_function = |FunctionHealth { function, total, .. }: &FunctionHealth| {
@@ -92,13 +92,31 @@ impl SummaryLogger {
         };
         let calls = Vec::from_iter(own_functions.map(describe_function)).join("; ");
         if !calls.is_empty() {
-            tracing::info!(label, calls, "the most calls and waiting time of a rank on communicators that span sites");
+            tracing::info!(
+                run = self.get_run_name(),
+                label,
+                calls,
+                "the most calls and waiting time of a rank on communicators that span sites"
+            );
         }
     }
 
-    pub(crate) fn log_ended_runs(&mut self, runs: &[RunStatus]) {
+    /// `statuses` has the job and the status of each run name.
+    pub(crate) fn log_ended_runs(&mut self, statuses: &[(Arc<Job>, RelayStatus)]) {
+        let runs = || statuses.iter().flat_map(|(_, status)| &status.runs);
+        self.logged_run_ids.retain(|run_id| runs().any(|run| run.run_id == *run_id));
+        for (job, status) in statuses {
+            self.surveyor.job = job.clone();
+            self.log_runs_of_job(&status.runs);
+        }
+    }
+
+    fn get_run_name(&self) -> Option<&str> {
+        self.surveyor.job.run_name.as_ref().map(RunName::as_str)
+    }
+
+    fn log_runs_of_job(&mut self, runs: &[RunStatus]) {
         let world = RankSet::from(0..self.surveyor.job.get_world_size());
-        self.logged_run_ids.retain(|run_id| runs.iter().any(|run| run.run_id == *run_id));
         for run in runs.iter().filter(|run| run.heard.is_empty()) {
             let has_failed = !run.run_log.failures.is_empty();
             let has_ended = has_failed || run.run_log.settled.contains_all(&world);
@@ -108,6 +126,7 @@ impl SummaryLogger {
             self.logged_run_ids.push(run.run_id);
             let totals = self.complete_totals(run.run_id, totals);
             tracing::info!(
+                run = self.get_run_name(),
                 label = run.label.as_ref().map(RunLabel::as_str),
                 outcome = if has_failed { "failed" } else { "finished" },
                 elapsed_seconds = totals.elapsed_milliseconds as f64 / 1e3,

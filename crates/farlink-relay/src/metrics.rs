@@ -30,8 +30,8 @@ const MAX_CLIENT_COUNT: usize = 16;
 /// Everything that one scrape reports.
 #[derive(Debug)]
 pub(crate) struct Snapshot {
-    pub job: Arc<Job>,
-    pub status: RelayStatus,
+    /// For each run name. The first is that of the runs without a name, and has the relay's own job.
+    pub statuses: Vec<(Arc<Job>, RelayStatus)>,
     pub accept_statistics: AcceptStatistics,
     /// The name, level and current reading of each sensor.
     pub sensors: Vec<(String, AlarmLevel, Option<f64>)>,
@@ -87,13 +87,14 @@ impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_counters(&mut encoder)?;
         self.encode_gauges(&mut encoder)?;
+        self.encode_run_gauges(&mut encoder)?;
         self.encode_families(&mut encoder)
     }
 }
 
 impl Snapshot {
     fn encode_counters(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let (engine, accept) = (&self.status.statistics, &self.accept_statistics);
+        let (engine, accept) = (&self.statuses[0].1.statistics, &self.accept_statistics);
         for (name, help, value) in [
             ("outbound_bytes", "Bulk bytes forwarded to other sites.", engine.outbound_bytes),
             ("saved_bytes", "Bytes that compression removed from outbound frames.", engine.saved_bytes),
@@ -116,17 +117,7 @@ impl Snapshot {
     }
 
     fn encode_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let Self { job, status, .. } = self;
-        let run = crate::health::find_latest_run(status.runs.iter());
-        let silent_rank_count = run.map_or(0, |run| crate::health::find_silent_ranks(job, run).count_ranks());
-        let answers: Vec<_> =
-            (0..job.relays.len()).map(|relay| (relay == status.relay).then(|| Ok(status.clone()))).collect();
-        let health = JobHealth::evaluate_answers(job, &answers);
-        let has_start_failed = health.ranks.has_start_failed;
-        let path_findings = health.findings.iter().filter(|finding| finding.subject == Subject::Path);
-        let has_route_table = health.has_route_table;
-        let local_stall_seconds = status.stalls.iter().map(|stall| stall.duration.as_secs()).max().unwrap_or(0);
-        let count_ranks = |ranks: &RankSet| Some(ranks.count_ranks() as u64);
+        let (job, status) = &self.statuses[0];
         for (name, help, value) in [
             ("uptime_seconds", "Time since the relay started.", Some(status.uptime.as_secs())),
             ("draining", "1 while draining or drained.", Some((status.drain_state != DrainState::Serving).into())),
@@ -138,29 +129,6 @@ impl Snapshot {
             ("held_bytes", "Payload that the relay holds.", Some(status.statistics.held_bytes)),
             ("resident_bytes", "Resident set size.", memory::measure_resident_bytes().ok()),
             ("socket_bytes", "Kernel memory in socket queues.", memory::measure_socket_bytes().ok()),
-            ("reachable_ranks", "Ranks of all sites that the relay reaches.", count_ranks(&status.reachable)),
-            ("silent_ranks", "Unfinished ranks of the latest run that are not heard.", Some(silent_rank_count as u64)),
-            ("run_known", "1 if the relay knows of a run.", Some(run.is_some().into())),
-            (
-                "route_table_complete",
-                "1 if every relay that is heard has tested its routes.",
-                Some(has_route_table.into()),
-            ),
-            ("unrouted_ranks", "Ranks whose payload has no route to some rank.", count_ranks(&health.ranks.unrouted)),
-            (
-                "faulty_paths",
-                "Paths that are lost, missing or need small segments.",
-                Some(path_findings.count() as u64),
-            ),
-            ("local_stall_seconds", "Longest wait of messages between ranks of this site.", Some(local_stall_seconds)),
-            (
-                "message_age_seconds",
-                "Time since a message of the running program passed between sites.",
-                health.waits.message_age_seconds,
-            ),
-            ("deadlock_seconds", "Duration of the run's deadlock, or 0.", health.waits.deadlock_seconds.or(Some(0))),
-            ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.run_log.failures.len() as u64))),
-            ("start_failed", "1 if ranks ended before they joined.", Some(has_start_failed.into())),
             ("failure_timeout_seconds", "The job's failure_timeout.", Some(job.failure_timeout.as_secs())),
         ] {
             if let Some(value) = value {
@@ -175,8 +143,30 @@ impl Snapshot {
         Ok(())
     }
 
+    /// The series of a named run have the label `run`.
+    fn encode_run_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let runs = Vec::from_iter(self.statuses.iter().map(|(job, status)| (job, list_run_gauges(job, status))));
+        for (index, (name, help, _)) in runs[0].1.iter().enumerate() {
+            let mut values = runs.iter().filter_map(|(job, gauges)| Some((job, gauges[index].2?))).peekable();
+            if values.peek().is_none() {
+                continue;
+            }
+            let mut encoder = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            let (unnamed, named): (Vec<_>, Vec<_>) = values.partition(|(job, _)| job.run_name.is_none());
+            for (job, value) in named {
+                let labels = Vec::from_iter(job.run_name.iter().map(|name| ("run", name.as_str())));
+                ConstGauge::new(value as f64).encode(encoder.encode_family(&labels)?)?;
+            }
+            // An empty set of labels would be written as `{}`.
+            if let Some((_, value)) = unnamed.first() {
+                ConstGauge::new(*value as f64).encode(encoder)?;
+            }
+        }
+        Ok(())
+    }
+
     fn encode_families(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let Self { job, status, sensors, .. } = self;
+        let ((job, status), sensors) = (&self.statuses[0], &self.sensors);
         let local_site = Some(&*job.sites[job.relays[status.relay].site].name);
         let peers: Vec<_> = status.peers.iter().map(|peer| (&*job.relays[peer.relay].name, peer)).collect();
         let mut family = Family { encoder, local_site: None, label: "peer", members: &peers };
@@ -213,6 +203,37 @@ impl Snapshot {
             Some(f64::from(*level as u8))
         })
     }
+}
+
+/// Returns the name, the help and the value of each gauge about the runs of `job`.
+fn list_run_gauges(job: &Job, status: &RelayStatus) -> Vec<(&'static str, &'static str, Option<u64>)> {
+    let run = crate::health::find_latest_run(status.runs.iter());
+    let silent_rank_count = run.map_or(0, |run| crate::health::find_silent_ranks(job, run).count_ranks());
+    let answers: Vec<_> =
+        (0..job.relays.len()).map(|relay| (relay == status.relay).then(|| Ok(status.clone()))).collect();
+    let health = JobHealth::evaluate_answers(job, &answers);
+    let has_start_failed = health.ranks.has_start_failed;
+    let path_findings = health.findings.iter().filter(|finding| finding.subject == Subject::Path);
+    let has_route_table = health.has_route_table;
+    let local_stall_seconds = status.stalls.iter().map(|stall| stall.duration.as_secs()).max().unwrap_or(0);
+    let count_ranks = |ranks: &RankSet| Some(ranks.count_ranks() as u64);
+    vec![
+        ("reachable_ranks", "Ranks of all sites that the relay reaches.", count_ranks(&status.reachable)),
+        ("silent_ranks", "Unfinished ranks of the latest run that are not heard.", Some(silent_rank_count as u64)),
+        ("run_known", "1 if the relay knows of a run.", Some(run.is_some().into())),
+        ("route_table_complete", "1 if every relay that is heard has tested its routes.", Some(has_route_table.into())),
+        ("unrouted_ranks", "Ranks whose payload has no route to some rank.", count_ranks(&health.ranks.unrouted)),
+        ("faulty_paths", "Paths that are lost, missing or need small segments.", Some(path_findings.count() as u64)),
+        ("local_stall_seconds", "Longest wait of messages between ranks of this site.", Some(local_stall_seconds)),
+        (
+            "message_age_seconds",
+            "Time since a message of the running program passed between sites.",
+            health.waits.message_age_seconds,
+        ),
+        ("deadlock_seconds", "Duration of the run's deadlock, or 0.", health.waits.deadlock_seconds.or(Some(0))),
+        ("verdicts", "Failures of the latest run.", Some(run.map_or(0, |run| run.run_log.failures.len() as u64))),
+        ("start_failed", "1 if ranks ended before they joined.", Some(has_start_failed.into())),
+    ]
 }
 
 /// Gauges with a label for each member. The job file restricts names to characters that need no escaping.

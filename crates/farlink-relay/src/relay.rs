@@ -67,7 +67,6 @@ struct Health {
 
 /// A running relay. Dropping it closes its connections without a drain.
 pub struct Relay {
-    job: Arc<Job>,
     driver: Driver<CorruptibleEngine>,
     health: Mutex<Health>,
     statistics_file: Mutex<Option<File>>,
@@ -105,7 +104,7 @@ impl Relay {
         let sensors = job.sensors.iter().filter(|sensor| sensor.applies_to_relay(&settings.name));
         let states = sensors.clone().map(|sensor| SensorState::new(sensor.clone(), Instant::now())).collect();
         let health = Mutex::new(Health { sensors: states, host_name_reason: None, stop_reason: None });
-        let relay = Arc::new(Self { job: job.clone(), driver, health, statistics_file });
+        let relay = Arc::new(Self { driver, health, statistics_file });
 
         for (sensor_index, sensor) in sensors.cloned().enumerate() {
             relay.spawn_periodic_task("farlink-sensor", sensor.interval, move |relay| {
@@ -223,16 +222,11 @@ impl Relay {
             (state.sensor.name.clone(), state.level, state.get_result(Instant::now()).and_then(Result::ok))
         };
         let sensors = self.health.lock().sensors.iter().map(summarize_sensor).collect();
-        let status = self.driver.with_engine(|inner, now| {
+        let statuses = self.driver.with_engine(|inner, now| {
             inner.engine.monitor_routes(now);
-            inner.engine.get_status(now)
+            inner.engine.list_statuses(now)
         });
-        metrics::Snapshot {
-            job: self.job.clone(),
-            status,
-            accept_statistics: self.driver.get_accept_statistics(),
-            sensors,
-        }
+        metrics::Snapshot { statuses, accept_statistics: self.driver.get_accept_statistics(), sensors }
     }
 
     /// Publishes sensors whose thread is blocked and failed authentications, and logs suppressed lines and ended runs.
@@ -256,8 +250,7 @@ impl Relay {
                 let description = format!("from {address}, which has another secret");
                 relay.driver.with_engine(|inner, now| inner.engine.record_refusal(now, description));
             }
-            let status = relay.driver.with_engine(|inner, now| inner.engine.get_status(now));
-            summary_logger.log_ended_runs(&status.runs);
+            summary_logger.log_ended_runs(&relay.driver.with_engine(|inner, now| inner.engine.list_statuses(now)));
             Some(())
         })
     }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::{env, io};
 
 use farlink_codec::compute_crc;
-use farlink_config::{ConfigError, Job, RankEnvironment, RunLabel, Secret};
+use farlink_config::{ConfigError, Job, RUN_VARIABLE, RankEnvironment, RunLabel, RunName, Secret};
 use farlink_proto::{JoinError, RankLaunch, Time};
 
 /// The parameters of [`Endpoint::join`](crate::Endpoint::join).
 #[derive(Clone, Debug)]
 pub struct JoinOptions {
-    /// The job.
+    /// The job. The default of its `run_name` is `FARLINK_RUN`, which `farlink exec --run` sets.
     pub job: Arc<Job>,
     /// The job's secret.
     pub secret: Secret,
@@ -65,6 +65,16 @@ impl JoinOptions {
             local_interface: env::var_os("FARLINK_LOCAL_INTERFACE").map(|name| name.to_string_lossy().into_owned()),
             ..Self::new(Arc::new(job), secret, rank)
         })
+    }
+
+    /// Gives a job without a `run_name` that of the environment.
+    pub fn apply_run_variable(mut self) -> Result<Self, ConfigError> {
+        if self.job.run_name.is_none()
+            && let Some(name) = RunName::read_variable(RUN_VARIABLE)?
+        {
+            Arc::make_mut(&mut self.job).run_name = Some(name);
+        }
+        Ok(self)
     }
 
     /// Returns the label and the start time of this rank. Call it before the join marker is removed.

@@ -75,6 +75,7 @@ pub struct Endpoint {
 impl Endpoint {
     /// Blocks until every rank of the job has joined, for at most the job's `join_timeout`.
     pub fn join(options: JoinOptions) -> Result<Self, StartError> {
+        let options = options.apply_run_variable()?;
         let (job, rank) = (options.job.clone(), options.rank);
         if rank >= job.get_world_size() {
             let message = format!("rank {rank} is out of range: the job has {} ranks", job.get_world_size());

@@ -46,7 +46,7 @@ pub use communicator::Communicator;
 pub use element::Element;
 pub use error::{Error, Result};
 pub use farlink_codec::{Layout, LayoutError};
-pub use farlink_config::{Job, RunLabel, Secret};
+pub use farlink_config::{Job, RunLabel, RunName, Secret};
 pub use farlink_derive::Element;
 pub use farlink_proto::{Cause, RankStatistics};
 pub use farlink_runtime::{JoinOptions, StartError};

@@ -167,6 +167,45 @@ each_rank_gets_each_signal_once() {
   wait_for_output '^4$' grep -c 'got signal 10' ranks.log
 }
 
+# Starts both launches of the run $1, whose sites have $2 ranks each.
+start_member() {
+  mkdir "$1"
+  cp "$examples"/*.sh coupled_model job.secret "$1"
+  sed "s/^ranks = .*/ranks = $2/" job.toml > "$1/job.toml"
+  sed "s/-n 2/-n $2/" run_ranks > "$1/run_ranks"
+  local site
+  for site in ocean atmosphere; do
+    env -C "$1" farlink launch --run "$1" --site $site --json --list-checkpoints ./list_checkpoints.sh -- sh -c \
+      'env -u FARLINK_RUN sh run_ranks farlink exec -- ./coupled_model "$FARLINK_SITE" "100000000$0" >&2' "$2" \
+      > "$1-$site.json" 2> "$1-$site.log" &
+    launch_pids[$1-$site]=$!
+  done
+}
+
+campaigns_of_an_ensemble_share_the_relays() {
+  mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
+  start_member first 1
+  start_member second 3
+  wait_for_output '^atmosphere has written checkpoint' cat first-atmosphere.log
+  wait_for_output '^atmosphere has written checkpoint' cat second-atmosphere.log
+  wait_for_output '^second +3 \+ 3 +HEALTHY: running, 6 of 6 ranks' farlink status
+  expect_status 1 farlink signal
+  expect_output 'run selects one of first, second$'
+  kill -KILL "$(pgrep --newest --full '^./coupled_model ocean 1000000003')"
+  wait_for_output 'attempt 2 starts' cat second-atmosphere.log
+  wait_for_output '^HEALTHY: running, 6 of 6 ranks' farlink status --run second
+  wait_for_output 'signal 10 to the 2 ranks' farlink signal --run first
+  expect_outcome first-ocean 7 '"attempts":\[\{"attempt":1,[^}]*\}\]'
+  expect_outcome first-atmosphere 7 '"outcome":"signaled"'
+  test -s first/*@first.ocean.campaign
+  wait_for_output 'signal 10 to the 6 ranks' farlink signal --run second
+  expect_outcome second-ocean 7 '"attempt":2'
+  expect_outcome second-atmosphere 7 '"attempt":2'
+  wait_for_output 'the run ended run="first" .*outcome="finished"' cat ocean-1.log
+  expect_status 2 env OMPI_FARLINK_LABEL=1 OMPI_FARLINK_RUN=first farlink exec --run third --site ocean -n 2 true
+  expect_output 'run differs from that of `farlink launch`'
+}
+
 abort_ends_the_campaign() {
   start_model
   # The model aborts when it cannot write a checkpoint.

@@ -11,6 +11,7 @@ test_cases!(
     failed_start_ends_the_other_command_and_is_repeated,
     signal_reaches_every_rank_and_the_next_launch_resumes,
     each_rank_gets_each_signal_once,
+    campaigns_of_an_ensemble_share_the_relays,
     abort_ends_the_campaign,
     killed_launch_ends_its_ranks_and_its_successor_continues,
     unreachable_node_neither_delays_nor_disturbs_the_next_attempt,

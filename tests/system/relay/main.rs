@@ -12,6 +12,7 @@ mod known_issues_operator;
 mod known_issues_scripts;
 mod labels;
 mod missed_runs;
+mod named_runs;
 mod operator;
 mod probes;
 mod ranks;

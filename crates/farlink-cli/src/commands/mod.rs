@@ -14,6 +14,7 @@ mod operator;
 mod rank;
 mod relay;
 mod run;
+mod run_name;
 #[allow(unsafe_code)]
 mod signals;
 mod sim;

@@ -9,6 +9,7 @@ mod route_findings;
 #[cfg(test)]
 mod route_tests;
 mod routes;
+mod run_names;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ pub use limit::LinkLimit;
 pub use report::{Condition, Finding, JobHealth, LinkHealth, RankHealth, RelayHealth, SiteTotals, Subject};
 use route_findings::{PAYLOAD_LOSS, WAN_ADVICE};
 use routes::{RouteTable, find_attached_ranks};
+pub use run_names::{NamedRunHealth, is_run_of_job, list_run_names};
 use survey::describe_dial_error;
 pub use survey::{Answer, RequestError, Surveyor};
 pub use transport::TransportHealth;
@@ -93,7 +95,19 @@ impl JobHealth {
                 )
             }
         };
-        Self { condition, summary, findings, has_route_table, runs, ranks, relays, links, totals, waits }
+        Self {
+            condition,
+            summary,
+            findings,
+            has_route_table,
+            runs,
+            ranks,
+            relays,
+            links,
+            totals,
+            named_runs: Vec::new(),
+            waits,
+        }
     }
 
     /// Adds a finding that the relays' answers do not show.

@@ -138,6 +138,8 @@ pub struct JobHealth {
     pub links: Vec<LinkHealth>,
     /// The totals of the sites that have a relay that answered.
     pub totals: Vec<SiteTotals>,
+    /// The runs with a name, unless the report is about one of them.
+    pub named_runs: Vec<super::NamedRunHealth>,
     /// Who waits for whom.
     pub waits: super::WaitHealth,
 }

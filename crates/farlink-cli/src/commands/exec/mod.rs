@@ -29,7 +29,9 @@ use farlink_config::preload::{
     JOIN_MARKER_VARIABLE, JoinStage, LAUNCH_TIME_VARIABLE, find_finalized_process, get_lock_path,
     list_guarded_variables, read_join_marker,
 };
-use farlink_config::{ConfigError, Job, LABEL_VARIABLE, RankEnvironment, RunLabel, Secret, print_diagnostic};
+use farlink_config::{
+    ConfigError, Job, LABEL_VARIABLE, RUN_VARIABLE, RankEnvironment, RunLabel, Secret, print_diagnostic,
+};
 use farlink_proto::OperatorRequest;
 use tempfile::TempPath;
 
@@ -38,6 +40,7 @@ use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
 use self::supervisor::Supervisor;
 use super::attempt_lock::acquire_attempt_lock;
+use super::run_name::{RunArgument, find_launch_run};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -69,6 +72,8 @@ pub struct Arguments {
     /// The site that the ranks belong to
     #[arg(long, env = "FARLINK_SITE")]
     site: String,
+    #[command(flatten)]
+    run: RunArgument,
     /// Join only submissions with the same label, such as the restart step; without one, another site's failed start fails this one
     #[arg(long, value_name = "TEXT", env = LABEL_VARIABLE)]
     label: Option<OsString>,
@@ -94,7 +99,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let (start_time, supervisor_id) = (farlink_net::read_clock(), rand::random());
     // The path is absolute because the program may change its directory before it joins.
     let config = path::absolute(&arguments.config)?;
-    let job = Job::load(&config)?;
+    let job = arguments.run.load_job(&config)?;
     let secret = Secret::load(&job.secret_file)?;
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let reporter = &ExitReporter::new(&job, &secret, site);
@@ -104,6 +109,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let launch = label.and_then(|label| {
         identity.label = label;
         check_attempt_label(label_text.as_deref())?;
+        check_attempt_run(&job)?;
         launcher::plan_launch(&job.sites[site], arguments.rank_count)
     });
     let launch = launch.inspect_err(|error| {
@@ -152,6 +158,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         let marker = library::create_join_marker(&library_path)?;
         command.envs(list_guarded_variables()).env(JOIN_MARKER_VARIABLE, marker.path());
         command.envs(identity.label.as_ref().map(|label| (LABEL_VARIABLE, label.as_str())));
+        command.envs(job.run_name.as_ref().map(|name| (RUN_VARIABLE, name.as_str())));
         // A launcher may have passed on only the label, and this rank would then start from another checkpoint.
         command.envs(attempt.iter().flat_map(Attempt::list_variables));
         command.env(LAUNCH_TIME_VARIABLE, start_time.0.to_string());
@@ -258,6 +265,14 @@ fn check_attempt_label(label: Option<&OsStr>) -> Result<(), ConfigError> {
         }
         _ => Ok(()),
     }
+}
+
+/// Refuses a run name other than that of `farlink launch`, which would neither see nor signal these ranks.
+fn check_attempt_run(job: &Job) -> Result<(), ConfigError> {
+    if env::var_os(FORWARDED_LABEL_VARIABLE).is_some() && job.run_name != find_launch_run()? {
+        return Err(ConfigError::new("--run differs from that of `farlink launch`; give both commands the same name"));
+    }
+    Ok(())
 }
 
 /// Returns the limits that can end a program with `signal`.

@@ -22,6 +22,7 @@ use super::relays::RelayClients;
 use super::summary::AttemptSummary;
 use crate::commands::attempt_lock::is_attempt_locked;
 use crate::commands::operator::escape_controls;
+use crate::commands::run_name::export_launch_run;
 
 /// The longest delay until the exit of a child or a signal is noticed.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -173,6 +174,7 @@ impl<'a> Driver<'a> {
     fn create_command(&self, program: impl AsRef<OsStr>, attempt: Option<Attempt>) -> Command {
         let mut command = Command::new(program);
         command.env("FARLINK_CONFIG", &self.arguments.config).env("FARLINK_SITE", &self.arguments.site);
+        export_launch_run(&mut command, &self.job);
         if let Some(attempt) = attempt {
             command.envs(attempt.list_variables());
             let label = attempt.create_label();

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use farlink_campaign::{Outcome, OutcomeKind, Settings};
-use farlink_config::{Job, Secret, parse_signal, print_diagnostic};
+use farlink_config::{Secret, parse_signal, print_diagnostic};
 use nix::sys::signal::SigSet;
 
 use self::driver::Driver;
@@ -25,6 +25,7 @@ use self::summary::Summary;
 use super::allocation::{find_time_left, parse_deadline};
 use super::operator::escape_controls;
 use super::relay::parse_interval;
+use super::run_name::RunArgument;
 
 /// The longest default of `--restart-timeout`. A site holds its nodes for that time.
 const DEFAULT_RESTART_TIMEOUT: Duration = Duration::from_hours(1);
@@ -36,6 +37,7 @@ Examples:
 
 Run it once for each site. Before each attempt, the sites agree on the greatest checkpoint that all have from one
 attempt. The command gets FARLINK_CHECKPOINT, FARLINK_ATTEMPT and FARLINK_LABEL; the label must reach every rank.
+With --run it also gets FARLINK_RUN; if the launcher drops that, give `farlink exec` the same --run.
 
 Exit status:
    0  finished at every site              6  no common checkpoint, a failed listing, or no label
@@ -55,6 +57,8 @@ pub struct Arguments {
     /// The site that the command starts
     #[arg(long, env = "FARLINK_SITE")]
     site: String,
+    #[command(flatten)]
+    run: RunArgument,
     /// A shell command that prints one number a line for each complete checkpoint; 0 is the initial state
     #[arg(long, value_name = "COMMAND", default_value = "echo 0")]
     list_checkpoints: OsString,
@@ -63,7 +67,7 @@ pub struct Arguments {
     // has left at one site is never used again. See `journal/campaigns.md`.
     #[arg(long, value_name = "COMMAND")]
     discard_checkpoints: Option<OsString>,
-    /// The file that records which attempt wrote which checkpoint [default: JOB.SITE.campaign beside the job file]
+    /// The file that records which attempt wrote which checkpoint [default: JOB.SITE.campaign or JOB@RUN.SITE.campaign beside the job file]
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
     /// The most attempts of this launch
@@ -102,10 +106,12 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     // The parent may have blocked the signals that cancel the launch.
     SigSet::empty().thread_set_mask()?;
     arguments.config = path::absolute(&arguments.config)?;
-    let job = Arc::new(Job::load(&arguments.config)?);
+    let job = Arc::new(arguments.run.load_job(&arguments.config)?);
     let secret = Secret::load(&job.secret_file)?;
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&arguments.config))?;
-    let default_path = arguments.config.with_file_name(format!("{}.{}.campaign", job.name, arguments.site));
+    // No name has an `@`, so the records of two runs or sites never have one path.
+    let run_suffix = job.run_name.as_ref().map_or_else(String::new, |name| format!("@{name}"));
+    let default_path = arguments.config.with_file_name(format!("{}{run_suffix}.{}.campaign", job.name, arguments.site));
     let record_path = path::absolute(arguments.record.as_ref().unwrap_or(&default_path))?;
     let Some(record) = CampaignRecord::lock_record(record_path.clone(), &arguments.site)? else {
         let message = format!(

@@ -5,8 +5,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use farlink_config::Job;
 use farlink_proto::{DrainState, OperatorRequest};
-use farlink_relay::health::find_dependent_ranks;
+use farlink_relay::health::{Surveyor, find_dependent_ranks, is_run_of_job, list_run_names};
 
 use super::{ConnectionArguments, escape_controls, parse_interval};
 
@@ -63,9 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 return Ok(ExitCode::SUCCESS);
             }
             // Between two exchanges, even the only route holds nothing.
-            let ranks = find_dependent_ranks(&surveyor.job, relay, &surveyor.test_routes());
-            if !ranks.is_empty() {
-                let ranks = ranks.describe_by_site(&surveyor.job);
+            if let Some(ranks) = describe_dependent_ranks(&surveyor, relay) {
                 std::thread::sleep(RETEST_INTERVAL.min(deadline.saturating_duration_since(Instant::now())));
                 format!(
                     "it is the only known route for {ranks}, which its stop cuts off; `farlink status` names the faulty paths"
@@ -87,4 +86,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     writeln!(io::stdout(), "Relay {name} is drained. It can stop without a resend; --resume returns it to service.")?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Tests the routes, and describes the ranks of the first run that has no route without `relay`.
+fn describe_dependent_ranks(surveyor: &Surveyor, relay: usize) -> Option<String> {
+    let describe_ranks = |job: &Job, answers: &[_]| {
+        let ranks = find_dependent_ranks(job, relay, answers);
+        let run = job.run_name.as_ref().map_or_else(String::new, |name| format!(" in run {name}"));
+        (!ranks.is_empty()).then(|| ranks.describe_by_site(job) + &run)
+    };
+    let answers = surveyor.test_routes();
+    describe_ranks(&surveyor.job, &answers).or_else(|| {
+        let other_runs = list_run_names(&answers).into_iter().filter(|run| !is_run_of_job(run, &surveyor.job));
+        let mut surveyors = other_runs.filter_map(|run| surveyor.select_run(&run));
+        surveyors.find_map(|other| describe_ranks(&other.job, &other.repeat_survey(&answers)))
+    })
 }

@@ -14,12 +14,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::{ConfigError, Job, Secret};
+use farlink_config::{ConfigError, Secret};
 use farlink_relay::health::Surveyor;
 
 use super::relay::parse_interval;
+use super::run_name::RunArgument;
 
+// With a flattened field, clap leaves the group empty, and `check` would take these arguments for absent.
 #[derive(clap::Args)]
+#[group(args = ["config", "site", "request_timeout"], multiple = true)]
 struct ConnectionArguments {
     /// The job file
     #[arg(long, value_name = "FILE", env = "FARLINK_CONFIG")]
@@ -27,6 +30,8 @@ struct ConnectionArguments {
     /// Ask only this site's relays, on their lan_address [default: every relay, on both addresses]
     #[arg(long, value_name = "SITE")]
     site: Option<String>,
+    #[command(flatten)]
+    run: RunArgument,
     /// The time that each address gets to answer
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_interval)]
     request_timeout: Duration,
@@ -34,7 +39,7 @@ struct ConnectionArguments {
 
 impl ConnectionArguments {
     fn create_surveyor(&self) -> Result<Surveyor, ConfigError> {
-        let job = Job::load(&self.config)?;
+        let job = self.run.load_job(&self.config)?;
         let site = self.site.as_deref().map(|name| job.require_site(name)).transpose()?;
         Ok(Surveyor {
             secret: Secret::load(&job.secret_file)?,

@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use farlink_campaign::DEADLINE_SIGNAL_ID;
 use farlink_config::{describe_label, parse_signal};
 use farlink_proto::{OperatorRequest, RunStatus, SignalRequest};
+use farlink_relay::health::list_run_names;
 
 use super::ConnectionArguments;
 
@@ -31,7 +32,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(Arguments { connection, signal: number }: Arguments) -> anyhow::Result<ExitCode> {
-    let surveyor = connection.create_surveyor()?;
+    let surveyor = connection.create_surveyor()?.adopt_rank_counts();
     let (job, answers) = (&surveyor.job, surveyor.collect_answers());
     if answers.iter().flatten().all(Result::is_err) {
         let errors = answers.iter().flatten().filter_map(|answer| Some(answer.as_ref().err()?.to_string()));
@@ -40,7 +41,12 @@ pub fn run_command(Arguments { connection, signal: number }: Arguments) -> anyho
     let runs = answers.iter().flatten().flatten().flat_map(|status| &status.runs);
     let is_running = |run: &&RunStatus| !run.run_log.confirmed.contains_all(&run.heard);
     let run = runs.filter(is_running).min_by_key(|run| run.age);
-    let run = run.context("no run is in progress: its ranks have ended, or have not all joined")?;
+    let run = run.with_context(|| {
+        let names = list_run_names(&answers).into_iter().filter(|run| run.is_running).filter_map(|run| run.name);
+        let names = Vec::from_iter(names.map(|name| name.to_string())).join(", ");
+        let advice = if names.is_empty() { names } else { format!("; --run selects one of {names}") };
+        format!("no run is in progress: its ranks have ended, or have not all joined{advice}")
+    })?;
     ensure!(
         run.run_log.signals.len() < MAX_REQUEST_COUNT * job.sites.len(),
         "the run has had {MAX_REQUEST_COUNT} signals, which is the limit"

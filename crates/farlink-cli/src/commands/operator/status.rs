@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use farlink_config::{Job, RunLabel, format_duration};
-use farlink_relay::health::{Condition, JobHealth, LinkHealth, RelayHealth, RunIdentity, SiteTotals};
+use farlink_relay::health::{
+    Answer, Condition, Finding, JobHealth, LinkHealth, NamedRunHealth, RelayHealth, RunIdentity, SiteTotals, Subject,
+    list_run_names,
+};
 
 use super::wait_tables::{append_delays, append_functions, append_waits};
 use super::{ConnectionArguments, escape_controls, format_rate};
@@ -22,7 +25,8 @@ Examples:
   farlink status --config job.toml --site ocean --ranks
 
 Exit status: 0 if the job is healthy or degraded; 1 if it is stalled, is deadlocked or has failed, if no relay
-answers, or if the relays know nothing with the given label.";
+answers, or if the relays know nothing with the given label or run name. Without --run, the named runs are listed,
+and do not affect the exit status.";
 
 /// Show the health of a job's relays, links and ranks
 #[derive(clap::Args)]
@@ -45,10 +49,16 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let surveyor = arguments.connection.create_surveyor()?;
+    let file_surveyor = arguments.connection.create_surveyor()?;
     loop {
+        let surveyor = file_surveyor.adopt_rank_counts();
         let answers = if arguments.watch { surveyor.monitor_routes() } else { surveyor.test_routes() };
+        let named_runs =
+            if surveyor.job.run_name.is_none() { surveyor.evaluate_named_runs(&answers) } else { Vec::new() };
+        let unknown_run = find_unknown_run(&surveyor.job, &answers);
         let mut health = JobHealth::evaluate_label(&surveyor.job, answers, arguments.label.as_ref());
+        unknown_run.into_iter().for_each(|finding| health.add_finding(finding));
+        health.named_runs = named_runs;
         super::totals::complete_totals(&surveyor, &mut health);
         let report = if arguments.json {
             serde_json::to_string(&health)?
@@ -67,8 +77,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// Returns a finding if relays answer, and none knows the run name of `job`.
+fn find_unknown_run(job: &Job, answers: &[Option<Answer>]) -> Option<Finding> {
+    let (name, runs) = (job.run_name.as_ref()?, list_run_names(answers));
+    (!runs.is_empty() && runs.iter().all(|run| run.name != job.run_name)).then(|| {
+        let message = format!("the relays know no run named {name}; it has not started, or has ended some time ago");
+        Finding { condition: Condition::Unknown, subject: Subject::Run, message }
+    })
+}
+
 fn format_report(job: &Job, health: &JobHealth, lists_ranks: bool) -> String {
-    let mut lines = vec![format!("{}: {}", format!("{:?}", health.condition).to_uppercase(), health.summary)];
+    let mut lines = vec![format_condition(health.condition, &health.summary)];
     lines.extend(health.findings.iter().skip(1).map(|finding| format!("  - {}", finding.message)));
 
     let ranks = &health.ranks;
@@ -109,6 +128,7 @@ fn format_report(job: &Job, health: &JobHealth, lists_ranks: bool) -> String {
     if lists_ranks || ranks.idle_seconds.is_some() {
         append_functions(&mut lines, &health.waits);
     }
+    append_table(&mut lines, ["Named run", "Ranks", "State"], health.named_runs.iter().map(format_named_run).collect());
     let titles = ["Relay", "State", "Uptime", "Sent", "Delivered", "Held", "Dropped frames"];
     append_table(&mut lines, titles, health.relays.iter().map(format_relay).collect());
     let titles = ["Link", "Round trip", "Rate", "Capacity", "Backlog", "Last progress"];
@@ -133,6 +153,15 @@ fn format_bytes(byte_count: u64) -> String {
 fn format_run(RunIdentity { site, label, start_time, state }: &RunIdentity) -> [String; 4] {
     let sites = site.as_ref().map_or("all sites".to_owned(), |site| format!("only {site}"));
     [sites, label.as_ref().map_or("none".to_owned(), RunLabel::to_string), start_time.clone(), (*state).to_owned()]
+}
+
+fn format_named_run(NamedRunHealth { name, rank_counts, condition, summary }: &NamedRunHealth) -> [String; 3] {
+    let rank_counts = Vec::from_iter(rank_counts.iter().map(u32::to_string)).join(" + ");
+    [name.to_string(), rank_counts, format_condition(*condition, summary)]
+}
+
+fn format_condition(condition: Condition, summary: &str) -> String {
+    format!("{}: {summary}", format!("{condition:?}").to_uppercase())
 }
 
 fn format_totals(SiteTotals { site, totals, .. }: &SiteTotals) -> [String; 9] {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use farlink_config::Job;
 use farlink_proto::{OperatorRequest, RateLimit, RelayStatus};
-use farlink_relay::health::{Answer, JobHealth, LinkLimit, Surveyor, TransportHealth};
+use farlink_relay::health::{Answer, JobHealth, LinkLimit, Surveyor, TransportHealth, is_run_of_job};
 
 use super::check::{Outcome, Report};
 use super::format_rate;
@@ -35,7 +35,10 @@ fn measure_links(surveyor: &Surveyor, health: &mut JobHealth, report: &mut Repor
     if links.is_empty() {
         return;
     }
-    if matches!(health.ranks.phase, "running" | "finalizing") {
+    let mut run_names = health.relays.iter().flat_map(|relay| &relay.status).flat_map(|status| &status.run_names);
+    if matches!(health.ranks.phase, "running" | "finalizing")
+        || run_names.any(|run| run.is_running && !is_run_of_job(run, job))
+    {
         let message = "throughput is not measured, because that would slow the current run; see `farlink status`";
         return report.add_check(Outcome::Warning, message.to_owned());
     }

@@ -10,6 +10,8 @@ pub(crate) mod site_end;
 pub(crate) mod slot;
 mod slot_reports;
 pub(crate) mod slot_table;
+#[cfg(test)]
+mod slot_tests;
 pub(crate) mod startup;
 #[cfg(test)]
 mod startup_tests;

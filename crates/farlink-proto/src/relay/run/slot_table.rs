@@ -110,7 +110,7 @@ impl RelayEngine {
                 }
                 self.add_slot(now, job);
             }
-            (Some(_), Some(slot)) if access == SlotAccess::Submission && slot.is_removable(now) => {
+            (_, Some(slot)) if access == SlotAccess::Submission && slot.is_removable(now) => {
                 self.check_run_limits(now, &slot.job)?
             }
             _ => {}
@@ -143,7 +143,8 @@ impl RelayEngine {
     /// Refuses a further run of `job` beside the active ones.
     fn check_run_limits(&self, now: Time, job: &Job) -> Result<(), Refusal> {
         let active_slots = self.get_slots().iter_slots().filter(|slot| slot.is_active(now));
-        if active_slots.clone().filter(|slot| slot.key != RunKey::UNNAMED).count() >= MAX_NAMED_RUN_COUNT {
+        let named_count = active_slots.clone().filter(|slot| slot.key != RunKey::UNNAMED).count();
+        if job.run_name.is_some() && named_count >= MAX_NAMED_RUN_COUNT {
             return Err(Refusal::TooManyRuns { limit: MAX_NAMED_RUN_COUNT });
         }
         let jobs = active_slots.map(|slot| &*slot.job).chain([job]);

@@ -1,0 +1,38 @@
+//! The lifetime of a named slot at two relays.
+
+use std::time::Duration;
+
+use farlink_config::NamedRun;
+
+use super::slot_table::SlotAccess;
+use crate::relay::context::Context;
+use crate::{Engine, RelayEngine, Time};
+
+/// Runs the timers of both relays at `now`, and passes the reports of each to the other.
+fn exchange_reports(engines: &mut [RelayEngine; 2], now: Time) {
+    for (source, destination) in [(0, 1), (1, 0)] {
+        engines[source].handle_timeout(now);
+        let (context, peer) = (&engines[source].context, engines[destination].context.relay);
+        let (reports, relay) =
+            (engines[source].get_slots().create_peer_reports(now, context, peer, Some(now)), context.relay);
+        engines[destination].handle_slot_reports(now, relay, Some(now), reports);
+    }
+}
+
+#[test]
+fn query_leaves_no_slot_and_relays_do_not_keep_each_others_unused_slot() {
+    let mut engines = [0, 2].map(|relay| RelayEngine::new(Time(0), Context::create_example().job, relay, 1));
+    let run = NamedRun { name: "member".parse().unwrap(), rank_counts: vec![9, 7] };
+    let count_slots = |engines: &[RelayEngine; 2]| engines.each_ref().map(|engine| engine.other_slots.len());
+    let world_size =
+        engines[0].enter_slot(Time(0), (Some(&run), SlotAccess::Query), |engine| engine.context.job.get_world_size());
+    assert_eq!((world_size, engines[0].context.job.get_world_size(), count_slots(&engines)), (Ok(16), 8, [0, 0]));
+
+    engines[0]
+        .enter_slot(Time(0), (Some(&run), SlotAccess::Submission), |engine| engine.slot.record_own_use(Time(0)))
+        .unwrap();
+    for seconds in 0..=605 {
+        exchange_reports(&mut engines, Time(0) + Duration::from_secs(seconds));
+        assert_eq!(count_slots(&engines), [usize::from(seconds <= 600); 2], "after {seconds} s");
+    }
+}

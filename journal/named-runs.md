@@ -1,0 +1,51 @@
+# Several runs on one set of relays
+
+## The problem
+
+A second member of an ensemble was refused as a duplicate, and another rank count needed a restart of every relay. Ten members with two
+relays a site took 40 relays, 20 firewall ports, and ten rate controllers that competed for one link. One run was built into the relay's job, its
+table of ranks, its reports, its probes and its route test.
+
+## Designs
+
+Only the last was built. The others were compared by reading what each would change.
+
+| Design | For | Against |
+| --- | --- | --- |
+| One engine for each run, behind a demultiplexer | No change in the engine | Connections, probes, warm-ups and a rate controller for each run. Sharing them is the last design with one more layer |
+| One range of rank numbers for each run | The link knows no runs | Relays would have to agree on the ranges, and they elect no leader. The 12 free bits are too few for a hash |
+| A run argument in every part | Explicit | Most methods of `Attachments`, `Membership`, `Runs` and `Views` read `context.job`. Any later use of it would compile, and be wrong only for a named run |
+| **A slot for each name, selected for the duration of an event** | The parts keep their code, and `context.job` is right wherever they read it | The selection is state. `with_slot` restores it, and slots are removed only outside it |
+
+- A slot's key is a hash of the name **and the rank counts**. Relays then need no agreement on which counts a name has: two versions are two slots, and
+  no frame of one reaches the other. A separate rule only reports the mistake. It refuses waiting ranks while the other version has a run, or after both
+  have been in use for 3 s. Without that delay, a script that repeats a name with new counts would be refused for its own last run.
+- A slot is created by a client, or by the report of a relay that has clients. Only a relay's own use is reported, so slots cannot keep each other alive.
+  Removing one is a relay restart for that run, which ranks survive.
+- Each relay applies the limit of 32 to the runs that it knows from all relays. Two relays may admit a run at the same moment, so the table has 64 slots, and a
+  run that any relay has admitted is not refused for the limit.
+- `LanMonitor` belongs to the slot, so a run's failure times are those that it has on relays of its own. The acknowledgment times belong to the relay: a
+  pair that waits for its turn behind other runs is not stalled.
+
+## Sharing
+
+All figures are simulated, with a round trip of 45 ms (`crates/farlink-sim/tests/ensembles.rs`).
+
+| Mechanism | Case | Result |
+| --- | --- | --- |
+| Each grant goes to the run with the fewest granted bytes | Runs of 1 + 1 and 24 + 24 ranks send 48 MiB each way at 200 Mbps | Both end after 4.34 to 4.38 s, and the floor is 4.09 s (3 seeds) |
+| The control lane serves runs in turn, and drops from the longest queue | 40 round trips beside 64,000 messages of 128 bytes, with a `max_rate` of 10 Mbps on 100 Mbps | 1.91 to 1.92 s, and 1.89 to 1.90 s alone. The flood lasts 11 s (3 seeds) |
+| A run holds at most as much unread payload as remains free | Three runs pause under load, with 16 MiB of `relay_memory` | The fourth finishes within the memory bound (2 seeds) |
+
+The families `ensemble`, `ensemble-outage`, `ensemble-restarts` and `ensemble-faults` had no violation in 300 seeds each.
+
+**A miss.** On a link whose own rate is 10 Mbps, the same round trips took 3.7 to 4.9 s beside the flood, and 2.3 to 2.4 s alone. At 50 Mbps they took
+2.1 to 3.3 s instead of 1.9 to 2.0 s, and at 200 Mbps no longer. The link lost packets: TCP had 302 to 526 timeouts instead of 77 to 103. Control frames are paced
+beside the bulk lane and its padding, not within one rate, and a queue in the relay cannot order what the router drops.
+
+## A wrong guess: one byte is free
+
+The first version gave every routed frame a key, which took one byte without a name, and added a few bytes to each report. Two seeded tests failed. In one,
+`sensor-power-loss` resent data with seed 3. That was no new defect: the warm-up overflows the link's queue during the drain, in 8 of 700 seeds before the change
+and in 10 of 400 after it. But it showed that no comparison could tell the change from noise. The key now shares the byte of `is_redundant`, and the other
+new fields are suffixes that are absent by default. Six seeds of `relay-kill` then had the same duration and the same wide-area byte counts as before, and both tests passed unchanged.
