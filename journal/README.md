@@ -11,6 +11,7 @@ signal observer or a quorum peer.
 Decisions:
 
 - [TCP or UDP for the bulk lane](bulk-transport.md)
+- [Feedback on a lossy link](lossy-link-feedback.md)
 - [The tail of control latency](control-latency.md)
 - [Where the MPI exchange spends its processor time](mpi-exchange-profile.md)
 - [The bytes in a rank](rank-bytes.md)

@@ -125,4 +125,7 @@ After this change, `check_reports_lost_large_packets_of_a_gateway_whose_link_is_
 A replaced stream leaves the backlog sample, so a path that loses one frame at a time counts as blocked only if the sample and the frame begin within one heartbeat.
 Why that was rarer before is not traced. A second stall of padding without progress now counts as a blockage.
 
+At first that flag outlived reconnections, counted keepalives, and ended by a stream's total count, so two unrelated stalls could make a healthy link slow. Now only a
+full segment sets or clears it, a disconnection clears it, and a test chunk follows the first stall at once.
+
 Applying that rule to payload too failed four engine tests: the report of a payload stall started again from zero, probably because the short frames of a slow link pass.

@@ -43,6 +43,8 @@ impl Default for Scratch {
 pub(crate) struct Input {
     pub byte_count: usize,
     pub frames: Vec<Frame>,
+    /// The argument of `Engine::handle_held_input`, if it has changed.
+    pub held_length: Option<usize>,
 }
 
 impl Input {

@@ -2,17 +2,20 @@
 
 use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use farlink_proto::{CongestionControl, TcpSample, TransportSample};
 use mio::net::TcpStream;
 use socket2::SockRef;
 
-/// Byte offsets into `struct tcp_info` of `linux/tcp.h`. The C library's declaration ends before the last two.
+/// Byte offsets into `struct tcp_info` of `linux/tcp.h`. The C library's declaration ends before the last four.
 const OPTIONS_OFFSET: usize = 5;
 const SEND_MSS_OFFSET: usize = 16;
 const CONGESTION_WINDOW_OFFSET: usize = 80;
 const RETRANSMISSION_COUNT_OFFSET: usize = 100;
+const UNSENT_BYTES_OFFSET: usize = 144;
 const DATA_SEGMENT_COUNT_OFFSET: usize = 156;
+const BUFFER_WAIT_OFFSET: usize = 184;
 const DUPLICATE_COUNT_OFFSET: usize = 216;
 const INFO_LENGTH: usize = DUPLICATE_COUNT_OFFSET + size_of::<u32>();
 /// `TCPI_OPT_WSCALE`.
@@ -45,7 +48,10 @@ pub(crate) fn sample_stream(stream: &TcpStream) -> Option<TransportSample> {
     let info = read_tcp_info(stream)?;
     let read_field =
         |offset: usize| u64::from(u32::from_ne_bytes(*info[offset..].first_chunk().expect("the field is in range")));
+    let buffer_wait = u64::from_ne_bytes(*info[BUFFER_WAIT_OFFSET..].first_chunk().expect("the field is in range"));
     let tcp = TcpSample {
+        has_unsent_bytes: read_field(UNSENT_BYTES_OFFSET) > 0,
+        buffer_wait: Duration::from_micros(buffer_wait),
         congestion_window: read_field(CONGESTION_WINDOW_OFFSET) * read_field(SEND_MSS_OFFSET),
         has_window_scaling: info[OPTIONS_OFFSET] & WINDOW_SCALE_OPTION != 0,
         congestion_control: classify_congestion_control(stream),
@@ -77,5 +83,9 @@ mod tests {
         assert_eq!(sample.sent_packet_count - sample.lost_packet_count, 1);
         assert!(tcp.has_window_scaling && tcp.congestion_window > 10_000, "{tcp:?}");
         assert_ne!(tcp.congestion_control, CongestionControl::Bbr);
+        assert!(!tcp.has_unsent_bytes);
+        SockRef::from(&stream).set_nonblocking(true).unwrap();
+        while stream.write(&[0; 1 << 16]).is_ok() {}
+        assert!(sample_stream(&stream).unwrap().tcp.unwrap().has_unsent_bytes);
     }
 }

@@ -403,7 +403,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
         }
         let segment_size = is_new.then(|| connection.transport.get_segment_size());
         let can_send = result.is_ok() && connection.can_send_frame();
-        if has_started || is_new || input.byte_count > 0 || can_send {
+        if has_started || is_new || input.byte_count > 0 || input.held_length.is_some() || can_send {
             self.shared.access_as(caller, |state, now| {
                 if has_started {
                     state.engine.handle_handshake_started(now, id);
@@ -411,6 +411,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
                 if let Some(segment_size) = segment_size {
                     state.engine.handle_connected(now, id, segment_size);
                 }
+                input.held_length.inspect(|length| state.engine.handle_held_input(id, *length));
                 if input.byte_count > 0 {
                     state.engine.handle_input(now, id, input.byte_count, input.frames);
                 }

@@ -143,6 +143,9 @@ pub trait Engine {
     /// Answers [`Action::SampleTransport`].
     fn handle_transport_sample(&mut self, _now: Time, _connection: ConnectionId, _sample: TransportSample) {}
 
+    /// Reports that `held_length` bytes have arrived on a wide-area connection, and wait there for the repair of a lost packet.
+    fn handle_held_input(&mut self, _connection: ConnectionId, _held_length: usize) {}
+
     /// Reports that `byte_count` more plaintext bytes were read, and passes the frames that they completed.
     ///
     /// Call it also when no frame is complete: on a slow link, partial frames are the evidence of progress.
@@ -193,6 +196,10 @@ macro_rules! forward_listener_events {
             sample: $crate::TransportSample,
         ) {
             self.$field.handle_transport_sample(now, connection, sample);
+        }
+
+        fn handle_held_input(&mut self, connection: $crate::ConnectionId, held_length: usize) {
+            self.$field.handle_held_input(connection, held_length);
         }
 
         fn handle_probe_accepted(&mut self, now: $crate::Time, size: Option<u32>) -> Option<$crate::ConnectionId> {

@@ -1,5 +1,7 @@
 //! What a driver reports about the transport below one connection.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// The answer to [`Action::SampleTransport`](crate::Action::SampleTransport). It describes the sending direction.
@@ -20,6 +22,10 @@ pub struct TcpSample {
     pub congestion_window: u64,
     /// Whether the handshake has negotiated window scaling. Without it, at most 64 KiB are in flight.
     pub has_window_scaling: bool,
+    /// Whether the socket holds bytes that a window or TCP's pacing has not let leave.
+    pub has_unsent_bytes: bool,
+    /// The total time for which the send buffer has limited the bytes in flight.
+    pub buffer_wait: Duration,
     /// The kind of the connection's algorithm.
     pub congestion_control: CongestionControl,
 }

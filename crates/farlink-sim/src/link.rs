@@ -57,6 +57,8 @@ pub struct Transmission {
     /// Absent if the sender must retransmit the burst.
     pub arrival_time: Option<Duration>,
     pub lost_packet_count: usize,
+    /// The part of `arrival_time` that only the repair of the lost packets takes.
+    pub repair_duration: Duration,
 }
 
 impl Path {
@@ -223,7 +225,7 @@ impl Links {
         uses_udp: bool,
     ) -> Transmission {
         let packet_count = length.div_ceil(segment_size).max(1);
-        let total_loss = Transmission { arrival_time: None, lost_packet_count: packet_count };
+        let total_loss = Transmission { lost_packet_count: packet_count, ..Transmission::default() };
         if self.silent_hosts.contains(&source) || self.silent_hosts.contains(&destination) {
             return total_loss;
         }
@@ -231,7 +233,10 @@ impl Links {
         let Some(path) = self.find_path(source, destination).cloned() else {
             let has_passed = self.lans.transmit_packet(now, source, destination)
                 && !self.lans.exceeds_mtu(source, destination, packet_size);
-            return Transmission { arrival_time: has_passed.then_some(now + self.lan_delay), lost_packet_count: 0 };
+            return Transmission {
+                arrival_time: has_passed.then_some(now + self.lan_delay),
+                ..Transmission::default()
+            };
         };
         let is_queue_full = path.iter_queues().any(|(index, _)| self.queue_ends[index] > now + self.settings.queue);
         let is_blocked = path.is_cut || (uses_udp && path.middlebox.drops_udp);
@@ -256,11 +261,15 @@ impl Links {
             transmit_end = transmit_end.max(self.queue_ends[index]);
         }
         if missing_count > 0 {
-            return Transmission { arrival_time: None, lost_packet_count: missing_count };
+            return Transmission { lost_packet_count: missing_count, ..Transmission::default() };
         }
         let jitter =
             if path.jitter.is_zero() { path.jitter } else { self.random.random_range(Duration::ZERO..path.jitter) };
         let repair_duration = repair_count * self.get_round_trip(source, destination);
-        Transmission { arrival_time: Some(transmit_end + path.delay + jitter + repair_duration), lost_packet_count }
+        Transmission {
+            arrival_time: Some(transmit_end + path.delay + jitter + repair_duration),
+            lost_packet_count,
+            repair_duration,
+        }
     }
 }

@@ -234,6 +234,7 @@ impl<E: Engine> Process<E> {
             }
         }
         if let Some(id) = self.connection_ids.get(&socket) {
+            environment.transport.sum_held_bytes(socket).inspect(|length| self.engine.handle_held_input(*id, *length));
             self.write_frames(environment, *id);
         }
     }

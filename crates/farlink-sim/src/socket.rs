@@ -92,6 +92,8 @@ pub struct Socket {
     pub received_offset: u64,
     /// The offsets and lengths of later segments.
     reordered: BTreeMap<u64, usize>,
+    /// The offsets of segments that lack some packets, and the lengths of the others.
+    partial_segments: BTreeMap<u64, usize>,
     pub needs_acknowledgment: bool,
 }
 
@@ -130,6 +132,7 @@ impl Socket {
             read_offset: 0,
             received_offset: 0,
             reordered: BTreeMap::new(),
+            partial_segments: BTreeMap::new(),
             needs_acknowledgment: false,
         }
     }
@@ -157,6 +160,7 @@ impl Socket {
     pub fn receive_segment(&mut self, id: SocketId, offset: u64, length: usize) {
         let is_answered = (offset == 0 && id.is_accepted()) || (self.kind.is_probe && length < self.segment_size);
         self.needs_acknowledgment |= !is_answered || offset != self.received_offset;
+        self.partial_segments.remove(&offset);
         if offset > self.received_offset {
             self.reordered.insert(offset, length);
         } else if offset == self.received_offset {
@@ -165,6 +169,16 @@ impl Socket {
                 self.received_offset += next.remove() as u64;
             }
         }
+    }
+
+    pub fn receive_partial_segment(&mut self, offset: u64, length: usize) {
+        if offset >= self.received_offset && !self.reordered.contains_key(&offset) {
+            self.partial_segments.insert(offset, length);
+        }
+    }
+
+    pub fn sum_held_bytes(&self) -> usize {
+        self.reordered.values().chain(self.partial_segments.values()).sum()
     }
 
     /// Records an acknowledgment that is on its way. It supersedes those that it overtakes.

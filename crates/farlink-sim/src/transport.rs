@@ -58,6 +58,12 @@ enum Event {
         socket: SocketId,
         packet: Packet,
     },
+    /// `length` bytes of the burst at `offset`, whose other packets QUIC must repair.
+    PartialArrival {
+        socket: SocketId,
+        offset: u64,
+        length: usize,
+    },
     Timeout(SocketId),
     WindowUpdate(SocketId),
 }
@@ -222,6 +228,8 @@ impl Transport {
         let tcp = (!socket.kind.uses_udp).then_some(TcpSample {
             congestion_window: socket.window as u64,
             has_window_scaling: socket.max_window > MAX_UNSCALED_WINDOW,
+            has_unsent_bytes: socket.sent_offset < socket.written_offset,
+            buffer_wait: Duration::ZERO,
             congestion_control: self.congestion_control,
         });
         let Socket { sent_packet_count, lost_packet_count, .. } = **socket;
@@ -295,6 +303,11 @@ impl Transport {
         }
     }
 
+    /// Returns the bytes that wait in a QUIC socket for the repair of a lost packet.
+    pub fn sum_held_bytes(&self, id: SocketId) -> Option<usize> {
+        self.sockets[id.0].as_ref().filter(|socket| socket.kind.uses_udp).map(|socket| socket.sum_held_bytes())
+    }
+
     /// Returns the next input in stream order. Call it until it returns `None`, which acknowledges what was read.
     pub fn read_input(&mut self, now: Duration, id: SocketId) -> Option<Input> {
         let socket = self.sockets[id.0].as_mut()?;
@@ -363,6 +376,11 @@ impl Transport {
                 }
                 None
             }
+            Event::PartialArrival { socket: id, offset, length } => {
+                let socket = self.sockets[id.0].as_mut()?;
+                socket.receive_partial_segment(offset, length);
+                Some((socket.host, id))
+            }
             Event::Timeout(id) => {
                 self.retransmit_segments(now, id);
                 None
@@ -424,13 +442,13 @@ impl Transport {
         let segment_size = sender.as_ref().map_or(self.links.get_segment_size(false), |sender| sender.segment_size);
         let (packet_count, flow_rate) =
             (length.div_ceil(segment_size).max(1), self.links.get_middlebox(source, destination).flow_rate);
-        let Transmission { arrival_time: arrival, lost_packet_count } = match sender
+        let Transmission { arrival_time: arrival, lost_packet_count, repair_duration } = match sender
             .as_mut()
             .zip(flow_rate)
             .is_none_or(|(sender, rate)| sender.policer.admit_bytes(now, length, rate))
         {
             true => self.links.transmit_bytes(now, source, destination, length, segment_size, uses_udp),
-            false => Transmission { arrival_time: None, lost_packet_count: packet_count },
+            false => Transmission { lost_packet_count: packet_count, ..Transmission::default() },
         };
         if let Some(sender) = sender {
             sender.send_time = now;
@@ -438,6 +456,12 @@ impl Transport {
             sender.lost_packet_count += lost_packet_count as u64;
         }
         if let Some(time) = arrival {
+            if let Packet::Data { offset, length } = packet
+                && !repair_duration.is_zero()
+            {
+                let length = length.saturating_sub(lost_packet_count * segment_size);
+                self.events.push_event(time - repair_duration, Event::PartialArrival { socket, offset, length });
+            }
             self.events.push_event(time, Event::Arrival { source, destination, socket, packet });
         } else if let Some(time) = self.links.lans.find_request_time(now, source, destination) {
             self.events.push_event(time, Event::Resolution { send_time: now, source, destination, socket, packet });

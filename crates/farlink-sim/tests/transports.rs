@@ -149,6 +149,30 @@ fn link_falls_back_to_tcp_when_udp_stops_passing() {
 }
 
 #[test]
+fn link_returns_to_udp_when_it_passes_again() {
+    let text = include_str!("../../../scenarios/transport-change.toml");
+    run_seeds(3, |seed| {
+        let [healed_fraction, blocked_fraction] = [text, &text.replace("until_exchange = 3", "")]
+            .map(|text| compute_udp_fraction(&simulate_text(seed, text)));
+        // Two of the six exchanges.
+        assert!(healed_fraction > blocked_fraction + 0.33, "seed {seed}: {healed_fraction}, {blocked_fraction}");
+    });
+}
+
+#[test]
+fn loss_does_not_delay_control_messages_by_a_congestion_window() {
+    let text = r#"site = [{ name = "a", ranks = 8, start_delay = "4s" }, { name = "b", ranks = 8, start_delay = "4s" }]
+        link = { rate = "400 Mbps", mtu = 1500, loss = 0.01 }
+        workload = { exchanges = 2, bytes = "100 MB", pairs = 20, control_messages = 500 }"#;
+    run_seeds(3, |seed| {
+        let report = simulate_text(seed, text);
+        let latencies = Vec::from_iter(report.measurements.control_latencies.iter().map(|sample| sample.latency));
+        let late_count = latencies.iter().filter(|latency| latency.as_millis() > 45).count();
+        assert!(late_count * 100 < latencies.len(), "seed {seed}: {late_count} of {}", latencies.len());
+    });
+}
+
+#[test]
 fn changes_of_the_transport_only_delay_beside_an_outage() {
     let family = Family::find_by_name("transport-change-outage").unwrap();
     let create_scenario = |seed| family.create_scenario(seed, None);

@@ -74,6 +74,9 @@ pub(super) struct Inbound {
     announced_count: usize,
     /// The bytes of an incomplete frame that were counted while no frame waited.
     counted_length: usize,
+    /// The bytes of `waiting_frames` that have arrived, and the last value that was reported.
+    held_length: usize,
+    reported_held_length: usize,
 }
 
 fn create_error(message: &str) -> ConnectionError {
@@ -125,6 +128,9 @@ impl Inbound {
             }
             self.deliver_frames(outbound, input);
         }
+        if std::mem::replace(&mut self.reported_held_length, self.held_length) != self.held_length {
+            input.held_length = Some(self.held_length);
+        }
         Ok(())
     }
 
@@ -155,8 +161,10 @@ impl Inbound {
         self.record = (missing_length > 0)
             .then(|| RecordHeader::new(record.kind, section_id, offset + part.len(), missing_length));
         if record.kind == RecordKind::Repair {
-            let section = self.sections.get_mut(section_id.wrapping_sub(self.first_section_id) as usize);
+            let index = section_id.wrapping_sub(self.first_section_id) as usize;
+            let section = self.sections.get_mut(index).filter(|_| index < self.announced_count);
             let is_filled = section.and_then(Option::as_mut).is_some_and(|section| section.fill_range(offset, part));
+            self.held_length += part.len();
             return is_filled.then_some(()).ok_or_else(|| create_error("a repair has no missing range"));
         }
         let mut frames = Vec::new();
@@ -173,10 +181,14 @@ impl Inbound {
             let (index, section_id) =
                 (self.announced_count, self.first_section_id.wrapping_add(self.announced_count as u32));
             let section = read_sealed_length(&frame).and_then(|length| self.provide_section(index, length));
-            for range in &section.ok_or_else(|| create_error("a seal has an invalid length"))?.missing_ranges {
+            let section = section.ok_or_else(|| create_error("a seal has an invalid length"))?;
+            for range in &section.missing_ranges {
                 outbound.queue_record(RecordHeader::new(RecordKind::Request, section_id, range.start, range.len()));
             }
+            self.held_length += section.length - section.missing_ranges.iter().map(Range::len).sum::<usize>();
             self.announced_count += 1;
+        } else {
+            self.held_length += frame.get_length();
         }
         self.waiting_frames.push_back(frame);
         Ok(())
@@ -193,6 +205,9 @@ impl Inbound {
                 attach_ciphertext(frame, length, buffer);
                 self.first_section_id = self.first_section_id.wrapping_add(1);
                 (self.announced_count, self.section_bytes) = (self.announced_count - 1, self.section_bytes - length);
+                self.held_length -= length;
+            } else {
+                self.held_length -= frame.get_length();
             }
             input.byte_count += frame.get_length().saturating_sub(std::mem::take(&mut self.counted_length));
             if !self.keeps_ciphertext {

@@ -77,6 +77,7 @@ proptest! {
         }
         prop_assert_eq!(receiver.input.byte_count, expected.iter().map(Frame::get_length).sum::<usize>());
         prop_assert!(receiver.input.frames == expected);
+        prop_assert_eq!(receiver.input.held_length.unwrap_or(0), 0);
         prop_assert!(sender.outbound.lost_datagram_count >= lost_count);
     }
 
@@ -109,4 +110,18 @@ fn changed_datagram_makes_its_frame_corrupt() {
     batch.chunks(DATAGRAM_SIZE).for_each(|datagram| receiver.read_datagram(datagram));
     receiver.read_stream(&sender.take_stream_bytes(), 1000).unwrap();
     assert!(receiver.input.frames[0].metadata != frame.metadata && receiver.input.frames[0].payload != frame.payload);
+}
+
+#[test]
+fn bytes_behind_a_lost_datagram_count_as_held_until_its_repair() {
+    let (mut sender, mut receiver, mut batch) = (End::default(), End::default(), Vec::new());
+    [40_000, 100].into_iter().for_each(|length| sender.outbound.queue_frame(create_frame(length)));
+    (0..2).for_each(|_| sender.outbound.poll_datagrams([0; 8], DATAGRAM_SIZE, 44, &mut batch));
+    batch.chunks(DATAGRAM_SIZE).skip(1).for_each(|datagram| receiver.read_datagram(datagram));
+    receiver.read_stream(&sender.take_stream_bytes(), usize::MAX).unwrap();
+    let expected_length = 40_000 - (DATAGRAM_SIZE - size_of::<DatagramHeader>()) + create_frame(100).get_length();
+    assert_eq!((receiver.input.held_length, receiver.input.frames.len()), (Some(expected_length), 0));
+    sender.read_stream(&receiver.take_stream_bytes(), usize::MAX).unwrap();
+    receiver.read_stream(&sender.take_stream_bytes(), usize::MAX).unwrap();
+    assert_eq!((receiver.input.held_length, receiver.input.frames.len()), (Some(0), 2));
 }

@@ -637,6 +637,12 @@ impl Engine for RelayEngine {
         }
     }
 
+    fn handle_held_input(&mut self, connection: ConnectionId, held_length: usize) {
+        if let Some(Role::Peer(role)) = self.get_role(connection) {
+            self.borrow_link(role.relay).0.record_held_input(connection, role.relay, held_length as u64);
+        }
+    }
+
     fn handle_input(&mut self, reading: Time, connection: ConnectionId, byte_count: usize, frames: Vec<Frame>) {
         let now = self.context.clock.set_reading(reading);
         let Some(state) = self.context.table.get_connection_mut(connection) else { return };

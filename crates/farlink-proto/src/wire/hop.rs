@@ -357,6 +357,8 @@ pub(crate) struct PeerHeartbeat {
     pub stream_counts: Vec<(u64, u64)>,
     /// Whether `stream_counts` has every stream of the sender, changed or not.
     pub is_complete: bool,
+    /// Further bytes that have arrived on those streams, and wait for the repair of a lost packet.
+    pub held_bytes: u64,
     /// The time since the sender last read bulk bytes of the receiver's process.
     pub bulk_input_age_microseconds: Option<u64>,
     /// The most unconfirmed bytes that the receiver may have toward the sender.
@@ -381,6 +383,8 @@ pub(crate) struct PeerHeartbeat {
 pub(crate) struct StreamCounts {
     pub tcp: usize,
     pub udp: usize,
+    /// Whether QUIC control connections should join those of TCP, whose congestion window packet loss keeps small.
+    pub needs_udp_control: bool,
 }
 
 /// How a relay's ranks take the payload that it holds for them.

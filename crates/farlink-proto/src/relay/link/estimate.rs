@@ -130,6 +130,12 @@ impl LinkEstimate {
         round_trip_time.min(self.probe_round_trip_time)
     }
 
+    /// Returns the round trip without queues and retransmissions, as far as that is known.
+    pub fn get_path_round_trip(&self) -> Duration {
+        let Measurement { round_trip_time, base_round_trip_time, .. } = self.measurement;
+        self.limit_round_trip(if base_round_trip_time.is_zero() { round_trip_time } else { base_round_trip_time })
+    }
+
     /// Returns the least round trip that timeouts must allow for. On a slow link the rare heartbeats follow a queue too
     /// slowly, and a few packets of other relays delay any answer.
     pub fn get_min_response_time(&self) -> Duration {

@@ -52,13 +52,14 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
     let moving_streams =
         streams.filter(|stream| now - stream.get_progress_time() < MAX_PROGRESS_ROUND_COUNT * round_duration);
     let moving_bytes: u64 = moving_streams.map(|stream| stream.get_unconfirmed_bytes()).sum();
+    let held_bytes = heartbeats().map(|heartbeat| heartbeat.held_bytes).fold(0, u64::saturating_add);
     let feedback = Feedback {
         queue_delay: queue_delay.saturating_sub(context.get_scheduling_delay()),
         link_queue_delay: link_queue_delay.unwrap_or(queue_delay).saturating_sub(context.get_scheduling_delay()),
         round_duration,
         window: estimate.get_measurement_window(),
         own_rate,
-        unconfirmed_bytes: moving_bytes.saturating_sub(4 * estimate.get_chunk_length()),
+        unconfirmed_bytes: moving_bytes.saturating_sub(held_bytes).saturating_sub(4 * estimate.get_chunk_length()),
         site_rate,
         sibling_rates: serving_siblings.map(|(index, _)| sum_rate(index)).collect(),
         sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,

@@ -96,6 +96,8 @@ impl SiteLink {
         let is_full = |window: u64| self.sum_unconfirmed_bytes() as f64 >= FULL_WINDOW_FRACTION * window as f64;
         let is_peer_window_full = is_full(heartbeats().fold(0, |sum, heartbeat| heartbeat.window.saturating_add(sum)));
         let is_queue_empty = self.bulk.get_queued_bytes() == 0;
+        // The senders to a slow receiver pause and resume, so the queue is empty for only a part of the time.
+        let is_queue_short = self.bulk.get_queued_bytes() < estimate.get_grant_target() / 2;
         let has_idle_stream = |peer: &Peer| {
             let streams = peer.get_streams().iter_usable_streams(estimate.get_chunk_length());
             let mut connections = streams.map(|(id, _)| context.table.get_connection(id));
@@ -107,7 +109,7 @@ impl SiteLink {
             (
                 RateLimit::Receivers,
                 heartbeats().any(|heartbeat| heartbeat.delivery_state != DeliveryState::Prompt)
-                    && (is_peer_window_full || is_queue_empty),
+                    && (is_peer_window_full || is_queue_short),
             ),
             (RateLimit::PeerMemory, is_peer_window_full),
             (

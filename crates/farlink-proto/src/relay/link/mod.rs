@@ -278,6 +278,11 @@ impl SiteLink {
         self.transport.record_tcp_sample(sample.tcp);
     }
 
+    pub fn record_held_input(&mut self, id: ConnectionId, relay: usize, held_bytes: u64) {
+        let index = self.find_peer_index(relay);
+        self.peers[index].get_streams_mut().set_held_bytes(id, held_bytes);
+    }
+
     /// Selects the protocol of the next frames. `sum_backlog` returns the bytes that wait in the ranks.
     pub fn update_transport(&mut self, now: Time, context: &mut Context, sum_backlog: impl FnOnce() -> u64) {
         let is_padded = self.bulk.padding.needs_padding(now, &self.estimate);

@@ -6,6 +6,7 @@ use super::control_lane::ControlLane;
 use super::estimate::{LinkEstimate, MIN_SLOW_HEARTBEAT_INTERVAL};
 use super::feedback::measure_link_queue;
 use super::peer::Peer;
+use super::sizing::compute_inbound_window;
 use crate::Time;
 use crate::relay::context::Context;
 use crate::relay::run::slot::SlotList;
@@ -58,7 +59,7 @@ impl Reporter<'_> {
     pub fn send_messages(&mut self, peers: &mut [Peer], has_reports: bool) {
         let (now, estimate) = (self.now, self.estimate);
         let (link_period, link_interval) = (estimate.get_heartbeat_period(), estimate.get_heartbeat_interval(now));
-        let mut sources = Vec::new();
+        let (mut sources, mut window) = (Vec::new(), 0);
         for index in 0..peers.len() {
             let peer = &mut peers[index];
             if !peer.get_connections().is_connected() {
@@ -71,11 +72,12 @@ impl Reporter<'_> {
                 peer.schedule.record_heartbeat(now, interval);
                 if sources.is_empty() {
                     sources = describe_sources(now, peers);
+                    window = compute_inbound_window(self.context, estimate, peers, self.local.delivery_bytes);
                 }
                 let link_queue_delay = measure_link_queue(now, peers, index);
                 self.send_heartbeat(
                     &mut peers[index],
-                    &sources,
+                    (&sources, window),
                     link_queue_delay,
                     period.max(interval / 2),
                     needs_report,
@@ -92,16 +94,12 @@ impl Reporter<'_> {
     fn send_heartbeat(
         &mut self,
         peer: &mut Peer,
-        sources: &[SourceReport],
+        (sources, window): (&[SourceReport], u64),
         link_queue_delay: Duration,
         period: Duration,
         is_complete: bool,
     ) {
         let Self { now, estimate, local, .. } = *self;
-        let budget = &self.context.budget;
-        let window = budget
-            .compute_window(estimate.has_long_round_trip())
-            .min(budget.compute_inbound_limit(local.delivery_bytes));
         let stream_counts = peer.get_streams_mut().list_read_counts(self.context, is_complete);
         let session = peer.get_session();
         let source_count = sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
@@ -119,6 +117,7 @@ impl Reporter<'_> {
             link_queue_delay: link_queue_delay.saturating_sub(self.context.get_scheduling_delay()),
             stream_counts,
             is_complete,
+            held_bytes: peer.get_streams().get_held_bytes(),
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
             window: window / source_count,
             delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },

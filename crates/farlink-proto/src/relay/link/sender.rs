@@ -161,7 +161,7 @@ impl BulkSender {
         self.queue.remove(index)
     }
 
-    /// Tests the paths of a fast link: an unverified one with a chunk, and the idle streams of the others in turn.
+    /// Tests the paths of a fast link: a doubtful one with a chunk, and the idle streams of the others in turn.
     pub fn test_streams(&mut self, now: Time, context: &mut Context, peers: &mut [Peer]) {
         let find_idle_stream = |peer: &Peer| {
             let streams = peer.get_streams().iter_streams().filter(|_| peer.is_live() && !peer.is_rate_low());
@@ -171,7 +171,7 @@ impl BulkSender {
                 .min()
         };
         for peer in
-            peers.iter_mut().filter(|peer| peer.is_unverified() && peer.get_streams().get_unconfirmed_bytes() == 0)
+            peers.iter_mut().filter(|peer| peer.needs_test_chunk() && peer.get_streams().get_unconfirmed_bytes() == 0)
         {
             if let Some((_, id)) = find_idle_stream(peer) {
                 peer.get_streams_mut().send_frame(now, context, id, create_padding(MIN_CHUNK_LENGTH), None);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::dialers::Dialers;
-use super::streams::Streams;
+use super::streams::{Streams, is_udp_id};
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::relay::context::{Context, PeerRole, Role};
 use crate::wire::handshake::Client;
@@ -15,6 +15,7 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(2);
 struct ControlConnection {
     id: ConnectionId,
     is_inbound: bool,
+    uses_udp: bool,
     start_time: Time,
     input_time: Time,
 }
@@ -96,6 +97,12 @@ impl PeerConnections {
         }
     }
 
+    pub fn close_udp_controls(&mut self, now: Time, context: &mut Context) {
+        while let Some(control) = self.controls.iter().find(|control| control.uses_udp) {
+            self.close_connection(now, context, control.id, ConnectError::Timeout);
+        }
+    }
+
     /// Returns since when this relay has dialed QUIC streams, and has had none of its own.
     pub fn get_udp_dial_start(&self) -> Option<Time> {
         self.dialers.udp_dial_start
@@ -136,7 +143,10 @@ impl PeerConnections {
         }
         let (is_inbound, stream_id) = (role.slot.is_none(), stream_id.unwrap_or(self.create_stream_id(context, id)));
         match role.lane {
-            Lane::Control => self.controls.push(ControlConnection { id, is_inbound, start_time: now, input_time: now }),
+            Lane::Control => {
+                let uses_udp = is_udp_id(stream_id);
+                self.controls.push(ControlConnection { id, is_inbound, uses_udp, start_time: now, input_time: now })
+            }
             Lane::Bulk => self.streams.add_stream(now, id, stream_id, is_inbound),
         }
     }

@@ -18,7 +18,8 @@ const UDP_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CONTROL_GROUP: usize = 0;
 const TCP_GROUP: usize = 1;
 const UDP_GROUP: usize = 2;
-const GROUP_COUNT: usize = 3;
+const UDP_CONTROL_GROUP: usize = 3;
+const GROUP_COUNT: usize = 4;
 
 /// The connections of a link in the fast state.
 #[derive(Clone, Copy)]
@@ -47,12 +48,16 @@ pub(super) struct Dialers {
 
 fn create_dialer(relay: usize, group: usize) -> Dialer {
     let mut dialer = Dialer::new(relay, Network::Wan, get_lane(group));
-    dialer.uses_udp = group == UDP_GROUP;
+    dialer.uses_udp = is_udp_group(group);
     dialer
 }
 
+fn is_udp_group(group: usize) -> bool {
+    matches!(group, UDP_GROUP | UDP_CONTROL_GROUP)
+}
+
 fn get_lane(group: usize) -> Lane {
-    if group == CONTROL_GROUP { Lane::Control } else { Lane::Bulk }
+    if matches!(group, CONTROL_GROUP | UDP_CONTROL_GROUP) { Lane::Control } else { Lane::Bulk }
 }
 
 fn create_role(relay: usize, group: usize, index: usize) -> Role {
@@ -83,10 +88,12 @@ impl Dialers {
     /// Expires attempts, and starts only one, with TCP: on `lane`, if that is given.
     pub fn dial_single(&mut self, now: Time, context: &mut Context, dialed_lane: Option<Lane>) {
         self.udp_dial_start = None;
-        self.groups[UDP_GROUP].iter_mut().for_each(|dialer| dialer.abandon_attempts(&mut context.table));
         for (group, dialers) in self.groups.iter_mut().enumerate() {
             for (index, dialer) in dialers.iter_mut().enumerate() {
-                let is_due = index == 0 && group != UDP_GROUP && dialed_lane == Some(get_lane(group));
+                if dialer.uses_udp {
+                    dialer.abandon_attempts(&mut context.table);
+                }
+                let is_due = index == 0 && !dialer.uses_udp && dialed_lane == Some(get_lane(group));
                 dialer.next_attempt_time = if is_due { now } else { now + URGENT_INTERVAL };
                 dialer.set_suspected(&mut context.table, false);
                 dialer.run_timers(now, &mut context.table, create_role(self.relay, group, index), URGENT_INTERVAL);
@@ -108,8 +115,10 @@ impl Dialers {
         let is_stream_urgent =
             plan.needs_stream && (can_dial || (can_reach && !plan.has_control_connection && !is_misconfigured));
         let divisor = if plan.is_sole_dialer { 1 } else { 2 };
-        let [tcp_count, udp_count] =
-            [plan.stream_counts.tcp, plan.stream_counts.udp].map(|count| if can_dial { count / divisor } else { 0 });
+        let StreamCounts { tcp, udp, needs_udp_control } = plan.stream_counts;
+        let [tcp_count, udp_count, udp_control_count] =
+            [tcp, udp, usize::from(needs_udp_control) * CONTROL_CONNECTION_COUNT]
+                .map(|count| if can_dial { count / divisor } else { 0 });
         let lacks_udp_stream =
             udp_count > 0 && self.groups[UDP_GROUP].iter().all(|dialer| dialer.established.is_none());
         self.udp_dial_start = lacks_udp_stream.then(|| self.udp_dial_start.unwrap_or(now));
@@ -119,6 +128,7 @@ impl Dialers {
             (CONTROL_CONNECTION_COUNT / divisor, control_interval),
             (tcp_count, RELAXED_INTERVAL),
             if has_udp_failed { (1, UDP_RETRY_INTERVAL) } else { (udp_count, RELAXED_INTERVAL) },
+            (udp_control_count, RELAXED_INTERVAL),
         ];
         let optional_group = if plan.requires_udp { TCP_GROUP } else { UDP_GROUP };
 
@@ -126,7 +136,7 @@ impl Dialers {
         for (group, (dialers, (count, interval))) in self.groups.iter_mut().zip(plans).enumerate() {
             dialers.resize_with(count.max(dialers.len()), || create_dialer(self.relay, group));
             for (index, dialer) in dialers.iter_mut().enumerate() {
-                let is_first = index == 0 && is_stream_urgent && group != optional_group;
+                let is_first = index == 0 && is_stream_urgent && ![optional_group, UDP_CONTROL_GROUP].contains(&group);
                 dialer.set_suspected(&mut context.table, is_first && plan.is_silent[get_lane(group) as usize]);
                 if index < count || is_first {
                     let role = create_role(self.relay, group, index);

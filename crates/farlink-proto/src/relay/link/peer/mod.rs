@@ -10,6 +10,8 @@ mod measure;
 mod session;
 mod stream_policy;
 mod streams;
+#[cfg(test)]
+mod tests;
 mod udp;
 
 use std::time::Duration;
@@ -30,7 +32,7 @@ use crate::relay::timers::Timer;
 use crate::wire::handshake::RelayIdentity;
 use crate::wire::hop::{DeliveryState, PeerHeartbeat, SourceReport, StreamCounts};
 use crate::wire::routed::Route;
-use crate::{ConnectError, ConnectionId, Lane, Refusal, Time, WireError};
+use crate::{ConnectError, ConnectionId, Lane, Refusal, SMALL_SEGMENT_SIZE, Time, WireError};
 
 /// Traffic avoids a peer after this silence plus its response time.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -71,8 +73,8 @@ pub(crate) struct Peer {
     quarantine_end: Option<Time>,
     /// Whether no chunk is known to have reached the peer since its connections were lost or stalled.
     is_unverified: bool,
-    /// Whether padding has stalled on the fast link, and no full segment has been confirmed since.
-    has_stalled: bool,
+    /// Whether padding of a full segment has stalled on the fast link, and the test chunk that follows has no result yet.
+    has_padding_stall: bool,
     is_sole_dialer: bool,
     /// Since when either side has requested QUIC streams, and none exists.
     udp_request_time: Option<Time>,
@@ -98,7 +100,7 @@ impl Peer {
             live_since: None,
             quarantine_end: None,
             is_unverified: false,
-            has_stalled: false,
+            has_padding_stall: false,
             is_sole_dialer: false,
             udp_request_time: None,
             udp_suspension: UdpSuspension::default(),
@@ -148,6 +150,11 @@ impl Peer {
 
     pub(super) fn is_unverified(&self) -> bool {
         self.is_unverified
+    }
+
+    /// Returns whether a chunk should test the path.
+    pub(super) fn needs_test_chunk(&self) -> bool {
+        self.is_unverified || self.has_padding_stall
     }
 
     pub fn is_draining(&self) -> bool {
@@ -213,7 +220,8 @@ impl Peer {
                 && (is_last_resort || !self.is_draining())
                 && !self.is_isolated()
                 && !self.is_rate_low(),
-            read_bytes: self.read_bytes,
+            // The bytes that are read in order come late and in bursts, so they would misstate the rate of a lossy link.
+            read_bytes: self.read_bytes + self.connections.streams.sum_unread_bytes(),
             capacity: heartbeat.map_or(0, |heartbeat| heartbeat.capacity),
         }
     }
@@ -343,7 +351,7 @@ impl Peer {
             context.invalidate_routes();
         }
         if self.connections.take_disconnection() {
-            self.is_unverified = true;
+            (self.is_unverified, self.has_padding_stall) = (true, false);
             self.suspect_peer(now, context);
             if self.may_have_lost_frames(now) {
                 context.record_disruption();
@@ -418,7 +426,7 @@ impl Peer {
         }
         self.has_fast_path = estimate.estimate_capacity() > MIN_FAST_PATH_CAPACITY;
         let mut confirmation = self.connections.streams.confirm_bytes(now, &heartbeat);
-        self.has_stalled &= confirmation.stream_length < u64::from(crate::SMALL_SEGMENT_SIZE);
+        self.has_padding_stall &= confirmation.progress_length < SMALL_SEGMENT_SIZE.into();
         self.is_unverified &= confirmation.stream_length < estimate.get_chunk_length().min(MIN_CHUNK_LENGTH);
         self.session.observe_timestamp(&context.clock, &heartbeat.timestamp);
         if let Some(sample) =
@@ -451,10 +459,9 @@ impl Peer {
             !stalled.is_empty()
         } else {
             // The backlog omits a replaced stream, so it misses a path that loses the single frames of route tests.
-            let has_only_padding =
-                || streams.iter_streams().all(|(_, stream)| stream.get_unconfirmed().iter_routes().next().is_none());
-            let is_repeated =
-                !stalled.is_empty() && has_only_padding() && std::mem::replace(&mut self.has_stalled, true);
+            let is_repeated = stalled.iter().any(|id| streams.has_full_segment(*id))
+                && !streams.has_payload()
+                && std::mem::replace(&mut self.has_padding_stall, true);
             streams.check_backlog(time, timeout) || is_repeated
         };
         if is_blocked && estimate.is_slow() {

@@ -47,11 +47,19 @@ pub(super) struct StreamSamples {
     /// The bytes that a TCP stream can have in flight.
     pub window: u64,
     initial_window: u64,
+    /// Whether TCP itself held bytes back at the last sample. Bytes that wait for either relay's processors do not count.
+    pub is_blocked: bool,
 }
 
 impl Default for StreamSamples {
     fn default() -> Self {
-        Self { last_sample: None, is_outdated: true, window: INITIAL_WINDOW, initial_window: INITIAL_WINDOW }
+        Self {
+            last_sample: None,
+            is_outdated: true,
+            window: INITIAL_WINDOW,
+            initial_window: INITIAL_WINDOW,
+            is_blocked: false,
+        }
     }
 }
 
@@ -59,6 +67,8 @@ impl StreamSamples {
     /// Returns the packets since the previous sample.
     pub fn add_sample(&mut self, sample: TransportSample) -> PacketCounts {
         if let Some(tcp) = sample.tcp {
+            let old_tcp = self.last_sample.and_then(|sample| sample.tcp);
+            self.is_blocked = tcp.has_unsent_bytes || old_tcp.is_some_and(|old| tcp.buffer_wait > old.buffer_wait);
             self.window =
                 tcp.congestion_window.min(if tcp.has_window_scaling { u64::MAX } else { MAX_UNSCALED_WINDOW });
         }

@@ -12,7 +12,7 @@ use crate::relay::unconfirmed::Unconfirmed;
 use crate::wire::INITIAL_BYTE_COUNT;
 use crate::wire::hop::PeerHeartbeat;
 use crate::wire::routed::Route;
-use crate::{Action, ConnectionId, Frame, Time, TransportSample};
+use crate::{Action, ConnectionId, Frame, SMALL_SEGMENT_SIZE, Time, TransportSample};
 
 /// It carries frames in both directions, whichever side dialed it.
 pub(in crate::relay::link) struct Stream {
@@ -31,12 +31,24 @@ pub(in crate::relay::link) struct Stream {
     progress_time: Time,
     /// The count of read bytes that the last heartbeat gave the peer.
     reported_bytes: u64,
+    /// See [`crate::Engine::handle_held_input`].
+    held_bytes: u64,
     samples: StreamSamples,
+}
+
+/// Returns whether the connection whose hello has `stream_id` uses QUIC.
+pub(super) fn is_udp_id(stream_id: u64) -> bool {
+    stream_id % 2 == 1
 }
 
 impl Stream {
     pub fn uses_udp(&self) -> bool {
-        self.id % 2 == 1
+        is_udp_id(self.id)
+    }
+
+    /// See [`StreamSamples::is_blocked`].
+    pub fn is_blocked(&self) -> bool {
+        self.samples.is_blocked
     }
 
     fn is_stalled(&self, time: Time, timeout: Duration) -> bool {
@@ -65,6 +77,8 @@ impl Stream {
 pub(in crate::relay::link) struct Confirmation {
     /// The most bytes that a stream with new progress has carried.
     pub stream_length: u64,
+    /// The most bytes by which a stream has advanced.
+    pub progress_length: u64,
     /// The time and the length of the last write of each stream that has become empty.
     pub finished_writes: Vec<(Time, u64)>,
     /// Streams that the peer has closed, and whose reset was lost.
@@ -83,6 +97,9 @@ struct BacklogSample {
 pub(in crate::relay::link) struct Streams {
     streams: BTreeMap<ConnectionId, Stream>,
     unconfirmed_bytes: u64,
+    /// The sum of the streams' `held_bytes`, and that of the streams that have been closed.
+    held_bytes: u64,
+    discarded_bytes: u64,
     backlog: BacklogSample,
     udp_count: usize,
     /// When the peer last confirmed bytes of any QUIC stream.
@@ -161,8 +178,35 @@ impl Streams {
         self.unconfirmed_bytes
     }
 
+    /// Returns the bytes that have arrived from the peer, and wait for the repair of a lost packet.
+    pub fn get_held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    /// Returns the bytes that have arrived from the peer, and have never been read.
+    pub fn sum_unread_bytes(&self) -> u64 {
+        self.held_bytes + self.discarded_bytes
+    }
+
+    pub fn set_held_bytes(&mut self, connection: ConnectionId, held_bytes: u64) {
+        if let Some(stream) = self.streams.get_mut(&connection) {
+            self.held_bytes = self.held_bytes + held_bytes - std::mem::replace(&mut stream.held_bytes, held_bytes);
+        }
+    }
+
+    /// Returns the unconfirmed bytes of the QUIC streams.
+    pub fn sum_udp_bytes(&self) -> u64 {
+        let streams = self.streams.values().take_while(|_| self.udp_count > 0);
+        streams.filter(|stream| stream.uses_udp()).map(Stream::get_unconfirmed_bytes).sum()
+    }
+
     pub fn has_payload(&self) -> bool {
         self.streams.values().any(|stream| stream.unconfirmed.iter_routes().next().is_some())
+    }
+
+    /// Returns whether the stream on `connection` has an unconfirmed frame that fills a small segment, unlike a keepalive.
+    pub fn has_full_segment(&self, connection: ConnectionId) -> bool {
+        self.streams[&connection].unconfirmed.find_frame_end(SMALL_SEGMENT_SIZE.into()).is_some()
     }
 
     /// Returns the stream and the end offset of an unconfirmed frame that is longer than `min_length`.
@@ -181,6 +225,7 @@ impl Streams {
             confirmed_bytes: INITIAL_BYTE_COUNT,
             progress_time: now,
             reported_bytes: INITIAL_BYTE_COUNT,
+            held_bytes: 0,
             samples: StreamSamples::default(),
         };
         self.udp_count += usize::from(stream.uses_udp());
@@ -192,6 +237,8 @@ impl Streams {
         let Some(stream) = self.streams.remove(&connection) else { return false };
         self.udp_count -= usize::from(stream.uses_udp());
         self.unconfirmed_bytes -= stream.unconfirmed.get_bytes();
+        self.held_bytes -= stream.held_bytes;
+        self.discarded_bytes += stream.held_bytes;
         assert!(!self.streams.is_empty() || self.unconfirmed_bytes == 0, "bytes are unconfirmed without a stream");
         self.backlog.start_bytes = self.backlog.start_bytes.saturating_sub(stream.unconfirmed.get_bytes());
         context.report_lost_frames(stream.unconfirmed.iter_routes());
@@ -234,8 +281,9 @@ impl Streams {
             };
             stream.is_listed = true;
             if count > stream.confirmed_bytes {
-                self.backlog.confirmed_bytes =
-                    self.backlog.confirmed_bytes.saturating_add(count - stream.confirmed_bytes);
+                let progress_length = count - stream.confirmed_bytes;
+                self.backlog.confirmed_bytes = self.backlog.confirmed_bytes.saturating_add(progress_length);
+                confirmation.progress_length = confirmation.progress_length.max(progress_length);
                 (stream.confirmed_bytes, stream.progress_time) = (count, now);
                 if stream.uses_udp() {
                     self.udp_progress_time = now;

@@ -57,16 +57,22 @@ impl Peer {
                 || heartbeat.is_none_or(|heartbeat| heartbeat.is_slow)
                 || self.connections.iter_control_ids().any(|id| context.table.has_small_segments(id))
         };
+        let needs_udp_control =
+            (own_counts.needs_udp_control || peer_counts.needs_udp_control) && self.connections.has_udp_stream();
         match context.job.bulk_transport {
-            BulkTransport::Udp if is_fast => StreamCounts { tcp: 0, udp },
-            BulkTransport::Auto if is_fast && !is_excluded() => StreamCounts { tcp, udp },
-            _ => StreamCounts { tcp, udp: 0 },
+            BulkTransport::Udp if is_fast => StreamCounts { tcp: 0, udp, needs_udp_control },
+            BulkTransport::Auto if is_fast && !is_excluded() => StreamCounts { tcp, udp, needs_udp_control },
+            _ => StreamCounts { tcp, ..StreamCounts::default() },
         }
     }
 
-    /// Closes the optional QUIC streams if they are suspended, or if the link or the path to this peer is slow.
+    /// Closes the optional QUIC connections if they are suspended, or if the link or the path to this peer is slow.
     pub(super) fn close_unusable_udp_streams(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate) {
         let is_unusable = now < self.udp_suspension.end_time || estimate.is_slow() || self.is_rate_low();
+        if is_unusable {
+            self.connections.close_udp_controls(now, context);
+            self.handle_disconnection(now, context);
+        }
         if is_unusable && context.job.bulk_transport == BulkTransport::Auto && self.connections.has_udp_stream() {
             self.connections.close_udp_streams(now, context);
             self.connections.streams.restart_timeouts(now);

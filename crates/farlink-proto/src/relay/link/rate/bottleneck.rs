@@ -247,7 +247,8 @@ impl Bottleneck {
     /// Handles a `queue` that has stood throughout the window of `sample`, whose delivery rate is therefore the capacity.
     ///
     /// A busy receiver or the repair of a loss makes the delivery rate of one window wrong in either direction. So the
-    /// capacity falls by no more than the growth of the queue explains, unless the streams are backed up behind a long one.
+    /// capacity falls by no more than the growth of the queue explains, unless the streams have been backed up
+    /// behind a long one for two measurements.
     fn measure_capacity(&mut self, now: Time, sample: Sample, delay: Duration, queue: &mut Queue) {
         let Estimate { capacity, gain, .. } = self.estimate;
         let growth = (delay.as_secs_f64() - queue.delays[1].as_secs_f64()) / (now - queue.time).as_secs_f64();
@@ -255,7 +256,7 @@ impl Bottleneck {
         // The capacity of a startup can stem from a packet train, which a policer passes at any rate.
         let carried_rate =
             if gain >= MAX_CAUTIOUS_GAIN { capacity.min(self.find_peak_rate(sample.delivery_rate)) } else { capacity };
-        let min_fraction = match sample.is_backed_up && delay > MAX_JITTER {
+        let min_fraction = match sample.is_backed_up && delay > MAX_JITTER && !is_first {
             true => MIN_CAPACITY_FRACTION,
             false if sample.is_least_share && delay <= MAX_JITTER => 1.0,
             false if growth < MIN_GAIN - 1.0 => 1.0,
@@ -287,10 +288,11 @@ impl Bottleneck {
         }
     }
 
-    /// Lowers the capacity to `factor` times the recent delivery rate, because the path has not carried more.
+    /// Lowers the capacity to the recent delivery rate, because the path has not carried more, and at least to `factor` times
+    /// the rate that has failed.
     pub fn handle_overflow(&mut self, factor: f64) {
         let peak_rate = self.find_peak_rate(MIN_CAPACITY_FRACTION * self.estimate.capacity);
-        let capacity = (factor * peak_rate.min(self.estimate.capacity)).max(MIN_RATE);
+        let capacity = peak_rate.min(self.estimate.capacity).min(factor * self.get_base_rate()).max(MIN_RATE);
         self.estimate.start_episode(capacity);
         self.set_capacity(capacity);
     }

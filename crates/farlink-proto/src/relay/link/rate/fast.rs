@@ -24,7 +24,7 @@ const EMPTY_GATEWAY_DELAY: Duration = Duration::from_millis(2);
 const MIN_GATEWAY_RESERVE: f64 = 1.2;
 /// The streams are backed up if they hold more than this many rounds of bytes. Random loss adds less than one.
 const MAX_UNCONFIRMED_ROUND_COUNT: f64 = 1.8;
-/// The factor by which an overflow lowers the capacity below the recent delivery rate.
+/// An overflow lowers the rate at least by this factor.
 const OVERFLOW_FACTOR: f64 = 0.9;
 /// After an overflow the rate is multiplied by this factor for `REPAIR_ROUND_COUNT` rounds, which leaves room for the retransmissions.
 const REPAIR_FACTOR: f64 = 0.5;

@@ -54,7 +54,7 @@ pub(super) struct Feedback {
     pub own_rate: f64,
     pub site_rate: f64,
     pub sibling_rates: Vec<f64>,
-    /// The bytes on the streams to live peers, beyond a few chunks.
+    /// The bytes that have not arrived at live peers, beyond a few chunks.
     pub unconfirmed_bytes: u64,
     /// The highest capacity estimate of the other relays of this site, or 0.
     pub sibling_capacity: f64,

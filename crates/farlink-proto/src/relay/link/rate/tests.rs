@@ -68,7 +68,18 @@ fn overflow_lowers_the_rate_to_the_earlier_delivery_rate() {
     assert!(fixture.get_rate() < 0.5 * CAPACITY, "the retransmissions have no room");
     fixture.run_rounds(1, 1.3 * CAPACITY, 0);
     fixture.run_rounds(4, 0.98 * CAPACITY, 0);
-    fixture.assert_rate_is_below_capacity(0.87);
+    fixture.assert_rate_is_below_capacity(0.97);
+}
+
+#[test]
+fn stall_without_a_queue_or_behind_a_deep_one_is_no_overflow() {
+    for queue_milliseconds in [0, 30] {
+        let mut fixture = Fixture::create_overshooting(CAPACITY, &[]);
+        fixture.feedback.unconfirmed_bytes = 200_000_000;
+        fixture.run_rounds(1, 0.3 * CAPACITY, queue_milliseconds);
+        let capacity = fixture.controller.estimate_capacity();
+        assert!(capacity > 0.97 * CAPACITY, "a queue of {queue_milliseconds} ms leaves {capacity}");
+    }
 }
 
 #[test]

@@ -9,6 +9,8 @@ mod loss;
 mod slow_start;
 mod status;
 mod stream_count;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -52,7 +54,9 @@ pub(super) const MAX_UNSCALED_WINDOW: u64 = 65_535;
 const LOSS_WINDOW_FACTOR: f64 = 1.2;
 /// Streams are short if their frames take more than this many rounds, or if that fraction of them accepts no frame.
 const MAX_TRANSIT_ROUND_COUNT: f64 = 1.5;
-const MIN_BLOCKED_FRACTION: f64 = 0.7;
+const MIN_BUSY_FRACTION: f64 = 0.7;
+/// Processors that are too slow cause the same, so TCP itself must also hold back bytes on this fraction of its streams.
+const MIN_BLOCKED_FRACTION: f64 = 0.3;
 /// Below this many bytes per second, the handshakes of further streams would displace payload.
 const MIN_GROWTH_RATE: f64 = 3e5;
 /// The limit of a chunk on TCP streams with small windows. A longer one takes three round trips from a new window.
@@ -134,7 +138,7 @@ impl LinkTransport {
 
     pub fn get_stream_counts(&self) -> StreamCounts {
         let udp = if self.needs_udp_streams { self.udp_count.get_count() } else { 0 };
-        StreamCounts { tcp: self.tcp_count.get_count(), udp }
+        StreamCounts { tcp: self.tcp_count.get_count(), udp, needs_udp_control: self.loss_hold_count > 0 }
     }
 
     pub fn record_tcp_sample(&mut self, sample: Option<TcpSample>) {
@@ -194,7 +198,13 @@ impl LinkTransport {
             && is_fast
             && has_shortage(context, estimate, peers, self.uses_udp);
         let count = if self.uses_udp { &mut self.udp_count } else { &mut self.tcp_count };
-        count.record_shortage(now, estimate, is_short, open_count) || (has_grown && window < DEFAULT_STREAM_WINDOW)
+        count.record_shortage(
+            now,
+            estimate.get_round_duration(),
+            estimate.get_measurement().delivery_rate,
+            is_short,
+            open_count,
+        ) || (has_grown && window < DEFAULT_STREAM_WINDOW)
     }
 
     /// Samples the streams, and tells each peer which of its streams to use. `sum_backlog` returns the bytes that wait in
@@ -267,7 +277,8 @@ impl LinkTransport {
         // The controller already responds to the delay of a long queue.
         let has_short_queue = now - self.congestion_time > QUEUE_HOLD_DURATION;
         let is_full = now - self.full_time < QUEUE_HOLD_DURATION;
-        let is_overflow = has_short_queue && self.loss.is_overflow(&peer_counts, is_full);
+        let report_delay = 2 * (estimate.get_round_duration() + SAMPLE_INTERVAL);
+        let is_overflow = self.loss.detect_overflow(now, &peer_counts, report_delay, is_full) && has_short_queue;
         if is_overflow {
             estimate.get_controller_mut().handle_overflow(now);
         }
@@ -336,17 +347,19 @@ fn has_current_feedback(now: Time, estimate: &LinkEstimate, peer: &Peer) -> bool
     !estimate.is_transferring(now) || peer.get_session().has_recent_echo(now, estimate.get_round_duration())
 }
 
-/// Returns whether the streams of one protocol hold frames back, whatever the cause.
+/// Returns whether the streams of one protocol hold frames back.
 fn has_shortage(context: &Context, estimate: &LinkEstimate, peers: &[Peer], uses_udp: bool) -> bool {
-    let (mut count, mut blocked_count, mut unconfirmed_bytes) = (0, 0, 0);
+    let (mut count, mut busy_count, mut blocked_count, mut unconfirmed_bytes) = (0, 0, 0, 0);
     for (id, stream) in iter_live_peers(peers).flat_map(|peer| peer.get_streams().iter_streams()) {
         if stream.uses_udp() == uses_udp {
             count += 1;
-            blocked_count += u32::from(context.table.get_connection(id).is_some_and(|connection| !connection.is_idle));
+            blocked_count += u32::from(uses_udp || stream.is_blocked());
+            busy_count += u32::from(context.table.get_connection(id).is_some_and(|connection| !connection.is_idle));
             unconfirmed_bytes += stream.get_unconfirmed_bytes();
         }
     }
     let max_bytes = estimate.convert_to_bytes(estimate.get_round_duration().mul_f64(MAX_TRANSIT_ROUND_COUNT));
-    unconfirmed_bytes > max_bytes + 4 * estimate.get_chunk_length()
-        || f64::from(blocked_count) > MIN_BLOCKED_FRACTION * f64::from(count)
+    let is_backed_up = unconfirmed_bytes > max_bytes + 4 * estimate.get_chunk_length()
+        || f64::from(busy_count) > MIN_BUSY_FRACTION * f64::from(count);
+    is_backed_up && f64::from(blocked_count) >= MIN_BLOCKED_FRACTION * f64::from(count)
 }

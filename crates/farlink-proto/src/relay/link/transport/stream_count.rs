@@ -19,6 +19,8 @@ const LOSS_STREAM_COUNT: f64 = 16.0;
 const STREAM_RATE: f64 = 1.5e7;
 /// A link that has just slowed blocks its streams too, and the feedback shows that only a round later.
 const SHORTAGE_ROUND_COUNT: u32 = 2;
+/// Streams whose delivery rate grows by this factor within those rounds are in slow start.
+const SLOW_START_GAIN: f64 = 1.5;
 /// New streams need this many rounds for their handshake and their first slow start.
 const GROWTH_ROUND_COUNT: u32 = 10;
 /// A doubling must raise the delivery rate by this factor. Otherwise the next one waits for `RETRY_INTERVAL`.
@@ -30,8 +32,8 @@ pub(super) struct StreamCount {
     count: usize,
     max_count: usize,
     growth_time: Option<Time>,
-    /// The start of the present shortage, and the least delivery rate since then.
-    shortage: Option<(Time, f64)>,
+    /// The start of the present shortage, the delivery rate at that time, and the least one since then.
+    shortage: Option<(Time, f64, f64)>,
     /// The time of the last shortage that has lasted and has doubled the count, with its delivery rate.
     last_doubling: Option<(Time, f64)>,
     /// When a shortage has last been found at `max_count`.
@@ -75,14 +77,21 @@ impl StreamCount {
         self.raise_count(now, (count as usize).next_multiple_of(4))
     }
 
-    /// Records whether the streams limit the link, of which `open_count` exist to one peer. Returns whether the count has
+    /// Records whether the streams limit the link to the delivery `rate`, of which `open_count` exist to one peer. Returns whether the count has
     /// risen.
-    pub fn record_shortage(&mut self, now: Time, estimate: &LinkEstimate, is_short: bool, open_count: usize) -> bool {
-        let (round_duration, rate) = (estimate.get_round_duration(), estimate.get_measurement().delivery_rate);
+    pub fn record_shortage(
+        &mut self,
+        now: Time,
+        round_duration: Duration,
+        rate: f64,
+        is_short: bool,
+        open_count: usize,
+    ) -> bool {
         let is_growing = now - *self.growth_time.get_or_insert(now) < GROWTH_ROUND_COUNT * round_duration;
-        let (start_time, min_rate) = self.shortage.unwrap_or((now, rate));
-        self.shortage = (is_short && !is_growing).then_some((start_time, min_rate.min(rate)));
-        let Some((_, rate)) = self.shortage.take_if(|_| now - start_time > SHORTAGE_ROUND_COUNT * round_duration)
+        let shortage = self.shortage.filter(|(_, start_rate, _)| rate <= SLOW_START_GAIN * start_rate);
+        let (start_time, start_rate, min_rate) = shortage.unwrap_or((now, rate, rate));
+        self.shortage = (is_short && !is_growing).then_some((start_time, start_rate, min_rate.min(rate)));
+        let Some((.., rate)) = self.shortage.take_if(|_| now - start_time > SHORTAGE_ROUND_COUNT * round_duration)
         else {
             return false;
         };
