@@ -44,6 +44,11 @@ Bytes that wait for either relay's processors looked like a limit of each flow. 
 more processor time. A shortage now needs the kernel's evidence, unsent bytes or time limited by the send buffer, on 30% of the TCP streams, and a delivery rate that is not growing as in slow start.
 Only unit tests show this: a run at 25 Gbps on 8 cores doubled nothing with or without the change.
 
+## A healthy link that counted as blocked
+
+In one run of `idle` at 4 Gbps, a relay reset its connections with `BlockedStreams` 1.4 s after an exchange, and the next exchange took 1.13. A path is blocked if less than half of its backlog is confirmed within
+a period. That backlog counted whole frames, and the confirmations only new bytes. A period that began when the last frames of a transfer had almost been read could therefore never reach half. Both now count bytes.
+
 ## Not built, and wrong guesses
 
 - *QUIC should deliver frames out of order.* With 64 streams, the order held back only about a quarter of the unconfirmed bytes at 0.1% and 150 ms. At 1% nearly every chunk waits for its own repair.

@@ -25,7 +25,8 @@ pub(in crate::relay::link) struct Stream {
     unconfirmed: Unconfirmed,
     /// The last time at which frames were written, and their total length.
     last_write: (Time, u64),
-    /// The peer's last count of the bytes that it read.
+    /// The end offset of the last frame, and the peer's last count of the bytes that it read.
+    written_bytes: u64,
     confirmed_bytes: u64,
     /// When that count last rose, or when the stream last went from empty to busy.
     progress_time: Time,
@@ -85,7 +86,7 @@ pub(in crate::relay::link) struct Confirmation {
     pub half_open: Vec<ConnectionId>,
 }
 
-/// The unconfirmed bytes at the start of a period, and the bytes that were confirmed in it.
+/// The bytes that the peer had not read at the start of a period, and the bytes that were confirmed in it.
 #[derive(Default)]
 struct BacklogSample {
     start_time: Time,
@@ -222,6 +223,7 @@ impl Streams {
             is_listed: false,
             unconfirmed: Unconfirmed::default(),
             last_write: (now, 0),
+            written_bytes: INITIAL_BYTE_COUNT,
             confirmed_bytes: INITIAL_BYTE_COUNT,
             progress_time: now,
             reported_bytes: INITIAL_BYTE_COUNT,
@@ -259,7 +261,8 @@ impl Streams {
         if stream.unconfirmed.get_bytes() == 0 {
             stream.progress_time = now;
         }
-        stream.unconfirmed.add_frame(context.table.send_frame(connection, frame), length, route);
+        stream.written_bytes = context.table.send_frame(connection, frame);
+        stream.unconfirmed.add_frame(stream.written_bytes, length, route);
         stream.last_write = (now, length + if stream.last_write.0 == now { stream.last_write.1 } else { 0 });
         stream.samples.is_outdated = true;
         self.unconfirmed_bytes += length;
@@ -268,7 +271,7 @@ impl Streams {
     /// Starts the stall timeouts again, because a silence of the peer has hidden its progress.
     pub fn restart_timeouts(&mut self, now: Time) {
         self.streams.values_mut().for_each(|stream| stream.progress_time = now);
-        self.backlog = BacklogSample { start_time: now, start_bytes: self.unconfirmed_bytes, confirmed_bytes: 0 };
+        self.backlog = self.start_backlog_sample(now);
     }
 
     pub fn confirm_bytes(&mut self, now: Time, heartbeat: &PeerHeartbeat) -> Confirmation {
@@ -316,13 +319,19 @@ impl Streams {
             .collect()
     }
 
+    /// A frame stays unconfirmed as a whole, but the part that the peer has read is not confirmed a second time.
+    fn start_backlog_sample(&self, start_time: Time) -> BacklogSample {
+        let lengths = self.streams.values().map(|stream| stream.written_bytes.saturating_sub(stream.confirmed_bytes));
+        BacklogSample { start_time, start_bytes: lengths.sum(), confirmed_bytes: 0 }
+    }
+
     /// Returns, once in each `period`, whether the peer has confirmed less than half of what it then had outstanding.
     /// The path is then blocked, or so much slower than before that TCP would keep its queue full for long.
     pub fn check_backlog(&mut self, time: Time, period: Duration) -> bool {
         if time - self.backlog.start_time < period {
             return false;
         }
-        let next = BacklogSample { start_time: time, start_bytes: self.unconfirmed_bytes, confirmed_bytes: 0 };
+        let next = self.start_backlog_sample(time);
         let sample = std::mem::replace(&mut self.backlog, next);
         sample.confirmed_bytes < sample.start_bytes / 2
     }
@@ -347,6 +356,21 @@ mod tests {
             streams.confirm_bytes(Time(0) + 2 * second, &PeerHeartbeat { stream_counts, ..Default::default() });
             assert_eq!(streams.list_stalled_streams(Time(0) + 2 * second, second), []);
             assert_eq!(streams.check_backlog(Time(0) + 2 * second, second), is_blocked);
+        }
+    }
+
+    #[test]
+    fn last_bytes_of_a_transfer_are_no_backlog() {
+        let (mut context, mut streams, second) =
+            (Context::create_example(), Streams::default(), Duration::from_secs(1));
+        let (connection, frame) = (context.table.add_connection(Role::Answered), create_padding(100_000));
+        let length = frame.get_length() as u64;
+        streams.add_stream(Time(0), connection, 6, false);
+        streams.send_frame(Time(0), &mut context, connection, frame, None);
+        for (time, read_bytes) in [(Time(0) + second, 90_000), (Time(0) + 2 * second, length)] {
+            let stream_counts = vec![(6, INITIAL_BYTE_COUNT + read_bytes)];
+            streams.confirm_bytes(time, &PeerHeartbeat { stream_counts, ..Default::default() });
+            assert!(!streams.check_backlog(time, second), "{read_bytes} bytes are read");
         }
     }
 }
