@@ -18,7 +18,7 @@ its timers were 0.5 to 1.5 ms late.
 | --- | --- | --- | --- |
 | Before | 1.34, 1.47, 1.50 | 135 | 1.18, 1.17, 1.12 |
 | Loss and delivery rate, not measured apart | 1.43, 1.37, 1.39 | 170 | 1.13, 1.16, 1.16 |
-| And control connections over QUIC | 1.12, 1.22, 1.19 | 48 | |
+| And control connections over QUIC | 1.12, 1.22, 1.19 | 48 | 1.19, 1.15, 1.12 |
 
 Simulated at 1 Gbps, the worst third exchange and control p99 of three seeds:
 
@@ -30,6 +30,24 @@ Simulated at 1 Gbps, the worst third exchange and control p99 of three seeds:
 
 The two further copies of heartbeats and short frames cost about 1% of such a link.
 Simulated at 100 Gbps with four relays a site, MTU 1500, 30 GB out and 1 GB back, the first exchange of one seed took 1.064 with a loss of 1e-5, and 1.038 with 1e-3.
+
+The other cases ran once each afterwards, on 8 cores at 4 Gbps with 8 + 8 ranks. The emulator took 3.7 to 4.3 s/GB with 256 TCP streams a pair, so the processors limit the first two.
+
+| Case | × floor | Case | × floor |
+| --- | --- | --- | --- |
+| `loss-without-udp` | 1.33, 1.31, 1.52 | `shared-link`, ÷ the remainder's floor; the others kept all of their 1 Gbps | 1.04, 1.04, 1.04 |
+| `firewall` | 1.25, 1.25, 1.15 | `idle`, 3 s, with the false blockage below | 1.16, 1.13, 1.04 |
+| `policer`; without UDP | 1.06, 1.10, 1.09; 1.51, 1.12, 1.11 | `idle-message`, 2 s, 10 Gbps | 1.11, 1.08, 1.06, 1.08 |
+
+At 150 ms, the repair of the last chunks and their acknowledgment take 1.5 round trips, or 0.086 of the floor. The first exchange also overlaps the warm-up, whose overshoot leaves the capacity up to 30% low for 20 rounds.
+Four attempts at that were not kept. Simulated at 1 Gbps, as the mean first exchange of six seeds with and without loss, from 1.45 and 1.21:
+
+| Attempt | 0.1% | No loss |
+| --- | --- | --- |
+| The capacity follows the site's sustained rate within 2% instead of 10% | 1.45 | 1.20 |
+| No overflow within three rounds of a long queue | 1.46 | 1.23 |
+| A sibling that uses three quarters of its share keeps all of it | 1.32 | 1.20, but the worst second exchange 1.15 instead of 1.05 |
+| The gain halves its distance to the former capacity in each round | 1.42 | 1.23 |
 
 ## Relay memory
 
