@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use farlink_config::{Address, Job};
 use farlink_proto::{Action, CloseReason, ConnectionId, Engine, Lane, Network, SegmentLimiter, Task, Time};
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Token, Waker};
-use parking_lot::Mutex;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use crate::acceptor::AcceptStatistics;
@@ -150,6 +149,7 @@ pub(crate) struct Shared<E> {
     pub job: Arc<Job>,
     /// Runs after each access, without the lock.
     pub epilogue: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// Not `parking_lot`'s, whose waiter calls `sched_yield`, and then loses its core for a time slice of another thread.
     state: Mutex<State<E>>,
     wakers: Vec<Waker>,
     /// A `timerfd`, because pacing needs a finer resolution than the milliseconds of `epoll_wait`, and because any
@@ -218,13 +218,17 @@ impl<E: Engine> Shared<E> {
         }
     }
 
+    fn lock_state(&self) -> MutexGuard<'_, State<E>> {
+        self.state.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+
     fn run_locked<T>(
         &self,
         caller: &mut Caller,
         tasks: &mut VecDeque<Task>,
         operation: impl FnOnce(&mut State<E>, Time) -> T,
     ) -> T {
-        let mut guard = self.state.lock();
+        let mut guard = self.lock_state();
         let state = &mut *guard;
         // The clock is read under the lock, so that the engine never sees it decrease.
         let now = read_clock();
@@ -258,7 +262,7 @@ impl<E: Engine> Shared<E> {
 
     /// Moves the worker's commands to the empty `commands`. If there are none and the worker `is_idle`, it may block.
     pub fn take_commands(&self, worker: usize, is_idle: bool, commands: &mut Vec<Command>) {
-        let inbox = &mut self.state.lock().inboxes[worker];
+        let inbox = &mut self.lock_state().inboxes[worker];
         std::mem::swap(&mut inbox.commands, commands);
         inbox.is_waiting = is_idle && commands.is_empty();
     }
