@@ -19,7 +19,8 @@ Only the last was built. The others were compared by reading what each would cha
 
 - A slot's key is a hash of the name **and the rank counts**. Relays then need no agreement on which counts a name has: two versions are two slots, and
   no frame of one reaches the other. A separate rule only reports the mistake. It refuses waiting ranks while the other version has a run, or after both
-  have been in use for 3 s. Without that delay, a script that repeats a name with new counts would be refused for its own last run.
+  have been in use for 3 s. Without that delay, a script that repeats a name with new counts would be refused for its own last run. The refusal
+  follows 2 s later, so that the first site to leave does not hide the conflict from the other.
 - A slot is created by a client, or by the report of a relay that has clients. Only a relay's own use is reported, so slots cannot keep each other alive.
   Removing one is a relay restart for that run, which ranks survive.
 - Each relay applies the limit of 32 to the runs that it knows from all relays. Two relays may admit a run at the same moment, so the table has 64 slots, and a

@@ -20,6 +20,9 @@ const USE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The processes of a run use its slot for up to this long after the run's last activity.
 const EXIT_DURATION: Duration = Duration::from_secs(2);
 
+/// A conflict is reported this long after it is certain. The refused ranks leave, and all relays must have seen it by then.
+const CONFLICT_MARGIN: Duration = Duration::from_secs(2);
+
 /// The parts of a relay that belong to the runs with one [`RunKey`]. Their methods need a [`Context`] with this `job`.
 pub(crate) struct RunSlot {
     pub key: RunKey,
@@ -114,12 +117,12 @@ impl RunSlot {
     /// Returns whether the processes that wait in this slot must fail, because `other` is in use under the same name.
     /// The two then have different rank counts. A use that only outlasts its run is no conflict.
     pub fn conflicts_with(&self, now: Time, other: &Self) -> bool {
-        let overlap =
-            self.use_time.min(other.use_time).unwrap_or_default() - self.use_start_time.max(other.use_start_time);
+        let start_time = self.use_start_time.max(other.use_start_time);
+        let overlap = self.use_time.min(other.use_time).unwrap_or_default() - start_time;
         self.job.run_name == other.job.run_name
             && self.membership.runs.find_active_time() < Some(self.use_start_time)
             && other.is_in_use(now)
-            && (overlap > USE_TIMEOUT || other.has_open_run(now))
+            && ((overlap > USE_TIMEOUT && now - start_time > USE_TIMEOUT + CONFLICT_MARGIN) || other.has_open_run(now))
     }
 }
 
