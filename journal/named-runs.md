@@ -32,11 +32,15 @@ Only the last was built. The others were compared by reading what each would cha
 
 All figures are simulated, with a round trip of 45 ms (`crates/farlink-sim/tests/ensembles.rs`).
 
-| Mechanism | Case | Result |
-| --- | --- | --- |
-| Each grant goes to the run with the fewest granted bytes | Runs of 1 + 1 and 24 + 24 ranks send 48 MiB each way at 200 Mbps | Both end after 4.34 to 4.38 s, and the floor is 4.09 s (3 seeds) |
-| The control lane serves runs in turn, and drops from the longest queue | 40 round trips beside 64,000 messages of 128 bytes, with a `max_rate` of 10 Mbps on 100 Mbps | 1.91 to 1.92 s, and 1.89 to 1.90 s alone. The flood lasts 11 s (3 seeds) |
-| A run holds at most as much unread payload as remains free | Three runs pause under load, with 16 MiB of `relay_memory` | The fourth finishes within the memory bound (2 seeds) |
+| Mechanism | Case | With it | Without it |
+| --- | --- | --- | --- |
+| Each grant goes to the run with the fewest granted bytes | Runs of 1 + 1 and 24 + 24 ranks send 48 MiB each way at 200 Mbps. The floor is 4.09 s | Both end after 4.34 to 4.38 s (3 seeds) | With grants in proportion to the ranks, the test of equal shares fails |
+| The control lane serves runs in turn, and drops from the longest queue | 40 round trips, which take 1.9 s alone, beside 64,000 messages of 128 bytes from one run. `max_rate` is 10 Mbps of 100 Mbps | 1.9 s (3 seeds) | 1.9 to 2.0 s |
+| | The same messages from 4 runs | 1.9 s | 1.9 to 2.6 s |
+| | From 12 runs | 2.7 to 2.8 s | 11.0 to 11.2 s |
+| A run holds at most as much unread payload as remains free | A run sends 160 MiB each way at 2 Gbps, while 24 receivers of another pause. `relay_memory` is 16 MiB | 3.0 and 3.4 s (2 seeds) | 4.1 and 4.3 s |
+
+The first test of the control lane had one flood, and also passed without the mechanism: a run's own windows keep that queue short. Each run sizes them for the whole link, though.
 
 The families `ensemble`, `ensemble-outage`, `ensemble-restarts` and `ensemble-faults` had no violation in 300 seeds each.
 

@@ -68,21 +68,29 @@ fn runs_share_the_link_equally_whatever_their_rank_counts() {
     });
 }
 
-/// The 40 round trips of one run take about as long alone as beside a flood that exceeds the control lane's rate.
+/// Each flooding run sizes its windows for the whole link, so twelve of them fill the control lane's queue.
 #[test]
-fn flood_of_short_messages_does_not_delay_another_run() {
-    let quiet = r#"{ name = "quiet", ranks = [1, 1], start = "4500ms", messages = 40, length = 8, window = 1 }"#;
-    let flood = r#"{ name = "flood", ranks = [16, 16], start = "4s", messages = 2000, length = 128, window = 256 }"#;
+fn floods_of_short_messages_hardly_delay_the_round_trips_of_another_run() {
+    let measure_duration = |seed, flood_count: u32| {
+        let format_flood = |index| {
+            let count = 2000 / flood_count;
+            format!(
+                ", {{ name = 'flood-{index}', ranks = [16, 16], start = '4s', messages = {count}, length = 128, window = 256 }}"
+            )
+        };
+        let text = format!(
+            r#"link = {{ rate = "100 Mbps", max_rate = "10 Mbps" }}
+            operations = {{ messages = 0 }}
+            neighbor = [{{ name = "quiet", ranks = [1, 1], start = "4500ms", messages = 40, length = 8, window = 1 }}{}]"#,
+            String::from_iter((0..flood_count).map(format_flood))
+        );
+        let report = simulate_text(seed, &text);
+        assert_isolation(&report);
+        get_count(&report, "quiet", "last_receive_milliseconds") - 4500
+    };
     run_seeds(2, |seed| {
-        let [alone, shared] = [quiet.to_owned(), format!("{quiet}, {flood}")].map(|neighbors| {
-            let text =
-                format!("link = {{ rate = '100 Mbps', max_rate = '10 Mbps' }}\noperations = {{ messages = 0 }}\nneighbor = [{neighbors}]");
-            simulate_text(seed, &text)
-        });
-        assert_isolation(&shared);
-        let get_duration = |report, run| get_count(report, run, "last_receive_milliseconds") - 4500;
-        let durations = [get_duration(&alone, "quiet"), get_duration(&shared, "quiet"), get_duration(&shared, "flood")];
-        assert!(durations[1] < durations[0] * 5 / 4 && durations[1] < durations[2], "{durations:?}");
+        let durations = [0, 1, 12].map(|flood_count| measure_duration(seed, flood_count));
+        assert!(durations[1] < durations[0] * 5 / 4 && durations[2] < durations[0] * 2, "{durations:?}");
     });
 }
 
