@@ -180,6 +180,7 @@ Decisions:
 - [Which submissions form a run](run-labels.md)
 - [Diagnosing a job that does not start](startup-diagnosis.md)
 - [Restarting all sites together](campaigns.md)
+- [Several runs on one set of relays](named-runs.md)
 - [Ranks that write a checkpoint after their attempt](late-writers.md)
 
 Bugs:
