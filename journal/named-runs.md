@@ -54,3 +54,5 @@ The first version gave every routed frame a key, which took one byte without a n
 `sensor-power-loss` resent data with seed 3. That was no new defect: the warm-up overflows the link's queue during the drain, in 8 of 700 seeds before the change
 and in 10 of 400 after it. But it showed that no comparison could tell the change from noise. The key now shares the byte of `is_redundant`, and the other
 new fields are suffixes that are absent by default. Six seeds of `relay-kill` then had the same duration and the same wide-area byte counts as before, and both tests passed unchanged.
+
+Without a name, the relays' engines ran 2.8% more instructions in a simulation of 8,000 messages of up to 16 KiB (Callgrind, test profile, 266 and 273 million).
