@@ -32,3 +32,40 @@ would continue, and their background thread cannot complete a native request.
 When a peer fails, a direct transfer stays pending in the library. The program gets its error after 100 ms of polling, in which the library
 writes what it still holds. Finalize completes every native operation: a synchronous empty message to each peer, a non-blocking barrier,
 and then one message of the rank to itself for each wildcard receive.
+
+## Measurements
+
+One-way or iteration time in µs, native / world, from one run each. Other work kept the machine's load average above 60, and the native
+times vary by a factor of two between runs.
+
+| Case | TCP | First channel | With the changes below |
+| --- | --- | --- | --- |
+| 8 B | 0.53 / 9.1 | 0.55 / 2.2 | 0.52 / 1.75 (0.47 / 1.50 in another run) |
+| 64 KiB | 6.8 / 268 | 7.0 / 13.6 | 7.7 / 14.8 |
+| 1 MiB | 154 / 7,975 | 178 / 231 | 137 / 178 |
+| 16 MiB | 3,727 / 139,605 | 4,130 / 4,413 | 6,552 / 6,864 |
+| Halos of 1 MiB alone, four ranks | 587 / 22,196 | 470 / 687 | 476 / 653 |
+| The same, then 5 ms of work | 7,369 / 28,065 | 7,145 / 7,251 | 7,176 / 7,297 |
+| The same, during 5 ms of work | 6,873 / 20,739 | 6,559 / 7,371 | 6,539 / 7,315 |
+| A million sends to a receiver of the same host, s after its delay of 1 s | 4.0 | 2.6 | 1.2 to 1.6 |
+
+TCP carried 0.01% of the halos' bytes, and 0.5% in a run at a load average of 170.
+
+| Change | Gain |
+| --- | --- |
+| Short sends, and blocking receives from a named rank, need no request and no matcher entry | 8 B: 2.2 to 1.5–1.75 µs |
+| With those, a stored short message is only its matcher entry, and a matcher without trees | The million sends: 2.6 to 1.2–1.6 s. The three were not measured separately |
+| Direct messages from 16 KiB instead of 32 KiB | 11.9 to 11.2 µs, which is within the noise. It saves two copies and their memory |
+| A blocking send in a direct transfer no longer makes its rank store the peer's answer | The copy left the profile of 64 KiB, but the time did not change |
+| A wait with a channel counts as a native one, so it yields for 2 ms before it sleeps | After one slow yield, waits slept, and 64 KiB took 180 µs: three timer wake-ups. Not measured by itself |
+
+## Limits
+
+- **8 bytes** miss native + 0.4 µs. The profile is flat: the largest of Farlink's functions has 5%. A message costs a native wildcard receive and a
+  non-blocking send of 60 bytes, four locks, the lookups of its communicator and datatype, and credit.
+- **A direct message** costs the native time and about 6 µs: the envelope, the request, and two completions. That is within 10% only at 16 MiB in
+  these runs. Two ranks that exchange halos without work also answer each other's requests only between the library's copies, which an interconnect with RDMA does not make.
+- The next step is a receiver that offers its buffer when it posts a receive that is certain to match first. That removes the round
+  trip, but a cancellation would then need the sender's answer.
+- The first guess for a 1 s timeout was that it could apply to every call that does not poll. A loop of native Tests then took 1 s for each
+  dependent message, and a step of over 1 s left the pair on TCP. Now repeated native calls count as blocked, and a timeout without need repeats once.

@@ -126,6 +126,15 @@ impl IncomingMessage {
     }
 }
 
+/// A message in the matcher.
+struct UnmatchedMessage {
+    sequence: u64,
+    /// The payload of one that has arrived as one record, and is charged to the budget. It has no entry in `Inbox::messages`,
+    /// which would cost two cache misses in a long backlog.
+    payload: Option<Box<[u8]>>,
+    flags: SendFlags,
+}
+
 /// An answer that the inbox owes a sender.
 #[derive(Clone, Copy)]
 pub(crate) enum Reply {
@@ -157,9 +166,9 @@ fn release_message(budgets: &MessageBudgets, length: u64) {
 
 /// The receiving side of the local path.
 pub(crate) struct Inbox {
-    matcher: Matcher<Receive, u64>,
+    matcher: Matcher<Receive, UnmatchedMessage>,
     next_id: u64,
-    /// Every message that has arrived in part or whole, until its receive completes.
+    /// Every message that has arrived in part or whole, until its receive completes, unless the matcher has its payload.
     messages: FxHashMap<MessageKey, IncomingMessage>,
     /// The source, context, tag and sequence number of matched messages, which complete in this order on each channel.
     completion_order: BTreeSet<(u32, u64, u32, u64)>,
@@ -204,11 +213,58 @@ impl Inbox {
     /// Matches `receive` with a stored message. Returns it if there is none.
     #[inline]
     pub(crate) fn match_receive(&mut self, pattern: &Pattern, receive: Receive) -> Option<Receive> {
-        let Some((id, envelope, &sequence)) = self.matcher.find_message(pattern) else { return Some(receive) };
-        let receive = receive.accept_message(&envelope)?;
-        self.matcher.remove_message(id);
-        self.attach_receive((envelope.source, sequence), receive, true);
+        let Some((id, envelope, _)) = self.matcher.find_message(pattern) else { return Some(receive) };
+        let mut receive = receive.accept_message(&envelope)?;
+        if self.take_whole_message(id, &envelope, pattern, |payload| receive.write_payload(0, payload)) {
+            receive.complete_receive(Ok(envelope));
+        } else {
+            let key = self.remove_unmatched_message(id, envelope);
+            self.attach_receive(key, receive, true);
+        }
         None
+    }
+
+    /// Passes the payload of the message that `pattern` matches to `write`, if it fits `capacity` and may complete now.
+    #[inline]
+    pub(crate) fn receive_stored_message(
+        &mut self,
+        pattern: &Pattern,
+        capacity: u64,
+        write: impl FnOnce(&[u8]),
+    ) -> Option<Envelope> {
+        let (id, envelope, _) = self.matcher.find_message(pattern)?;
+        (envelope.length <= capacity && self.take_whole_message(id, &envelope, pattern, write)).then_some(envelope)
+    }
+
+    /// Consumes the message `id`, which `pattern` matches, if the matcher has its payload and no earlier message must complete first.
+    #[inline]
+    fn take_whole_message(
+        &mut self,
+        id: u64,
+        envelope: &Envelope,
+        pattern: &Pattern,
+        write: impl FnOnce(&[u8]),
+    ) -> bool {
+        let payload = self.matcher.find_message(pattern).and_then(|(_, _, message)| message.payload.as_deref());
+        let Some(payload) = payload.filter(|_| self.completion_order.is_empty()) else { return false };
+        write(payload);
+        self.matcher.remove_message(id);
+        release_message(&self.budgets, envelope.length);
+        self.replies.push((envelope.source, Reply::Consumption));
+        true
+    }
+
+    /// Removes the message `id` from matching, and makes sure that `messages` has it.
+    fn remove_unmatched_message(&mut self, id: u64, envelope: Envelope) -> MessageKey {
+        let UnmatchedMessage { sequence, payload, flags } =
+            self.matcher.remove_message(id).expect("the message is unmatched");
+        if let Some(payload) = payload {
+            let destination = Destination::Budget(StoredPayload { bytes: payload.into(), step_offsets: Vec::new() });
+            let message =
+                IncomingMessage { envelope, received_length: envelope.length, destination, is_unpacking: false, flags };
+            self.messages.insert((envelope.source, sequence), message);
+        }
+        (envelope.source, sequence)
     }
 
     /// Keeps a receive that `match_receive` returned.
@@ -291,9 +347,9 @@ impl Inbox {
     /// Returns the message that `pattern` would match, and removes it from matching if `is_claim` is true.
     #[inline]
     pub(crate) fn probe_message(&mut self, pattern: &Pattern, is_claim: bool) -> Option<(Envelope, u64)> {
-        let (id, envelope, &sequence) = self.matcher.find_message(pattern)?;
+        let (id, envelope, &UnmatchedMessage { sequence, .. }) = self.matcher.find_message(pattern)?;
         if is_claim {
-            self.matcher.remove_message(id);
+            self.remove_unmatched_message(id, envelope);
         }
         Some((envelope, sequence))
     }
@@ -353,11 +409,19 @@ impl Inbox {
             self.reject_message(key, &message);
             return Ok(());
         } else {
-            let id = self.allocate_id();
-            self.matcher.insert_message(id, envelope, sequence);
+            let (id, is_charged) = (self.allocate_id(), is_pushed && self.try_charge_message(length));
+            let is_whole = is_charged && payload.len() as u64 == length;
+            self.matcher.insert_message(
+                id,
+                envelope,
+                UnmatchedMessage { sequence, payload: is_whole.then(|| payload.into()), flags },
+            );
             match transfer {
-                Transfer::Pushed if self.try_charge_message(length) => {
+                Transfer::Pushed if is_charged => {
                     self.replies.push(credit);
+                    if is_whole {
+                        return Ok(());
+                    }
                     message.destination = Destination::Budget(StoredPayload::with_capacity(length));
                 }
                 Transfer::Pushed => message.destination = Destination::Credit(Vec::with_capacity(length as usize)),
@@ -511,9 +575,10 @@ impl Inbox {
     /// Removes the messages whose source `is_selected` from matching.
     fn remove_unmatched_messages(&mut self, is_selected: impl Fn(u32) -> bool) {
         let messages = self.matcher.iter_messages();
-        let ids: Vec<u64> = messages.filter(|entry| is_selected(entry.1.source)).map(|entry| entry.0).collect();
-        for id in ids {
-            self.matcher.remove_message(id);
+        for (id, envelope) in
+            Vec::from_iter(messages.filter(|entry| is_selected(entry.1.source)).map(|entry| (entry.0, *entry.1)))
+        {
+            self.remove_unmatched_message(id, envelope);
         }
     }
 

@@ -44,8 +44,8 @@ use std::time::{Duration, Instant};
 use std::{hint, io};
 
 use farlink_proto::{
-    Contacts, Envelope, Error, FinalizeReport, MAX_UNRECEIVED_LENGTH, MessageBudgets, Pattern, RankSet, ReceiveBuffer,
-    ReceiveRequest, SendMode, SendRequest, UnreceivedMessages,
+    Contacts, Envelope, Error, FinalizeReport, MessageBudgets, Pattern, RankSet, ReceiveBuffer, ReceiveRequest,
+    SendMode, SendRequest, UnreceivedMessages,
 };
 use mio::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
@@ -53,6 +53,7 @@ use parking_lot::{Mutex, MutexGuard};
 use self::connector::{Connector, SPARE_HANDSHAKE_COUNT};
 pub use self::connector::{RelayAnswers, RelayLookup};
 pub use self::contact::Listeners;
+pub use self::direct::DirectMiss;
 use self::directory::Directory;
 use self::inbox::{MessageKey, Receive};
 pub use self::native::{
@@ -88,8 +89,8 @@ struct PathCore {
     has_requests: AtomicBool,
     /// Whether the front end of the native channel may have work. It changes under the lock.
     has_native_work: AtomicBool,
-    /// The number of times that it has found no packet.
-    idle_poll_count: AtomicU64,
+    /// The number of times that it has looked for a packet.
+    native_poll_count: AtomicU64,
     waker: Waker,
     notifier: Arc<Notifier>,
 }
@@ -172,7 +173,7 @@ impl LocalEndpoint {
             contender_count: AtomicUsize::new(0),
             has_requests: AtomicBool::new(false),
             has_native_work: AtomicBool::new(false),
-            idle_poll_count: AtomicU64::new(0),
+            native_poll_count: AtomicU64::new(0),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             notifier,
         });
@@ -198,9 +199,7 @@ impl LocalEndpoint {
                 send.buffer.read_range(0, payload);
             }
         };
-        // A direct record has no sequence number for a cancellation, and no mark of a buffered send.
-        let is_direct = send.mode != SendMode::Synchronous && envelope.length <= MAX_UNRECEIVED_LENGTH;
-        if is_direct && self.try_send(send.destination, &envelope, fill) {
+        if send.mode != SendMode::Synchronous && self.try_send(send.destination, &envelope, fill) {
             return Request::new_complete(envelope, send.buffer);
         }
         let request = Request::new();

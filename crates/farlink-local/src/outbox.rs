@@ -236,7 +236,7 @@ impl Outbox {
         copy: &mut PartialCopy,
         budgets: &Arc<MessageBudgets>,
     ) -> CopyProgress {
-        if self.lent.contains_key(&sequence) {
+        if self.is_lent(sequence) {
             return CopyProgress::Postponed;
         }
         let message = match self.find_posted_index(sequence) {
@@ -346,6 +346,10 @@ impl Outbox {
         Some(memory)
     }
 
+    pub(crate) fn is_lent(&self, sequence: u64) -> bool {
+        self.lent.contains_key(&sequence)
+    }
+
     pub(crate) fn complete_direct_send(&mut self, sequence: u64) {
         self.lent.remove(&sequence).into_iter().for_each(|message| message.complete_send(Ok(())));
     }
@@ -356,6 +360,10 @@ impl Outbox {
         let has_caller = matches!(message.owner, Owner::Caller(_));
         message.complete_send(Err(error.clone()));
         has_caller
+    }
+
+    pub(crate) fn has_pending_flush(&self) -> bool {
+        self.acknowledged_record_count < self.flushed_record_count
     }
 
     pub(crate) fn handle_flush_acknowledgment(&mut self, record_count: u64) {

@@ -263,10 +263,10 @@ impl Endpoint {
         pattern: &Pattern,
         group: Option<&RankSet>,
         capacity: u64,
-        write: impl FnOnce(&[u8]),
+        write: impl FnMut(&[u8]),
     ) -> Option<Envelope> {
         let is_local = self.select_paths(pattern, group) == (true, false);
-        if is_local { self.local.try_receive(pattern, group, capacity, write) } else { None }
+        if is_local { self.local.try_receive(pattern, group, capacity, write).ok() } else { None }
     }
 
     /// Completes an unmatched receive with [`Error::Cancelled`]. Any other operation continues.

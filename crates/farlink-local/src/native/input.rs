@@ -25,6 +25,11 @@ impl NativeInput {
         self.next_index
     }
 
+    #[inline]
+    pub(crate) fn is_next_record(&self, index: u64) -> bool {
+        self.tcp_index.is_some() && index == self.next_index
+    }
+
     /// Returns the index for an acknowledgment.
     #[inline]
     pub(crate) fn acknowledge_records(&mut self) -> u64 {

@@ -10,9 +10,13 @@ pub(crate) mod packet;
 
 use std::sync::atomic::Ordering;
 
+use farlink_proto::{Envelope, Pattern};
+use parking_lot::MutexGuard;
+
 pub use self::packet::{MAX_PACKET_SIZE, Packet};
 use super::LocalEndpoint;
 use super::inbox::MessageKey;
+use super::state::State;
 
 /// The number of tags of direct messages. A receiver gives each tag to one message at a time.
 pub const DIRECT_TAG_COUNT: u16 = 30_000;
@@ -23,6 +27,8 @@ pub enum Activity {
     /// It does not, until it polls again.
     #[default]
     Computing,
+    /// It has made other calls since the last sample, possibly in a loop that waits for other ranks.
+    Calling,
     /// It is in a call that may wait for other ranks, which may wait for this rank's receives.
     Blocked,
     /// A thread that cannot use the channel waits for messages.
@@ -95,17 +101,42 @@ impl LocalEndpoint {
         self.core.has_native_work.load(Ordering::Relaxed)
     }
 
-    /// Records that the front end has found no packet. Concurrent calls may count as one.
+    /// Records that the front end has looked for a packet. Concurrent calls may count as one.
     #[inline]
-    pub fn record_idle_poll(&self) {
-        let count = &self.core.idle_poll_count;
+    pub fn record_native_poll(&self) {
+        let count = &self.core.native_poll_count;
         count.store(count.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
     }
 
     /// Handles `event`, and appends the operations that the caller must start at once.
     #[inline]
     pub fn exchange_native_work(&self, event: Option<NativeEvent>, operations: &mut Vec<NativeOperation>) {
+        self.run_exchange(self.core.lock_state(), event, operations);
+    }
+
+    /// Like [`exchange_native_work`](Self::exchange_native_work) for a `packet`. If that starts with a whole message for this
+    /// receive, its payload goes to `write`, as in [`try_receive`](Self::try_receive).
+    #[inline]
+    pub fn try_receive_packet(
+        &self,
+        packet: &[u8],
+        (pattern, capacity): (&Pattern, u64),
+        write: impl FnOnce(&[u8]),
+        operations: &mut Vec<NativeOperation>,
+    ) -> Option<Envelope> {
         let mut state = self.core.lock_state();
+        let envelope = state.protocol.receive_from_packet(packet, pattern, capacity, write);
+        self.run_exchange(state, Some(NativeEvent::Packet(packet)), operations);
+        envelope
+    }
+
+    #[inline]
+    fn run_exchange(
+        &self,
+        mut state: MutexGuard<State>,
+        event: Option<NativeEvent>,
+        operations: &mut Vec<NativeOperation>,
+    ) {
         let has_changed =
             matches!(event, Some(NativeEvent::Packet(_) | NativeEvent::Sent(_) | NativeEvent::Received(..)));
         state.protocol.begin_native_exchange(event, operations).expect("the native channel delivers valid packets");

@@ -41,8 +41,12 @@ impl Protocol {
             || self.blocking_sends.iter().any(|send| send.deadline.is_none() && !send.request.is_complete())
     }
 
+    /// Returns whether a blocking send is incomplete, and is not in a direct transfer.
     pub(super) fn has_blocking_send(&self) -> bool {
-        self.blocking_sends.iter().any(|send| !send.request.is_complete())
+        let is_lent = |send: &BlockingSend| {
+            self.peers.get(&send.destination).is_some_and(|peer| peer.outbox.is_lent(send.sequence))
+        };
+        self.blocking_sends.iter().any(|send| !send.request.is_complete() && !is_lent(send))
     }
 
     /// Runs the timers that are due, and returns the time at which the next one is.

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use farlink_proto::SendRequest;
+use farlink_proto::{Envelope, Pattern, SendRequest};
 
 use super::fallback::{Fallback, PairTimer};
 use super::{Peer, Protocol};
@@ -19,7 +19,7 @@ use crate::outbox::Outbox;
 use crate::record::{Control, RecordWriter, decode_record};
 
 /// For a shorter message, two copies cost less than the round trip of the request.
-pub(super) const MIN_DIRECT_LENGTH: u64 = 32 << 10;
+pub(super) const MIN_DIRECT_LENGTH: u64 = 16 << 10;
 
 /// The numbered records of one peer.
 #[derive(Default)]
@@ -163,12 +163,12 @@ impl Protocol {
             Some(NativeEvent::Idle) => self.resume_peers(),
             None => {}
         }
+        self.start_direct_transfers(operations);
         if self.inbox.has_postponed_messages() && self.has_blocking_send() {
             // The sender may be in a blocking send too.
             self.inbox.release_postponed_messages(|_| true);
             self.queue_replies();
         }
-        self.start_direct_transfers(operations);
         Ok(())
     }
 
@@ -190,6 +190,26 @@ impl Protocol {
                 send(packet);
             }
         }
+    }
+
+    /// Like `receive_directly`, for the first record of a packet. An exchange must then handle the packet as usual.
+    #[inline]
+    pub(crate) fn receive_from_packet(
+        &mut self,
+        bytes: &[u8],
+        pattern: &Pattern,
+        capacity: u64,
+        write: impl FnOnce(&[u8]),
+    ) -> Option<Envelope> {
+        let packet = decode_packet(bytes).ok()?;
+        let record = iter_records(packet.records).next()?;
+        let is_next = self.peers.get(&packet.source)?.native_pair.as_ref()?.input.is_next_record(packet.first_index);
+        if !is_next || self.inbox.probe_message(pattern, false).is_some() {
+            return None;
+        }
+        let envelope = self.receive_record(packet.source, record, pattern, capacity, write)?;
+        self.get_native_pair(packet.source).input.accept_packet_record(packet.first_index, record.len());
+        Some(envelope)
     }
 
     /// Requests the payload of a direct message that has matched.

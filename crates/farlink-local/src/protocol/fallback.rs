@@ -19,8 +19,10 @@ const MAX_COMPUTING_TICK_COUNT: u64 = 500;
 const MAX_POLLING_TICK_COUNT: u64 = 2;
 /// A direct message is not stored before this, while the application waits for something else.
 const MIN_POSTPONED_TICK_COUNT: u64 = 8;
-/// An application that has polled this often in vain during a tick is waiting.
-const MIN_IDLE_POLL_COUNT: u64 = 2;
+/// An application that is [`Activity::Calling`] for this long counts as blocked.
+const MAX_CALLING_TICK_COUNT: u64 = 4;
+/// An application that has polled this often during a tick is waiting.
+const MIN_POLL_COUNT: u64 = 2;
 
 /// Records that the peer has reported, and that have not arrived.
 struct MissingRecords {
@@ -49,8 +51,9 @@ pub(super) struct Fallback {
     /// The peers that have been asked for TCP.
     paused_ranks: Vec<u32>,
     deadline: Option<Instant>,
-    /// The front end's count of idle polls at the last tick.
-    idle_poll_count: u64,
+    /// The front end's count of polls at the last tick.
+    native_poll_count: u64,
+    calling_tick_count: u64,
 }
 
 impl Fallback {
@@ -63,6 +66,17 @@ impl Fallback {
     #[inline]
     pub(super) fn record_exchange(&mut self) {
         (self.is_front_end_absent, self.has_overdue_work) = (false, false);
+    }
+
+    /// Replaces [`Activity::Calling`].
+    fn resolve_activity(&mut self, activity: Activity) -> Activity {
+        let is_repeated = activity == Activity::Calling && self.deadline.is_some();
+        self.calling_tick_count = if is_repeated { self.calling_tick_count + 1 } else { 0 };
+        match activity {
+            Activity::Calling if self.calling_tick_count >= MAX_CALLING_TICK_COUNT => Activity::Blocked,
+            Activity::Calling => Activity::Computing,
+            _ => activity,
+        }
     }
 
     #[inline]
@@ -89,7 +103,7 @@ impl Protocol {
         self.channel.fallback.deadline.is_none() && self.needs_fallback_timer()
     }
 
-    /// Runs a tick if one is due, and returns the time of the next. `sample_front_end` returns the number of idle polls
+    /// Runs a tick if one is due, and returns the time of the next. `sample_front_end` returns the number of polls
     /// so far, and the present activity.
     pub(crate) fn run_fallback_timer(
         &mut self,
@@ -102,9 +116,9 @@ impl Protocol {
         let is_needed = self.needs_fallback_timer();
         if is_needed {
             let (poll_count, activity) = sample_front_end();
-            let last_poll_count = std::mem::replace(&mut self.channel.fallback.idle_poll_count, poll_count);
-            let is_polling =
-                self.channel.fallback.deadline.is_some() && poll_count >= last_poll_count + MIN_IDLE_POLL_COUNT;
+            let last_poll_count = std::mem::replace(&mut self.channel.fallback.native_poll_count, poll_count);
+            let is_polling = self.channel.fallback.deadline.is_some() && poll_count >= last_poll_count + MIN_POLL_COUNT;
+            let activity = self.channel.fallback.resolve_activity(activity);
             let has_sends = self.channel.fallback.watched_ranks.iter().any(|rank| self.has_sends(*rank));
             self.inbox.tick += 1;
             self.run_tick(Sample { tick: self.inbox.tick, is_polling, activity, has_sends });
@@ -197,7 +211,6 @@ impl Protocol {
     fn run_pair_tick(&mut self, rank: u32, sample: Sample) -> bool {
         let Some(peer) = self.peers.get(&rank).filter(|peer| peer.native_pair.is_some()) else { return false };
         let (need, has_queued_sends) = (self.compute_need(rank, peer, sample), peer.outbox.has_queued_sends());
-        let is_absent = !self.channel.has_front_end();
         let pair = self.get_native_pair(rank);
         let notice = pair.output.poll_notice(|| need);
         let end_index = pair.input.get_next_index();
@@ -205,15 +218,18 @@ impl Protocol {
             if end_index >= missing.end_index {
                 return Some(ChannelControl::Acknowledgment { end_index });
             }
-            // This rank's own sends wait for credit among the missing records, or for an acknowledgment.
-            let is_needed = is_absent || has_queued_sends;
             missing.update_timers(end_index, sample);
-            missing.needs_tcp(sample, is_needed).then_some(ChannelControl::Pause { end_index })
+            missing.needs_tcp(sample, has_queued_sends).then_some(ChannelControl::Pause { end_index })
         });
-        pair.timer.missing_records.take_if(|_| answer.is_some());
+        let missing = pair.timer.missing_records.take_if(|_| answer.is_some());
         pair.timer.is_watched = pair.output.has_retained_packets() || pair.timer.missing_records.is_some();
         let is_watched = pair.timer.is_watched;
-        if matches!(answer, Some(ChannelControl::Pause { .. })) {
+        let is_paused = matches!(answer, Some(ChannelControl::Pause { .. }));
+        notice.into_iter().chain(answer).for_each(|control| self.push_channel_control(rank, control));
+        if is_paused && missing.is_some_and(|missing| missing.need == Need::None && missing.is_overdue(sample)) {
+            // The repetition only frees the packets. The next messages of a program with long steps take the channel again.
+            self.push_channel_control(rank, ChannelControl::Resume);
+        } else if is_paused {
             if !self.channel.fallback.paused_ranks.contains(&rank) {
                 self.channel.fallback.paused_ranks.push(rank);
             }
@@ -221,7 +237,6 @@ impl Protocol {
                 self.replace_front_end();
             }
         }
-        notice.into_iter().chain(answer).for_each(|control| self.push_channel_control(rank, control));
         is_watched
     }
 
@@ -235,7 +250,7 @@ impl Protocol {
             || self.is_recalling;
         if is_delayed && (sample.is_polling || sample.activity != Activity::Computing) {
             Need::Prompt
-        } else if is_delayed || awaits_payload || peer.outbox.count_sends() > 0 {
+        } else if is_delayed || awaits_payload || peer.outbox.count_sends() > 0 || peer.outbox.has_pending_flush() {
             Need::Eventual
         } else {
             Need::None
@@ -252,16 +267,20 @@ impl MissingRecords {
         self.polling_tick_count = if sample.is_polling && !has_advanced { self.polling_tick_count + 1 } else { 0 };
     }
 
-    /// `is_needed` says that this rank has a reason of its own.
-    fn needs_tcp(&self, sample: Sample, is_needed: bool) -> bool {
+    /// If this rank `has_queued_sends`, they may wait for credit among the missing records.
+    fn needs_tcp(&self, sample: Sample, has_queued_sends: bool) -> bool {
         if sample.is_polling {
             return self.polling_tick_count >= MAX_POLLING_TICK_COUNT;
         }
         let min_need = match sample.activity {
-            Activity::Computing => Need::Prompt,
+            Activity::Computing | Activity::Calling => Need::Prompt,
             Activity::Blocked => Need::Eventual,
             Activity::Forwarding => Need::None,
         };
-        is_needed || self.need >= min_need || sample.tick >= self.first.1 + MAX_COMPUTING_TICK_COUNT
+        has_queued_sends || self.need >= min_need || self.is_overdue(sample)
+    }
+
+    fn is_overdue(&self, sample: Sample) -> bool {
+        sample.tick >= self.first.1 + MAX_COMPUTING_TICK_COUNT
     }
 }

@@ -286,9 +286,33 @@ impl Protocol {
         self.backlog.is_empty() && matches!(self.probe_message(pattern, group, false), Ok(None))
     }
 
-    /// Consumes a record if it is a whole message that would complete a newly posted receive at once.
+    /// Consumes a stored message if it would complete a newly posted receive at once.
+    #[inline]
+    pub(super) fn receive_stored_message(
+        &mut self,
+        pattern: &Pattern,
+        capacity: u64,
+        write: impl FnOnce(&[u8]),
+    ) -> Option<Envelope> {
+        self.inbox.receive_stored_message(pattern, capacity, write).inspect(|_| self.queue_replies())
+    }
+
+    /// Like `receive_stored_message`, for a record from a connection.
     #[inline]
     pub(super) fn receive_directly(
+        &mut self,
+        source: u32,
+        bytes: &[u8],
+        pattern: &Pattern,
+        capacity: u64,
+        write: impl FnOnce(&[u8]),
+    ) -> Option<Envelope> {
+        let is_numbered = self.get_peer(source).native_pair.is_some();
+        if is_numbered { None } else { self.receive_record(source, bytes, pattern, capacity, write) }
+    }
+
+    #[inline]
+    fn receive_record(
         &mut self,
         source: u32,
         bytes: &[u8],
@@ -302,7 +326,7 @@ impl Protocol {
         };
         let is_match = pattern.selects_envelope(&envelope) && self.inbox.can_bypass(&envelope);
         let is_whole = payload.len() as u64 == envelope.length && envelope.length <= capacity;
-        if !is_match || !is_whole || self.membership.has_failed(source) || self.get_peer(source).native_pair.is_some() {
+        if !is_match || !is_whole || self.membership.has_failed(source) {
             return None;
         }
         write(payload);

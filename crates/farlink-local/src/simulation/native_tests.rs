@@ -75,8 +75,17 @@ fn rank_that_computes_gets_no_payload_by_tcp() {
 }
 
 #[test]
+fn long_computation_moves_only_overdue_messages_to_tcp() {
+    let messages = [create_message(0, 100, 300, 100), create_message(0, 4000, 2000, 100)];
+    let [_, receiver] = run_pair([&[POLLING], &[(2000, Some(Activity::Computing)), POLLING]], &messages);
+    assert_eq!(receiver.tcp_payload_byte_count, 100);
+}
+
+#[test]
 fn send_to_a_rank_that_never_polls_completes() {
-    for (activity, max_delay) in [(Activity::Blocked, 30), (Activity::Forwarding, 30), (Activity::Computing, 1030)] {
+    for (activity, max_delay) in
+        [(Activity::Blocked, 30), (Activity::Calling, 40), (Activity::Forwarding, 30), (Activity::Computing, 1030)]
+    {
         for length in [8, 40_000] {
             let message = Message { is_synchronous: true, ..create_message(0, length, 300, 100) };
             let [sender, _] = run_pair([&[POLLING], &[(FOREVER, Some(activity))]], &[message]);

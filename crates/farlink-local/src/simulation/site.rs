@@ -31,7 +31,7 @@ struct Rank {
     clock_lag: u64,
     /// Whether the process has died or exited.
     has_ended: bool,
-    idle_poll_count: u64,
+    native_poll_count: u64,
 }
 
 impl Rank {
@@ -79,7 +79,7 @@ impl<'a> Site<'a> {
             clock_stop_count: 0,
             clock_lag: 0,
             has_ended: false,
-            idle_poll_count: 0,
+            native_poll_count: 0,
         };
         let (ranks, random) = ((0..rank_count).map(create_rank).collect(), ChaCha8Rng::seed_from_u64(scenario.seed));
         let library = scenario.native.as_ref().map(|native| NativeLibrary::new(native, scenario.seed));
@@ -188,9 +188,9 @@ impl<'a> Site<'a> {
             peers.clone().for_each(|peer| self.check_socket(rank, peer));
             self.run_dials(rank);
             self.report_input_times(rank);
-            let Rank { protocol, idle_poll_count, .. } = &mut self.ranks[rank];
-            *idle_poll_count += 100 * u64::from(activity.is_none());
-            let tick_time = protocol.run_fallback_timer(clock, || (*idle_poll_count, activity.unwrap_or_default()));
+            let Rank { protocol, native_poll_count, .. } = &mut self.ranks[rank];
+            *native_poll_count += 100 * u64::from(activity.is_none());
+            let tick_time = protocol.run_fallback_timer(clock, || (*native_poll_count, activity.unwrap_or_default()));
             delay =
                 (tick_time.into_iter().fold(protocol.handle_timeout(clock), Instant::min) - clock).as_millis() as u64;
             peers.clone().for_each(|peer| self.read_records(rank, peer, self.now));

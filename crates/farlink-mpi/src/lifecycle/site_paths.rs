@@ -1,6 +1,7 @@
 //! The settings of the paths within a site, and the report on their use.
 
 use std::env;
+use std::net::Ipv4Addr;
 
 use farlink_local::Activity;
 use farlink_runtime::JoinOptions;
@@ -8,7 +9,7 @@ use farlink_runtime::JoinOptions;
 use crate::failure::abort::print_line;
 use crate::state::session::get_session;
 use crate::transfer::collective::has_background_calls;
-use crate::transfer::progress::native_channel;
+use crate::transfer::progress::{native_channel, take_native_use};
 
 const CHANNEL_VARIABLE: &str = "FARLINK_NATIVE_CHANNEL";
 const STATISTICS_VARIABLE: &str = "FARLINK_LOCAL_STATISTICS";
@@ -31,6 +32,7 @@ impl ChannelSetting {
             "" | "on" => Ok(Self::On),
             "all" => {
                 options.host_name = Some(options.rank.to_string());
+                options.local_addresses = Some(vec![Ipv4Addr::LOCALHOST.into()]);
                 Ok(Self::All)
             }
             value => Err(format!("{CHANNEL_VARIABLE} is {value:?}; expected \"on\", \"off\" or \"all\"")),
@@ -49,6 +51,7 @@ pub fn open_native_channel() {
     native_channel::open_channel(|| match get_session().endpoint.get_call_tracker().has_blocking_call() {
         _ if has_background_calls() => Activity::Forwarding,
         true => Activity::Blocked,
+        false if take_native_use() => Activity::Calling,
         false => Activity::Computing,
     });
 }

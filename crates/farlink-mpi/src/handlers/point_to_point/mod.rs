@@ -9,7 +9,7 @@ use crate::abi::error::Result;
 use crate::abi::{Address, Count, Datatype, Request, Slot, Statuses, get_abi};
 use crate::objects::communicator::{AnyCommunicator, Spanning};
 use crate::state::session::get_session;
-use crate::transfer::point_to_point::operations::Send;
+use crate::transfer::point_to_point::operations::{Receive, Send};
 use crate::transfer::point_to_point::staging::Memory;
 use crate::transfer::point_to_point::{
     Data, Route, STANDARD, create_null_completion, native_calls, post_endpoint_receive, post_receive, post_send,
@@ -44,10 +44,17 @@ pub fn receive_message(
     comm: AnyCommunicator,
     status: Statuses,
 ) -> Result<()> {
-    if let Route::Native = route_receive(&comm, source, tag)? {
+    let Route::Endpoint(communicator, rank) = route_receive(&comm, source, tag)? else {
         return call.forward_natively();
-    }
-    let completion = wait_operation(&mut *post_receive(Data::new(address, count, datatype), source, tag, &comm)?);
+    };
+    let mut memory = Memory::new(Data::new(address, count, datatype), rank)?;
+    let completion = if let (Memory::Direct(buffer), Some(rank)) = (&mut memory, rank)
+        && let Some(completion) = Receive::try_receive(buffer, rank, tag, communicator)
+    {
+        completion
+    } else {
+        wait_operation(&mut *post_endpoint_receive(memory, rank, tag, communicator)?)
+    };
     status.write(completion.status).and(completion.result)
 }
 

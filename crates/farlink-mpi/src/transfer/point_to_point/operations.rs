@@ -5,7 +5,8 @@ use std::task::Waker;
 
 use farlink_codec::Layout;
 use farlink_proto::{
-    Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendHeader, SendMode, SendRequest, describe_truncation,
+    Envelope, Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendHeader, SendMode, SendRequest,
+    describe_truncation,
 };
 use farlink_runtime::{ClaimedMessage, Request};
 
@@ -18,7 +19,7 @@ use crate::objects::copy_budget::CopyBudget;
 use crate::objects::datatype::Buffer;
 use crate::state::session::get_session;
 use crate::transfer::progress::native_channel::drain_after_failure;
-use crate::transfer::progress::wait_until;
+use crate::transfer::progress::{try_receive, wait_until};
 use crate::transfer::request::{Completion, LongSend, Operation};
 
 /// Converts the error of an operation, whose buffer then returns to the program.
@@ -59,7 +60,7 @@ impl Send {
             _ if is_blocking => SendMode::Blocking,
             _ => SendMode::Standard,
         };
-        if !is_buffered && copy.is_none() && !session.endpoint.is_local(destination) {
+        if !is_buffered && copy.is_none() && destination != session.rank {
             let header =
                 SendHeader { destination, context, tag, layout: layout.clone(), mode, length: buffer.get_size() };
             if session.endpoint.try_send(header, |packed| buffer.read_range(0, packed)) {
@@ -139,6 +140,18 @@ impl Receive {
         })
     }
 
+    /// Serves a blocking receive from the world rank `source`, if that is of this site and its message comes at once.
+    #[inline]
+    pub fn try_receive(buffer: &mut Buffer, source: u32, tag: i32, communicator: &Spanning) -> Option<Completion> {
+        if !get_session().endpoint.is_local(source) || get_session().converts_messages() {
+            return None;
+        }
+        buffer.set_source(source);
+        let (pattern, capacity) = (create_pattern(communicator, Some(source), tag), buffer.get_size());
+        let envelope = try_receive(&pattern, capacity, |payload| buffer.unpack_bytes(payload))?;
+        Some(create_completion(buffer, communicator, &envelope))
+    }
+
     pub fn post_claimed(buffer: Buffer, message: &ClaimedMessage, communicator: &Spanning) -> Self {
         Self::start_request(buffer, communicator, |buffer| get_session().endpoint.post_claimed_receive(message, buffer))
     }
@@ -153,6 +166,27 @@ impl Receive {
             post(if get_session().converts_messages() { Box::new(Vec::new()) } else { Box::new(buffer.clone()) });
         Self { request, buffer, communicator: communicator.clone(), stall: None, is_cancelled: false }
     }
+}
+
+/// Returns the outcome of a receive that has matched `envelope`.
+#[inline]
+fn create_completion(buffer: &Buffer, communicator: &Spanning, envelope: &Envelope) -> Completion {
+    let (source, capacity) = (communicator.get_peer_rank(envelope.source), buffer.get_size());
+    // The source of a wildcard receive is known only now.
+    let result = buffer.check_peer(envelope.source).and_then(|()| {
+        let (tag, length) = (envelope.tag, envelope.length);
+        if length > capacity {
+            Err(Error::new(ErrorClass::Truncate, describe_truncation(source as u32, tag, length, capacity)))
+        } else if length < capacity && buffer.get_layout().align_down(length) != length {
+            let cause = format!(
+                "the message from rank {source} with tag {tag} has {length} bytes, and ends inside a value of datatype"
+            );
+            Err(Error::new(ErrorClass::Type, cause))
+        } else {
+            Ok(())
+        }
+    });
+    Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result }
 }
 
 impl Operation for Receive {
@@ -175,20 +209,7 @@ impl Operation for Receive {
             self.buffer.begin_message(&envelope);
             self.buffer.unpack_portable(*bytes);
         }
-        let (source, capacity) = (self.communicator.get_peer_rank(envelope.source), self.buffer.get_size());
-        // The source of a wildcard receive is known only now.
-        let result = self.buffer.check_peer(envelope.source).and_then(|()| {
-            let (tag, length) = (envelope.tag, envelope.length);
-            if length > capacity {
-                Err(Error::new(ErrorClass::Truncate, describe_truncation(source as u32, tag, length, capacity)))
-            } else if length < capacity && self.buffer.get_layout().align_down(length) != length {
-                let cause = format!("the message from rank {source} with tag {tag} has {length} bytes, and ends inside a value of datatype");
-                Err(Error::new(ErrorClass::Type, cause))
-            } else {
-                Ok(())
-            }
-        });
-        Some(Completion { status: Status::new(source, envelope.tag as i32, envelope.length.min(capacity)), result })
+        Some(create_completion(&self.buffer, &self.communicator, &envelope))
     }
 
     fn request_cancellation(&mut self) {

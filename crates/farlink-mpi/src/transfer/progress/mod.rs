@@ -7,10 +7,12 @@ mod spin;
 mod timer_role;
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use farlink_local::DirectMiss;
 use farlink_net::read_clock;
-use farlink_proto::Time;
+use farlink_proto::{Envelope, Pattern, Time};
 use farlink_runtime::Notifier;
 
 use self::native_channel::{flush_channel, poll_channel};
@@ -27,6 +29,7 @@ use farlink_runtime::deferral::allow_signals;
 /// A sleep postpones the signal handlers of its thread.
 const MAX_RELIEVED_SLEEP: Duration = Duration::from_secs(1);
 
+static HAS_NATIVE_CALL: AtomicBool = AtomicBool::new(false);
 static SCHEDULE: Schedule = Schedule::new();
 static WATCHERS: LazyLock<Notifier> = LazyLock::new(Notifier::default);
 
@@ -34,6 +37,14 @@ static WATCHERS: LazyLock<Notifier> = LazyLock::new(Notifier::default);
 #[inline(always)]
 pub fn record_native_use() {
     SCHEDULE.record_use();
+    if !HAS_NATIVE_CALL.load(Ordering::Relaxed) {
+        HAS_NATIVE_CALL.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Returns whether the program has given the native library work since the last call of this function.
+pub fn take_native_use() -> bool {
+    HAS_NATIVE_CALL.swap(false, Ordering::Relaxed)
 }
 
 /// Advances the native library, and the native channel if there is one. Returns whether that has completed anything.
@@ -43,6 +54,22 @@ fn advance_native_work() -> bool {
         advance_library();
         false
     })
+}
+
+/// Receives a short message of a site-local rank without a request, if it is stored or arrives within microseconds. `write`
+/// then gets its payload, of at most `capacity` bytes. After `None`, nothing has matched.
+#[inline]
+pub fn try_receive(pattern: &Pattern, capacity: u64, mut write: impl FnMut(&[u8])) -> Option<Envelope> {
+    let envelope = run_without_yield(|| {
+        match get_session().endpoint.get_local().try_receive(pattern, None, capacity, &mut write) {
+            Err(DirectMiss::AwaitsPacket) => native_channel::try_receive_packet(pattern, capacity, &mut write),
+            // A program that never waits must still advance its native operations.
+            result => result.ok().inspect(|_| _ = advance_native_work()),
+        }
+    })?;
+    background::poll_preceding_requests();
+    flush_channel();
+    Some(envelope)
 }
 
 /// Makes progress until `poll` returns a value. `has_native_part` says whether the native library may cause that.
@@ -109,6 +136,8 @@ fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeu
         return value;
     }
     let (endpoint, mut now) = (&get_session().endpoint, read_clock());
+    // A packet wakes no sleeping thread either.
+    let has_native_part = has_native_part || native_channel::has_channel();
     let mut policy = SpinPolicy::new(now, has_native_part, endpoint.get_ranks_per_processor());
     let (mut role, start_time) = (TimerRole::default(), now);
     loop {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use farlink_local::{
     Activity, DIRECT_TAG_COUNT, DirectTransfer, LocalEndpoint, MAX_PACKET_SIZE, NativeEvent, NativeOperation, Packet,
 };
+use farlink_proto::{Envelope, Pattern};
 use parking_lot::Mutex;
 
 use super::{SCHEDULE, run_without_yield};
@@ -34,6 +35,8 @@ const _: () = assert!(FIRST_DIRECT_TAG + DIRECT_TAG_COUNT as i32 <= 32767, "the 
 const RECEIVE_COUNT: usize = 8;
 /// A poll tests the oldest receive. One in this many tests all, because the oldest may wait for a sender that computes.
 const POLLS_PER_FULL_TEST: u32 = 16;
+/// The number of times that `try_receive_packet` polls, which takes a few microseconds.
+const SPIN_COUNT: usize = 128;
 /// The most direct transfers that one poll tests.
 const TRANSFERS_PER_POLL: usize = 8;
 /// The time in which the native library handles what a failed rank has left in its queues.
@@ -164,25 +167,36 @@ impl Channel {
     /// Handles at most one packet. Returns whether anything has completed.
     #[inline]
     fn poll_operations(&mut self) -> bool {
-        self.post_receives();
-        self.free_sends();
-        self.poll_count = self.poll_count.wrapping_add(1);
-        let count = if self.poll_count.is_multiple_of(POLLS_PER_FULL_TEST) { RECEIVE_COUNT } else { 1 };
-        let packet = self.take_packet(count);
-        let has_packet = packet.is_some();
-        if let Some((buffer, _)) = packet {
-            self.exchange_work(Some(NativeEvent::Packet(&buffer)));
-            self.free_buffers.push(buffer);
-        } else {
-            self.local.record_idle_poll();
-            if self.local.has_native_work() {
-                self.exchange_work(Some(NativeEvent::Idle));
-            }
+        let has_packet = self
+            .poll_packet(|local, packet, operations| {
+                local.exchange_native_work(Some(NativeEvent::Packet(packet)), operations)
+            })
+            .is_some();
+        if !has_packet && self.local.has_native_work() {
+            self.exchange_work(Some(NativeEvent::Idle));
         }
         if has_packet || !self.transfers.is_empty() {
             SCHEDULE.record_use();
         }
         self.test_transfers() | has_packet
+    }
+
+    /// Passes a packet to `exchange`, if one has arrived, and starts the resulting operations.
+    #[inline]
+    fn poll_packet<T>(
+        &mut self,
+        exchange: impl FnOnce(&LocalEndpoint, &[u8], &mut Vec<NativeOperation>) -> T,
+    ) -> Option<T> {
+        self.post_receives();
+        self.free_sends();
+        self.local.record_native_poll();
+        self.poll_count = self.poll_count.wrapping_add(1);
+        let (buffer, _) =
+            self.take_packet(if self.poll_count.is_multiple_of(POLLS_PER_FULL_TEST) { RECEIVE_COUNT } else { 1 })?;
+        let result = exchange(self.local, &buffer, &mut self.operations);
+        self.start_operations();
+        self.free_buffers.push(buffer);
+        Some(result)
     }
 
     /// Advances the operations once the site has settled. The packets are duplicates, or concern no operation.
@@ -222,11 +236,15 @@ pub fn open_channel(get_activity: fn() -> Activity) {
     CHANNEL.get_or_init(|| Mutex::new(Some(channel)));
 }
 
+#[inline]
+pub fn has_channel() -> bool {
+    CHANNEL.get().is_some()
+}
+
 /// Starts the operations that the endpoint has queued. Call it after posting, and before returning to the program.
 #[inline]
 pub fn flush_channel() {
-    let has_work = || CHANNEL.get().is_some() && get_session().endpoint.get_local().has_native_work();
-    if has_work() {
+    if has_channel() && get_session().endpoint.get_local().has_native_work() {
         try_with_channel(|channel| {
             channel.exchange_work(None);
             run_without_yield(|| channel.free_sends());
@@ -238,6 +256,20 @@ pub fn flush_channel() {
 #[inline]
 pub fn poll_channel() -> Option<bool> {
     try_with_channel(Channel::poll_operations)
+}
+
+/// Waits briefly for the next packet, and passes its first message to `write` if a receive with `pattern` would complete by it.
+#[inline]
+pub fn try_receive_packet(pattern: &Pattern, capacity: u64, mut write: impl FnMut(&[u8])) -> Option<Envelope> {
+    try_with_channel(|channel| {
+        // Other ranks may wait for the direct transfers.
+        let spin_count = if channel.transfers.is_empty() { SPIN_COUNT } else { 0 };
+        (0..spin_count).find_map(|_| {
+            channel.poll_packet(|local, packet, operations| {
+                local.try_receive_packet(packet, (pattern, capacity), &mut write, operations)
+            })
+        })?
+    })?
 }
 
 /// Call this before the program learns that an operation has failed, and may free its buffer. A direct transfer with a
