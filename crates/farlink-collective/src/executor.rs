@@ -126,6 +126,14 @@ impl<E: Display> Executor<E> {
                 states[operand].dependents.push(index);
                 states[operand].remaining_use_count += 1;
             }
+            if let Step::Postpone { predecessors, .. } = step {
+                predecessors.iter().for_each(|predecessor| states[*predecessor].dependents.push(index));
+            }
+            let missing_operand_count = match step {
+                Step::SelectFirst(_) => 1,
+                Step::Postpone { predecessors, .. } => 1 + predecessors.len(),
+                _ => operands.len(),
+            };
             if matches!(step, Step::Receive { .. }) {
                 receive_steps.push(index);
             } else if operands.is_empty() {
@@ -134,7 +142,7 @@ impl<E: Display> Executor<E> {
             states.push(StepState {
                 data: None,
                 destinations: Vec::new(),
-                missing_operand_count: if matches!(step, Step::SelectFirst(_)) { 1 } else { operands.len() },
+                missing_operand_count,
                 remaining_use_count: 0,
                 dependents: Vec::new(),
                 is_finished: false,
@@ -222,6 +230,7 @@ impl<E: Display> Executor<E> {
                 }
                 Step::Concatenate(parts) => concatenate_data(&mut self.states, parts, self.schedule.lengths[index]),
                 Step::Copy(operand) => take_data(&mut self.states, *operand).map(|data| Data::Owned(data.into_bytes())),
+                Step::Postpone { operand, .. } => take_data(&mut self.states, *operand),
                 Step::SelectFirst(candidates) => {
                     let values = candidates.iter().map(|candidate| take_data(&mut self.states, *candidate));
                     values.fold(None, Option::or)
@@ -233,9 +242,9 @@ impl<E: Display> Executor<E> {
                     };
                     let operands = take_data(&mut self.states, *left).zip(take_data(&mut self.states, *right));
                     operands.map(|(left, right)| {
-                        let mut result = convert_data(right, layout, self.byte_order).into_vector();
+                        let mut result = convert_data(right, layout, self.byte_order).into_buffer();
                         let left = convert_data(left, layout, self.byte_order).into_bytes();
-                        run_in_default_environment(|| reducer(&left, &mut result));
+                        run_in_default_environment(|| reducer(&left, result.as_mut()));
                         convert_data(result.into(), layout, self.byte_order)
                     })
                 }
@@ -254,12 +263,11 @@ impl<E: Display> Executor<E> {
     }
 
     /// Reports the completion of an [`Action::Receive`].
-    pub fn handle_received(&mut self, id: StepId, result: Result<Bytes, E>) {
+    pub fn handle_received(&mut self, id: StepId, result: Result<Data, E>) {
         match result {
-            Ok(mut data) => {
-                let trailer = *data.last_chunk().expect("every message has a trailer");
-                data.truncate(data.len() - size_of::<Trailer>());
-                self.accept_message(id.0, Data::Owned(data), trailer);
+            Ok(message) => {
+                let (data, trailer) = message.split_trailer();
+                self.accept_message(id.0, data, trailer);
             }
             Err(error) => {
                 self.error.get_or_insert(CollectiveError::Transport(error));
@@ -376,7 +384,7 @@ impl<E: Display> Executor<E> {
 fn list_operands(step: &Step) -> Vec<usize> {
     match step {
         Step::Input(_) | Step::Receive { .. } | Step::Reject { .. } => Vec::new(),
-        Step::Send { operand, .. } | Step::Copy(operand) => vec![*operand],
+        Step::Send { operand, .. } | Step::Postpone { operand, .. } | Step::Copy(operand) => vec![*operand],
         Step::Concatenate(parts) => parts.iter().map(|part| part.step).collect(),
         Step::SelectFirst(candidates) => candidates.clone(),
         Step::Reduce { left, right, .. } => vec![*left, *right],

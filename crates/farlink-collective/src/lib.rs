@@ -31,7 +31,7 @@ mod trailer;
 pub use algorithms::{Participant, Reduction, Root};
 pub use call_sequence::CallSequence;
 pub use context::{ContextAllocator, WORLD_CONTEXT, derive_context, find_communicator_context, get_collective_context};
-pub use data::{Data, Memory};
+pub use data::{Data, MIN_BORROWED_LENGTH, Memory};
 pub use executor::{Action, CollectiveError, Executor, Reducer, StepId};
 pub use farlink_codec::request_huge_pages;
 pub use group::Group;

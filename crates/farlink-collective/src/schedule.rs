@@ -95,6 +95,11 @@ pub(crate) enum Step {
     Concatenate(Vec<Value>),
     /// Has the value of this step, outside the caller's memory.
     Copy(usize),
+    /// Has the value of `operand` once the steps `predecessors` have ended, with or without success.
+    Postpone {
+        operand: usize,
+        predecessors: [usize; 2],
+    },
     /// Has the value of the first of these steps to finish.
     SelectFirst(Vec<usize>),
     Reduce {
@@ -238,6 +243,17 @@ impl Builder {
     pub fn copy_value(&mut self, value: Value) -> Value {
         let operand = self.materialize_value(value);
         self.add_step(Step::Copy(operand), value.length)
+    }
+
+    /// Returns the index of the step that was added last.
+    pub fn get_last_step(&self) -> usize {
+        self.steps.len() - 1
+    }
+
+    /// Returns `value`, whose uses wait for the steps `predecessors`.
+    pub fn postpone_value(&mut self, value: Value, predecessors: [usize; 2]) -> Value {
+        let operand = self.materialize_value(value);
+        self.add_step(Step::Postpone { operand, predecessors }, value.length)
     }
 
     /// Returns `left` ⊕ `right`, element by element.

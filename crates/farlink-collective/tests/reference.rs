@@ -289,6 +289,46 @@ fn all_reduce_in_place_overwrites_no_operand_that_is_still_needed() {
 }
 
 #[test]
+fn reduction_of_more_pieces_than_its_window_ends_with_and_without_a_failed_member() {
+    const WORD_COUNT: usize = 250;
+    for seed in 0..SEED_COUNT / 4 {
+        let mut job = Job::generate(seed, true);
+        let (reduction, failed_rank) = (describe_reduction(seed % 2 == 0, false), job.select_member());
+        let plan = |job: &Job, rank| {
+            let operand = job.encode_words(rank, &generate_words(rank, 0, WORD_COUNT)).data;
+            Some(job.get_participant(rank).plan_all_reduce(operand, &reduction))
+        };
+        for failed_rank in [None, Some(failed_rank)] {
+            for (rank, outcome) in job.run_collective(Some(&reduction), failed_rank, plan).outcomes {
+                let peers = Vec::from_iter(job.list_peers(rank));
+                if failed_rank.is_none() {
+                    let expected = reduce_naively(&peers, WORD_COUNT, reduction.is_commutative);
+                    assert_eq!(outcome, Ok(vec![expected]), "seed {seed}, rank {rank}");
+                } else if peers.contains(&failed_rank.unwrap_or(rank)) {
+                    assert!(outcome.is_err(), "seed {seed}, rank {rank}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn member_sends_only_a_window_of_operands_before_its_site_has_entered_a_reduction() {
+    let job = Job::create_two_sites(4);
+    let operand = job.encode_words(1, &generate_words(1, 0, 32 * 1000)).data;
+    let schedule = job.get_participant(1).plan_all_reduce(operand, &describe_reduction(true, false));
+    let (mut executor, mut send_count) = (Executor::<String>::new(schedule, 0, ByteOrder::Little), 0);
+    while let Some(action) = executor.poll_action(None) {
+        if let Action::Send { id, .. } = action {
+            executor.handle_sent(id, Ok(()));
+            send_count += 1;
+        }
+    }
+    // Rank 1 is a leaf for every other piece, and waits for rank 0 in piece 1.
+    assert_eq!(send_count, 17);
+}
+
+#[test]
 fn reduce_scatter_delivers_each_members_part() {
     check_reductions(true, |job, reduction, word_count, get_operand| {
         let get_boundary = |index: usize, size: usize| word_count * index * index / (size * size);

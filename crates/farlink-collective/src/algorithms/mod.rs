@@ -12,10 +12,11 @@ use crate::group::{Group, SiteMembers};
 use crate::schedule::Builder;
 use crate::trailer::WholeData;
 
-/// Data is cut into pieces of at least this many bytes, each of which crosses the link through its own leaders.
-const DEFAULT_PIECE_LENGTH: usize = 256 << 10;
-/// A stage waits for one piece of its predecessor, which then is a negligible part of the whole.
-const MAX_PIECE_COUNT: usize = 256;
+/// Data is cut into pieces of at least this many bytes, each of which crosses the link through its own leaders. A piece
+/// of long data then fills a pooled buffer of 256 KiB, together with its trailer.
+const DEFAULT_PIECE_LENGTH: usize = 240 << 10;
+/// It bounds the size of a schedule. Data of up to 511 MiB has pieces that the buffer pool recycles.
+const MAX_PIECE_COUNT: usize = 1024;
 /// The leaders of this many consecutive pieces are spread evenly over a site.
 const LEADER_CYCLE_LENGTH: usize = 8;
 /// The most messages from one rank to another for each piece and each site: a reduce-scatter reduces each site's part
@@ -63,7 +64,7 @@ impl Participant {
         Self { rank: world_rank, group, remote_group, piece_length: DEFAULT_PIECE_LENGTH }
     }
 
-    /// Sets the least length of a piece, 256 KiB by default. It must be the same at every member.
+    /// Sets the least length of a piece, 240 KiB by default. It must be the same at every member.
     #[must_use]
     pub fn with_piece_length(self, piece_length: usize) -> Self {
         Self { piece_length: piece_length.max(1), ..self }

@@ -6,12 +6,16 @@
 
 use farlink_codec::Layout;
 
-use super::distribution::list_indexes;
+use super::distribution::{Leaders, list_indexes};
 use super::tree::{broadcast_in_tree, combine_in_tree, scatter_in_tree};
 use super::{Participant, Root, RootedCall, compute_ranges, select_leader};
 use crate::data::Data;
 use crate::group::Group;
 use crate::schedule::{Builder, Payload, Schedule, Value};
+
+/// A rank begins a piece once it has done its part within the segment for all but this many earlier ones. Otherwise its operands
+/// would fill the memory of a slower member, and the results of early pieces would wait behind them.
+const PIECE_WINDOW: usize = 32;
 
 /// The properties of a reduction that shape its schedule. The function itself is the executor's
 /// [`Reducer`](crate::Reducer).
@@ -31,7 +35,7 @@ pub struct Reduction {
     /// Whether the function gives the same bits at every rank. The program's own function need not, because sites differ
     /// in executable and processor. An allreduce then distributes the result of one rank, which costs a further crossing.
     pub is_portable: bool,
-    /// Whether the result of an allreduce replaces its borrowed operand. Each piece is then copied before its use.
+    /// Whether the result of an allreduce replaces its borrowed operand. A piece is then copied if its send may outlast that.
     pub is_in_place: bool,
 }
 
@@ -189,22 +193,21 @@ impl Participant {
     /// Reduces `input` over the peers, for every member. Returns the consecutive pieces of the result.
     fn reduce_to_all(&self, builder: &mut Builder, input: Value, reduction: &Reduction) -> Vec<Value> {
         let mut pieces = Vec::new();
-        let detach_value =
-            |builder: &mut Builder, value| if reduction.is_in_place { builder.copy_value(value) } else { value };
         for (sources, destinations) in self.list_directions() {
             let is_source = sources.find_index(self.rank).is_some();
             if reduction.is_deferred {
                 builder.whole = self.describe_whole_data(input.length, 1);
-                let input = detach_value(builder, input);
+                let input = if reduction.is_in_place { builder.copy_value(input) } else { input };
                 if let Some(operands) = share_operands(builder, sources, destinations.get_members(), input) {
                     let result = reduce_locally(builder, sources, &operands, reduction);
                     pieces.push(if reduction.is_portable { result } else { self.agree_on_result(builder, result) });
                 }
                 continue;
             }
+            let mut stage = SegmentStage::new(sources, None, reduction);
             for (piece_index, range) in self.cut_pieces(builder, input.length, reduction.element_size) {
-                let (length, piece) = (range.len(), is_source.then(|| detach_value(builder, input.get_slice(range))));
-                let partials = reduce_segments(builder, sources, piece, length, None, piece_index, reduction);
+                let (length, piece) = (range.len(), is_source.then(|| input.get_slice(range)));
+                let partials = stage.reduce_piece(builder, piece, length, piece_index);
                 let mut first_fold = None;
                 for site in destinations.get_sites() {
                     let leader = select_leader(&site.members, None, piece_index);
@@ -232,7 +235,7 @@ impl Participant {
             let candidates = members.iter().filter_map(receive).collect();
             builder.select_first(candidates)
         });
-        let pieces = self.broadcast_value(builder, &call, choice, result.length, 0);
+        let pieces = self.broadcast_value(builder, &call, choice, result.length, Leaders::ALL);
         let choice = builder.concatenate_values(pieces);
         if self.rank != call.root {
             let candidate = builder.select_first(vec![result, choice]);
@@ -264,10 +267,10 @@ impl Participant {
             let operands: Vec<Value> = group.get_members().iter().filter_map(transfer).collect();
             return Vec::from_iter((root == self.rank).then(|| reduce_locally(builder, group, &operands, reduction)));
         }
-        let mut pieces = Vec::new();
+        let (mut pieces, mut stage) = (Vec::new(), SegmentStage::new(group, Some(root), reduction));
         for (piece_index, range) in self.cut_pieces(builder, length, reduction.element_size) {
             let (length, piece) = (range.len(), input.map(|input| input.get_slice(range)));
-            let partials = reduce_segments(builder, group, piece, length, Some(root), piece_index, reduction);
+            let partials = stage.reduce_piece(builder, piece, length, piece_index);
             let leader = select_leader(reducers, Some(root), piece_index);
             let result = fold_partials(builder, &partials, leader, length, reduction);
             pieces.extend(builder.transfer_value(leader, root, result, length));
@@ -288,22 +291,53 @@ fn list_segments<'a>(group: &'a Group, reduction: &Reduction) -> Vec<&'a [u32]> 
     }
 }
 
-/// Reduces each segment of `group` to a leader. Returns the leaders, with the partial result that this rank holds.
-fn reduce_segments(
-    builder: &mut Builder,
-    group: &Group,
-    input: Option<Value>,
-    length: usize,
+/// The first stage of a reduction, which reduces each segment to a leader, piece by piece.
+struct SegmentStage<'a> {
+    segments: Vec<&'a [u32]>,
+    /// The leader of the first piece in its segment.
     root: Option<u32>,
-    piece_index: usize,
-    reduction: &Reduction,
-) -> Vec<(u32, Option<Value>)> {
-    let combine = |builder: &mut Builder, left, right| builder.reduce_values(left, right, &reduction.layout);
-    let partials = list_segments(group, reduction).into_iter().map(|segment| {
-        let leader = select_leader(segment, root, piece_index);
-        (leader, combine_in_tree(builder, segment, leader, input, |_| length, combine))
-    });
-    partials.collect()
+    reduction: &'a Reduction,
+    /// This rank's last step for each piece so far.
+    last_steps: Vec<usize>,
+    /// The step that has released the latest piece.
+    release_step: Option<usize>,
+}
+
+impl<'a> SegmentStage<'a> {
+    fn new(group: &'a Group, root: Option<u32>, reduction: &'a Reduction) -> Self {
+        Self { segments: list_segments(group, reduction), root, reduction, last_steps: Vec::new(), release_step: None }
+    }
+
+    /// Returns the leaders of the next piece, with the partial result that this rank holds.
+    fn reduce_piece(
+        &mut self,
+        builder: &mut Builder,
+        mut input: Option<Value>,
+        length: usize,
+        piece_index: usize,
+    ) -> Vec<(u32, Option<Value>)> {
+        let (rank, mut partials) = (builder.rank, Vec::new());
+        let combine = |builder: &mut Builder, left, right| builder.reduce_values(left, right, &self.reduction.layout);
+        for &segment in &self.segments {
+            let leader = select_leader(segment, self.root, piece_index);
+            let Some(mut value) = input.take_if(|_| segment.contains(&rank)) else {
+                partials.push((leader, None));
+                continue;
+            };
+            if let Some(earlier_index) = piece_index.checked_sub(PIECE_WINDOW) {
+                let last_step = self.last_steps[earlier_index];
+                value = builder.postpone_value(value, [last_step, self.release_step.unwrap_or(last_step)]);
+                self.release_step = Some(value.step);
+            }
+            // The result depends on every send within the segment, but not on the end of one to another site.
+            if self.reduction.is_in_place && segment.len() == 1 {
+                value = builder.copy_value(value);
+            }
+            partials.push((leader, combine_in_tree(builder, segment, leader, Some(value), |_| length, combine)));
+            self.last_steps.push(builder.get_last_step());
+        }
+        partials
+    }
 }
 
 /// Sends the partial results to `destination`, which folds them in segment order.

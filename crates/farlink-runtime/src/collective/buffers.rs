@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use farlink_collective::{Data, Trailer};
-use farlink_proto::{Envelope, ReceiveBuffer, SendBuffer};
+use farlink_proto::{Envelope, PooledBuffer, ReceiveBuffer, SendBuffer};
 use parking_lot::Mutex;
 
 /// The caller's memory while the endpoint uses it. A call that fails returns before its operations end, so dropping
@@ -50,7 +50,7 @@ pub(super) struct OutgoingMessage {
 impl OutgoingMessage {
     pub fn new(data: Data, trailer: Trailer) -> (Self, Option<Loan>) {
         let data_length = data.get_length();
-        if let Data::Owned(_) = data {
+        if !matches!(data, Data::Borrowed(..)) {
             return (Self { content: Content::Owned(data), data_length, trailer }, None);
         }
         let data = Arc::new(Mutex::new(data));
@@ -79,7 +79,7 @@ impl SendBuffer for OutgoingMessage {
 pub(super) enum Message {
     /// Its data is in the caller's memory.
     Stored(Trailer),
-    Buffered(Vec<u8>),
+    Buffered(Data),
 }
 
 pub(super) struct IncomingMessage {
@@ -87,35 +87,37 @@ pub(super) struct IncomingMessage {
     /// Absent once a message of another length has matched.
     destination: Option<Arc<Mutex<Data>>>,
     trailer: Trailer,
-    buffer: Vec<u8>,
+    buffer: PooledBuffer,
 }
 
 impl IncomingMessage {
     pub fn new(expected_length: usize, destination: Option<Data>) -> (Self, Option<Loan>) {
         let destination = destination.map(|data| Arc::new(Mutex::new(data)));
         let loan = destination.clone().map(|data| Loan { data, needs_copy: false });
-        (Self { expected_length, destination, trailer: Trailer::default(), buffer: Vec::new() }, loan)
+        (Self { expected_length, destination, trailer: Trailer::default(), buffer: PooledBuffer::default() }, loan)
     }
 
     pub fn into_message(self) -> Message {
-        if self.destination.is_some() { Message::Stored(self.trailer) } else { Message::Buffered(self.buffer) }
+        if self.destination.is_some() { Message::Stored(self.trailer) } else { Message::Buffered(self.buffer.into()) }
     }
 }
 
 impl ReceiveBuffer for IncomingMessage {
     fn get_capacity(&self) -> u64 {
-        self.buffer.get_capacity()
+        isize::MAX as u64
     }
 
     fn begin_message(&mut self, envelope: &Envelope) {
         self.destination.take_if(|_| envelope.length != self.expected_length as u64);
         if self.destination.is_none() {
-            self.buffer.begin_message(envelope);
+            self.buffer = PooledBuffer::allocate(envelope.length as usize);
         }
     }
 
     fn write_range(&mut self, offset: u64, source: &[u8]) {
-        let Some(destination) = &self.destination else { return self.buffer.write_range(offset, source) };
+        let Some(destination) = &self.destination else {
+            return self.buffer.as_mut()[offset as usize..][..source.len()].copy_from_slice(source);
+        };
         let data_length = self.expected_length - self.trailer.len();
         let (length, trailer_offset) = split_range(data_length, offset as usize, source.len());
         let (start, end) = source.split_at(length);

@@ -14,6 +14,8 @@ use crate::{CompletionQueue, Endpoint, Request};
 
 /// Beside the copy of a longer message, its request costs little.
 const MAX_DIRECT_SEND_LENGTH: usize = 4 << 10;
+/// The copy of a shorter send costs less than reading it in place.
+const MIN_UNCOPIED_LENGTH: usize = 128 << 10;
 
 /// The collective traffic of one communicator.
 #[derive(Debug)]
@@ -42,6 +44,7 @@ impl CollectiveChannel {
             members: self.members.clone(),
             sends: CompletionQueue::default(),
             receives: CompletionQueue::default(),
+            remote_input_length: 0,
         }
     }
 }
@@ -60,6 +63,8 @@ pub struct CollectiveCall {
     members: Arc<RankSet>,
     sends: CompletionQueue<Operation>,
     receives: CompletionQueue<Operation>,
+    /// The bytes that the call receives from other sites, less those of its long sends to them.
+    remote_input_length: usize,
 }
 
 impl CollectiveCall {
@@ -83,7 +88,7 @@ impl CollectiveCall {
                 let buffer = completion.buffer.downcast::<IncomingMessage>().expect("the endpoint returns the buffer");
                 match completion.result.map(|_| buffer.into_message()) {
                     Ok(Message::Stored(trailer)) => self.executor.handle_stored(id, trailer),
-                    Ok(Message::Buffered(data)) => self.executor.handle_received(id, Ok(data.into())),
+                    Ok(Message::Buffered(data)) => self.executor.handle_received(id, Ok(data)),
                     Err(error) => self.executor.handle_received(id, Err(error)),
                 }
             } else if let Some(Operation { id, request, loan }) = self.sends.pop_completed() {
@@ -145,12 +150,24 @@ impl CollectiveCall {
         true
     }
 
+    /// A blocking send is copied at once, which lets the call return before its data has left. That gains nothing while the
+    /// call waits for as many bytes from other sites.
+    fn select_send_mode(&mut self, endpoint: &Endpoint, destination: u32, length: usize) -> SendMode {
+        if endpoint.is_local(destination) {
+            return SendMode::Standard;
+        }
+        if !(MIN_UNCOPIED_LENGTH..=self.remote_input_length).contains(&length) {
+            return SendMode::Blocking;
+        }
+        self.remote_input_length -= length;
+        SendMode::Standard
+    }
+
     fn post_action(&mut self, endpoint: &Endpoint, action: Action) {
         let context = self.context;
         match action {
             Action::Send { id, destination, tag, data, trailer } => {
-                // A copy within the send budget spares the call a wait for the acknowledgment's wide-area latency.
-                let mode = if endpoint.is_local(destination) { SendMode::Standard } else { SendMode::Blocking };
+                let mode = self.select_send_mode(endpoint, destination, data.get_length());
                 let length = data.get_length() + trailer.len();
                 let header =
                     SendHeader { destination, context, tag, layout: Layout::BYTES, mode, length: length as u64 };
@@ -168,6 +185,7 @@ impl CollectiveCall {
                 self.sends.insert_request(&request.clone(), Operation { id, request, loan });
             }
             Action::Receive { id, source, tag, expected_length, destination } => {
+                self.remote_input_length += if endpoint.is_local(source) { 0 } else { expected_length };
                 let pattern = Pattern { source: Some(source), context, tag: Some(tag) };
                 let (message, loan) = IncomingMessage::new(expected_length, destination);
                 let (group, buffer) = (Some(self.members.clone()), Box::new(message));

@@ -171,6 +171,18 @@ impl Buffer {
         (self.locate_run(runs.start), runs.stride as isize)
     }
 
+    /// Like `store_range`, for a part of a long message, which would only displace other data from the cache.
+    fn stream_range(&self, offset: u64, source: &[u8]) {
+        match self.find_contiguous_address().filter(|_| offset + source.len() as u64 <= self.get_size()) {
+            Some(address) => {
+                let start = (address + offset as usize) as *mut u8;
+                // SAFETY: the range is part of the program's buffer, which nothing else accesses during the store.
+                copy_to_cold_memory(unsafe { std::slice::from_raw_parts_mut(start, source.len()) }, source);
+            }
+            None => self.store_range(offset, source),
+        }
+    }
+
     fn store_range(&self, offset: u64, source: &[u8]) {
         let offset = offset.min(self.get_size());
         let length = (source.len() as u64).min(self.get_size() - offset);
@@ -226,7 +238,7 @@ impl farlink_collective::Memory for Buffer {
     }
 
     fn write_range(&self, offset: usize, source: &[u8]) {
-        self.store_range(offset as u64, source);
+        self.stream_range(offset as u64, source);
     }
 
     fn is_plain(&self) -> bool {
@@ -245,18 +257,7 @@ impl ReceiveBuffer for Buffer {
     }
 
     fn write_range(&mut self, offset: u64, source: &[u8]) {
-        match self.find_contiguous_address().filter(|_| offset + source.len() as u64 <= self.get_size()) {
-            Some(address) => {
-                let start = (address + offset as usize) as *mut u8;
-                // SAFETY: the range is part of the program's buffer, which nothing else accesses during the receive.
-                copy_to_cold_memory(unsafe { std::slice::from_raw_parts_mut(start, source.len()) }, source);
-            }
-            None => self.store_range(offset, source),
-        }
-    }
-
-    fn find_memory(&self, length: u64) -> Option<usize> {
-        self.find_contiguous_address().filter(|_| length <= self.get_size())
+        self.stream_range(offset, source);
     }
 
     fn share_buffer(&self) -> Option<Box<dyn ReceiveBuffer>> {

@@ -24,8 +24,7 @@ use crate::state::session::get_session;
 /// Marks the context of a [`SiteVote`]. No other context has exactly these two bits.
 const VOTE_CONTEXT_BITS: u64 = REQUEST_CONTEXT_BIT | SITE_CONTEXT_BIT;
 
-/// A shorter buffer is packed at the start of the call and unpacked at its end, which costs less than sharing it.
-const MIN_BORROWED_SIZE: u64 = 32 << 10;
+const MIN_BORROWED_SIZE: u64 = farlink_collective::MIN_BORROWED_LENGTH as u64;
 
 /// Packs the inputs and builds the schedule. The flag is `Reduction::is_deferred`.
 type Planner = Box<dyn Fn(&Participant, bool) -> Schedule + Send + Sync>;
