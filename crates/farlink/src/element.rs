@@ -31,7 +31,7 @@ use farlink_codec::{Layout, LayoutError};
 /// }
 /// ```
 ///
-/// A panic of these methods inside a send or receive aborts the process.
+/// A panic of these methods inside a send, a receive or a collective may abort the process.
 pub trait Element: Copy + Send + Sync + 'static {
     /// The size of the packed form in bytes. It is not zero.
     const PACKED_SIZE: usize;

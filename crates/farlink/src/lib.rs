@@ -39,6 +39,8 @@ mod request;
 #[allow(unsafe_code)]
 mod scope;
 mod session;
+#[allow(unsafe_code)]
+mod slice_memory;
 mod tracking;
 mod unwind;
 

@@ -52,6 +52,21 @@ fn collectives_agree_with_the_reference_on_every_kind_of_communicator() {
     });
 }
 
+/// The pieces of a broadcast and an allgather then end inside elements.
+#[test]
+fn long_collectives_carry_elements_whose_size_is_odd() {
+    let generate_values = |rank| {
+        let words = generate_words(rank, 100_003).into_iter();
+        Vec::from_iter(words.map(|word| *word.to_le_bytes().first_chunk::<7>().unwrap()))
+    };
+    run_job(|world| {
+        let mut values = generate_values(world.get_rank());
+        assert!(world.all_gather_values(&values).unwrap().into_iter().eq((0..5).flat_map(generate_values)));
+        world.broadcast_values(1, &mut values).unwrap();
+        assert!(values == generate_values(1));
+    });
+}
+
 #[test]
 fn predefined_operations_handle_overflow_and_nan() {
     run_job(|world| {
