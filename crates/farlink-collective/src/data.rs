@@ -8,7 +8,6 @@ use bytes::Bytes;
 use farlink_proto::PooledBuffer;
 
 use crate::request_huge_pages;
-use crate::trailer::Trailer;
 
 /// A shorter buffer of the caller is packed at the start of a call and unpacked at its end, which costs less than sharing it.
 pub const MIN_BORROWED_LENGTH: usize = 32 << 10;
@@ -37,19 +36,8 @@ pub trait Memory: Send + Sync {
 pub enum Data {
     /// Bytes that outlive the call.
     Owned(Bytes),
-    /// Like `Owned`, in recycled memory, which its last use may overwrite.
-    Pooled(Arc<PooledBuffer>),
     /// A range of the caller's memory, which must not be accessed after the call.
     Borrowed(Arc<dyn Memory>, Range<usize>),
-}
-
-/// The owner of a slice of [`Data::Pooled`].
-struct SharedBuffer(Arc<PooledBuffer>);
-
-impl AsRef<[u8]> for SharedBuffer {
-    fn as_ref(&self) -> &[u8] {
-        (*self.0).as_ref()
-    }
 }
 
 impl Data {
@@ -63,26 +51,15 @@ impl Data {
     pub fn get_length(&self) -> usize {
         match self {
             Self::Owned(bytes) => bytes.len(),
-            Self::Pooled(buffer) => (**buffer).as_ref().len(),
             Self::Borrowed(_, range) => range.len(),
-        }
-    }
-
-    /// Returns the bytes, unless they are borrowed.
-    fn find_bytes(&self) -> Option<&[u8]> {
-        match self {
-            Self::Owned(bytes) => Some(bytes),
-            Self::Pooled(buffer) => Some((**buffer).as_ref()),
-            Self::Borrowed(..) => None,
         }
     }
 
     /// Fills `destination` with the bytes from `offset`.
     pub fn read_range(&self, offset: usize, destination: &mut [u8]) {
-        if let Some(bytes) = self.find_bytes() {
-            destination.copy_from_slice(&bytes[offset..][..destination.len()]);
-        } else if let Self::Borrowed(memory, range) = self {
-            memory.read_range(range.start + offset, destination);
+        match self {
+            Self::Owned(bytes) => destination.copy_from_slice(&bytes[offset..][..destination.len()]),
+            Self::Borrowed(memory, range) => memory.read_range(range.start + offset, destination),
         }
     }
 
@@ -90,37 +67,15 @@ impl Data {
     pub fn into_bytes(self) -> Bytes {
         match self {
             Self::Owned(bytes) => bytes,
-            Self::Pooled(buffer) => Bytes::from_owner(SharedBuffer(buffer)),
-            borrowed => borrowed.into_buffer().into_bytes(),
+            borrowed => borrowed.copy_into_buffer().into_bytes(),
         }
     }
 
-    /// Returns the bytes, which are copied unless this is the only reference to a pooled buffer.
-    pub(crate) fn into_buffer(self) -> PooledBuffer {
-        let data = match self {
-            Self::Pooled(buffer) => match Arc::try_unwrap(buffer) {
-                Ok(buffer) => return buffer,
-                Err(buffer) => Self::Pooled(buffer),
-            },
-            data => data,
-        };
-        let mut buffer = PooledBuffer::allocate(data.get_length());
-        data.read_range(0, buffer.as_mut());
+    /// Returns a copy of the bytes. That of a piece is in recycled memory.
+    pub(crate) fn copy_into_buffer(&self) -> PooledBuffer {
+        let mut buffer = PooledBuffer::allocate(self.get_length());
+        self.read_range(0, buffer.as_mut());
         buffer
-    }
-
-    /// Returns a message without its trailer, and the trailer.
-    pub(crate) fn split_trailer(mut self) -> (Self, Trailer) {
-        let mut trailer = Trailer::default();
-        let length = self.get_length().checked_sub(trailer.len()).expect("every message has a trailer");
-        self.read_range(length, &mut trailer);
-        if let Self::Pooled(buffer) = &mut self
-            && let Some(buffer) = Arc::get_mut(buffer)
-        {
-            buffer.truncate(length);
-            return (self, trailer);
-        }
-        (self.get_slice(0, length), trailer)
     }
 
     /// Stores `source` at `offset` of the borrowed range. Owned bytes stay unchanged.
@@ -132,7 +87,7 @@ impl Data {
 
     /// Stores these bytes in the borrowed `destination`, which has the same length.
     pub(crate) fn copy_to(&self, destination: &Self) {
-        if let Some(bytes) = self.find_bytes() {
+        if let Self::Owned(bytes) = self {
             return destination.write_range(0, bytes);
         }
         let mut buffer = vec![0; self.get_length().min(COPY_LENGTH)];
@@ -147,7 +102,6 @@ impl Data {
     pub fn get_slice(&self, offset: usize, length: usize) -> Self {
         match self {
             Self::Owned(bytes) => Self::Owned(bytes.slice(offset..offset + length)),
-            Self::Pooled(_) => Self::Owned(self.clone().into_bytes().slice(offset..offset + length)),
             Self::Borrowed(memory, range) => {
                 Self::Borrowed(memory.clone(), range.start + offset..range.start + offset + length)
             }
@@ -167,7 +121,7 @@ impl Data {
     }
 
     pub(crate) fn append_range(&self, offset: usize, length: usize, vector: &mut Vec<u8>) {
-        if let Some(bytes) = self.find_bytes() {
+        if let Self::Owned(bytes) = self {
             return vector.extend_from_slice(&bytes[offset..][..length]);
         }
         let start = vector.len();
@@ -182,12 +136,6 @@ impl From<Vec<u8>> for Data {
     }
 }
 
-impl From<PooledBuffer> for Data {
-    fn from(buffer: PooledBuffer) -> Self {
-        Self::Pooled(Arc::new(buffer))
-    }
-}
-
 impl Default for Data {
     fn default() -> Self {
         Self::Owned(Bytes::new())
@@ -197,7 +145,7 @@ impl Default for Data {
 impl fmt::Debug for Data {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Owned(_) | Self::Pooled(_) => write!(formatter, "Owned({} bytes)", self.get_length()),
+            Self::Owned(bytes) => write!(formatter, "Owned({} bytes)", bytes.len()),
             Self::Borrowed(_, range) => write!(formatter, "Borrowed({range:?})"),
         }
     }

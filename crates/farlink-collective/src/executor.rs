@@ -242,10 +242,10 @@ impl<E: Display> Executor<E> {
                     };
                     let operands = take_data(&mut self.states, *left).zip(take_data(&mut self.states, *right));
                     operands.map(|(left, right)| {
-                        let mut result = convert_data(right, layout, self.byte_order).into_buffer();
+                        let mut result = convert_data(right, layout, self.byte_order).copy_into_buffer();
                         let left = convert_data(left, layout, self.byte_order).into_bytes();
                         run_in_default_environment(|| reducer(&left, result.as_mut()));
-                        convert_data(result.into(), layout, self.byte_order)
+                        convert_data(Data::Owned(result.into_bytes()), layout, self.byte_order)
                     })
                 }
             };
@@ -263,11 +263,12 @@ impl<E: Display> Executor<E> {
     }
 
     /// Reports the completion of an [`Action::Receive`].
-    pub fn handle_received(&mut self, id: StepId, result: Result<Data, E>) {
+    pub fn handle_received(&mut self, id: StepId, result: Result<Bytes, E>) {
         match result {
-            Ok(message) => {
-                let (data, trailer) = message.split_trailer();
-                self.accept_message(id.0, data, trailer);
+            Ok(mut data) => {
+                let trailer = *data.last_chunk().expect("every message has a trailer");
+                data.truncate(data.len() - size_of::<Trailer>());
+                self.accept_message(id.0, Data::Owned(data), trailer);
             }
             Err(error) => {
                 self.error.get_or_insert(CollectiveError::Transport(error));

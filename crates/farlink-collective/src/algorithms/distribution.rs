@@ -13,26 +13,13 @@ const MAX_AGGREGATED_BLOCK_LENGTH: usize = 1 << 10;
 /// ...and all blocks together, which bounds a leader's memory, are at most this long.
 const MAX_AGGREGATED_TOTAL_LENGTH: usize = 64 << 20;
 
-/// The members through which the pieces of a broadcast cross the link.
-#[derive(Clone, Copy)]
-pub(super) struct Leaders {
-    /// The most members of the root's site that take turns, the root first.
-    sender_count: usize,
-    /// Selects other leaders at the receiving sites.
-    receiver_offset: usize,
-}
-
-impl Leaders {
-    pub const ALL: Self = Self { sender_count: usize::MAX, receiver_offset: 0 };
-}
-
 impl Participant {
     /// Copies the root's `payload` to every member. The output, except at the root, is the data that `block` describes.
     pub fn plan_broadcast(&self, root: Root, payload: Option<Payload>, block: Block) -> Schedule {
         let call = self.resolve_root(root);
         let mut builder = self.create_builder();
         let value = (call.root == self.rank).then(|| builder.add_input(payload.expect("the root has a payload")));
-        let pieces = self.broadcast_value(&mut builder, &call, value, block.length, Leaders::ALL);
+        let pieces = self.broadcast_value(&mut builder, &call, value, block.length, 0);
         if !pieces.is_empty() && call.root != self.rank {
             builder.add_output_pieces(pieces, block.layout, false);
         }
@@ -66,40 +53,24 @@ impl Participant {
         if self.is_intercommunicator() {
             // A member does not know the lengths in its own group, so it broadcasts its data itself.
             let call = self.resolve_root(Root::ThisRank);
-            self.broadcast_value(&mut builder, &call, Some(input), input.length, Leaders::ALL);
+            self.broadcast_value(&mut builder, &call, Some(input), input.length, 0);
             for (index, block) in blocks.into_iter().enumerate() {
-                let pieces = self.broadcast_value(
-                    &mut builder,
-                    &self.resolve_root(Root::Peer(index)),
-                    None,
-                    block.length,
-                    Leaders::ALL,
-                );
+                let pieces =
+                    self.broadcast_value(&mut builder, &self.resolve_root(Root::Peer(index)), None, block.length, 0);
                 builder.add_output_pieces(pieces, block.layout, false);
             }
             return builder.finish_schedule();
         }
         let input = builder.check_length(input, blocks[self.get_index()].length);
         let mut outputs = vec![Vec::new(); blocks.len()];
-        // The earliest steps run first, and those of this rank's site feed the link. Each pair of ranks carries the blocks of
-        // one site, or is within a site, so both ends still reach their messages in the same order.
-        let own_site = peers.find_site(self.get_index());
-        let mut sites = Vec::from_iter(peers.get_sites());
-        sites.sort_by_key(|site| site.site != own_site.site);
-        for site in sites {
+        for site in peers.get_sites() {
             let indexes = list_indexes(peers, site);
             let lengths: Vec<usize> = indexes.iter().map(|&index| blocks[index].length).collect();
-            let mean_length = lengths.iter().sum::<usize>().div_ceil(lengths.len()).max(1);
             for (batch_index, batch) in cut_batches(&lengths, self.piece_length).into_iter().enumerate() {
                 let (members, lengths) = (&site.members[batch.clone()], &lengths[batch.clone()]);
                 let gathered = gather_in_tree(&mut builder, members, Some(input), lengths);
                 let call = RootedCall { root: members[0], root_site: site, group: peers };
-                // A piece that goes to another sender first waits behind the site's own distribution. So a batch has only as many
-                // senders as its share of the site's data.
-                let length: usize = lengths.iter().sum();
-                let sender_count = ((length + mean_length / 2) / mean_length).max(1);
-                let leaders = Leaders { sender_count, receiver_offset: batch_index };
-                let pieces = self.broadcast_value(&mut builder, &call, gathered, length, leaders);
+                let pieces = self.broadcast_value(&mut builder, &call, gathered, lengths.iter().sum(), batch_index);
                 for (&index, range) in indexes[batch].iter().zip(compute_ranges(lengths.iter().copied())) {
                     outputs[index] = slice_pieces(&pieces, range);
                 }
@@ -207,14 +178,15 @@ impl Participant {
         builder.finish_schedule()
     }
 
-    /// Copies `value` from the root to every member of the call's group, and returns its pieces there.
+    /// Copies `value` from the root to every member of the call's group, and returns its pieces there. `leader_offset`
+    /// selects other leaders at the receiving sites.
     pub(super) fn broadcast_value(
         &self,
         builder: &mut Builder,
         call: &RootedCall,
         value: Option<Value>,
         length: usize,
-        leaders: Leaders,
+        leader_offset: usize,
     ) -> Vec<Value> {
         let is_root_member = call.group.find_index(call.root).is_some();
         let local_members =
@@ -224,11 +196,11 @@ impl Participant {
         for (piece_index, range) in self.cut_pieces(builder, length, 1) {
             // The root sends most pieces only once, to their leader.
             let (length, own_piece) = (range.len(), value.map(|value| value.get_slice(range)));
-            let sender = select_leader(local_members, Some(call.root), piece_index % leaders.sender_count);
+            let sender = select_leader(local_members, Some(call.root), piece_index);
             let held = builder.transfer_value(call.root, sender, own_piece, length);
             for site in call.group.get_sites().iter().filter(|site| !is_root_member || site.site != call.root_site.site)
             {
-                let leader = select_leader(&site.members, None, leaders.receiver_offset + piece_index);
+                let leader = select_leader(&site.members, None, leader_offset + piece_index);
                 let received = builder.transfer_value(sender, leader, held, length);
                 pieces.extend(broadcast_in_tree(builder, &site.members, leader, received, length));
             }

@@ -6,7 +6,7 @@
 
 use farlink_codec::Layout;
 
-use super::distribution::{Leaders, list_indexes};
+use super::distribution::list_indexes;
 use super::tree::{broadcast_in_tree, combine_in_tree, scatter_in_tree};
 use super::{Participant, Root, RootedCall, compute_ranges, select_leader};
 use crate::data::Data;
@@ -235,7 +235,7 @@ impl Participant {
             let candidates = members.iter().filter_map(receive).collect();
             builder.select_first(candidates)
         });
-        let pieces = self.broadcast_value(builder, &call, choice, result.length, Leaders::ALL);
+        let pieces = self.broadcast_value(builder, &call, choice, result.length, 0);
         let choice = builder.concatenate_values(pieces);
         if self.rank != call.root {
             let candidate = builder.select_first(vec![result, choice]);

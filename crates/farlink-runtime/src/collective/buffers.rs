@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use farlink_collective::{Data, Trailer};
 use farlink_proto::{Envelope, PooledBuffer, ReceiveBuffer, SendBuffer};
 use parking_lot::Mutex;
@@ -50,7 +51,7 @@ pub(super) struct OutgoingMessage {
 impl OutgoingMessage {
     pub fn new(data: Data, trailer: Trailer) -> (Self, Option<Loan>) {
         let data_length = data.get_length();
-        if !matches!(data, Data::Borrowed(..)) {
+        if let Data::Owned(_) = data {
             return (Self { content: Content::Owned(data), data_length, trailer }, None);
         }
         let data = Arc::new(Mutex::new(data));
@@ -79,7 +80,7 @@ impl SendBuffer for OutgoingMessage {
 pub(super) enum Message {
     /// Its data is in the caller's memory.
     Stored(Trailer),
-    Buffered(Data),
+    Buffered(Bytes),
 }
 
 pub(super) struct IncomingMessage {
@@ -98,7 +99,11 @@ impl IncomingMessage {
     }
 
     pub fn into_message(self) -> Message {
-        if self.destination.is_some() { Message::Stored(self.trailer) } else { Message::Buffered(self.buffer.into()) }
+        if self.destination.is_some() {
+            Message::Stored(self.trailer)
+        } else {
+            Message::Buffered(self.buffer.into_bytes())
+        }
     }
 }
 

@@ -43,7 +43,7 @@ impl Application {
             let Some(result) = message.map(Ok).or(failure.as_ref().map(|error| Err(error.to_string()))) else {
                 return true;
             };
-            collective.executor.handle_received(id, result.map(farlink_collective::Data::Owned));
+            collective.executor.handle_received(id, result);
             has_progressed = true;
             false
         });
