@@ -42,9 +42,7 @@ pub struct Block {
 }
 
 /// One rank's steps for one collective call. [`Participant`](crate::Participant) builds it.
-///
-/// The default has no step: it is the call of a member that takes no part.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Schedule {
     /// Every step follows its operands.
     pub(crate) steps: Vec<Step>,

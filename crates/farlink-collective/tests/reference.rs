@@ -453,6 +453,16 @@ fn all_reduce_gives_equal_bits_although_each_rank_has_another_function() {
 }
 
 #[test]
+fn member_without_a_part_takes_as_many_call_indexes_as_the_root() {
+    let find_site = |rank| rank as usize;
+    let (local, remote) = (Group::new(vec![0, 1], find_site), Group::new((2..9).collect(), find_site));
+    let [root, other] = [0, 1].map(|rank| Participant::new(rank, local.clone(), Some(remote.clone())));
+    let schedule = root.plan_broadcast(Root::ThisRank, Some(Payload::from_bytes(vec![0; 8])), describe_words(1));
+    assert!(schedule.count_call_indexes() > 1);
+    assert_eq!(other.plan_empty_call().count_call_indexes(), schedule.count_call_indexes());
+}
+
+#[test]
 fn all_gather_of_an_intercommunicator_has_tags_for_thousands_of_members() {
     let (local, remote) = (Group::new(vec![0, 1], |_| 0), Group::new((2..5002).collect(), |_| 1));
     let payload = Payload::from_bytes(vec![0; 8]);

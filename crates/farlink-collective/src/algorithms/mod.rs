@@ -9,13 +9,13 @@ use std::ops::Range;
 pub use reduction::Reduction;
 
 use crate::group::{Group, SiteMembers};
-use crate::schedule::Builder;
+use crate::schedule::{Builder, Schedule};
 use crate::trailer::WholeData;
 
 /// Data is cut into pieces of at least this many bytes, each of which crosses the link through its own leaders. A piece
 /// of long data then fills a pooled buffer of 256 KiB, together with its trailer.
 const DEFAULT_PIECE_LENGTH: usize = 240 << 10;
-/// It bounds the size of a schedule. Data of up to 511 MiB has pieces that the buffer pool recycles.
+/// It bounds the size of a schedule. Data below 2 GiB has pieces that the buffer pool recycles.
 const MAX_PIECE_COUNT: usize = 1024;
 /// The leaders of this many consecutive pieces are spread evenly over a site.
 const LEADER_CYCLE_LENGTH: usize = 8;
@@ -23,7 +23,7 @@ const LEADER_CYCLE_LENGTH: usize = 8;
 /// in a tree, passes it to the leader that folds it, then to the site's first member, and scatters it.
 const MAX_MESSAGES_PER_PIECE: usize = 4;
 
-/// One rank's view of a communicator. Its methods build that rank's [`Schedule`](crate::Schedule) for a call.
+/// One rank's view of a communicator. Its methods build that rank's [`Schedule`] for a call.
 ///
 /// All members must make the same calls in the same order, with matching lengths. On an intercommunicator, data flows
 /// between the groups, and a list "for each peer" follows the order of the remote group.
@@ -45,7 +45,7 @@ pub struct Participant {
 pub enum Root {
     /// The peer at this index: in the group of an intracommunicator, or in the remote group of an intercommunicator.
     Peer(usize),
-    /// This rank, on an intercommunicator (`MPI_ROOT`). The other members of its group need no schedule.
+    /// This rank, on an intercommunicator (`MPI_ROOT`). The other members of its group have an empty call.
     ThisRank,
 }
 
@@ -88,6 +88,11 @@ impl Participant {
     /// Returns this rank's index in its group.
     pub fn get_index(&self) -> usize {
         self.group.find_index(self.rank).expect("the constructor checked membership")
+    }
+
+    /// Returns the schedule of a member that takes no part in a rooted call. It has no step, but takes the same call indexes.
+    pub fn plan_empty_call(&self) -> Schedule {
+        self.create_builder().finish_schedule()
     }
 
     fn create_builder(&self) -> Builder {

@@ -64,7 +64,7 @@ impl Collective {
 
     /// The call of a process that passes `MPI_PROC_NULL` as the root.
     pub fn create_empty(communicator: Spanning) -> Self {
-        Self::new(communicator, Vec::new(), |_| Schedule::default())
+        Self::new(communicator, Vec::new(), Participant::plan_empty_call)
     }
 
     /// Serves the blocking form.
