@@ -302,7 +302,9 @@ impl<E: Display> Executor<E> {
         self.has_length_conflict |= sent_whole.piece_count != whole.piece_count;
         let (expected_length, actual_length) =
             if sent_whole == whole { (length, data.get_length()) } else { (whole.length, sent_whole.length) };
-        self.error.get_or_insert(match data.into_bytes().strip_prefix(NOTICE_PREFIX) {
+        // A notice has another length than its destination, which may not be readable.
+        let cause = if let Data::Owned(bytes) = &data { bytes.strip_prefix(NOTICE_PREFIX) } else { None };
+        self.error.get_or_insert(match cause {
             Some(cause) => CollectiveError::Member { cause: String::from_utf8_lossy(cause).trim_end().to_owned() },
             None => CollectiveError::LengthMismatch { peer, expected_length, actual_length },
         });
