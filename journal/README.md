@@ -24,6 +24,7 @@ Decisions:
 - [Windows that follow the link](windows-that-follow-the-link.md)
 - [A model-based rate controller](rate-controller-model.md)
 - [A relay's processor time for each byte](forwarding-cost.md)
+- [Long frames, and what limits 100 Gbps on one machine](long-frames.md)
 - [What a payload costs its sender and its receiver](payload-cost.md)
 - [The processor cost of a small message](small-message-cost.md)
 - [A queue for bursts of posts](post-queue.md)

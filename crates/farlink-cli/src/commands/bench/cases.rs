@@ -26,7 +26,7 @@ const CASES: [(&str, &[&str]); 28] = [
     ("kilometer-faults", &[KILOMETER, "--exchanges 6 --faults kill,gateway-loss,drain"]),
     ("kilometer-shared", &[KILOMETER, "--attachment shared --ranks-per-node 4 --without-bbr"]),
     ("kilometer-lagged", &[KILOMETER, "--ranks 8 --compute 4s --idle 0s --wait waitall --control-messages 0"]),
-    ("one-relay", &["--rate 100Gbps --bytes 15GB --return-bytes 0 --relays 1 --ranks 8"]),
+    ("one-relay", &["--rate 100Gbps --bytes 15GB --return-bytes 0 --relays 1 --ranks 8 --shape equal"]),
     ("one-pair", &[ONE_PAIR, "--relays 4 --bytes 8GB --messages-per-pair 128"]),
     ("one-pair-blocking", &[ONE_PAIR, "--relays 4 --bytes 4GB --messages-per-pair 4000 --blocking-sends"]),
     ("message-rate", &[ONE_PAIR, "--rate 10Gbps --bytes 32MB --messages-per-pair 500000"]),

@@ -47,6 +47,8 @@ const MIN_OVERFLOW_DELAY: Duration = Duration::from_millis(10);
 const QUEUE_HOLD_DURATION: Duration = Duration::from_millis(200);
 /// A queue of this length can be a full one.
 const MIN_FULL_DELAY: Duration = Duration::from_millis(2);
+/// A relay's memory holds at least this many chunks that exceed `BIG_PACKET_LENGTH`. Each queue can exceed its budget by one.
+const MIN_CHUNK_COUNT: u64 = 128;
 /// One stream keeps this much in flight, with the kernel's default limit of 4 MiB on its send buffer.
 const DEFAULT_STREAM_WINDOW: f64 = 2e6;
 pub(super) const MAX_UNSCALED_WINDOW: u64 = 65_535;
@@ -261,7 +263,7 @@ impl LinkTransport {
         };
         self.policy = policy;
         peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
-        estimate.set_max_chunk_length(self.compute_max_chunk_length(estimate, policy));
+        estimate.set_max_chunk_length(self.compute_max_chunk_length(context, estimate, policy));
         self.uses_udp != old_choice.0
     }
 
@@ -309,7 +311,7 @@ impl LinkTransport {
         self.uses_udp = self.reason == TransportReason::TcpLimited;
     }
 
-    fn compute_max_chunk_length(&self, estimate: &LinkEstimate, policy: StreamPolicy) -> u64 {
+    fn compute_max_chunk_length(&self, context: &Context, estimate: &LinkEstimate, policy: StreamPolicy) -> u64 {
         if policy == StreamPolicy::Udp {
             return UDP_CHUNK_LENGTH;
         }
@@ -319,7 +321,7 @@ impl LinkTransport {
             // A longer chunk takes several round trips in a window that a loss or an idle period has reduced.
             BIG_PACKET_LENGTH as u64
         } else {
-            MAX_PAYLOAD_LENGTH as u64
+            (context.budget.get_memory() / MIN_CHUNK_COUNT).clamp(BIG_PACKET_LENGTH as u64, MAX_PAYLOAD_LENGTH as u64)
         };
         (self.estimate_tcp_window(estimate) as u64).clamp(MIN_WINDOW_CHUNK_LENGTH, limit)
     }
