@@ -47,14 +47,14 @@ times vary by a factor of two between runs.
 | Halos of 1 MiB alone, four ranks | 587 / 22,196 | 470 / 687 | 476 / 653 |
 | The same, then 5 ms of work | 7,369 / 28,065 | 7,145 / 7,251 | 7,176 / 7,297 |
 | The same, during 5 ms of work | 6,873 / 20,739 | 6,559 / 7,371 | 6,539 / 7,315 |
-| A million sends to a receiver of the same host, s after its delay of 1 s | 4.0 | 2.6 | 1.2 to 1.6 |
+| A million sends to a receiver of the same host, s after its delay of 1 s | 4.0 | 2.6 | 0.76 to 1.6 in five runs |
 
 TCP carried 0.01% of the halos' bytes, and 0.5% in a run at a load average of 170.
 
 | Change | Gain |
 | --- | --- |
 | Short sends, and blocking receives from a named rank, need no request and no matcher entry | 8 B: 2.2 to 1.5–1.75 µs |
-| With those, a stored short message is only its matcher entry, and a matcher without trees | The million sends: 2.6 to 1.2–1.6 s. The three were not measured separately |
+| With those, a stored short message is only its matcher entry, and a matcher without trees | The million sends: 2.6 to 0.76–1.6 s. The three were not measured separately |
 | Direct messages from 16 KiB instead of 32 KiB | 11.9 to 11.2 µs, which is within the noise. It saves two copies and their memory |
 | A blocking send in a direct transfer no longer makes its rank store the peer's answer | The copy left the profile of 64 KiB, but the time did not change |
 | A wait with a channel counts as a native one, so it yields for 2 ms before it sleeps | After one slow yield, waits slept, and 64 KiB took 180 µs: three timer wake-ups. Not measured by itself |
@@ -63,9 +63,9 @@ TCP carried 0.01% of the halos' bytes, and 0.5% in a run at a load average of 17
 
 - **8 bytes** miss native + 0.4 µs. The profile is flat: the largest of Farlink's functions has 5%. A message costs a native wildcard receive and a
   non-blocking send of 60 bytes, four locks, the lookups of its communicator and datatype, and credit.
-- **A direct message** costs the native time and about 6 µs: the envelope, the request, and two completions. That is within 10% only at 16 MiB in
-  these runs. Two ranks that exchange halos without work also answer each other's requests only between the library's copies, which an interconnect with RDMA does not make.
+- **A direct message** costs the native time and 5 to 10 µs: the envelope, the request, and two completions. At 1 MiB the excess is 25 to 40 µs, for a
+  reason that was not found, and at 16 MiB it is 0 to 11%. Two ranks that exchange halos without work also answer each other's requests only between the library's copies, which an interconnect with RDMA does not make.
 - The next step is a receiver that offers its buffer when it posts a receive that is certain to match first. That removes the round
   trip, but a cancellation would then need the sender's answer.
-- The first guess for a 1 s timeout was that it could apply to every call that does not poll. A loop of native Tests then took 1 s for each
-  dependent message, and a step of over 1 s left the pair on TCP. Now repeated native calls count as blocked, and a timeout without need repeats once.
+- The first version applied the timeout of 1 s to every call that is not tracked as blocking. A loop of native Tests would have taken 1 s for each
+  dependent message, and a step of over 1 s would have left the pair on TCP. Now repeated native calls count as blocked, and a timeout without need repeats once.
