@@ -315,6 +315,7 @@ Decisions:
 - [Collectives as dataflow over packed copies](collectives.md)
 - [Comparing datatype formats between sites](datatype-formats.md)
 - [Constructors in one crossing](constructors.md)
+- [Pacing and pooling the pieces of a collective](collective-pieces.md)
 - [Long collectives: buffers in place, and many pieces](long-collectives.md)
 
 Bugs:

@@ -46,4 +46,4 @@ The allreduce stayed at 2.5. The local path sends in order, so the results of ea
 let early pieces pass. It saved memory and no time, and was removed; the commit "Limit the local sends of a collective" has it.
 
 A trace of one rank on a busy machine shows two other costs. Posting 64 MiB across the link took 77 to 113 ms, because a blocking send is copied into new memory. And the last local
-piece of an allgatherv arrived 200 ms after the last of those posts: each rank moves about 450 MiB in and out through the rings, on one thread. Both remain.
+piece of an allgatherv arrived 200 ms after the last of those posts: each rank moves about 450 MiB in and out through the rings, on one thread. [A later entry](collective-pieces.md) continues from there.
