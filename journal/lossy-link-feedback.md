@@ -28,7 +28,7 @@ Simulated at 1 Gbps, the worst third exchange and control p99 of three seeds:
 | Loss and delivery rate | 1.031, 28 ms | 1.068, 57 ms | 1.076, 278 ms |
 | And control connections over QUIC | 1.046, 29 ms | 1.067, 29 ms | 1.091, 224 ms |
 
-The two further copies of heartbeats and short frames cost about 1% of such a link.
+The two further copies of heartbeats and short frames cost about 1% of such a link. At 200 Mbps and 0.5% loss they cost 4%, for a control p99 of 32 ms instead of 47, so only links above 800 Mbps get them.
 Simulated at 100 Gbps with four relays a site, MTU 1500, 30 GB out and 1 GB back, the first exchange of one seed took 1.064 with a loss of 1e-5, and 1.038 with 1e-3.
 
 The other cases ran once each afterwards, on 8 cores at 4 Gbps with 8 + 8 ranks. The emulator took 3.7 to 4.3 s/GB with 256 TCP streams a pair, so the processors limit the first two.

@@ -159,13 +159,22 @@ fn link_returns_to_udp_when_it_passes_again() {
     });
 }
 
+/// A link on which the relays add QUIC control connections.
+const FAST_LOSSY_LINK: &str = r#"
+    site = [{ name = "a", ranks = 8, start_delay = "4s" }, { name = "b", ranks = 8, start_delay = "4s" }]
+    link = { rate = "1 Gbps", mtu = 1500, loss = 0.01 }
+    workload = { exchanges = 2, bytes = "150 MB", pairs = 20, control_messages = 500 }"#;
+
+#[test]
+fn job_survives_the_loss_of_its_udp_control_connections() {
+    let text = format!("{FAST_LOSSY_LINK}\nfault = [{{ action = 'drop_udp', exchange = 2, progress = 0.8 }}]");
+    run_seeds(2, |seed| assert!(simulate_text(seed, &text).measurements.counters["rank.resent_bytes"] > 0));
+}
+
 #[test]
 fn loss_does_not_delay_control_messages_by_a_congestion_window() {
-    let text = r#"site = [{ name = "a", ranks = 8, start_delay = "4s" }, { name = "b", ranks = 8, start_delay = "4s" }]
-        link = { rate = "400 Mbps", mtu = 1500, loss = 0.01 }
-        workload = { exchanges = 2, bytes = "100 MB", pairs = 20, control_messages = 500 }"#;
     run_seeds(3, |seed| {
-        let report = simulate_text(seed, text);
+        let report = simulate_text(seed, FAST_LOSSY_LINK);
         let latencies = Vec::from_iter(report.measurements.control_latencies.iter().map(|sample| sample.latency));
         let late_count = latencies.iter().filter(|latency| latency.as_millis() > 45).count();
         assert!(late_count * 100 < latencies.len(), "seed {seed}: {late_count} of {}", latencies.len());

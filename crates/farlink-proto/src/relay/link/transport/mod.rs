@@ -40,6 +40,8 @@ const MAX_BBR_LOSS: f64 = 4e-4;
 const MAX_LOSS_BASED_LOSS: f64 = 4e-5;
 /// A link counts as lossy until this many sampling periods with traffic have stayed below that loss.
 const LOSS_HOLD_COUNT: u32 = 50;
+/// Below this many bytes per second, the copies on QUIC control connections would take more than about 1% of a link.
+const MIN_UDP_CONTROL_CAPACITY: f64 = 1e8;
 /// With a longer queue, the link is full, and more streams gain nothing.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(3);
 /// The loss within `QUEUE_HOLD_DURATION` of a queue of this length is that queue's overflow.
@@ -86,6 +88,7 @@ pub(super) struct LinkTransport {
     udp_count: StreamCount,
     /// Whether the link has needed QUIC. Its streams then remain, for the next change.
     needs_udp_streams: bool,
+    needs_udp_control: bool,
     uses_udp: bool,
     reason: TransportReason,
     policy: StreamPolicy,
@@ -112,6 +115,7 @@ impl LinkTransport {
             tcp_count: StreamCount::new(compute_max_tcp_stream_count(&context.job, context.site, site)),
             udp_count: StreamCount::new(MAX_UDP_STREAM_COUNT),
             needs_udp_streams: setting == BulkTransport::Udp,
+            needs_udp_control: false,
             uses_udp: setting == BulkTransport::Udp,
             reason: if setting == BulkTransport::Auto {
                 TransportReason::TcpSuffices
@@ -140,7 +144,7 @@ impl LinkTransport {
 
     pub fn get_stream_counts(&self) -> StreamCounts {
         let udp = if self.needs_udp_streams { self.udp_count.get_count() } else { 0 };
-        StreamCounts { tcp: self.tcp_count.get_count(), udp, needs_udp_control: self.loss_hold_count > 0 }
+        StreamCounts { tcp: self.tcp_count.get_count(), udp, needs_udp_control: self.needs_udp_control }
     }
 
     pub fn record_tcp_sample(&mut self, sample: Option<TcpSample>) {
@@ -238,6 +242,7 @@ impl LinkTransport {
             self.comparison.add_sample(now, self.uses_udp, rate);
         }
 
+        self.needs_udp_control = self.loss_hold_count > 0 && estimate.estimate_capacity() > MIN_UDP_CONTROL_CAPACITY;
         let old_choice = (self.uses_udp, self.reason);
         if context.job.bulk_transport == BulkTransport::Auto {
             self.select_protocol(now, estimate, peers);
