@@ -13,13 +13,14 @@ use farlink_proto::{
 };
 use parking_lot::Mutex;
 
+use crate::activity::ActivityThread;
 use crate::run_record::{RunRecorder, RunStage};
 use crate::{Completion, JoinOptions, Request, StartError, WideAreaEndpoint};
 use farlink_local::{Listeners, LocalEndpoint};
 use farlink_runtime_core::Notifier;
 use farlink_runtime_core::Path;
 use farlink_runtime_core::SendFailures;
-use farlink_runtime_core::calls::CallTracker;
+use farlink_runtime_core::calls::{CallTracker, CommunicatorId};
 use farlink_runtime_core::{Target, split_receive};
 
 /// A message that [`Endpoint::claim_message`] removed from matching.
@@ -59,6 +60,8 @@ pub struct Endpoint {
     run_id: u64,
     site_ranks: Range<u32>,
     site_set: RankSet,
+    /// It is dropped before the paths that it samples.
+    activity: ActivityThread,
     local: LocalEndpoint,
     wide_area: WideAreaEndpoint,
     notifier: Arc<Notifier>,
@@ -106,6 +109,11 @@ impl Endpoint {
         local.set_failure_reporter(wide_area.create_failure_reporter());
         local.set_stall_handler(wide_area.create_stall_handler());
         local.wait_for_contacts();
+        let activity = ActivityThread::start_thread(
+            call_tracker.clone(),
+            local.create_inspector(),
+            wide_area.create_stall_handler(),
+        )?;
         let (sender, receiver) = channel();
         let (site_set, decided_wildcards) = (site_ranks.clone().into(), (sender, Mutex::new(receiver)));
         let (run_id, send_failures) = (run.id, Arc::default());
@@ -115,6 +123,7 @@ impl Endpoint {
             run_id,
             site_ranks,
             site_set,
+            activity,
             local,
             wide_area,
             notifier,
@@ -163,6 +172,11 @@ impl Endpoint {
     #[inline]
     pub fn get_local(&self) -> &LocalEndpoint {
         &self.local
+    }
+
+    /// Sets the function that names communicators in `farlink status`. It runs on one of Farlink's threads.
+    pub fn set_name_source(&self, find_name: fn(CommunicatorId) -> Option<String>) {
+        self.activity.set_name_source(find_name);
     }
 
     /// Returns the wide-area path, for its declared failures and for probes that skip the local path.
@@ -411,6 +425,7 @@ impl Endpoint {
 
     /// Cancels the unmatched receives, rejects the unmatched messages, and refuses new operations.
     pub fn begin_finalize(&self) {
+        self.activity.begin_finalize();
         self.local.begin_finalize();
         self.wide_area.begin_finalize(false);
     }
@@ -420,6 +435,7 @@ impl Endpoint {
     ///
     /// Posted receives still match. Once there is a report, no further message arrives.
     pub fn begin_staged_finalize(&self) {
+        self.activity.begin_finalize();
         self.local.begin_staged_finalize();
         self.wide_area.begin_finalize(true);
     }
@@ -454,6 +470,7 @@ impl Endpoint {
             report = self.get_finalize_report();
             report.is_some()
         });
+        self.activity.stop_thread();
         self.local.stop_endpoint();
         self.wide_area.stop_endpoint();
         let report = report.expect("the wait has no deadline");

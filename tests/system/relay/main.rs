@@ -26,3 +26,4 @@ mod totals;
 mod unusual_conditions;
 mod unwritable_log;
 mod verify;
+mod waits;

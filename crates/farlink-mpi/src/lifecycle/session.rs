@@ -79,6 +79,7 @@ pub fn join_job() -> Result<()> {
         endpoint: Endpoint::join(options).map_err(|error| create_error(error.to_string()))?,
     };
     let session = SESSION.get_or_init(|| session);
+    session.endpoint.set_name_source(crate::objects::communicator::names::find_name);
     abort::start_watching()?;
     let group = session.create_group((0..session.endpoint.get_job().get_world_size()).collect());
     let communicator = Communicator::new(world, WORLD_CONTEXT, group, None);

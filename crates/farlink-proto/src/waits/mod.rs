@@ -13,7 +13,8 @@ mod site;
 pub use deadlock::{BlockedRanks, DEADLOCK_DURATION, Deadlock};
 pub(crate) use report::{ActivityReport, PassiveInterval};
 pub use report::{
-    ActivitySample, CallTotal, MAX_LISTED_MESSAGE_COUNT, MessageDescription, MessageQueues, NativeCollective, Wait,
+    ActivitySample, CallTotal, MAX_LISTED_MESSAGE_COUNT, MAX_NAME_LENGTH, MessageDescription, MessageQueues,
+    NativeCollective, Wait,
 };
 pub(crate) use site::select_waits;
 pub use site::{FunctionTotal, LinkTimes, RankWait, SiteWaits};

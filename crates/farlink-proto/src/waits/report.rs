@@ -11,7 +11,7 @@ pub const MAX_LISTED_MESSAGE_COUNT: usize = 4;
 /// The unmatched messages of each path among which those are selected.
 const MAX_INSPECTED_MESSAGE_COUNT: usize = 256;
 /// The most bytes of the name of a function or a communicator.
-const MAX_NAME_LENGTH: usize = 80;
+pub const MAX_NAME_LENGTH: usize = 80;
 /// More than MPI has functions that communicate.
 pub(super) const MAX_FUNCTION_COUNT: usize = 256;
 

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
+pub use farlink_proto::waits::NativeCollective;
 use parking_lot::Mutex;
 
 pub use self::record::{MAX_FUNCTION_COUNT, ThreadRecord};
@@ -69,15 +70,6 @@ pub enum Tag {
     Any,
     /// This tag.
     Value(i64),
-}
-
-/// The members of a collective that the native MPI library serves. It may work for any time once all are in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct NativeCollective {
-    /// The same at each member.
-    pub group_id: u64,
-    /// The number of members, which are all at one site.
-    pub member_count: u32,
 }
 
 /// What a call waits for, as far as its arguments say.

@@ -8,12 +8,13 @@ mod failed_duplications;
 pub mod intercommunicator;
 
 use farlink_collective::Group;
+use farlink_proto::waits::MAX_NAME_LENGTH;
 
 use super::call::Call;
 use crate::abi::error::Result;
 use crate::abi::{Comm, GroupHandle, Slot, get_abi, native};
 use crate::failure::call_activity::track_disconnect;
-use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator, run_free};
+use crate::objects::communicator::{AnyCommunicator, Spanning, find_communicator, names, run_free};
 use crate::objects::group::{self, Similarity};
 use crate::objects::retention::defer_free;
 use crate::transfer::{collective, request};
@@ -55,6 +56,13 @@ pub fn get_remote_size(_call: &Call, communicator: Spanning, size: Slot<i32>) ->
 
 pub fn get_remote_group(_call: &Call, communicator: Spanning, output: Slot<GroupHandle>) -> Result<()> {
     output.write(communicator.remote_group_handle.acquire_handle(communicator.get_remote_group()?)?)
+}
+
+pub fn set_name(call: &Call, comm: AnyCommunicator, name: Slot<u8>) -> Result<()> {
+    call.forward_natively()?;
+    let bytes = (0..MAX_NAME_LENGTH).map_while(|index| name.read_at(index).ok().filter(|byte| *byte != 0));
+    names::insert_name(&comm, String::from_utf8_lossy(&Vec::from_iter(bytes)).into_owned());
+    Ok(())
 }
 
 pub fn compare_communicators(

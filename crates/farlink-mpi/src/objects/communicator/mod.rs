@@ -1,6 +1,7 @@
 //! Communicators that span sites.
 
 mod collective_state;
+pub mod names;
 mod registry;
 mod wildcard_turn;
 
@@ -156,6 +157,7 @@ pub fn free_handle(handle: Comm) -> Result<()> {
 /// Removes the spanning communicator of `handle`, if it has one, around the native call `free_natively`, which returns the
 /// new value of the handle.
 pub fn run_free(handle: Comm, free_natively: impl FnOnce() -> Result<Comm>) -> Result<()> {
+    names::remove_name(handle);
     let Some(communicator) = find_communicator(handle) else {
         return extra_reference::free_with_extra_reference(handle, free_natively);
     };

@@ -1,0 +1,168 @@
+//! Who waits for whom: deadlocks, late ranks and the calls of each function, for MPI and Rust programs.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+
+use farlink::{Cause, Error, JoinOptions, Session};
+use farlink_config::{Attachment, Job};
+use serde_json::{Value, json};
+
+use crate::alerts::assert_alerts;
+use crate::fixture::{Deployment, FARLINK, RelayProcess, assert_contains, expect_output, wait_until};
+use crate::site_process::SiteProcess;
+
+const PROGRAM_SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/system/mpi/programs/waits.c");
+/// The communicator's name in the program has quotation marks, a line break and a terminal's command.
+const WRONG_TAG_WAIT: &str =
+    r#"in MPI_Recv for rank 3, tag 99 on "a \"name\"\n\u{1b}[2J", and holds an unmatched message from rank 3, tag 7"#;
+
+/// Starts both sites of the MPI program in `mode`. Each writes its output to the file with its name.
+fn start_sites(deployment: &Deployment, mode: &str, variables: &[(&str, &str)]) -> [SiteProcess; 2] {
+    let directory = deployment.directory.path();
+    let status =
+        Command::new("mpicc.mpich").args([PROGRAM_SOURCE, "-pthread", "-o", "waits"]).current_dir(directory).status();
+    assert!(status.unwrap().success());
+    fs::write(directory.join("job.toml"), deployment.job.to_toml()).unwrap();
+    ["ocean", "atmosphere"].map(|site| {
+        let mut command = Command::new("mpiexec.mpich");
+        command.args(["-np", "2", FARLINK, "exec", "--config", "job.toml", "--site", site, "--", "./waits", mode]);
+        command.current_dir(directory).env("TMPDIR", directory).stderr(File::create(directory.join(site)).unwrap());
+        SiteProcess(command.envs(variables.iter().copied()).process_group(0).spawn().unwrap())
+    })
+}
+
+/// Returns whether each site has succeeded.
+fn wait_for_sites(sites: [SiteProcess; 2]) -> [bool; 2] {
+    sites.map(|mut site| {
+        wait_until(|| site.0.try_wait().unwrap().is_some());
+        site.0.wait().unwrap().success()
+    })
+}
+
+fn read_waits(deployment: &Deployment, expected_code: i32) -> Value {
+    let report = deployment.run_command(&["status", "--site", "ocean", "--json"], expected_code);
+    serde_json::from_str::<Value>(&report).unwrap()["waits"].take()
+}
+
+#[test]
+fn wrong_tag_is_a_deadlock_at_each_site_also_after_a_restart_of_a_relay() {
+    let mut deployment = Deployment::new([2, 2], [3, 2]);
+    deployment.job.attachment = Some(Attachment::Shared);
+    let start_relay = |relay| deployment.start_relay_with(&deployment.job, relay, &["--metrics", "0"]);
+    let mut relays: Vec<RelayProcess> = (0..5).map(start_relay).collect();
+    let _sites = start_sites(&deployment, "wrong_tag", &[]);
+    deployment.wait_for_command_output(&["status", "--ranks"], "tag 99");
+    assert_alerts(&relays, "FarlinkDeadlock", &[]);
+    drop(relays.remove(0));
+    relays.push(start_relay(0));
+
+    deployment.wait_for_report("STALLED: deadlock: every rank has been blocked for ");
+    for site in ["ocean", "atmosphere"] {
+        let report = deployment.run_command(&["status", "--ranks", "--site", site], 1);
+        assert_contains(report.lines().next().unwrap(), WRONG_TAG_WAIT);
+        for (function, text) in [
+            ("MPI_Barrier", "a collective on site-local"),
+            ("MPI_Finalize", "atmosphere"),
+            ("MPI_Wait", r#"any rank, tag 5 on "MPI_COMM_WORLD""#),
+            (" ", "rank 0, tag 8"),
+        ] {
+            assert!(report.lines().any(|line| line.contains(function) && line.contains(text)), "{report}");
+        }
+        assert!(!report.contains('\x1b'), "{report}");
+    }
+    assert!(read_waits(&deployment, 1)["message_age_seconds"].as_u64().unwrap() >= 29);
+    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_deadlock_seconds") >= 30.0));
+    assert!(relays[0].fetch_metric("farlink_message_age_seconds") >= 29.0);
+    assert_alerts(&relays, "FarlinkDeadlock", &[json!(r#"{alertname="FarlinkDeadlock"}"#)]);
+}
+
+#[test]
+fn deadlock_timeout_ends_both_sites_of_an_mpi_job() {
+    let mut deployment = Deployment::new([2, 2], [1, 1]);
+    deployment.job.deadlock_timeout = Some(Job::MIN_DEADLOCK_TIMEOUT);
+    let relays = deployment.start_relays();
+    let sites = start_sites(&deployment, "wrong_tag", &[("FARLINK_NATIVE_CHANNEL", "all")]);
+    assert_eq!(wait_for_sites(sites), [false; 2]);
+    assert_contains(&deployment.run_command(&["status"], 1), "FAILED: deadlock");
+    for site in ["ocean", "atmosphere"] {
+        assert_contains(&fs::read_to_string(deployment.directory.path().join(site)).unwrap(), WRONG_TAG_WAIT);
+    }
+    let log = relays[0].read_log();
+    assert!(
+        log.lines().any(|line| line.contains("deadlock") && line.contains("tag 7")) && !log.contains('\x1b'),
+        "{log}"
+    );
+}
+
+#[test]
+fn thread_that_computes_beside_blocked_calls_is_no_deadlock() {
+    let mut deployment = Deployment::new([2, 2], [1, 1]);
+    deployment.job.deadlock_timeout = Some(Job::MIN_DEADLOCK_TIMEOUT);
+    let _relays = deployment.start_relays();
+    let sites = start_sites(&deployment, "thread", &[]);
+    deployment.wait_for_command_output(&["status", "--ranks"], "MPI_Barrier");
+    let has_waited = |entry: &&Value| entry["wait"]["milliseconds"].as_u64() >= Some(16_000);
+    wait_until(|| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        read_waits(&deployment, 0)["ranks"].as_array().unwrap().iter().filter(has_waited).count() == 4
+    });
+    fs::write(deployment.directory.path().join("continue"), "").unwrap();
+    assert_eq!(wait_for_sites(sites), [true; 2]);
+}
+
+#[test]
+fn deadlock_timeout_fails_the_waits_of_a_rust_program() {
+    // With several test threads, the harness waits with a timeout, and so is a thread of the program that may continue.
+    if std::env::var("RUST_TEST_THREADS").as_deref() != Ok("1") {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", std::thread::current().name().unwrap()]).env("RUST_TEST_THREADS", "1");
+        return assert_contains(&expect_output(command, 0), "1 passed");
+    }
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    deployment.job.deadlock_timeout = Some(Job::MIN_DEADLOCK_TIMEOUT);
+    let (_relays, job) = (deployment.start_relays(), Arc::new(deployment.job.clone()));
+    let threads = [0, 1].map(|rank| {
+        let options = JoinOptions::new(job.clone(), deployment.secret.clone(), rank);
+        std::thread::spawn(move || {
+            let session = Session::join_with_options(options).unwrap();
+            session.get_world().send_message(1 - rank, 7, &[0u8]).unwrap();
+            let error = session.get_world().receive_vector::<u8>(1 - rank, 99).unwrap_err();
+            assert!(session.finalize_job().is_err());
+            error
+        })
+    });
+    for thread in threads {
+        let error = thread.join().unwrap();
+        assert!(matches!(&error, Error::Failed(cause) if matches!(**cause, Cause::Deadlock { .. })), "{error}");
+        assert_contains(&error.to_string(), r#"tag 99 on "world", and holds an unmatched message from rank"#);
+    }
+}
+
+fn check_summary(mode: &str, expected_delay: &str) {
+    let mut deployment = Deployment::new([2, 2], [3, 3]);
+    deployment.job.attachment = Some(Attachment::Subset);
+    let relays = deployment.start_relays();
+    assert_eq!(wait_for_sites(start_sites(&deployment, mode, &[])), [true; 2]);
+    let report = deployment.wait_for_command_output(&["status", "--site", "ocean"], "Ranks: finished");
+    assert_contains(&report, expected_delay);
+    assert_contains(&report, "MPI_Allreduce");
+    let waits = read_waits(&deployment, 0);
+    let totals = waits["functions"].as_array().unwrap().iter().filter(|total| total["function"] == "MPI_Allreduce");
+    assert_eq!(Vec::from_iter(totals.clone().map(|total| &total["call_count"])), [40, 40], "{waits}");
+    // The late ranks sleep for 4 s in all.
+    assert!(totals.map(|total| total["microseconds"].as_u64()).max().flatten() > Some(2_000_000), "{waits}");
+    let has_summary = |log: String| log.contains(expected_delay) && log.contains("MPI_Allreduce: 40 calls");
+    wait_until(|| relays[..3].iter().map(RelayProcess::read_log).any(has_summary));
+}
+
+#[test]
+fn summary_names_a_late_rank_and_counts_the_calls() {
+    check_summary("late_rank", "late ranks: rank 3 of site atmosphere (its rank 1),");
+}
+
+#[test]
+fn summary_names_a_late_site() {
+    check_summary("late_site", "late site: atmosphere,");
+}
