@@ -73,7 +73,9 @@ impl Sampler {
         let sample = ActivitySample {
             // A report has room for one collective, and a second one may be working.
             is_passive: activity.blocked_time.is_some() && collectives.next().is_none() && self.local.poll_idle_state(),
-            progress_count: self.change_count.wrapping_add(call.map_or(0, |_| self.local.count_messages())),
+            progress_count: self
+                .change_count
+                .wrapping_add(activity.waits.first().map_or(0, |_| self.local.count_messages())),
             collective,
             wait: call.map(|call| self.describe_wait(call)),
             blocked_milliseconds: self.total_blocked_time.as_millis() as u64,

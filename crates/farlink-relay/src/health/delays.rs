@@ -2,11 +2,10 @@
 //!
 //! The ranks that are blocked least are those for which the others wait. Parts of the run are in thousandths.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use farlink_config::Job;
-use farlink_proto::waits::{LinkTimes, SiteWaits};
+use farlink_proto::waits::SiteWaits;
 use farlink_proto::{RankSet, RateLimit, RelayStatus};
 use serde::Serialize;
 
@@ -50,8 +49,8 @@ fn format_part(part: u32) -> String {
     format!("{:.0}%", f64::from(part) / 10.0)
 }
 
-fn compute_part(milliseconds: u64, times: &LinkTimes) -> u32 {
-    (milliseconds.saturating_mul(1000) / times.sampled_milliseconds.max(1)).min(1000) as u32
+fn compute_part(milliseconds: u64, total_milliseconds: u64) -> u32 {
+    (milliseconds.saturating_mul(1000) / total_milliseconds.max(1)).min(1000) as u32
 }
 
 /// Returns the reasons for the waits of `sites`, the most important first. `statuses` only add details to a remedy.
@@ -69,7 +68,7 @@ pub fn explain_delays(job: &Job, sites: &[SiteWaits], statuses: &[&RelayStatus])
     }
     if sites.len() == job.sites.len() {
         sites.iter().for_each(|site| analysis.find_late_site(site, sites, &link_parts));
-        analysis.find_round_trips(sites, link_parts.into_values().max().unwrap_or(0));
+        analysis.find_round_trips(sites, link_parts.into_values().max().unwrap_or(0), elapsed_milliseconds);
     }
     analysis.delays.sort_by(|first, second| second.fraction.total_cmp(&first.fraction));
     analysis.delays
@@ -95,8 +94,14 @@ impl Analysis<'_> {
         // A relay that has restarted has sampled only the end of the run.
         let max_sampled = all_links().map(|(_, times)| times.sampled_milliseconds).max().unwrap_or(0);
         let links = || all_links().filter(|(_, times)| times.sampled_milliseconds >= max_sampled / 2);
-        let outage = links().map(|(_, times)| compute_part(times.outage_milliseconds, times)).min().unwrap_or(0);
-        let backlog = links().map(|(_, times)| compute_part(times.backlog_milliseconds, times)).max().unwrap_or(0);
+        let outage = links()
+            .map(|(_, times)| compute_part(times.outage_milliseconds, times.sampled_milliseconds))
+            .min()
+            .unwrap_or(0);
+        let backlog = links()
+            .map(|(_, times)| compute_part(times.backlog_milliseconds, times.sampled_milliseconds))
+            .max()
+            .unwrap_or(0);
         let direction = format!("from {} to {}", job.sites[source.site].name, job.sites[destination].name);
         let message = format!("the link {direction} was down for {} of the run", format_part(outage));
         self.add_delay(DelayCause::Link, outage, message);
@@ -163,18 +168,22 @@ impl Analysis<'_> {
         self.add_delay(DelayCause::LateSite, (other_part - own_part).saturating_sub(transfer_part), message);
     }
 
-    /// Explains the time for which even the least blocked rank has waited, beyond the `link_part`.
-    fn find_round_trips(&mut self, sites: &[SiteWaits], link_part: u32) {
+    /// Explains the time for which even the least blocked rank has waited, beyond the `link_part`. The time since the last
+    /// message, as in a deadlock, is no wait for a reply.
+    fn find_round_trips(&mut self, sites: &[SiteWaits], link_part: u32, elapsed_milliseconds: u64) {
         let least_part = sites.iter().map(|site| site.least_blocked_ranks.first().map_or(0, |(part, _)| *part)).min();
-        let part = least_part.unwrap_or(0).saturating_sub(link_part);
+        let message_time = sites.iter().filter_map(|site| site.message_time).max().unwrap_or(0);
+        let silent_part = compute_part(elapsed_milliseconds.saturating_sub(message_time), elapsed_milliseconds);
+        let part = least_part.unwrap_or(0).saturating_sub(link_part + silent_part);
         let mut message = format!(
-            "every rank was blocked for {} of the run with no data queued: calls wait for the link's latency, or ranks take turns",
+            "every rank was blocked for {} of the run with no data queued, for the link's latency or because ranks \
+             take turns",
             format_part(part)
         );
-        let functions = sites.iter().flat_map(|site| &site.functions);
-        if let Some((function, total)) = functions.min_by_key(|(_, total)| Reverse(total.microseconds)) {
+        let longest = sites.iter().flat_map(|site| &site.functions).max_by_key(|(_, total)| total.microseconds);
+        if let Some((function, total)) = longest {
             let seconds = total.microseconds as f64 / 1e6;
-            message += &format!("; {function} took longest, {seconds:.1} s in {} calls", total.call_count);
+            message += &format!("; {function} waited longest, {seconds:.1} s in {} calls", total.call_count);
         }
         self.add_delay(DelayCause::RoundTrips, part, message);
     }
@@ -182,6 +191,8 @@ impl Analysis<'_> {
 
 #[cfg(test)]
 mod tests {
+    use farlink_proto::waits::LinkTimes;
+
     use super::*;
 
     /// Returns the delays of a run of 100 s, in which the ranks of each site were blocked for `parts`.
@@ -196,7 +207,8 @@ mod tests {
             let mut least_blocked_ranks = Vec::from_iter(parts[site].into_iter().zip(3 * site as u32..));
             least_blocked_ranks.sort_unstable();
             let median_blocked_parts = vec![(site, least_blocked_ranks[1].0)];
-            SiteWaits { site, time: 100_000, median_blocked_parts, least_blocked_ranks, ..SiteWaits::default() }
+            let (time, message_time) = (100_000, Some(100_000));
+            SiteWaits { site, time, message_time, median_blocked_parts, least_blocked_ranks, ..SiteWaits::default() }
         });
         sites[0].links = vec![([0, 1], LinkTimes { sampled_milliseconds: 100_000, ..outward })];
         explain_delays(&job, &sites, &[]).into_iter().map(|delay| (delay.cause, delay.message)).collect()

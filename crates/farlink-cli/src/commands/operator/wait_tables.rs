@@ -47,6 +47,6 @@ pub(super) fn append_functions(lines: &mut Vec<String>, waits: &WaitHealth) {
         let seconds = format!("{:.3} s", total.microseconds as f64 / 1e6);
         [function.clone(), site.clone(), total.call_count.to_string(), seconds, total.rank.to_string()]
     };
-    let titles = ["Function", "Site", "Most calls", "Longest wait in all", "At rank"];
+    let titles = ["Function", "Site", "Most calls", "Most waiting time", "At rank"];
     append_table(lines, titles, waits.functions.iter().map(format_row).collect());
 }

@@ -196,3 +196,89 @@ fn add_link_sample(times: &mut LinkTimes, link: &LinkSample, milliseconds: u64) 
         link.limit.into_iter().for_each(|limit| *times.limit_milliseconds.entry(limit).or_default() += milliseconds);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::waits::{CallTotal, MessageDescription, NativeCollective, PassiveInterval, Wait};
+
+    const SITE_SIZE: u32 = 61_440;
+    const CULPRIT: u32 = 100_001;
+
+    /// Two sites with two relays each.
+    fn create_job() -> Job {
+        let (mut job, address) =
+            (Job::new("test", "unused"), || std::net::SocketAddr::from(([192, 0, 2, 1], 1)).into());
+        for name in ["ocean", "atmosphere"] {
+            job.add_site(name, SITE_SIZE);
+            (1..=2).for_each(|number| _ = job.add_relay(format!("{name}-{number}"), address(), address()));
+        }
+        job
+    }
+
+    /// Every rank but `CULPRIT`, which has waited least, is in a native barrier of 128 ranks of its site or in a receive.
+    fn create_report(rank: u32) -> ActivityReport {
+        let is_in_barrier = rank % 128 > 0 && rank != CULPRIT;
+        let message = MessageDescription { peer: Some(rank), communicator: "x".repeat(500), ..Default::default() };
+        let wait = Wait {
+            function: if is_in_barrier { "MPI_Barrier" } else { "MPI_Recv" }.to_owned(),
+            milliseconds: if rank == CULPRIT { 31_000 } else { 40_000 + u64::from(rank % 1000) },
+            operations: vec![message.clone()],
+            unmatched_messages: vec![message; if rank == CULPRIT { 100 } else { 0 }],
+            unmatched_count: u64::from(rank == CULPRIT),
+        };
+        let collective = is_in_barrier.then_some(NativeCollective { group_id: (rank / 128).into(), member_count: 128 });
+        ActivityReport {
+            time: 100_000,
+            passive_interval: Some(PassiveInterval { start_time: 70_000, is_finalizing: false, collective }),
+            wait: Some(Box::new(wait)),
+            blocked_milliseconds: 50_000,
+            calls: vec![CallTotal { function: "MPI_Recv".to_owned(), call_count: 5, microseconds: rank.into() }],
+            ..ActivityReport::default()
+        }
+    }
+
+    /// Returns what the first relay knows, if each relay has every other block of 64 ranks, after `change` of each report.
+    fn exchange_views(job: &Job, change: impl Fn(u32, ActivityReport) -> Option<ActivityReport>) -> Vec<SiteWaits> {
+        let mut relays: [RunWaits; 4] = Default::default();
+        for (rank, report) in (0..2 * SITE_SIZE).filter_map(|rank| Some((rank, change(rank, create_report(rank))?))) {
+            relays[(2 * (rank / SITE_SIZE) + rank / 64 % 2) as usize].record_report(Time(0), rank, report);
+        }
+        for relay in 1..4 {
+            let view = relays[relay].publish_view(Time(0), job, relay).unwrap();
+            assert!(postcard::experimental::serialized_size(&view).unwrap() < 16 << 10);
+            relays[0].record_view(Time(0), relay, view);
+        }
+        relays[0].describe_sites(Time(0), job, 0)
+    }
+
+    #[test]
+    fn short_views_of_122880_ranks_name_the_rank_with_the_unmatched_message() {
+        let job = create_job();
+        let sites = exchange_views(&job, |_, report| Some(report));
+        let deadlock = Deadlock::find_deadlock(&job, &sites, DEADLOCK_DURATION).unwrap();
+        assert_eq!((deadlock.duration, deadlock.example.unwrap().rank), (DEADLOCK_DURATION, CULPRIT));
+        assert_eq!(sites[1].functions["MPI_Recv"].rank, 2 * SITE_SIZE - 1);
+        assert_eq!(SiteWaits::merge_views(sites.iter().chain(&sites).cloned()), sites);
+    }
+
+    #[test]
+    fn one_rank_that_may_continue_prevents_a_deadlock() {
+        let job = create_job();
+        let changes: [fn(ActivityReport) -> Option<ActivityReport>; 5] = [
+            |_| None,
+            |report| Some(ActivityReport { passive_interval: None, ..report }),
+            |report| Some(ActivityReport { time: 99_999, ..report }),
+            |mut report| report.passive_interval.as_mut().map(|interval| interval.start_time += 1).map(|()| report),
+            // The last member enters its barrier.
+            |report| Some(ActivityReport { passive_interval: create_report(129).passive_interval, ..report }),
+        ];
+        for (index, change) in changes.into_iter().enumerate() {
+            let sites = exchange_views(&job, |rank, report| if rank == 128 { change(report) } else { Some(report) });
+            assert_eq!(Deadlock::find_deadlock(&job, &sites, DEADLOCK_DURATION), None, "change {index}");
+        }
+        let finalize = Some(PassiveInterval { start_time: 0, is_finalizing: true, collective: None });
+        let sites = exchange_views(&job, |_, report| Some(ActivityReport { passive_interval: finalize, ..report }));
+        assert_eq!(Deadlock::find_deadlock(&job, &sites, DEADLOCK_DURATION), None);
+    }
+}
