@@ -17,12 +17,12 @@ const METRICS_OPTIONS: [&str; 2] = ["--metrics", "0"];
 
 /// Scrapes each relay once, and checks that exactly the `expected` instances of the alert `name` fire.
 #[track_caller]
-pub fn assert_alerts(relays: &[RelayProcess], name: &str, expected: &[Value]) {
+fn assert_alerts(relays: &[RelayProcess], name: &str, expected: &[Value]) {
     assert_alerts_of_scrapes(relays.iter().map(RelayProcess::fetch_metrics), name, expected);
 }
 
 #[track_caller]
-fn assert_alerts_of_scrapes(scrapes: impl IntoIterator<Item = String>, name: &str, expected: &[Value]) {
+pub fn assert_alerts_of_scrapes(scrapes: impl IntoIterator<Item = String>, name: &str, expected: &[Value]) {
     let mut series = Vec::new();
     for (index, scrape) in scrapes.into_iter().enumerate() {
         for line in scrape.lines().filter(|line| line.starts_with("farlink_")) {

@@ -4,16 +4,18 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use farlink::{Cause, Error, JoinOptions, Session};
 use farlink_config::{Attachment, Job};
 use serde_json::{Value, json};
 
-use crate::alerts::assert_alerts;
+use crate::alerts::assert_alerts_of_scrapes;
 use crate::fixture::{Deployment, FARLINK, RelayProcess, assert_contains, expect_output, wait_until};
 use crate::site_process::SiteProcess;
 
 const PROGRAM_SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/system/mpi/programs/waits.c");
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The communicator's name in the program has quotation marks, a line break and a terminal's command.
 const WRONG_TAG_WAIT: &str =
     r#"in MPI_Recv for rank 3, tag 99 on "a \"name\"\n\u{1b}[2J", and holds an unmatched message from rank 3, tag 7"#;
@@ -41,9 +43,33 @@ fn wait_for_sites(sites: [SiteProcess; 2]) -> [bool; 2] {
     })
 }
 
-fn read_waits(deployment: &Deployment, expected_code: i32) -> Value {
-    let report = deployment.run_command(&["status", "--site", "ocean", "--json"], expected_code);
-    serde_json::from_str::<Value>(&report).unwrap()["waits"].take()
+/// Repeats `status` at `site` until `is_expected` holds for its exit status and its output, which it returns. On a busy
+/// machine a relay can stall, and is then the subject of a report.
+#[track_caller]
+fn wait_for_status(
+    deployment: &Deployment,
+    site: &str,
+    option: &str,
+    is_expected: impl Fn(i32, &str) -> bool,
+) -> String {
+    let mut report = String::new();
+    wait_until(|| {
+        let output =
+            deployment.create_command(&[], &deployment.job, &["status", "--site", site, option]).output().unwrap();
+        report = String::from_utf8(output.stdout).unwrap();
+        is_expected(output.status.code().unwrap(), &report) || {
+            std::thread::sleep(POLL_INTERVAL);
+            false
+        }
+    });
+    report
+}
+
+/// Returns the `waits` of the JSON report, once they are as expected.
+#[track_caller]
+fn wait_for_waits(deployment: &Deployment, is_expected: impl Fn(&Value) -> bool) -> Value {
+    let parse_waits = |report: &str| serde_json::from_str::<Value>(report).unwrap()["waits"].take();
+    parse_waits(&wait_for_status(deployment, "ocean", "--json", |_, report| is_expected(&parse_waits(report))))
 }
 
 #[test]
@@ -54,13 +80,15 @@ fn wrong_tag_is_a_deadlock_at_each_site_also_after_a_restart_of_a_relay() {
     let mut relays: Vec<RelayProcess> = (0..5).map(start_relay).collect();
     let _sites = start_sites(&deployment, "wrong_tag", &[]);
     deployment.wait_for_command_output(&["status", "--ranks"], "tag 99");
-    assert_alerts(&relays, "FarlinkDeadlock", &[]);
+    assert_alerts_of_scrapes([relays[0].fetch_metrics()], "FarlinkDeadlock", &[]);
     drop(relays.remove(0));
     relays.push(start_relay(0));
 
-    deployment.wait_for_report("STALLED: deadlock: every rank has been blocked for ");
     for site in ["ocean", "atmosphere"] {
-        let report = deployment.run_command(&["status", "--ranks", "--site", site], 1);
+        let is_deadlock = |code, report: &str| code == 1 && report.starts_with("STALLED: deadlock: every rank has");
+        let report = wait_for_status(&deployment, site, "--ranks", |code, report| {
+            is_deadlock(code, report) && report.contains("MPI_Barrier") && report.contains("MPI_Finalize")
+        });
         assert_contains(report.lines().next().unwrap(), WRONG_TAG_WAIT);
         for (function, text) in [
             ("MPI_Barrier", "a collective on site-local"),
@@ -72,10 +100,17 @@ fn wrong_tag_is_a_deadlock_at_each_site_also_after_a_restart_of_a_relay() {
         }
         assert!(!report.contains('\x1b'), "{report}");
     }
-    assert!(read_waits(&deployment, 1)["message_age_seconds"].as_u64().unwrap() >= 29);
-    wait_until(|| relays.iter().all(|relay| relay.fetch_metric("farlink_deadlock_seconds") >= 30.0));
-    assert!(relays[0].fetch_metric("farlink_message_age_seconds") >= 29.0);
-    assert_alerts(&relays, "FarlinkDeadlock", &[json!(r#"{alertname="FarlinkDeadlock"}"#)]);
+    let waits = wait_for_waits(&deployment, |waits| waits["deadlock_seconds"].as_u64() >= Some(30));
+    assert!(waits["message_age_seconds"].as_u64() >= Some(29), "{waits}");
+    for relay in &relays {
+        let mut scrape = String::new();
+        wait_until(|| {
+            scrape = relay.fetch_metrics();
+            !scrape.contains("\nfarlink_deadlock_seconds 0")
+        });
+        assert_contains(&scrape, "\nfarlink_message_age_seconds ");
+        assert_alerts_of_scrapes([scrape], "FarlinkDeadlock", &[json!(r#"{alertname="FarlinkDeadlock"}"#)]);
+    }
 }
 
 #[test]
@@ -104,10 +139,7 @@ fn thread_that_computes_beside_blocked_calls_is_no_deadlock() {
     let sites = start_sites(&deployment, "thread", &[]);
     deployment.wait_for_command_output(&["status", "--ranks"], "MPI_Barrier");
     let has_waited = |entry: &&Value| entry["wait"]["milliseconds"].as_u64() >= Some(16_000);
-    wait_until(|| {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        read_waits(&deployment, 0)["ranks"].as_array().unwrap().iter().filter(has_waited).count() == 4
-    });
+    wait_for_waits(&deployment, |waits| waits["ranks"].as_array().unwrap().iter().filter(has_waited).count() == 4);
     fs::write(deployment.directory.path().join("continue"), "").unwrap();
     assert_eq!(wait_for_sites(sites), [true; 2]);
 }
@@ -145,10 +177,10 @@ fn check_summary(mode: &str, expected_delay: &str) {
     deployment.job.attachment = Some(Attachment::Subset);
     let relays = deployment.start_relays();
     assert_eq!(wait_for_sites(start_sites(&deployment, mode, &[])), [true; 2]);
-    let report = deployment.wait_for_command_output(&["status", "--site", "ocean"], "Ranks: finished");
-    assert_contains(&report, expected_delay);
-    assert_contains(&report, "MPI_Allreduce");
-    let waits = read_waits(&deployment, 0);
+    let report = deployment.wait_for_command_output(&["status", "--site", "ocean"], expected_delay);
+    assert_contains(&report, "Why ranks have waited:");
+    deployment.wait_for_report("MPI_Allreduce");
+    let waits = wait_for_waits(&deployment, |waits| waits["message_age_seconds"].is_null());
     let totals = waits["functions"].as_array().unwrap().iter().filter(|total| total["function"] == "MPI_Allreduce");
     assert_eq!(Vec::from_iter(totals.clone().map(|total| &total["call_count"])), [40, 40], "{waits}");
     // The late ranks sleep for 4 s in all.

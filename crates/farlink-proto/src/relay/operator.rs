@@ -72,7 +72,7 @@ impl RelayEngine {
 
     /// Returns everything that an operator without a run name sees.
     pub fn get_status(&self, now: Time) -> RelayStatus {
-        self.describe_job(self.context.clock.convert_reading(now))
+        self.describe_job(self.context.clock.convert_reading(now), false)
     }
 
     /// Returns the job and the status for each run name, beginning with those of [`get_status`](Self::get_status).
@@ -82,16 +82,18 @@ impl RelayEngine {
         statuses
     }
 
-    fn describe_job(&self, now: Time) -> RelayStatus {
+    /// Without `is_request`, the waits of a live run are those that the other relays have, which takes no pass over its ranks.
+    fn describe_job(&self, now: Time, is_request: bool) -> RelayStatus {
         let describe_run = |(run_id, run): (u64, &RunState)| {
             let (heard, _) = self.slot.membership.collect_heard_ranks(now, |other| other == Some(run_id));
             let totals = RunTotals::combine_ranks(run.totals.values());
+            let needs_new_view = is_request || (heard.is_empty() && run.waits.has_new_report());
             RunStatus {
                 run_id,
                 label: run.label.clone(),
                 is_superseded: run.is_superseded,
                 rank_totals: Vec::new(),
-                waits: run.waits.describe_sites(now, &self.context.job, self.context.relay),
+                waits: run.waits.describe_sites(now, &self.context.job, self.context.relay, needs_new_view),
                 age: self
                     .slot
                     .membership
@@ -215,7 +217,7 @@ impl RelayEngine {
                 return RelayStatus { annotations: vec![text], peers: Vec::new(), ..self.describe_relay(now) };
             }
             OperatorRequest::GetRankTotals { run_id } => {
-                let mut status = self.describe_job(now);
+                let mut status = self.describe_job(now, true);
                 status.runs.retain(|run| run.run_id == run_id);
                 for (run, state) in status.runs.iter_mut().zip(self.slot.membership.runs.get_run(run_id)) {
                     run.rank_totals = state.totals.iter().map(|(rank, totals)| (*rank, *totals)).collect();
@@ -233,7 +235,7 @@ impl RelayEngine {
             }
         }
         self.publish_launch_change(now);
-        self.describe_job(now)
+        self.describe_job(now, true)
     }
 
     fn report_exit(&mut self, now: Time, rank: u32, supervisor: u64, status: String) {

@@ -51,8 +51,8 @@ pub(crate) struct RunWaits {
     /// By the other site.
     link_times: BTreeMap<usize, LinkTimes>,
     sample_time: Option<Time>,
-    /// By relay, its last view after its time of arrival.
-    other_views: BTreeMap<usize, (Time, SiteWaits)>,
+    /// By relay, its last published view after its time of arrival.
+    views: BTreeMap<usize, (Time, SiteWaits)>,
     next_check_time: Time,
     /// When the other relays last got this relay's view, and whether that had passive ranks.
     view_time: Option<Time>,
@@ -70,8 +70,8 @@ impl RunWaits {
     }
 
     pub fn record_view(&mut self, now: Time, relay: usize, view: SiteWaits) {
-        if self.other_views.get(&relay).is_none_or(|(_, known)| known.time <= view.time) {
-            self.other_views.insert(relay, (now, view));
+        if self.views.get(&relay).is_none_or(|(_, known)| known.time <= view.time) {
+            self.views.insert(relay, (now, view));
         }
     }
 
@@ -131,16 +131,23 @@ impl RunWaits {
     pub fn publish_view(&mut self, now: Time, job: &Job, relay: usize) -> Option<SiteWaits> {
         let view = self.create_view(now, job, relay)?;
         (self.view_time, self.has_sent_blocked_ranks) = (Some(now), !view.blocked_ranks.is_empty());
+        self.record_view(now, relay, view.clone());
         Some(view)
     }
 
-    /// Returns what `relay`, which is this relay, knows about each site.
-    pub fn describe_sites(&self, now: Time, job: &Job, relay: usize) -> Vec<SiteWaits> {
-        let other_views = self.other_views.values().map(|(time, view)| match now - *time < VIEW_LIFETIME {
+    /// Returns what `relay`, which is this relay, knows about each site. Without `needs_new_view`, only the totals of its own
+    /// ranks are newer than its last published view.
+    pub fn describe_sites(&self, now: Time, job: &Job, relay: usize, needs_new_view: bool) -> Vec<SiteWaits> {
+        let own_view = match needs_new_view {
+            true => self.create_view(now, job, relay),
+            false => self.report_time.map(|_| SiteWaits { site: job.relays[relay].site, ..self.totals.clone() }),
+        };
+        let stored_views = self.views.iter().filter(|(author, _)| !(needs_new_view && **author == relay));
+        let stored_views = stored_views.map(|(_, (time, view))| match now - *time < VIEW_LIFETIME {
             true => view.clone(),
             false => SiteWaits { blocked_ranks: Vec::new(), waits: Vec::new(), ..view.clone() },
         });
-        SiteWaits::merge_views(self.create_view(now, job, relay).into_iter().chain(other_views))
+        SiteWaits::merge_views(own_view.into_iter().chain(stored_views))
     }
 
     /// Samples the links, and looks for a deadlock. Call it several times a second.
@@ -175,7 +182,8 @@ impl RunWaits {
         let min_duration = job.deadlock_timeout.map_or(DEADLOCK_DURATION, |timeout| timeout.min(DEADLOCK_DURATION));
         let blocked_milliseconds = self.find_blocked_ranks(now).map(|set| set.end_time.saturating_sub(set.start_time));
         let is_suspected = blocked_milliseconds.is_some_and(|time| Duration::from_millis(time) >= min_duration);
-        let find_deadlock = |timeout| Deadlock::find_deadlock(job, &self.describe_sites(now, job, relay), timeout);
+        let find_deadlock =
+            |timeout| Deadlock::find_deadlock(job, &self.describe_sites(now, job, relay, true), timeout);
         WaitCheck {
             is_view_due: if is_suspected {
                 may_send
@@ -249,7 +257,7 @@ mod tests {
             assert!(postcard::experimental::serialized_size(&view).unwrap() < 16 << 10);
             relays[0].record_view(Time(0), relay, view);
         }
-        relays[0].describe_sites(Time(0), job, 0)
+        relays[0].describe_sites(Time(0), job, 0, true)
     }
 
     #[test]
