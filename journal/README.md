@@ -463,6 +463,7 @@ Decisions:
 
 - [The route table](route-table.md)
 - [Where the summary of a run comes from](run-summary.md)
+- [Who waits for whom](waits.md)
 
 Bugs:
 
