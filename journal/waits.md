@@ -58,7 +58,9 @@ Timing each call would cost two clock readings a call, so the blocked time is sa
 A cause needs 10% of the run, and three standard deviations of the sampling. Relays sample whether the link is down or has a backlog, and what limits it.
 
 A site that only receives would make the sender look late by the time of the transfer, so that is subtracted. The first version also explained a
-deadlock as 99% of latency; the time since the last message is now subtracted too.
+deadlock as 99% of latency; the time since the last message is now subtracted too. And it named a rank only if that was blocked half as long as the median, which
+hid a late rank on an overloaded machine, where latency took 70% of the run. It also ignored a rank with no blocked sample and no cross-site message, as
+one that delays nobody: that is exactly the late rank of an allreduce.
 
 ## Cost
 

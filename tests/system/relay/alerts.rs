@@ -17,7 +17,7 @@ const METRICS_OPTIONS: [&str; 2] = ["--metrics", "0"];
 
 /// Scrapes each relay once, and checks that exactly the `expected` instances of the alert `name` fire.
 #[track_caller]
-fn assert_alerts(relays: &[RelayProcess], name: &str, expected: &[Value]) {
+pub fn assert_alerts(relays: &[RelayProcess], name: &str, expected: &[Value]) {
     assert_alerts_of_scrapes(relays.iter().map(RelayProcess::fetch_metrics), name, expected);
 }
 

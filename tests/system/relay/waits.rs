@@ -182,10 +182,10 @@ fn check_summary(mode: &str, expected_delay: &str) {
     deployment.wait_for_report("MPI_Allreduce");
     let waits = wait_for_waits(&deployment, |waits| waits["message_age_seconds"].is_null());
     let totals = waits["functions"].as_array().unwrap().iter().filter(|total| total["function"] == "MPI_Allreduce");
-    assert_eq!(Vec::from_iter(totals.clone().map(|total| &total["call_count"])), [40, 40], "{waits}");
+    assert_eq!(Vec::from_iter(totals.clone().map(|total| &total["call_count"])), [8, 8], "{waits}");
     // The late ranks sleep for 4 s in all.
     assert!(totals.map(|total| total["microseconds"].as_u64()).max().flatten() > Some(2_000_000), "{waits}");
-    let has_summary = |log: String| log.contains(expected_delay) && log.contains("MPI_Allreduce: 40 calls");
+    let has_summary = |log: String| log.contains(expected_delay) && log.contains("MPI_Allreduce: 8 calls");
     wait_until(|| relays[..3].iter().map(RelayProcess::read_log).any(has_summary));
 }
 

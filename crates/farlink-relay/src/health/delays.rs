@@ -135,7 +135,7 @@ impl Analysis<'_> {
 
     fn find_late_ranks(&mut self, site: &SiteWaits) {
         let Some(median) = site.find_median_blocked_part() else { return };
-        let is_late = |(part, _): &&(u32, u32)| *part <= median / 2 && median - part >= self.min_part;
+        let is_late = |(part, _): &&(u32, u32)| median.saturating_sub(*part) >= self.min_part;
         let late = Vec::from_iter(site.least_blocked_ranks.iter().filter(is_late));
         let Some(((least_part, _), (greatest_part, _))) = late.first().copied().zip(late.last().copied()) else {
             return;
@@ -226,6 +226,11 @@ mod tests {
         assert_eq!(explain_run([[20, 50, 90], [30, 30, 60]], idle()), []);
         let delays = explain_run([[800, 810, 790], [790, 10, 800]], idle());
         assert_only_delay(&delays, DelayCause::LateRanks, "rank 4");
+        let delays = explain_run([[950; 3], [950, 750, 950]], idle());
+        assert!(
+            delays.iter().map(|(cause, _)| *cause).eq([DelayCause::RoundTrips, DelayCause::LateRanks]),
+            "{delays:?}"
+        );
         let delays = explain_run([[600, 610, 590], [20, 10, 30]], idle());
         assert_only_delay(&delays, DelayCause::LateSite, "late site: atmosphere");
         assert_only_delay(&explain_run([[950; 3]; 2], idle()), DelayCause::RoundTrips, "95%");

@@ -3,7 +3,7 @@
 
 #include "check.h"
 
-#define STEP_COUNT 40
+#define STEP_COUNT 8
 
 /* Rank 1 waits for a tag that rank 3 does not send. The others wait for those two, natively and in finalize. */
 static void receive_wrong_tag(MPI_Comm site) {
@@ -40,11 +40,14 @@ static void wait_for_thread(void) {
     if (rank == 3) pthread_join(thread, NULL);
 }
 
-/* The ranks from `first_late_rank` on compute in each step. */
+/* The ranks from `first_late_rank` on compute in each step: for half a second, and as long as a busy machine has delayed them. */
 static void run_steps(int first_late_rank) {
+    double call_seconds = 0;
     for (int step = 0, sum; step < STEP_COUNT; step++) {
-        if (rank >= first_late_rank) usleep(100000);
+        if (rank >= first_late_rank) usleep(1e6 * (0.5 + call_seconds));
+        double start_time = MPI_Wtime();
         MPI_Allreduce(&step, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+        call_seconds = MPI_Wtime() - start_time;
     }
 }
 

@@ -116,12 +116,11 @@ impl RunWaits {
             links: self.link_times.iter().map(|(site, times)| ([relay, *site], times.clone())).collect(),
             ..self.totals.clone()
         };
-        // A rank that has never communicated delays no other, and one that has left this relay has an outdated part.
+        // A rank that has left this relay has an outdated part.
         let min_time = (view.time - view.time / 10).saturating_sub(REPORT_LIFETIME.as_millis() as u64);
         let parts = self.reports.iter().filter_map(|(rank, (_, report))| {
             let part = (report.blocked_milliseconds.saturating_mul(1000) / report.time.max(1)).min(1000) as u32;
-            let has_communicated = report.blocked_milliseconds > 0 || report.message_time.is_some();
-            (has_communicated && report.time >= min_time).then_some((part, *rank))
+            (report.time >= min_time).then_some((part, *rank))
         });
         view.set_blocked_parts(relay, parts.collect());
         Some(view)
@@ -226,7 +225,7 @@ mod tests {
 
     /// Every rank but `CULPRIT`, which has waited least, is in a native barrier of 128 ranks of its site or in a receive.
     fn create_report(rank: u32) -> ActivityReport {
-        let is_in_barrier = rank % 128 > 0 && rank != CULPRIT;
+        let is_in_barrier = !rank.is_multiple_of(128) && rank != CULPRIT;
         let message = MessageDescription { peer: Some(rank), communicator: "x".repeat(500), ..Default::default() };
         let wait = Wait {
             function: if is_in_barrier { "MPI_Barrier" } else { "MPI_Recv" }.to_owned(),
