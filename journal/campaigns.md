@@ -90,7 +90,10 @@ They did not notice a leftover checkpoint that keeps its old origin, which matte
 - **The late checkpoint was reachable with the example.** A rank that paused before it opened its partial file, and that its launcher could not kill, later renamed that file over
   the next attempt's checkpoint. Both sites then finished from mismatched checkpoints. Removing partial files covers only a pause after the open. Each attempt now has a directory, which it creates once.
 - **A wrong listing deleted data.** If one site listed only 0 during the first attempt, the other discarded all its checkpoints: only those from which an attempt had started were protected.
-  A discard now removes at most two. The campaign still starts from 0, which is the greatest common number.
+  A discard now removes at most two.
+- **The campaign fell back to the initial state**, after such a listing, and with the documented retention of three checkpoints: a leftover and a late writer made two new ones
+  unusable, one site lacked the third, and the start checkpoint was deleted. No fixed count suffices, so the model must keep its start checkpoint, and every site stops before a start from 0 after progress.
+  An option to permit that was rejected, like `--adopt`. In attempts from 0, a wrong listing beside at most two checkpoints still looks like a site that is behind.
 - **No site passed the label on.** The ranks joined without one, ignored the checkpoint, and the campaign ended as finished. Open MPI was the likely cause, so the label is also
   exported with the prefix `OMPI_`, which `mpirun` forwards. For other causes, relays list the labels of their runs, and an unlabelled one that begins during an attempt stops every site.
   Requiring a join for success was rejected: a restarted relay forgets a short run.

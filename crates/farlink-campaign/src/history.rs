@@ -11,7 +11,7 @@ use crate::late_writer::LateWriter;
 /// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
 pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
 /// A site is at most this many checkpoints ahead of another, unless the listing of that one is wrong.
-const MAX_DISCARDED_COUNT: usize = 2;
+pub(crate) const MAX_DISCARDED_COUNT: usize = 2;
 
 /// One start of every site's command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use farlink_config::Job;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::history::Origin;
+use crate::history::{MAX_DISCARDED_COUNT, Origin};
 use crate::late_writer::LateWriter;
 use crate::{Attempt, History, Listing, Outcome, OutcomeKind};
 
@@ -22,6 +22,8 @@ pub(crate) struct Offer {
     pub started_count: u32,
     /// The number of the last attempt in the site's history, or 0.
     pub last_attempt_number: u64,
+    /// The checkpoint from which that attempt started, or 0.
+    pub last_start_checkpoint: u64,
     pub checkpoints: Result<BTreeMap<Origin, Vec<u64>>, Outcome>,
     pub late_writer: Option<LateWriter>,
     /// The outcome if the common checkpoint is not after this one, from which too many attempts have failed.
@@ -119,12 +121,46 @@ fn select_checkpoint(job: &Job, offers: &[&Offer]) -> Result<u64, Outcome> {
     }
     let is_common =
         |entry: &&(u64, Origin)| entry.1 != Origin::Ambiguous && origins.iter().all(|set| set.contains(entry));
-    origins[0].iter().rfind(is_common).map(|(checkpoint, _)| *checkpoint).ok_or_else(|| {
-        let sites = job.sites.iter().zip(&origins);
-        let lists = sites.map(|(site, origins)| format!("site {:?} has {}", site.name, describe_checkpoints(origins)));
-        let message = format!("the sites have no common checkpoint: {}", Vec::from_iter(lists).join("; "));
-        Outcome::new(OutcomeKind::NoCheckpoint, message)
-    })
+    let problem = match origins[0].iter().rfind(is_common) {
+        Some(&(checkpoint, _)) => match describe_lost_progress(checkpoint, offers, &origins) {
+            Some(problem) => problem,
+            None => return Ok(checkpoint),
+        },
+        None => "the sites have no common checkpoint".to_owned(),
+    };
+    let sites = job.sites.iter().zip(&origins);
+    let lists = sites.map(|(site, origins)| format!("site {:?} has {}", site.name, describe_checkpoints(origins)));
+    Err(Outcome::new(OutcomeKind::NoCheckpoint, format!("{problem}: {}", Vec::from_iter(lists).join("; "))))
+}
+
+/// Returns why an attempt must not start from the greatest common `checkpoint`: it would overwrite the campaign's
+/// progress, which only the user may decide. `origins` has the checkpoints of each of the `offers`.
+fn describe_lost_progress(checkpoint: u64, offers: &[&Offer], origins: &[BTreeSet<(u64, Origin)>]) -> Option<String> {
+    let start_checkpoint = offers.iter().map(|offer| offer.last_start_checkpoint).max().unwrap_or(0);
+    // No record shows the progress of an attempt from the initial state. A number that any site lists as ambiguous was
+    // never usable.
+    let is_usable = |(checkpoint, origin): &&(u64, Origin)| {
+        matches!(origin, Origin::Attempt { .. })
+            && !origins.iter().any(|set| set.contains(&(*checkpoint, Origin::Ambiguous)))
+    };
+    let has_progress = |set: &BTreeSet<(u64, Origin)>| set.iter().filter(is_usable).count() > MAX_DISCARDED_COUNT;
+    // Between two launches, the user may remove a bad checkpoint.
+    let is_restart = offers.iter().any(|offer| offer.started_count > 0);
+    let evidence = if checkpoint < start_checkpoint && (checkpoint == 0 || is_restart) {
+        format!("an attempt has started from checkpoint {start_checkpoint}")
+    } else if checkpoint == 0 && origins.iter().any(has_progress) {
+        format!("a site has written more than {MAX_DISCARDED_COUNT} checkpoints")
+    } else {
+        return None;
+    };
+    let remedy = match checkpoint {
+        0 => "to start over, remove the checkpoints and the campaign records of all sites",
+        _ => "to continue from the earlier checkpoint, launch every site again",
+    };
+    Some(format!(
+        "the greatest common checkpoint is {checkpoint}, although {evidence}. Correct --list-checkpoints or restore the \
+         missing checkpoints; or, {remedy}. The listings"
+    ))
 }
 
 fn describe_checkpoints(origins: &BTreeSet<(u64, Origin)>) -> String {

@@ -65,6 +65,7 @@ impl Launcher {
                     launcher_id: self.settings.launcher_id,
                     started_count: self.started_count,
                     last_attempt_number: self.history.get_last_attempt().map_or(0, |attempt| attempt.number),
+                    last_start_checkpoint: self.history.get_last_attempt().map_or(0, |attempt| attempt.checkpoint),
                     checkpoints: group_checkpoints(site_name, &self.history, &listing),
                     late_writer: self.history.get_late_writer(),
                     exhausted_checkpoint: exhausted.map(|(checkpoint, count, fault)| {

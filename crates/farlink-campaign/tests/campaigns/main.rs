@@ -13,7 +13,7 @@ use farlink_campaign::{CommandExit, History};
 use farlink_proto::{Cause, SignalRequest, Time};
 
 use crate::model::Content;
-use crate::world::{FAILURE_TIMEOUT, World};
+use crate::world::{FAILURE_TIMEOUT, Site, World};
 
 const SITE_COUNT: usize = 3;
 
@@ -323,14 +323,69 @@ fn supplied_checkpoint_is_never_discarded() {
 }
 
 #[test]
-fn empty_listing_of_one_site_discards_nothing_at_another() {
+fn empty_listing_of_one_site_stops_every_launch_until_the_user_starts_over() {
     let mut world = World::start_campaign(1, |world| world.sites[0].settings.can_discard = true);
     world.run_until(|world| world.sites[0].disk.contains_key(&15));
     world.kill_ranks(1);
     world.sites[1].disk.retain(|checkpoint, _| *checkpoint == 0);
-    world.run_until(|world| world.runs.len() == 2);
-    assert_eq!(world.list_start_checkpoints(), [0, 0]);
-    assert!([5, 10, 15].iter().all(|checkpoint| world.sites[0].disk.contains_key(checkpoint)));
+    let disk = world.sites[0].disk.clone();
+    world.expect_outcome(NoCheckpoint, r#"5 (from attempt 1), 0; site "atmosphere" has 0;"#);
+    world.submit_all_sites();
+    world.expect_outcome(NoCheckpoint, "to start over, remove the checkpoints and the campaign records");
+    assert_eq!(world.sites[0].disk, disk);
+    for site in &mut world.sites {
+        (site.record, site.disk) = (History::default(), [(0, Content::Initial)].into());
+    }
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 1");
+}
+
+/// Runs until the second attempt, from checkpoint 10, has failed with the new checkpoints 15 and 20, which a late writer
+/// makes unusable, and 25 at two sites. Each site then keeps its last three checkpoints, and `retained_checkpoints`.
+fn fail_without_a_new_usable_checkpoint(can_discard: bool, retained_checkpoints: &[u64]) -> World {
+    let mut world = World::start_campaign(14, |world| {
+        world.sites.iter_mut().for_each(|site| site.settings.can_discard = can_discard)
+    });
+    world.sites[1].disk.insert(15, Content::WrittenBy(world.runs[0].attempt.id));
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.kill_during_checkpoint(1, 1, 25);
+    world.run_until(|world| world.sites[0].disk.contains_key(&25));
+    for Site { disk, .. } in &mut world.sites {
+        let oldest_checkpoint = *disk.keys().nth_back(2).unwrap();
+        disk.retain(|checkpoint, _| *checkpoint >= oldest_checkpoint || retained_checkpoints.contains(checkpoint));
+    }
+    world
+}
+
+#[test]
+fn deleted_start_checkpoint_never_restarts_from_the_initial_state() {
+    for can_discard in [false, true] {
+        let mut world = fail_without_a_new_usable_checkpoint(can_discard, &[0]);
+        let disk = world.sites[0].disk.clone();
+        for _ in 0..2 {
+            world.expect_outcome(NoCheckpoint, "is 0, although an attempt has started from checkpoint 10");
+            world.submit_all_sites();
+        }
+        assert_eq!((world.list_start_checkpoints(), &world.sites[0].disk), (vec![0, 10], &disk));
+    }
+}
+
+#[test]
+fn only_a_new_launch_starts_before_the_last_start_checkpoint() {
+    let mut world = fail_without_a_new_usable_checkpoint(true, &[0, 5]);
+    world.expect_outcome(NoCheckpoint, "is 5, although an attempt has started from checkpoint 10");
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 10, 5]);
+}
+
+#[test]
+fn retention_of_the_start_checkpoint_suffices_for_a_restart() {
+    for can_discard in [false, true] {
+        let mut world = fail_without_a_new_usable_checkpoint(can_discard, &[10]);
+        world.expect_outcome(Finished, "attempt 3");
+        assert_eq!(world.list_start_checkpoints(), [0, 10, 10]);
+    }
 }
 
 #[test]
