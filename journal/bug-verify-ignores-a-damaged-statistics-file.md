@@ -11,4 +11,7 @@ A relay without a file no longer counts as a checked case.
 
 **Rejected, and not built.** Decoding the file lossily would drop the damaged line, which may be the one with the peak.
 
-**Test.** `verify_refuses_a_damaged_statistics_file_of_a_relay_with_its_own_name`.
+**The same with valid UTF-8.** A later test truncated a line with a sample of 900 MB, which was skipped. Only a last line without its newline may now be invalid.
+A relay that restarts after a power loss can append to such a line; `verify` then names the line, and the user may remove it.
+
+**Tests.** `verify_refuses_a_damaged_statistics_file_of_a_relay_with_its_own_name`, `verify_skips_a_truncated_sample_only_in_the_last_line`.

@@ -141,13 +141,13 @@ fn add_faults(scenario: &mut Scenario, path: &Path, unix_launch: Duration) -> Re
 }
 
 /// Returns the samples of each process in a relay's statistics file, with `monotonic_nanoseconds` moved to the Unix
-/// epoch by the process's first sample. A power loss may truncate a line or remove the file.
+/// epoch by the process's first sample. A power loss may remove the file.
 fn read_incarnations(path: &Path) -> io::Result<Vec<Vec<Sample>>> {
     let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result?,
     };
-    let samples: Vec<Sample> = text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+    let samples = parse_samples(&text)?;
     let move_to_epoch = |samples: &[Sample]| {
         let offset = samples[0].unix_nanoseconds.saturating_sub(samples[0].monotonic_nanoseconds);
         let move_sample = |sample: &Sample| Sample {
@@ -157,4 +157,19 @@ fn read_incarnations(path: &Path) -> io::Result<Vec<Vec<Sample>>> {
         samples.iter().map(move_sample).collect()
     };
     Ok(samples.chunk_by(|first, second| first.process_id == second.process_id).map(move_to_epoch).collect())
+}
+
+/// Parses one sample a line. Only a last line without its newline may be incomplete, as after a kill or a power loss.
+/// Any other invalid line is an error, because it may have held the peak.
+fn parse_samples(text: &str) -> io::Result<Vec<Sample>> {
+    let parse_line = |(line_number, line): (u64, &str)| match serde_json::from_str(line) {
+        Ok(sample) => Some(Ok(sample)),
+        Err(_) if !line.ends_with('\n') || line.trim().is_empty() => None,
+        Err(_) => {
+            let message =
+                format!("line {line_number} is no complete sample; remove it to check only the other samples");
+            Some(Err(io::Error::new(io::ErrorKind::InvalidData, message)))
+        }
+    };
+    (1..).zip(text.split_inclusive('\n')).filter_map(parse_line).collect()
 }

@@ -177,3 +177,22 @@ fn verify_checks_the_statistics_of_a_relay_with_its_own_name() {
 fn verify_refuses_a_damaged_statistics_file_of_a_relay_with_its_own_name() {
     verify_inflated_samples(&[0xff], 1, "cannot read run/other.jsonl");
 }
+
+#[test]
+fn verify_skips_a_truncated_sample_only_in_the_last_line() {
+    let deployment = create_deployment("survives", 1);
+    let _relays = deployment.start_relays();
+    assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
+    let sample = r#"{"monotonic_nanoseconds":1,"resident_bytes":1000}"#;
+    let truncated_sample = r#"{"monotonic_nanoseconds":2,"resident_bytes":900000000,"sock"#;
+    for name in ["ocean-1", "gateway"] {
+        let path = deployment.directory.path().join(format!("run/{name}.jsonl"));
+        // A restarted relay appends its first sample to the truncated line.
+        for suffix in ["\n".to_owned(), format!("\n{sample}\n"), format!("{sample}\n")] {
+            fs::write(&path, format!("{sample}\n{truncated_sample}{suffix}")).unwrap();
+            assert_contains(&verify_run(&deployment, "", 1), &format!("{name}.jsonl: line 2 is no complete sample"));
+        }
+        fs::write(&path, format!("{sample}\n{truncated_sample}")).unwrap();
+        verify_run(&deployment, "", 0);
+    }
+}
