@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use farlink_scenario::{
     Event, EventKind, ExpectedOutcome, FailureCause, Fault, FaultRecord, History, LanEffect, LinkEffect, LinkKind,
-    LinkScope, Measurements, Operation, Outcome, Promise, Report, Scenario, Target, check_history,
+    LinkScope, Measurements, Operation, Outcome, ProcessMemory, Promise, Report, Scenario, Target, check_history,
     compute_stall_deadline,
 };
 
@@ -418,6 +418,63 @@ fn relay_memory_is_bounded_by_its_budget_and_the_rank_count() {
     let use_memory = |bytes| Recording(History { relay_memory: vec![bytes], ..Recording::new().0 });
     use_memory((256 << 20) + 8 * (32 << 10)).assert_violations(&[]);
     use_memory((256 << 20) + 8 * (32 << 10) + 1).assert_violations(&[Promise::BoundedMemory]);
+}
+
+/// Requires that the scenario with `settings`, `relay_count` relays at each site, `rate` and a round trip of 45 ms admits
+/// the history that `create_history` makes of `expected_limit` bytes, and none with 100 bytes more.
+#[track_caller]
+fn assert_memory_limit(
+    (settings, relay_count, rate): (&str, usize, &str),
+    expected_limit: u64,
+    create_history: impl Fn(u64) -> History,
+) {
+    let text = format!(
+        "{settings}
+         site = [{{ name = 'a', ranks = 4, relays = {relay_count} }}, {{ name = 'b', ranks = 4, relays = {relay_count} }}]
+         link = {{ rate = '{rate}', round_trip = '45ms' }}"
+    );
+    let scenario: Scenario = farlink_config::parse_toml(&text).unwrap();
+    let find_violated_promises = |bytes| {
+        let results = check_history(&scenario, &create_history(bytes)).promise_results.into_iter();
+        Vec::from_iter(results.filter(|result| result.violation_count > 0).map(|result| result.promise))
+    };
+    assert_eq!(find_violated_promises(expected_limit), [], "{text}");
+    assert_eq!(find_violated_promises(expected_limit + 100), [Promise::BoundedMemory], "{text}");
+}
+
+#[test]
+fn default_relay_memory_grows_with_the_share_of_a_surviving_relay() {
+    let create_history = |bytes| History { relay_memory: vec![bytes + 8 * (32 << 10)], ..Recording::new().0 };
+    let one_kill = "fault = [{ action = 'kill', relay = 'a-1', at = '1s' }]";
+    let two_kills =
+        "fault = [{ action = 'kill', relay = 'a-1', at = '1s' }, { action = 'kill', relay = 'a-2', at = '1s' }]";
+    for (settings, expected_limit) in [
+        (("", 4, "25 Gbps"), 256 << 20),
+        (("", 2, "25 Gbps"), 913_435_450),
+        (("", 4, "100 Gbps"), 1_288_435_450),
+        ((one_kill, 4, "100 Gbps"), 1_288_435_450),
+        ((two_kills, 4, "100 Gbps"), 2_038_435_450),
+        (("", 1, "200 Gbps"), 4 << 30),
+        (("relay_memory = '64 MiB'", 4, "100 Gbps"), 64 << 20),
+    ] {
+        assert_memory_limit(settings, expected_limit, create_history);
+    }
+}
+
+#[test]
+fn default_send_buffer_grows_by_twice_the_excess_of_the_link() {
+    let create_history = |send_buffer| History {
+        rank_memory: vec![ProcessMemory { send_buffer, ..ProcessMemory::default() }],
+        ..Recording::new().0
+    };
+    for (settings, expected_limit) in [
+        (("", 2, "11 Gbps"), 64 << 20),
+        (("", 2, "25 Gbps"), 228_203_630),
+        (("", 2, "200 Gbps"), 1 << 30),
+        (("send_buffer = '8 MiB'", 2, "25 Gbps"), 8 << 20),
+    ] {
+        assert_memory_limit(settings, expected_limit, create_history);
+    }
 }
 
 #[test]

@@ -27,10 +27,14 @@ use crate::scenario::{ExpectedOutcome, Link, Scenario};
 const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10;
 /// A relay may exceed `relay_memory` by this many bytes for each rank of the job.
 const RELAY_BYTES_PER_RANK: u64 = 32 << 10;
-/// Without a `relay_memory`, a relay may exceed `Job::BASE_RELAY_MEMORY` by this multiple of the bytes that its links hold
+/// Without a `relay_memory`, a relay may exceed `Job::BASE_RELAY_MEMORY` by this multiple of its share of what its links hold
 /// beyond `BASE_BYTES_IN_FLIGHT`.
 const MEMORY_GROWTH_FACTOR: f64 = 8.0;
 const BASE_BYTES_IN_FLIGHT: f64 = 60e6;
+/// Without a `send_buffer`, a rank may exceed `Job::BASE_SEND_BUFFER` by this multiple of what one link holds beyond that.
+const SEND_BUFFER_GROWTH_FACTOR: f64 = 2.0;
+/// A rank fills that limit exactly, and derives it from a measured rate × round trip, which may be this multiple of the true one.
+const MEASUREMENT_FACTOR: f64 = 1.05;
 
 impl Scenario {
     /// Returns the most bytes that a relay may use.
@@ -40,23 +44,29 @@ impl Scenario {
 
     /// Returns `relay_memory`, or the most that its default may be on the scenario's links.
     pub fn compute_relay_memory(&self) -> u64 {
-        let growth = self.compute_memory_growth();
+        // A relay is sized for the failure of one sibling, and each further fault may remove another.
+        let fault_count: usize = self.faults.iter().map(|fault| fault.repeat.map_or(1, |count| count as usize)).sum();
+        let relay_count = self.sites.iter().map(|site| site.relays).min().unwrap_or(1);
+        let survivor_count = relay_count.saturating_sub(fault_count.max(1)).max(1);
+        let bytes_in_flight = self.compute_bytes_in_flight() * (self.sites.len() - 1) as f64 / survivor_count as f64;
+        let growth = (MEMORY_GROWTH_FACTOR * (bytes_in_flight - BASE_BYTES_IN_FLIGHT)) as u64;
         self.relay_memory.unwrap_or(Job::BASE_RELAY_MEMORY.saturating_add(growth).min(Job::MAX_DEFAULT_RELAY_MEMORY))
     }
 
     /// Returns `send_buffer`, or the most that its default may be on the scenario's links.
     fn compute_send_buffer(&self) -> u64 {
-        let growth = self.compute_memory_growth() / 2;
+        let excess = MEASUREMENT_FACTOR * self.compute_bytes_in_flight() - Job::BASE_SEND_BUFFER as f64;
+        let growth = (SEND_BUFFER_GROWTH_FACTOR * excess) as u64;
         self.send_buffer.unwrap_or(Job::BASE_SEND_BUFFER.saturating_add(growth).min(Job::MAX_DEFAULT_SEND_BUFFER))
     }
 
-    fn compute_memory_growth(&self) -> u64 {
+    /// Returns the greatest rate × round trip of a link.
+    fn compute_bytes_in_flight(&self) -> f64 {
         let added_delay: Duration = self.faults.iter().filter_map(|fault| fault.delay).sum();
         let compute_bytes = |link: Link| {
             link.rate.get_bits_per_second() as f64 / 8.0 * (link.round_trip + 2 * added_delay).as_secs_f64()
         };
-        let bytes_in_flight = self.list_links().map(compute_bytes).fold(0.0, f64::max) * (self.sites.len() - 1) as f64;
-        (MEMORY_GROWTH_FACTOR * (bytes_in_flight - BASE_BYTES_IN_FLIGHT)) as u64
+        self.list_links().map(compute_bytes).fold(0.0, f64::max)
     }
 }
 
