@@ -61,6 +61,7 @@ Every launcher requests the deadline's signal for every site, under one id, so a
 
 `rank_timeout` is the timeout of the local path alone. Its detector needs no relay, so a cut or the loss of all relays cannot be taken for a dead node. Shortening the relays' timeout for
 single ranks was rejected for that reason: a rank that is unheard there may only have lost its gateways. A site without a surviving rank still takes `failure_timeout`, unless its batch system ends the step.
+A restart by `launch` once no relay hears its site's ranks was not built either. Such ranks may be healthy behind a cut of the LAN, and could write several checkpoints, whereas a late writer may write only one.
 
 Slurm does not share that timeout. With a node's `slurmd` paused too, the next `srun` was still waiting after 90 s: the old step keeps the processors of all its nodes until
 `SlurmdTimeout`. At its default of 300 s, 16 failures would cost 0.8% of a week. The earlier tests had missed that, because they paused only ranks, or marked the node as down.
@@ -97,4 +98,5 @@ They did not notice a leftover checkpoint that keeps its old origin, which matte
 - **No site passed the label on.** The ranks joined without one, ignored the checkpoint, and the campaign ended as finished. Open MPI was the likely cause, so the label is also
   exported with the prefix `OMPI_`, which `mpirun` forwards. For other causes, relays list the labels of their runs, and an unlabelled one that begins during an attempt stops every site.
   Requiring a join for success was rejected: a restarted relay forgets a short run.
+  If only one site lacks the label, no run forms, so relays also list the labels of submissions. Those explain a failed join and cancel nothing, because a submission may be unrelated.
 - **A lost last notice** held a finished launch for `failure_timeout`. It now exits once it has been linked to every site for 8 s, in which its own notice is repeated eight times.

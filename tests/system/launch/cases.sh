@@ -32,6 +32,8 @@ exec mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi
   --mca orte_tmpdir_base "$PWD/session-$$" -n 2 "$@"
 END
   chmod +x run_ranks
+  # The relays need the same failure_timeout as the ranks.
+  [[ $1 != *_after_failure_timeout ]] || sed -i -e '1i failure_timeout = "12s"' -e '/^failure_timeout/d' job.toml
   local relay
   for relay in ocean-1 ocean-2 atmosphere-1; do farlink relay --name $relay --supervise --deadline 2h 2> $relay.log & done
   "$1"
@@ -287,6 +289,15 @@ label_reaches_other_nodes_and_its_loss_stops_every_site() {
   expect_outcomes 6 'ranks have joined with no label during attempt 2'
 }
 
+label_missing_at_one_site_stops_every_site() {
+  mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
+  cp "$examples"/*.sh .
+  start_launch ocean --grace-period 1m -- env -u FARLINK_LABEL -u OMPI_FARLINK_LABEL -u FARLINK_ATTEMPT -u FARLINK_CHECKPOINT \
+    ./run_ranks farlink exec -- ./coupled_model ocean 1
+  start_launch atmosphere --grace-period 1m -- ./run_ranks farlink exec -- ./coupled_model atmosphere 1
+  expect_outcomes 6 'ranks have tried to join with no label during attempt 1'
+}
+
 # SIGKILL would come 10 s after SIGTERM if no attempt followed. `timeout` starts another process group, as mpirun does.
 command_that_ignores_sigterm_is_killed_before_a_restart() {
   start_launch ocean --grace-period 100ms -- sh -c \
@@ -312,6 +323,17 @@ rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut() {
   kill -STOP "$(pgrep --newest --full '^./coupled_model ocean')"
   wait_for_output 'attempt 2 starts' cat atmosphere.log
   expect_output 'attempt 1 has failed: rank [01] of site "ocean" was unreachable .* rank_timeout .*\(5s\)'
+}
+
+# Only a rank of the same site applies rank_timeout.
+known_issue_site_whose_ranks_are_all_silent_restarts_only_after_failure_timeout() {
+  sed -i '1i rank_timeout = "5s"' job.toml
+  start_model
+  local rank_pids
+  mapfile -t rank_pids < <(pgrep --full '^./coupled_model ocean')
+  kill -STOP "${rank_pids[@]}"
+  wait_for_output 'attempt 2 starts' cat atmosphere.log
+  expect_output 'attempt 1 has failed: no relay heard .* of site "ocean" for longer than failure_timeout \(12s\)'
 }
 
 lost_link_is_named() {

@@ -17,8 +17,10 @@ test_cases!(
     unreachable_node_neither_delays_nor_disturbs_the_next_attempt,
     checkpoint_of_a_late_writer_is_not_used,
     label_reaches_other_nodes_and_its_loss_stops_every_site,
+    label_missing_at_one_site_stops_every_site,
     command_that_ignores_sigterm_is_killed_before_a_restart,
     rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut,
+    known_issue_site_whose_ranks_are_all_silent_restarts_only_after_failure_timeout,
     lost_link_is_named,
     bad_usage_is_refused
 );

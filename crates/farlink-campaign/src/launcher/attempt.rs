@@ -24,6 +24,8 @@ pub(super) struct AttemptState {
     has_joined: bool,
     /// The first declared failure of the run.
     run_failure: Option<Outcome>,
+    /// The outcome if the command fails without a join, once ranks have asked for a run without the attempt's label.
+    label_failure: Option<Outcome>,
     /// The first signal or cancellation, after which no attempt follows.
     stop_request: Option<Outcome>,
     /// Whether the run log has the signal before a deadline.
@@ -43,6 +45,7 @@ impl AttemptState {
             start_time: now,
             has_joined: false,
             run_failure: None,
+            label_failure: None,
             stop_request: None,
             has_deadline_signal: false,
             fault: None,
@@ -73,7 +76,7 @@ impl AttemptState {
 
     /// Cancels the attempt if a run with `label`, which began at `start_time`, shows that the ranks lack its variables.
     pub fn check_run_label(&mut self, start_time: Time, label: Option<&RunLabel>) {
-        if start_time > self.start_time && label.and_then(Attempt::parse_label).is_none() {
+        if self.lacks_label(start_time, label) {
             let message = format!(
                 "ranks have joined with {} during attempt {}, so they may not have started from checkpoint {}. Pass \
                  {LABEL_VARIABLE} on to every `farlink exec`, give that no --label, and remove what they have written",
@@ -84,6 +87,25 @@ impl AttemptState {
             let outcome = Outcome::new(OutcomeKind::NoCheckpoint, message);
             (self.stop_request, self.cancellation) = (Some(outcome.clone()), Some(outcome));
         }
+    }
+
+    /// Records whether a submission with `label`, which began at `start_time`, explains a failed join. It cancels
+    /// nothing, because it may be unrelated to the campaign.
+    pub fn check_submission_label(&mut self, start_time: Time, label: Option<&RunLabel>) {
+        if self.lacks_label(start_time, label) {
+            let message = format!(
+                "ranks have tried to join with {} during attempt {}. Pass {LABEL_VARIABLE} on to every `farlink exec`, \
+                 and give that no --label",
+                describe_label(label),
+                self.attempt.number
+            );
+            self.label_failure = Some(Outcome::new(OutcomeKind::NoCheckpoint, message));
+        }
+    }
+
+    /// Returns whether ranks that began at `start_time` are newer than the attempt, and `label` is that of no attempt.
+    fn lacks_label(&self, start_time: Time, label: Option<&RunLabel>) -> bool {
+        start_time > self.start_time && label.and_then(Attempt::parse_label).is_none()
     }
 
     pub fn cancel_attempt(&mut self, outcome: Outcome) {
@@ -193,10 +215,14 @@ impl Launcher {
             CommandExit::Failure(description) => {
                 // Ranks that have not joined are unaffected by other sites, unless this launcher has ended them.
                 let earlier_fault = earlier_fault.filter(|_| state.has_joined || state.is_terminated);
-                state.run_failure.clone().or(earlier_fault).or_else(|| match self.is_linked(now, site) {
-                    true => Some(describe_exit(OutcomeKind::SiteFailed { site }, description)),
-                    false => {
-                        Some(describe_exit(OutcomeKind::LinkFailed, &format!("{description}, and no relay answers")))
+                let label_failure = state.label_failure.clone().filter(|_| !state.has_joined);
+                state.run_failure.clone().or(label_failure).or(earlier_fault).or_else(|| {
+                    match self.is_linked(now, site) {
+                        true => Some(describe_exit(OutcomeKind::SiteFailed { site }, description)),
+                        false => Some(describe_exit(
+                            OutcomeKind::LinkFailed,
+                            &format!("{description}, and no relay answers"),
+                        )),
                     }
                 })
             }

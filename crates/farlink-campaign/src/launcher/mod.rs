@@ -187,6 +187,9 @@ impl Launcher {
         // An answer that has waited during a pause of this process makes an earlier run seem recent.
         if now - self.poll_time <= NOTICE_INTERVAL {
             view.run_labels.iter().for_each(|(age, label)| state.check_run_label(now - *age, label.as_ref()));
+            for (age, label) in &view.submission_labels {
+                state.check_submission_label(now - *age, label.as_ref());
+            }
         }
     }
 

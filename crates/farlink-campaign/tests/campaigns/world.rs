@@ -202,6 +202,7 @@ impl World {
             linked_sites: (0..self.sites.len()).filter(is_linked).collect(),
             run,
             run_labels,
+            submission_labels: Vec::new(),
             relay_time_left: None,
         }
     }

@@ -60,11 +60,14 @@ impl RelayEngine {
             Some((label, self.slot.membership.runs.get_run(run_id)?.run_log.clone()))
         });
         let linked = self.links.iter().filter(|link| link.iter_heard_peers().next().is_some());
+        let submissions =
+            self.slot.membership.launches.list_reports(now).into_iter().filter_map(|report| report.latest);
         CampaignView {
             notices: self.slot.notices.list_notices(now),
             linked_sites: linked.map(|link| link.get_site()).collect(),
             run,
             run_labels: self.list_run_labels(now),
+            submission_labels: submissions.map(|submission| (submission.age, submission.label)).collect(),
             relay_time_left: self.end_time.map(|time| time - now),
         }
     }
