@@ -37,6 +37,7 @@ runs cold. That suggested fewer frames, although [longer ones had gained nothing
 | … with the first relay's copy in parts of 504 KiB, and the sender's CRC and encryption in parts of 64 KiB. The two were not timed apart | 2.09, 2.19 | 1.84, 1.87 | Yes |
 | 1,512 KiB and the present limit of 512 KiB on unsent bytes, instead of 2,016 KiB and 2 MiB | 1.96, 1.99 | 1.97, 2.00 | Yes: it fits one stream's window |
 | `splice` instead of the copy toward BIG TCP | 1.89, 1.94 | 1.97, 1.98 | No. The relays fell to 0.25 and 0.19, but the delay line rose from 0.22 to 0.33, and the sender by 0.07 |
+| Link-time optimization, with one code generation unit | 1.97, 2.21 | 1.92, 2.16 | No. The build takes 15 CPU-minutes, and `message-rate` was no faster |
 
 For each GB, the ranks' bulk threads now switch 2,700 times instead of 5,500, and the relays' make 7,900 `splice` calls instead of 18,300.
 
