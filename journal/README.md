@@ -542,6 +542,7 @@ Decisions:
 - [The link emulator and the testbed's isolation](link-emulator.md)
 - [Runs on separate machines, and long runs](real-machines.md)
 - [Scenario families, and what the checker requires](scenario-families.md)
+- [The target's size on separate machines](target-size.md)
 - [What the simulator found](simulator-findings.md)
 - [Tests and promises that had become weaker](test-strength.md)
 
