@@ -49,3 +49,20 @@ The target of 1.03 one-way delays, 23.2 ms, is **not met**. Medians of 20 exchan
 
 No window or budget binds: the messages are inline and leave at once, and their length matters little. A lone message already exceeds the target, and the rest grows with the number of pairs. That points to the
 wake-ups and writes of each frame's four copies and its acknowledgment, but no profile confirms it. Neither earlier batches nor the bulk lane helped.
+
+## Bursts take idle bulk streams
+
+**Problem.** A trace of system calls showed most of a halo's frames waiting 0.75 ms for a batch, and then leaving the gateway over 2 ms, at the pace that BBR had learned from heartbeats. At an MTU of 1,500 the burst
+also exceeded the congestion window. The figures above hid that, because they are of jumbo frames and BBR. Messages of 8.3 KiB, which take the bulk lane, needed 28 ms under the same conditions.
+
+**Fix** (`control_spill.rs`). Beyond 6 KiB a round trip toward one peer, first attempts take that peer's bulk streams while those are idle, and a batch that fills a packet does not wait.
+The relay decides, because a rank cannot know that the others are idle, and its grant would cost a round trip of the LAN.
+
+| `halo` on real processes, ms | Before: first four exchanges; later | After |
+| --- | --- | --- |
+| Defaults, 16 cores | 31; 25.6 to 27.4 | 24.3 to 25.9 |
+| MTU 1,500, 8 cores | 40 to 116; 28 to 29 | 25.7 to 27.0 |
+| … without BBR | 116 to 162; 68 to 114 | 26.2 to 29.6 |
+
+These runs moved acknowledgments too, which now stay: nothing waits for them. At half size on 16 cores, the control p99 of `coupled` was 25.9 ms instead of 29.7, in one run each. Over 12 seeds, the simulated
+`100gbps-rare-loss` took 672 ms on average instead of 653, with a standard deviation of 55. The target of 23.2 ms is still not met. In the trace, the emulator delivered the first packet after 22.8 ms, and the last hop added 0.3.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::control_spill::{ControlSpill, has_idle_streams};
 use super::estimate::LinkEstimate;
 use super::fair_queue::FairQueue;
 use super::pacer::Pacer;
@@ -24,6 +25,8 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(750);
 const BATCHES_PER_ROUND_TRIP: u32 = 60;
 /// An idle lane saves up this many batches, so that a reply does not wait behind the acknowledgment that precedes it.
 const SAVED_BATCH_COUNT: u32 = 3;
+/// While the bulk streams are idle, a batch of this length does not wait. It fills a packet.
+const FULL_BATCH_LENGTH: u64 = 1400;
 /// Routed frames may use as much of the link as this relay's bulk frames, in bursts of this duration.
 const BURST_DURATION: Duration = Duration::from_millis(20);
 /// Frames that would wait longer than this for that limit are dropped. Their senders would have resent them by then.
@@ -52,6 +55,9 @@ struct QueuedFrame {
     peer_index: usize,
     frame: Frame,
     is_redundant: bool,
+    /// Whether it may take a bulk stream. A resend does not, because those may have stalled, and nothing waits for an
+    /// acknowledgment.
+    may_spill: bool,
 }
 
 #[derive(Default)]
@@ -68,6 +74,7 @@ pub(super) struct ControlLane {
     overflow_time: Option<Time>,
     flush_time: Time,
     pacer: Pacer,
+    spill: ControlSpill,
     /// The number of the last frame that had copies.
     hop_sequence: u64,
 }
@@ -93,11 +100,9 @@ impl ControlLane {
         let memory = estimate_frame_memory(&frame);
         self.queued_bytes[priority] += frame.get_length() as u64;
         self.queued_memory[priority] += memory;
-        self.queues[priority].push_entry(
-            route.run_key,
-            QueuedFrame { peer_index, frame, is_redundant: route.is_redundant },
-            memory,
-        );
+        let may_spill = route.failure_count == 0 && route.transmission.is_some();
+        let entry = QueuedFrame { peer_index, frame, is_redundant: route.is_redundant, may_spill };
+        self.queues[priority].push_entry(route.run_key, entry, memory);
         self.backlog_start.get_or_insert(now);
         true
     }
@@ -152,14 +157,24 @@ impl ControlLane {
 
     /// Sends the queued frames: at once on an idle lane, and otherwise with the next batch. Returns the bytes that they
     /// take of the link.
-    pub fn flush_frames(&mut self, now: Time, context: &mut Context, estimate: &LinkEstimate, peers: &[Peer]) -> u64 {
+    pub fn flush_frames(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        estimate: &LinkEstimate,
+        peers: &mut [Peer],
+    ) -> u64 {
         if self.queued_bytes == [0; 2] {
             return 0;
         }
         let (rate, mut sent_bytes) = (estimate.get_control_rate(), 0);
-        if now >= self.flush_time && self.pacer.compute_send_time(rate) <= now {
+        let is_due = now >= self.flush_time;
+        let is_full = || {
+            self.queued_bytes.iter().sum::<u64>() >= FULL_BATCH_LENGTH
+                && peers.iter().all(|peer| has_idle_streams(estimate, peer))
+        };
+        if (is_due || is_full()) && self.pacer.compute_send_time(rate) <= now {
             let interval = BATCH_INTERVAL.min(estimate.get_measurement().round_trip_time / BATCHES_PER_ROUND_TRIP);
-            self.flush_time = self.flush_time.max(now - SAVED_BATCH_COUNT * interval) + interval;
             let burst_duration = if estimate.is_slow() { SLOW_BATCH_DURATION } else { BURST_DURATION };
             let mut peer_indexes = Vec::new();
             while self.pacer.compute_send_time(rate) <= now + burst_duration - BURST_DURATION
@@ -167,17 +182,22 @@ impl ControlLane {
             {
                 // A copy is worth its bytes only while no other frame has to wait for them.
                 let has_room = !estimate.is_slow() && self.compute_wait(estimate) < BURST_DURATION / 2;
-                let QueuedFrame { peer_index, frame, is_redundant } =
+                let QueuedFrame { peer_index, frame, is_redundant, may_spill } =
                     self.queues[priority].pop_entry().expect("the queue has a frame");
-                let mut ids = peers[peer_index].get_connections().iter_control_ids();
-                let has_room =
-                    has_room && ids.all(|id| context.table.get_queued_bytes(id) < MAX_REDUNDANT_QUEUE_LENGTH);
-                let (length, is_redundant) = (frame.get_length() as u64, is_redundant && has_room);
+                let is_short = |id| context.table.get_queued_bytes(id) < MAX_REDUNDANT_QUEUE_LENGTH;
+                let has_room = has_room && peers[peer_index].get_connections().iter_control_ids().all(is_short);
+                let (length, peer) = (frame.get_length() as u64, &mut peers[peer_index]);
+                let stream =
+                    may_spill.then(|| self.spill.select_stream(now, estimate, (peer_index, peer), length)).flatten();
+                let is_redundant = is_redundant && has_room && stream.is_none();
                 self.release_frame(priority, &frame);
                 let charge = length << u8::from(is_redundant);
                 self.pacer.add_bytes(now, charge, rate, BURST_DURATION);
                 sent_bytes += charge;
-                if !self.send_frame(context, &peers[peer_index], frame, is_redundant) {
+                if let Some(stream) = stream {
+                    // Like padding, it needs no notice of its loss, and a drain does not wait for it.
+                    peer.get_streams_mut().send_frame(now, context, stream, frame, None);
+                } else if !self.send_frame(context, peer, frame, is_redundant) {
                     self.record_overflow(now, context);
                 }
                 peer_indexes.extend((!peer_indexes.contains(&peer_index)).then_some(peer_index));
@@ -186,8 +206,12 @@ impl ControlLane {
             let overhead = if counts_overhead { BATCH_OVERHEAD * peer_indexes.len() as u64 } else { 0 };
             self.pacer.add_bytes(now, overhead, rate, BURST_DURATION);
             sent_bytes += overhead;
-            // A batch has a packet for each of its peers.
-            self.flush_time = self.flush_time + interval * (peer_indexes.len() as u32).saturating_sub(1);
+            if is_due {
+                // A batch has a packet for each of its peers.
+                let packet_count = (peer_indexes.len() as u32).max(1);
+                self.flush_time = self.flush_time.max(now - SAVED_BATCH_COUNT * interval) + packet_count * interval;
+            }
+            self.spill.end_batch();
         }
         if self.queued_bytes == [0; 2] {
             self.backlog_start = None;
@@ -269,7 +293,7 @@ mod tests {
         let mut queue_frame = |transmission| {
             let is_queued =
                 lane.queue_frame(now, (&mut context, &estimate), 0, create_padding(1000), create_route(transmission));
-            lane.flush_frames(now, &mut context, &estimate, &[Peer::new(2)]);
+            lane.flush_frames(now, &mut context, &estimate, &mut [Peer::new(2)]);
             is_queued
         };
         assert_eq!((0..100).filter(|number| queue_frame(Some(*number))).count(), 2);

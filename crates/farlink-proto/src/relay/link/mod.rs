@@ -4,6 +4,7 @@
 //! throughput, and at worst a stall.
 
 mod control_lane;
+mod control_spill;
 mod dial_schedule;
 mod estimate;
 mod fair_queue;
@@ -467,7 +468,7 @@ impl SiteLink {
 
     pub fn flush_control_frames(&mut self, now: Time, context: &mut Context) {
         if self.state.get_state() != LinkState::Down {
-            let sent_bytes = self.control.flush_frames(now, context, &self.estimate, &self.peers);
+            let sent_bytes = self.control.flush_frames(now, context, &self.estimate, &mut self.peers);
             self.bulk.charge_rate_cap(now, &self.estimate, sent_bytes);
         }
     }
