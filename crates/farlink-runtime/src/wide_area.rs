@@ -34,10 +34,6 @@ const LOCKED_READ_LENGTH: u64 = 64 << 10;
 
 const MIN_PAGE_SIZE: usize = 4096;
 
-/// With fewer pending operations, no request is queued. One that can complete at once is then complete when its posting call
-/// returns.
-const MIN_QUEUEING_OPERATION_COUNT: usize = 256;
-
 /// The memory of an operation is prefetched this many operations ahead.
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -119,8 +115,6 @@ struct Outcomes {
 struct Shared {
     /// Locked after the engine's lock, never before it.
     outcomes: Mutex<Outcomes>,
-    /// The length of `Outcomes::operations`.
-    operation_count: AtomicUsize,
     post_queue: PostQueue<Post>,
     budgets: Arc<MessageBudgets>,
     failure_count: AtomicUsize,
@@ -150,9 +144,7 @@ impl Shared {
     /// Calls `update` with the pending operations.
     #[inline]
     fn update_operations(&self, update: impl FnOnce(&mut PendingOperations)) {
-        let operations = &mut self.outcomes.lock().operations;
-        update(operations);
-        self.operation_count.store(operations.len(), Ordering::Relaxed);
+        update(&mut self.outcomes.lock().operations);
     }
 
     fn post_batch(&self, engine: &mut RankEngine, now: Time, mut batch: Drain<Post>) {
@@ -163,6 +155,8 @@ impl Shared {
                 post.post_operation(engine, now, operations);
             }
         });
+        // A thread that finds the queue closed relies on the completions.
+        self.drain_events(engine);
     }
 
     /// Returns whether no queued send can get an error that its posting call must report.
@@ -229,7 +223,6 @@ impl Shared {
                 RankEvent::Finalized(report) => outcomes.finalize_report = Some(report),
             }
         }
-        self.operation_count.store(outcomes.operations.len(), Ordering::Relaxed);
         drop(outcomes);
         self.needs_notification.store(true, Ordering::Release);
     }
@@ -285,7 +278,6 @@ impl WideAreaEndpoint {
             Default::default();
         let shared = Arc::new(Shared {
             outcomes,
-            operation_count: AtomicUsize::new(0),
             post_queue: PostQueue::default(),
             budgets: engine.get_budgets(),
             failure_count,
@@ -398,9 +390,7 @@ impl WideAreaEndpoint {
 
     #[inline]
     fn post_request(&self, post: Post, may_queue: bool) {
-        let Shared { post_queue, operation_count, .. } = &*self.shared;
-        let may_queue = may_queue && operation_count.load(Ordering::Relaxed) >= MIN_QUEUEING_OPERATION_COUNT;
-        if may_queue && let Some(mut producer) = post_queue.lock_producer() {
+        if may_queue && let Some(mut producer) = self.shared.post_queue.lock_producer() {
             return producer.entries.push(post);
         }
         self.post_directly(|engine, now| {
@@ -421,9 +411,10 @@ impl WideAreaEndpoint {
         })
     }
 
-    /// Passes the queued operations to the engine, which otherwise gets them within 0.25 ms.
+    /// Passes the queued operations to the engine, which otherwise gets them within 0.25 ms. After that, a short one that needs no
+    /// other rank is complete.
     #[inline]
-    pub(crate) fn flush_posts(&self) {
+    pub fn flush_posts(&self) {
         if self.shared.post_queue.is_open() {
             self.with_engine(|_, _| ());
         }
@@ -604,7 +595,7 @@ impl Drop for WideAreaEndpoint {
     fn drop(&mut self) {
         self.shared.encoder.stop_thread();
         self.driver.shut_down(Duration::ZERO);
-        if self.with_engine(|_, _| self.shared.operation_count.load(Ordering::Relaxed) > 0) {
+        if self.with_engine(|_, _| !self.shared.outcomes.lock().operations.is_empty()) {
             // The sockets are closed, so this only makes the engine fail the requests and return their buffers.
             self.revoke_job();
         }

@@ -216,6 +216,22 @@ fn burst_of_posts_completes_without_a_further_call_and_no_send_succeeds_after_a_
 }
 
 #[test]
+fn burst_of_receives_whose_messages_have_arrived_is_complete_after_one_poll() {
+    const MESSAGE_COUNT: u64 = 1000;
+    let deployment = Deployment::start_relays(&[1, 1], |_| {});
+    let endpoints = deployment.join_ranks();
+    let (sender, receiver) = (&endpoints[0], &endpoints[1]);
+    let sends = Vec::from_iter((0..MESSAGE_COUNT).map(|index| post_send(sender, 1, 0, create_payload(index, 64))));
+    while sends.iter().any(|send| !send.is_complete()) || sender.get_wide_area().has_message_in_transit() {
+        thread::sleep(Duration::from_millis(1));
+    }
+    let receives = Vec::from_iter((0..MESSAGE_COUNT).map(|_| post_receive(receiver, 0, 0)));
+    receiver.poll_progress();
+    assert!(receives.iter().all(Request::is_complete));
+    assert_eq!(finalize_ranks(&endpoints), [CLEAN_REPORT; 2]);
+}
+
+#[test]
 fn direct_operations_keep_their_order_with_posted_ones() {
     let deployment = Deployment::start_relays(&[2], |job| job.receive_buffer = 1 << 20);
     let endpoints = deployment.join_ranks();

@@ -39,7 +39,7 @@ impl Task {
             Work::Fill(_, frame) => frame.fill_payload(),
             Work::Copy(copy) => return copy.copy_next_piece(),
             Work::Verify(_, _, arrival) => arrival.verify_chunks(),
-            Work::Store(store) => store.write_pieces(),
+            Work::Store(store) => return store.write_next_piece(),
         }
         true
     }

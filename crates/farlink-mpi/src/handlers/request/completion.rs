@@ -27,6 +27,7 @@ fn complete_any(
     flag: Option<Slot<i32>>,
     status: Statuses,
 ) -> Result<()> {
+    progress::flush_posts();
     let search = loop {
         match scan::take_ready_request(call, handles, count)? {
             Search::Pending if flag.is_none() => scan::wait_for_candidate(handles, count),
@@ -95,6 +96,7 @@ fn complete_all(
     flag: Option<Slot<i32>>,
     statuses: Statuses,
 ) -> Result<()> {
+    progress::flush_posts();
     // After a declared failure, a failed request ends the call although others are pending.
     if let Some(flag) = flag
         && scan::has_pending_request(handles, count)
@@ -126,6 +128,7 @@ pub fn complete_some<const IS_BLOCKING: bool>(
     indexes: Slot<i32>,
     statuses: Statuses,
 ) -> Result<()> {
+    progress::flush_posts();
     if scan::is_array_pending(handles, count) {
         if IS_BLOCKING {
             scan::wait_for_candidate(handles, count);

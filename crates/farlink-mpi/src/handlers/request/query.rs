@@ -143,6 +143,7 @@ pub fn get_some_statuses(
 
 /// Serves `MPIX_Request_is_complete`, whose return value is the flag.
 pub fn test_completion(call: &Call, handle: Request) -> Result<()> {
+    progress::flush_posts();
     match REQUESTS.find_value(handle) {
         Some(request) => check_code((!request.poll_is_pending()).into()),
         _ => call.forward_natively(),

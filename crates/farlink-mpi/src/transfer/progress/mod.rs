@@ -162,9 +162,18 @@ fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeu
     }
 }
 
+/// Call this before a request is found to be pending. The receive of a message that has arrived is then complete.
+#[inline]
+pub fn flush_posts() {
+    if super::request::has_registered_requests() {
+        get_session().endpoint.get_wide_area().flush_posts();
+    }
+}
+
 /// Returns the result of `poll`, and makes the progress that is due.
 #[inline]
 pub fn test_once<T>(poll: impl FnOnce() -> Option<T>) -> Option<T> {
+    flush_posts();
     let (endpoint, now) = (&get_session().endpoint, read_clock());
     let (is_spinning, ranks_per_processor) = (spin::record_poll(now), endpoint.get_ranks_per_processor());
     if !is_spinning && (ranks_per_processor == 1 || SCHEDULE.take_turn(now, ranks_per_processor)) {

@@ -82,7 +82,7 @@ struct Message {
 
 impl Message {
     /// Writes verified `pieces` to the receive at once, or in a task if they are long.
-    fn start_store(&mut self, resources: &mut PairResources, sequence: u64, pieces: Pieces) {
+    fn start_store(&mut self, resources: &mut PairResources, sequence: u64, mut pieces: Pieces) {
         let Destination::Matched { buffer, .. } = &mut self.destination else {
             unreachable!("the message has a receive")
         };
@@ -93,10 +93,11 @@ impl Message {
             MatchedBuffer::Shared(sink) => sink,
         };
         let length: u64 = pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-        let mut store = StoreTask { peer: self.envelope.source, sequence, sink: sink.clone(), pieces };
         if length < MIN_TASK_LENGTH {
-            return store.write_pieces();
+            return pieces.iter().for_each(|(offset, bytes)| sink.write_range(*offset, bytes));
         }
+        pieces.reverse();
+        let store = StoreTask { peer: self.envelope.source, sequence, sink: sink.clone(), pieces };
         self.store_count += 1;
         resources.tasks.push_back(Work::Store(store).into());
     }

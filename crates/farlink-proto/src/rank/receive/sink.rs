@@ -121,8 +121,10 @@ pub(crate) struct StoreTask {
 }
 
 impl StoreTask {
-    pub fn write_pieces(&mut self) {
-        self.pieces.drain(..).for_each(|(offset, bytes)| self.sink.write_range(offset, &bytes));
+    /// Writes the last of `pieces`, and returns whether none remains.
+    pub fn write_next_piece(&mut self) -> bool {
+        self.pieces.pop().inspect(|(offset, bytes)| self.sink.write_range(*offset, bytes));
+        self.pieces.is_empty()
     }
 }
 
