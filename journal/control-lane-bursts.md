@@ -64,5 +64,6 @@ The relay decides, because a rank cannot know that the others are idle, and its 
 | MTU 1,500, 8 cores | 40 to 116; 28 to 29 | 25.7 to 27.0 |
 | … without BBR | 116 to 162; 68 to 114 | 26.2 to 29.6 |
 
-These runs moved acknowledgments too, which now stay: nothing waits for them. At half size on 16 cores, the control p99 of `coupled` was 25.9 ms instead of 29.7, in one run each. Over 12 seeds, the simulated
+These runs moved acknowledgments too, which now stay: nothing waits for them. A lossy link moves nothing, because its frames need their copies. With 1% loss, 19.6 of 2,000 simulated
+messages took over 45 ms with the streams and 17.6 without (means of 16 seeds, which range from 0 to 58), and a test of that failed. At half size on 16 cores, the control p99 of `coupled` was 25.9 ms instead of 29.7, in one run each. Over 12 seeds, the simulated
 `100gbps-rare-loss` took 672 ms on average instead of 653, with a standard deviation of 55. The target of 23.2 ms is still not met. In the trace, the emulator delivered the first packet after 22.8 ms, and the last hop added 0.3.

@@ -23,7 +23,7 @@ Before the last row, the two threads' shared counters took half of the samples i
 alone: it had twice the page faults, and LeakSanitizer would probably report the blocks to which only its memory points.
 
 The queue first served only ranks with 256 pending operations, so that any other receive of an arrived message was complete at once. A receiver that had fallen behind then never got it, and stayed at
-250,000 a second. Now the tests drain the queue first, which gives the same result without that condition.
+250,000 a second. Now the tests drain the queue first, which gives the same result without that condition. The later exchanges of `message-rate` in Rust then took 0.95 to 0.97 s instead of 1.8 to 2.3, and those in C 0.79 to 0.85.
 
 | Case, before that last change | Before | After | Target |
 | --- | --- | --- | --- |
@@ -37,6 +37,7 @@ The queue first served only ranks with 256 pending operations, so that any other
 ## What limits them
 
 - *One pair.* The receiver's own thread takes 0.65 µs to post a request and as much to complete it. A quarter of that is `malloc` and `free`, and most of the rest cache misses in the four objects of a request.
+- *Incast* is unchanged. One late receiver of 10 kB or 1 kB messages grew by 145 and 162 MiB instead of 144 and 167, with a `receive_buffer` of 128 MiB.
 - *Broadcasts.* The rank that forwards at the second site never waits. It builds a schedule and an executor for each call, and `malloc` and `free` are its largest entries.
 - *Small fields.* **Wrong guess:** that the lock made posting slow there. All cores are busy for the first 0.2 s, so moving work to another thread gains nothing. A post takes 1.6 µs of its thread: `malloc` 18%, the eager copies
   of a pair's first MiB 8%, the touch of the buffer's pages 7%, the table of handles 7%. The busiest rank posts 37,000 operations on a third of a core before its first control message. From 0.4 s on, the 95th percentile is 26 ms.

@@ -156,13 +156,14 @@ impl ControlLane {
     }
 
     /// Sends the queued frames: at once on an idle lane, and otherwise with the next batch. Returns the bytes that they
-    /// take of the link.
+    /// take of the link. If that `is_lossy`, no frame takes a stream: it needs its copies, and one control connection uses QUIC.
     pub fn flush_frames(
         &mut self,
         now: Time,
         context: &mut Context,
         estimate: &LinkEstimate,
         peers: &mut [Peer],
+        is_lossy: bool,
     ) -> u64 {
         if self.queued_bytes == [0; 2] {
             return 0;
@@ -171,6 +172,7 @@ impl ControlLane {
         let is_due = now >= self.flush_time;
         let is_full = || {
             self.queued_bytes.iter().sum::<u64>() >= FULL_BATCH_LENGTH
+                && !is_lossy
                 && peers.iter().all(|peer| has_idle_streams(estimate, peer))
         };
         if (is_due || is_full()) && self.pacer.compute_send_time(rate) <= now {
@@ -187,8 +189,9 @@ impl ControlLane {
                 let is_short = |id| context.table.get_queued_bytes(id) < MAX_REDUNDANT_QUEUE_LENGTH;
                 let has_room = has_room && peers[peer_index].get_connections().iter_control_ids().all(is_short);
                 let (length, peer) = (frame.get_length() as u64, &mut peers[peer_index]);
-                let stream =
-                    may_spill.then(|| self.spill.select_stream(now, estimate, (peer_index, peer), length)).flatten();
+                let stream = (may_spill && !is_lossy)
+                    .then(|| self.spill.select_stream(now, estimate, (peer_index, peer), length))
+                    .flatten();
                 let is_redundant = is_redundant && has_room && stream.is_none();
                 self.release_frame(priority, &frame);
                 let charge = length << u8::from(is_redundant);
@@ -293,7 +296,7 @@ mod tests {
         let mut queue_frame = |transmission| {
             let is_queued =
                 lane.queue_frame(now, (&mut context, &estimate), 0, create_padding(1000), create_route(transmission));
-            lane.flush_frames(now, &mut context, &estimate, &mut [Peer::new(2)]);
+            lane.flush_frames(now, &mut context, &estimate, &mut [Peer::new(2)], false);
             is_queued
         };
         assert_eq!((0..100).filter(|number| queue_frame(Some(*number))).count(), 2);

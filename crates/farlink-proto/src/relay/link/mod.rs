@@ -468,7 +468,8 @@ impl SiteLink {
 
     pub fn flush_control_frames(&mut self, now: Time, context: &mut Context) {
         if self.state.get_state() != LinkState::Down {
-            let sent_bytes = self.control.flush_frames(now, context, &self.estimate, &mut self.peers);
+            let is_lossy = self.transport.get_stream_counts().needs_udp_control;
+            let sent_bytes = self.control.flush_frames(now, context, &self.estimate, &mut self.peers, is_lossy);
             self.bulk.charge_rate_cap(now, &self.estimate, sent_bytes);
         }
     }
