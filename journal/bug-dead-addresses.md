@@ -14,3 +14,12 @@ the other addresses in turn. So the recovery does not depend on their number, an
 **Cost.** With several addresses, the recovery can take one more interval between attempts.
 
 **Tests.** The deployment case `dead_addresses_do_not_prolong_an_outage`, and the unit tests of `resolver.rs`. Its earlier test asserted the rotation, and was replaced.
+
+## The rules for host names
+
+| Subject | Rule |
+| --- | --- |
+| Host names | The address that last worked is tried first, and after a failure every second attempt goes to the others in turn. A name is resolved again when it is dialed, at most once a second, and the last answer outlives a name server outage. After a name has moved, its former address remains a fallback until a new one works |
+| A name that resolves to loopback on its own machine | Nothing: the relay listens on all interfaces (except for `localhost`) |
+
+Behind NAT, a relay listens on all interfaces also beside an IPv6 address of the same name.

@@ -13,3 +13,10 @@ temporary thread, with a stack of 32 times the element's size.
 **Cost.** Two more methods in the trait; existing implementations compile unchanged. A thread for each large element that has the default. Not timed.
 
 **Tests.** `elements::large_element_needs_no_stack_of_a_library_thread` and `large_packed_struct_needs_no_stack_of_the_caller`.
+
+## The rules for a custom `Element`
+
+A hand-written `Element` unpacks each element once, from its whole packed form. If a message ends inside an element, the
+rest of that form is the old element's. A panic in an `Element`, or in a buffer's `Deref` or `Drop`, aborts the process
+if it happens inside a send or receive: those run on any thread, also for another thread's operation. Above 64 KiB, each
+hand-written or `#[repr(packed)]` element is copied on a temporary thread, unless it overrides `pack_in_place` and `unpack_in_place`.

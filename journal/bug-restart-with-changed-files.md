@@ -12,3 +12,7 @@ restarts still reads the files on disk.
 **Cost.** A change of the files needs a restart of the supervisor, and not only of its child.
 
 **Test.** `connections::supervisor_restarts_with_the_files_of_its_first_start` in `tests/relay`.
+
+## A restart that cannot open its resources
+
+A supervised restart is repeated if it cannot resolve or bind its addresses. One that cannot open `--metrics` or `--statistics-file` logs that, and runs without it.

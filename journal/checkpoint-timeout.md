@@ -58,3 +58,12 @@ That is 8 ns for each message, or 0.5% at 620,000 messages a second in one rank.
 
 A site at which no rank gives up, and one polls or may have other work, keeps waiting, as it does natively. A native transfer that lasts longer than the timeout still looks like a wait.
 The totals omit the time of calls that never wait, such as `MPI_Isend` and `MPI_Test`.
+
+## When a rank is blocked
+
+A rank is blocked while no other site can still exchange a message with it, and each of its threads stays in one of these:
+
+- `MPI_Finalize`, or a blocking collective, constructor, `MPI_Win_fence` or `MPI_Win_free` within the site that one of its members has not entered.
+- Any other blocking send, receive, probe, Wait, collective or constructor. These do not count in a rank that has ever set an error handler of its own,
+  started a generalized request, a file request or a non-blocking user reduction, or connected to other processes.
+- A wait without a timeout for another thread, as of an idle OpenMP worker.

@@ -66,3 +66,23 @@ allreduce and barrier at 2 + 2 ranks, rank 0's anonymous memory was 3.5 MB after
   not that of the call's communicator. An empty allreduce on a private communicator does it now.
 - *The native library is a reference for predefined operations.* MPICH 4.0.2 does not return 2^64 − 1 as the `MPI_MAX` of the
   `MPI_UINT64_T` values 1 and 2^64 − 1.
+
+## Times of short collectives
+
+Mean time of one call, with the range where there were three runs, over the emulated link of 10 Gbps and 45 ms round trip.
+The one-way delay is 22.5 ms. The 16 + 16 figures are one run on 22 idle cores, or three on 32. **The machine limited the 480 + 480 runs**: other work
+kept its 32 cores at a load average of 70 to 180.
+
+| Call | 16 + 16 ranks | 480 + 480 ranks |
+| --- | --- | --- |
+| Barrier | 25 ms | 49–115 ms |
+| Allreduce, 8 bytes | not measured | 44–97 ms |
+| Allgather, 8 bytes a rank | 26 ms | 86–276 ms |
+| All-to-all, 8 bytes a pair | 26 ms | 176–655 ms |
+
+```sh
+cargo build --release --bin farlink --example collective_benchmark
+target/release/farlink run SCENARIO -- target/release/examples/collective_benchmark 1 4194304
+```
+
+The scenario needs only the two sites and the link.

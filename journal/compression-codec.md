@@ -103,3 +103,17 @@ No constant was changed afterwards. The ratios are for the sixth step.
 
 Once a field moves by several cells in a step, history is worthless, and a choice among more predictors from 9 samples
 even costs 2%. The engine then uses no reference. [compression-engine.md](compression-engine.md) has the rest.
+
+## The steps of the codec
+
+`farlink_codec::compression` encodes one chunk at a time, given the same values in up to three earlier steps.
+
+1. Sixteen samples estimate the result. A chunk that would not shrink by an eighth goes raw, after 2 to 5 µs.
+2. The chunk is read as 2-, 4- or 8-byte integers, according to its type. Untyped bytes and structs take the word size
+   that the samples favor; untyped bytes are read as little-endian.
+3. Each group of 512 words picks a predictor: zero, the neighboring word, or a constant, linear or quadratic
+   extrapolation from the earlier steps.
+4. The bit length of each residual is Huffman-coded, and its other bits are stored as they are, with AVX-512 if available.
+
+The module's documentation gives the byte format. `cargo run --release --example codec_benchmark 6 FILE` prints the ratios
+and speeds for a file of six steps.

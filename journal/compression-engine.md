@@ -66,3 +66,46 @@ With many senders and one slow receiver, compression made the exchange 18% slowe
 slack, but decoding loaded the receiver further. A sender now stops compressing toward a receiver for which relays have
 dropped six of its frames. `bench --ranks 48 --shape many-to-one --bytes 1GB --fields` then took 2.19–2.30 times the floor
 with compression and 2.22–2.51 without, in one run each on a busy machine.
+
+## The conditions of encoding
+
+| Condition | Otherwise |
+| --- | --- |
+| The message has at least 4 KiB and does not travel with its envelope | It goes raw |
+| In samples, neighboring values predict it to at most 97% of its size | It is noise: neither encoded nor kept |
+| Frames queue at the relay, or the ranks are ahead of what the link could have carried raw. Above 12 Gbps, this refers to its recent peak capacity, and a queue counts after 0.3 s at that rate | The hosts are the bottleneck: nothing is encoded or kept |
+| Relays have not repeatedly dropped frames for the receiver in the last 45 s | The receiver is the bottleneck: new messages to it go raw |
+| The encoder fills the frame within half of that lead, and at most 40 ms | The data goes raw |
+| The chunk is transmitted for the first time | A resend is raw and depends on nothing |
+
+Each rank has one encoder thread, which works one frame ahead of the rank's grants. The receiver decodes on the thread that
+read the frame. Neither holds the engine's lock meanwhile. The checksum covers the decoded values. Relays never decode a chunk, and never convert an encoded one.
+
+## The selection of references
+
+No annotation is needed. A message is cut into chunks of 120 KiB, or less on a slow link. Both ranks keep a chunk and its
+previous steps as a **block**. For each chunk, the sender samples candidates among the blocks of earlier steps:
+
+1. The block after the one that predicted the previous chunk. In a steady state no other is tried.
+2. Up to about 25 messages to the same rank: the one at the same index in the last step, those after the last match, and
+   the newest ones. Each is aligned at its start and at its end, so tags, order and sizes may change.
+3. Offsets in between, up to 512 KiB from the last match, which finds packed fields whose sizes have changed.
+
+The best is used if it beats the neighboring values by 3%. The sender names only blocks that an acknowledgment has confirmed.
+Steps are told apart by the pauses between sends, so that a similar field of the same step does not take another's history.
+
+## The memory of the history
+
+A chunk replaces the block that predicts it, and the oldest step is reused in place. A block starts with one step, which
+gives most of the gain, and grows to three only while the link is full. In a transfer of more than 0.3 s, about one
+block in eight grows at a time, which spreads the page faults over many exchanges.
+
+So the history takes one to three times the compressible bytes that a rank sends and receives in a step, and up to twice
+that while sizes change. It never exceeds half of `compression_history` for each direction; with less memory, blocks keep
+fewer steps or none. An unused block is released after 8 coupling periods or 10 minutes, whichever is longer, or after
+2 periods if the sender's half is full. Beyond this budget, a rank holds up to 8 encoded frames.
+
+Beyond its first 2 MiB, the history is in slabs of 32 MiB, which use transparent huge pages where the kernel allows them.
+Released blocks are reused, and a slab returns to the system within a minute after its last block. Shorter blocks are on the
+heap, which is trimmed within a minute once they have shrunk by 2 MiB. The first use of this
+memory costs page faults, mostly in the first exchange.

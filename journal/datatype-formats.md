@@ -55,3 +55,18 @@ No correct program sends one: type matching makes a message a prefix of the rece
 ## Tests
 
 `type_formats` in `crates/farlink-cli/tests/mpi`, and `elements::message_that_ends_inside_a_primitive_is_an_error` in `crates/farlink/tests/api`.
+
+## Who converts the byte order
+
+| Data | Converted by |
+| --- | --- |
+| A raw chunk of the Rust API | The relay of the destination site, on all of its bulk threads |
+| A [compressed](../docs/compression.md) chunk | The ranks: the encoded form has no byte order |
+| An MPI message in a job of mixed byte orders | The big-endian rank |
+
+A chunk's CRC covers the little-endian form of its values, and relays never recompute it. A wrong conversion is
+therefore detected like any other corruption.
+
+## MPI jobs of mixed byte orders
+
+The big-endian ranks convert their own messages on spanning communicators, also those within their site. Compression then treats messages as untyped bytes.

@@ -117,3 +117,21 @@ the control thread is 14%.
   A card that gives each packet of 1,500 bytes its own fragment should therefore get the cost of "read and write".
 - **Firewalls** that parse TLS records reject sections.
 - **Coverage.** The simulator has no ciphertext, and tests on links below 130 Mbps for each relay send none.
+
+## The format and the checks of long payloads
+
+After a handshake, rustls passes the traffic keys to `farlink-net/src/record.rs`, which seals standard records without
+copies, and updates a key after 2^24 records.
+
+The sender encrypts each payload of 32 KiB or more with AES-128-GCM, under a new key from the kernel's generator. The
+ciphertext travels between the TLS records of the same connection, and its key, tag and length travel inside them, with the
+frame's header. Forwarders and relays forward the ciphertext unread, unless they convert its byte order. Beside QUIC it travels in plain UDP
+datagrams, which start with a token of 62 secret bits; the frame and each repair travel inside QUIC.
+
+- **Tampering** is detected where the ciphertext is opened, usually at the receiving rank. The frame counts as corrupt and
+  is resent. A ciphertext that is inserted, removed or resized closes the connection, at the latest with the next one. Unverified bytes count as traffic
+  on their stream, but never renew a link's heard time.
+- **The tag replaces the CRC** of a raw chunk only if the receiver has opened the sender's own seal, which the metadata names, and has the
+  sender's byte order. A payload that any hop has opened is verified by its CRC.
+- **Observers** see the length of each ciphertext, and the same bytes on each hop.
+- **Firewalls** must not require that a connection consists only of TLS records.

@@ -64,3 +64,13 @@ library also leaves `LD_PRELOAD`, for children on other hosts, where the file do
 
 The release executable had 123 MB with line tables, and has 36 MB without, of which 13 MB are the library. Function names remain for
 backtraces, and `--profile profiling` builds with the tables.
+
+## The guard against a run within one site
+
+A program never initializes MPI within one site by mistake. The preload has no effect on a program that links its MPI statically
+or is set-user-ID, or whose wrapper replaces `LD_PRELOAD`. So `exec` sets `OMPI_MCA_hook` and
+`MPIR_CVAR_REDUCE_SHORT_MSG_SIZE` to invalid values that only the preloaded library removes, and the native `MPI_Init` of
+such a program fails. Whenever a program ends without having joined the job, `exec` says so and exits with a nonzero
+status. A wrapper that also removes those two variables is detected only then.
+
+`FARLINK_JOIN_MARKER` names a file beside the library, through which the rank shows that it has called `MPI_Init`, and that it joins.

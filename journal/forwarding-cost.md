@@ -95,3 +95,14 @@ on its threads, because `splice` has no `MSG_NOSIGNAL`. Under load it starts a t
 
 The ranks' figures include the forwarder, which therefore adds 0.3 to 0.4 s/GB at each end. Its largest entry is `splice` to the Unix socket, which
 sends 64 KiB at a time and wakes the rank for each. Shared memory between rank and forwarder would remove that hop; it was not built.
+
+## A relay's descriptors, pipes and threads
+
+A relay raises its soft limit on open files, and refuses to start if the hard limit is below 2 for each rank of its site,
+400 for each relay of another site (272 with four relays a site, and 208 from eight on), and 1,088: 2,848 for 480 ranks and two peers. With `shared` [attachment](../docs/scale.md), at most
+4,096 ranks count. `bulk_transport = "tcp"` saves 128 for each peer, and 512.
+A relay or forwarder also uses pipes of up to 48 MiB in all, on at most an eighth of its descriptors, and closes them when they are idle. If
+`fs.pipe-max-size` or `fs.pipe-user-pages-soft` allow no further pipe, it copies the payload. It also copies toward a wide-area interface
+with BIG TCP (a `gso_ipv4_max_size`, or for IPv6 `gso_max_size`, of 256 KiB or more), because only copied packets reach that size.
+
+Beside the `--threads` of bulk connections, control connections and handshakes have one thread each.

@@ -33,3 +33,9 @@ The rule costs one checkpoint interval if a second failure comes between the fir
 
 The seeded test found that a late checkpoint can seem to be from an attempt that only its site has started. The other site's record then looked outdated, and the campaign stopped.
 That check now ignores the checkpoints that a late writer may have written. The test passes 3,000 seeds.
+
+## The rule of `launch`
+
+A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So after a rank was silent, or if a process of
+the last attempt still exists, `launch` warns, and no restart uses the first checkpoint after the newest one of any site. The second one ends that rule, as does a new
+launch that finds no such process. It finds them by a lock on the `secret_file`, which each rank and its children inherit.

@@ -53,3 +53,11 @@ The PMI-2 clients of MPICH 5 and MVAPICH failed in `MPI_Init` under Slurm 22.05,
 
 **Tests.** `outcome::*`, `successful_second_run_of_a_script_does_not_hide_the_crash_of_the_first`, `exit_before_a_late_verdict_leaves_the_abort_code`, `exit_after_an_abort_flushes_streams_while_a_thread_reads_one`,
 and the batch cases `slurm_failed_run`, `slurm_pmi2_failed_run`, `slurm_pmi1_abort` and `slurm_pmi2_abort`.
+
+## The waits of `exec`
+
+When `exec` reports a rank's end, it waits at most 2 s for a relay that does not answer.
+
+A launcher may kill the other ranks at the first nonzero exit. So where `exec` replaces a status under a launcher, it first
+waits until the site's other ranks have ended, for at most `failure_timeout` + 3 s, plus `abort_grace_period` with `abort_signal`. It ignores signals meanwhile. It learns of those
+ranks from the site's relays, so without any it waits for that whole time. MPICH's `mpiexec` can exit with 0 if it gets SIGTERM itself, as it does natively.

@@ -105,3 +105,20 @@ Later fixes cover [shared gateways](bug-links-displace-probes.md), [many relays]
   0.3 s left 0 of 400, but it expires before the link is `Down`, so every cut would end in `Slow`.
 - **Two stalls of almost `T` on a slow link add up**, if no payload crosses the gap between them.
 - **Peers keep their own rules for a silent connection.** `Dialer::check_silence` covers dialed connections, and half of a peer's are accepted ones.
+
+## Why a stall has the later deadline
+
+A stall has the later deadline because only padded probes can show it. Probes frequent enough for `T` + 3 s [ended healthy jobs](liveness-probes.md) on slow or lossy links.
+
+## The security of probes
+
+Probes are the one exception to TLS, because they must cross a failing link in few small packets. Each is three messages
+on a new TCP connection to `wan_address`, sealed with AES-256-GCM-SIV under random nonces and a key derived from the secret.
+
+- **Contents.** Clock readings, relay indexes and incarnations, run ids, the job's digest, the heard and the finalizing ranks, and declared failures with
+  their causes. Never payload.
+- **No forward secrecy.** A secret that leaks later decrypts recorded probes.
+- **Forgery.** A relay sends nothing before it has opened an authentic message.
+- **Replay.** A recorded request gets a sealed answer, which shows that the relay runs, and holds one of at most 1,024
+  connections for up to 24 s. It renews no heard time and adds no fact: that takes the echo of a time that was sent on the same connection.
+- **Tests of the segment size** are sealed in the same way, and also use `lan_address`. Each is one message of padding, which the relay returns once.

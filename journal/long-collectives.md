@@ -47,3 +47,20 @@ let early pieces pass. It saved memory and no time, and was removed; the commit 
 
 A trace of one rank on a busy machine shows two other costs. Posting 64 MiB across the link took 77 to 113 ms, because a blocking send is copied into new memory. And the last local
 piece of an allgatherv arrived 200 ms after the last of those posts: each rank moves about 450 MiB in and out through the rings, on one thread. [A later entry](collective-pieces.md) continues from there.
+
+## The algorithm of each operation
+
+| Operation | Inside a site | Across the link |
+| --- | --- | --- |
+| Barrier, allreduce | Binomial trees to and from a leader | Each site's partial result, once to each other site |
+| Reduce, reduce-scatter | A binomial tree to a leader | Each site's partial result, once to the site that needs it |
+| Scan, exclusive scan | Recursive doubling | Each site's total, once to each later site |
+| Broadcast, allgather | Binomial trees | The data, once to each other site |
+| All-to-all with blocks up to 1 KiB, and 64 MiB in total | Binomial trees to and from a leader | One message for each pair of sites |
+| Other all-to-all, gather, scatter, neighborhood | Direct | Direct; an empty block costs no message |
+
+From 480 KiB, the data of a broadcast, allgather or reduction is cut into up to 1,024 pieces, which follow each other through these steps and
+cross through different leaders. An allgather's block of 240 KiB or more leaves from its owner.
+
+On an intercommunicator, the same algorithms run from each group to the other. There, a reduce-scatter sends the whole result
+to each site.

@@ -134,3 +134,10 @@ In a loop, the best of 61 batches under Open MPI, in two runs on a shared machin
 
 The medians on the idle machine showed no such gain for the Test functions: 102 and 85 ns before, 107 and 89 after. A Test
 reads the clock and runs the native progress loop. A probe also takes two uncontended locks, of the communicators and of the probe cache.
+
+## The intervals of a sleeping wait
+
+A rank that waits on a spanning communicator spins, unless other threads need its processor or the host has more of the site's
+ranks than processors. It then sleeps, and a message on such a communicator wakes it at once. It serves the native library at intervals of an
+eighth of the time since it last used that: at most 1 ms, and 4 ms more for each further rank on a processor.
+On such a host, Tests and probes on spanning communicators serve it equally seldom, unless they repeat without a pause.

@@ -59,3 +59,8 @@ Most of its wall time is the serial `configure`.
 ## Tests
 
 `open_mpi_builds` in `crates/farlink-cli/tests/mpi`. A wrapper library stands for an unknown layout.
+
+## The calls that an unknown layout refuses
+
+Farlink verifies three private fields of Open MPI in `MPI_Init`. With an unknown layout, which `farlink check --program` reports, it also refuses site-local
+intercommunicators, a site-local `peer_comm` under `MPI_THREAD_MULTIPLE`, or calls across sites in the delete callbacks of `MPI_Finalize`.

@@ -98,3 +98,11 @@ At 2 Mbps, *gap* 562 fails under 42 of 400 seeds even without corruption in the 
 **Dropped large packets from the start of a pause of all relays.** With a pause of 20 s that begins within 0.2 s of a one-way
 drop, 15 of 900 runs have no error after 33 s, at a timeout of 30 s. In one trace a report on an old stream passed for a
 probe, but sending reports only on new streams gained nothing (the figure is with that change; 5 of 450 without it).
+
+## Why the promised gap has its length
+
+When an interface loses its carrier, Linux evicts its ARP entries, and repeats a lost request once a second. So ranks and relays close their LAN sockets at once and without a packet.
+
+No protocol can tell two outages from one without an exchange between them. A probe takes two and a half round trips with
+its TCP handshake, and a round trip is lost at either end of the gap, where packets are in flight. The 0.5 s is not physical:
+it covers the intervals between probes, between a rank's connection attempts (up to 0.3 s) and between reports (0.2 s).

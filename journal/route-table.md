@@ -61,3 +61,22 @@ several small segments as one packet, which the rule dropped. With `gso_max_segs
 
 **What remains outside the table.** `check --site` still sends a long echo, because it runs on a node that has no rank yet. Only the
 ranks can test their local path, so the rows carry their reports.
+
+## Which routes a drain accepts
+
+Another route counts if payload has passed each of its paths in both directions, and its relay at this site is not draining.
+A peer that drains counts only if that relay has a path to every peer of this one.
+
+## The tests of routes, and their duration
+
+`status`, `check`, `drain` and the metrics judge routes by payload, not by heartbeats. On their request, every relay tests its path to each of its ranks and
+peers, in both directions and also while it is drained. A long frame of the job counts; an idle path gets one frame of padding. The relays
+exchange the results, so any machine that reaches one relay sees all routes. A path without a result is no route, as that of a paused rank.
+
+| Case | Duration of a test |
+| --- | --- |
+| All paths work | A few round trips; 0.3 s more for each 1,000 ranks without a forwarder; about 2 s at 64 kbps |
+| A path passes heartbeats but no payload | About 8 s; up to 30 s on a slow link. A command first waits for a test in progress, so it takes about 16 s while the relays are scraped |
+
+While a relay is scraped or `status --watch` runs, and for 5 minutes after that, the relays repeat the test every 10 s, or less often on a slow link.
+Otherwise they send nothing. Below about 400 kbps, a test has no jumbo packet.

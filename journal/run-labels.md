@@ -85,3 +85,37 @@ launches of Hydra have one control port. Its other unique value is behind `PMI_F
 ## Cost
 
 A hello has about 20 bytes more, and the label. A running job's reports to other sites have no label. The first rank's `exec` has one thread and one handshake a second for each relay until it joins.
+
+## The id of a submission under each launcher
+
+| Source | Launcher | Id of the [submission](../docs/operations.md#submissions) |
+| --- | --- | --- |
+| `-n N` | None: `exec` starts ranks 0 to N − 1 | Random |
+| `FARLINK_RANK` | Your own script | `FARLINK_SUBMISSION` |
+| `OMPI_COMM_WORLD_RANK` | Open MPI | `OMPI_MCA_orte_precondition_transports` or `PMIX_NAMESPACE` |
+| `PMI_RANK` | MPICH without `-pmi-port`, Intel MPI, `srun --mpi=pmi2` | The `--control-port` of `hydra_pmi_proxy`, `I_MPI_HYDRA_UUID`, `PALS_APID` or `PMI_JOBID` |
+| `PALS_RANKID` | HPE PALS | `PALS_APID` |
+| `SLURM_PROCID` | `srun` | `SLURM_JOB_ID`, `SLURM_STEP_ID` and `SLURM_RESTART_COUNT` |
+| `PMIX_RANK` | Other PMIx launchers | `PMIX_NAMESPACE` |
+
+The submission of an MPI program is its native `MPI_COMM_WORLD`. The last column is for Rust programs with several ranks at the site.
+
+## Rare cases of labels and submissions
+
+With unequal labels, a waiting site fails once its ranks are connected. So does a third site whose `exec` started before those two ended, unless one has been submitted again.
+
+A submission that is killed without a report counts as failed once its site is submitted again. The failure of a duplicate fails no other site.
+
+Without labels, no process can tell two segments apart if a site is still queued when the other's start fails, if several submissions of a site start together,
+as in a job array, if the sites restart from different checkpoints, or if every relay that knows of the failure restarts. Those sites join, so use labels in every chain.
+
+| When a site is submitted again | Outcome |
+| --- | --- |
+| Its job is running | The new ranks end with an error after 5 s |
+| Its job is running, and its ranks are paused or cut off | Those keep their numbers for `failure_timeout`. The new ranks wait, and are refused when those return. The reservation ends with any declared failure, or when another site's processes are killed. If every site was paused when it was killed, restart all relays to end it |
+| Its job has failed, and its ranks return from a pause | Those get their errors, and the new ranks wait until they have ended |
+| Its first submission waits to join, and lacks a rank | Both wait. The first that has all of its ranks is admitted, and the other's ranks end with an error. If both become complete together, either may win |
+| Its first submission waits to join, and is complete | The new ranks end with an error, after 5 to 15 s |
+
+A restarted relay knows no run until its ranks return, and they then take their numbers from waiting processes. They lose them only if second
+submissions of all sites have formed a run meanwhile. One relay that has seen the pause for a second, and has not restarted, prevents that.

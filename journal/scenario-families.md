@@ -81,3 +81,25 @@ The local path closes its sockets in the same way. With five to ten runnable thr
 runs failed there both without and with that, and none at the relays. A likely cause, not confirmed: in a blocked gap the node's listener
 collects half-open connections, whose SYN-ACKs the kernel repeats in a later loss. A blocked entry is completed only by an ARP packet
 from that neighbor, whose own entry is valid, so no unprivileged process can use the gap that follows a packet in the loss.
+
+## Rates of the known deviations
+
+Each case links to its cause and conditions. All but the last are simulated. `T` is `failure_timeout`.
+
+| Case | Deviation | Seeds |
+| --- | --- | --- |
+| [One outage at 64 kbps, or two at the shortest gap](liveness-probes.md#open), of `T` − 10 ms | An early error | 0 and 6 of 1,000 at `T` = 60 s |
+| [A permanent drop to 64 kbps](bug-late-finalize-on-slow-link.md), with a `T` for which that is below the least rate | A late completion, or a hang | 4 of 150 at 3 s |
+| [Four sites with every gateway at 1.2 Mbps](bug-links-displace-probes.md#still-open), a round trip of 250 ms and a queue of 1 ms | An early error | 7 of 20 at 1 s |
+| [One site's LAN returns briefly](bug-link-heard-within-lan-outage.md), within 0.75 s of the loss of the other's | An error 0.6 s late | 1 of 115,000 generated scenarios |
+| [70 Mbps of competing traffic on a link of 96 kbps](bug-competing-traffic-on-slow-link.md) | Neither progress nor an error | 57 of 100 at 39 s |
+| [A node loses its carrier every second](scenario-families.md#carrier-loss), with five to ten runnable threads for each core | It is unreachable within its site for `T` | 2 of 20 real runs at 3 s |
+
+At the default `T`, 3,200 runs of 50 families (commit 1c1992e) had no early error, and three [late ones](../docs/known-issues.md#payload-stalls) under lasting corruption.
+The table's first row is of commit 1d27e37, the second of the development version after commit 0354fd4, and the others of earlier commits. These commands give that campaign and the first two rows:
+
+```sh
+farlink sim --family all --failure-timeout 10m --seeds 60000..60064 --no-serialize
+farlink sim --family outage-64kbps,two-outages-64kbps --failure-timeout 60s --seeds 60000..61000 --no-serialize
+farlink sim --family slowdown-64kbps --failure-timeout 3s --seeds 0..150 --no-serialize
+```

@@ -20,3 +20,16 @@ None was measured on hardware; the cases are those in the tests of `farlink-rela
 
 A wrong refusal costs a missed drain, which loses no message, and `status`, `check` and `farlink_sensor_up` show it. False values inside
 the range, such as 0 °C, or 127 °C without a fault flag, still count.
+
+## The complete rules
+
+Each of these counts as a failure of the source. An explicit `range` replaces the first three.
+
+| Failure | Rule |
+| --- | --- |
+| An `hwmon` reading out of range | −40 to 150 °C, 0 to 50,000 rpm, ±2,000 V or A, 0 to 100 kW, 0 to 100% humidity, 0 or 1 for a flag |
+| Another reading out of range | The unit is unknown, so the thresholds give the range. If they are positive and within a factor of 4: 0 to 4 times the greatest if high is bad, and −1 to 20 times if low is bad. Otherwise, as for an error count, only a negative reading fails, if high is bad and `clear` is not negative |
+| A sentinel | −1, −127, −128, −273, −273.15, −999, −9999, 255, or a limit of an integer of 16 to 64 bits such as 65535, unless it lies between the thresholds |
+| Thresholds that cannot work | `clear` or `warning` outside the range, as in millidegrees; an `hwmon` temperature with `clear` above `warning` above 30 °C |
+| A faulty `hwmon` channel | Its `_fault` attribute is 1. A fan's reading still counts if it shows the failure |
+| One of several chips fails | The others can raise an alarm, but cannot clear one |

@@ -60,3 +60,11 @@ gets what the model gets. 0.5 s after a signal, the supervisor asks whether the 
 
 Slurm 22.05 refuses its cgroup v2 plugin on the test machine, which mounts both versions. The third row is therefore tested with
 Open MPI's option, and by signaling `exec` directly.
+
+## The signal observers
+
+The program gets each signal once, whether the launcher sends it to the process group, to the session, to every process, or only to `exec`,
+as Slurm's `proctrack/cgroup` does. In the last case `exec` forwards it after 0.5 s; three more children of `exec`, named `signal_observer`,
+tell the cases apart. SIGSTOP cannot be forwarded. If `exec` is killed, so are its ranks, also those that a script has started.
+A signal observer in a session of its own then reports those that had joined, unless it is killed too.
+If a signal ends only the script, `exec` forwards it to the rank, and waits for that rank.

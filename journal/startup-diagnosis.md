@@ -47,3 +47,20 @@ Three tests had left the default suite because they failed on a busy machine. On
 Only the third failed. One thread of the relay makes all 960 handshakes, and competed with 480 rank threads and the
 spinning processes, none of which run on a real gateway. At normal priority without the spinning processes it took 0.75 and 0.84 s.
 So the test keeps the normal priority, and runs while no other test does.
+
+## How `check` measures the throughput
+
+To measure throughput, the relays fill both directions of the link with padding for 3.5 s, within `max_rate`, and `check` counts the bytes
+that the other site reads in 2 s of that. It measures the directions whose source relays answer, so run it at each site.
+A rate below half of `max_rate` is a warning. While a job is running, nothing is measured.
+
+## What `status` asks and lists
+
+`status` asks every relay on both addresses, for at most `--request-timeout`, and as long for the lookup of a name. Its table of runs lists the submissions that have not joined, and the last four runs.
+
+- After `this site refuses connections from`, ranks keep waiting, because an unauthenticated client must not be able to end a job.
+- `relay ... refused` stays until the relay admits a rank. `messages between` shows only the longest wait.
+- `in its script after an earlier run` appears after 10 s if the waiting ranks are of the same site.
+- `stopped waiting to join` and `no run began` mean that no exit status arrived: the ranks were killed with their `exec`, or their nodes were lost. A new submission replaces any ranks that are left.
+
+With `--site`, the table of links has only those of that site. Faults at and between other sites are still reported.

@@ -72,3 +72,9 @@ A saturated manager has 3 local and 4 remote workers. Natively each gets the sam
 The turns remain, because the endpoint always looks at its own site first. On the other sites' turn, a receive first claims a
 message of the wide area. The turns follow multiples of the golden ratio. Strict alternation would starve one side of a program that
 probes twice for each receive. A wildcard receive after a wildcard probe looks first where the probe found its message.
+
+## The progress of the two paths
+
+On a spanning communicator Farlink matches every message itself, because one matcher must see all that a wildcard could receive.
+
+Native calls do not advance the local path, so Farlink's thread takes over a site-local send whose receiver is in one.

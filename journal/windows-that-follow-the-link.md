@@ -91,3 +91,10 @@ and 4.2 to 4.3 in `kilometer`. Processors were the limit: ranks took 1.7 to 1.8 
 took 1.03 to 1.12. So the windows' gain at 100 Gbps is simulated only.
 
 Through a paused rank and a paused relay on a link of 25 Gbps, a relay peaked at 80 MiB of a given 128 MiB, and at 196 MiB without a setting, socket buffers included.
+
+## The default of `relay_memory`
+
+Without a `relay_memory`, a relay has 256 MiB, which carries 10 Gbps at 45 ms. It adds 8 bytes for each byte beyond 60 MB that it
+would have in flight if one relay of its site failed: about 1.3 GB with four relays at 100 Gbps, of which a healthy exchange uses
+a third. The cap is the least of 4 GiB, a quarter of the gateway's memory, and half of the limit of its control group or `ulimit`.
+Relays need not have equal caps.
