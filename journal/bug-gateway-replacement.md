@@ -30,7 +30,6 @@ every 16 s once it lasts. A relay's hello has about 5 more bytes.
 The other sites probe a drained relay's address twice a second, or less often on a slow link, so they also find a new relay that cannot dial.
 A relay also drains when it sees its own host name move. If the old gateway has the name in its own `/etc/hosts` and the site cannot dial, do not omit
 the drain: the old relay would keep its ranks after the other sites have left it.
-To undo a replacement, move the name back, end the old relay's drain with `--resume`, and stop the new relay.
 
 Of two processes with one name, the other relays use one that has ranks and is not drained, or else one with ranks at its `wan_address`, or else the newer. The other process makes its
 ranks look up its host name again, at intervals that grow from 0.5 s to 16 s. So does a drained relay that reaches no relay of some site.

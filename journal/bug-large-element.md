@@ -17,6 +17,6 @@ temporary thread, with a stack of 32 times the element's size.
 ## The rules for a custom `Element`
 
 A hand-written `Element` unpacks each element once, from its whole packed form. If a message ends inside an element, the
-rest of that form is the old element's. A panic in an `Element`, or in a buffer's `Deref` or `Drop`, aborts the process
-if it happens inside a send or receive: those run on any thread, also for another thread's operation. Above 64 KiB, each
+rest of that form is the old element's. A panic inside a send or receive aborts the process, because
+those run on any thread, also for another thread's operation. Above 64 KiB, each
 hand-written or `#[repr(packed)]` element is copied on a temporary thread, unless it overrides `pack_in_place` and `unpack_in_place`.

@@ -100,3 +100,7 @@ They did not notice a leftover checkpoint that keeps its old origin, which matte
   Requiring a join for success was rejected: a restarted relay forgets a short run.
   If only one site lacks the label, no run forms, so relays also list the labels of submissions. Those explain a failed join and cancel nothing, because a submission may be unrelated.
 - **A lost last notice** held a finished launch for `failure_timeout`. It now exits once it has been linked to every site for 8 s, in which its own notice is repeated eight times.
+
+## Why a leftover checkpoint is not used
+
+`launch` cannot see whether the next attempt has overwritten a leftover checkpoint, so it never uses that number. The discard command does not run if it would remove more than two checkpoints, as after a wrong listing at another site.

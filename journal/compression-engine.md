@@ -83,7 +83,7 @@ read the frame. Neither holds the engine's lock meanwhile. The checksum covers t
 
 ## The selection of references
 
-No annotation is needed. A message is cut into chunks of 120 KiB, or less on a slow link. Both ranks keep a chunk and its
+A message is cut into chunks of 120 KiB, or less on a slow link. Both ranks keep a chunk and its
 previous steps as a **block**. For each chunk, the sender samples candidates among the blocks of earlier steps:
 
 1. The block after the one that predicted the previous chunk. In a steady state no other is tried.
@@ -100,10 +100,7 @@ A chunk replaces the block that predicts it, and the oldest step is reused in pl
 gives most of the gain, and grows to three only while the link is full. In a transfer of more than 0.3 s, about one
 block in eight grows at a time, which spreads the page faults over many exchanges.
 
-So the history takes one to three times the compressible bytes that a rank sends and receives in a step, and up to twice
-that while sizes change. It never exceeds half of `compression_history` for each direction; with less memory, blocks keep
-fewer steps or none. An unused block is released after 8 coupling periods or 10 minutes, whichever is longer, or after
-2 periods if the sender's half is full. Beyond this budget, a rank holds up to 8 encoded frames.
+With too small a `compression_history`, blocks keep fewer steps or none. An unused block is released after only 2 coupling periods if the sender's half is full.
 
 Beyond its first 2 MiB, the history is in slabs of 32 MiB, which use transparent huge pages where the kernel allows them.
 Released blocks are reused, and a slab returns to the system within a minute after its last block. Shorter blocks are on the

@@ -59,5 +59,4 @@ and the batch cases `slurm_failed_run`, `slurm_pmi2_failed_run`, `slurm_pmi1_abo
 When `exec` reports a rank's end, it waits at most 2 s for a relay that does not answer.
 
 A launcher may kill the other ranks at the first nonzero exit. So where `exec` replaces a status under a launcher, it first
-waits until the site's other ranks have ended, for at most `failure_timeout` + 3 s, plus `abort_grace_period` with `abort_signal`. It ignores signals meanwhile. It learns of those
-ranks from the site's relays, so without any it waits for that whole time. MPICH's `mpiexec` can exit with 0 if it gets SIGTERM itself, as it does natively.
+waits until the site's other ranks have ended. It learns of those ranks from the site's relays, so without any it waits for its [whole limit](../docs/commands.md#exit-status).

@@ -98,3 +98,8 @@ Without a `relay_memory`, a relay has 256 MiB, which carries 10 Gbps at 45 ms. I
 would have in flight if one relay of its site failed: about 1.3 GB with four relays at 100 Gbps, of which a healthy exchange uses
 a third. The cap is the least of 4 GiB, a quarter of the gateway's memory, and half of the limit of its control group or `ulimit`.
 Relays need not have equal caps.
+
+## The default of `send_buffer`
+
+Without a `send_buffer`, blocking sends that are already in flight may add twice what the link's measured rate × round trip exceeds 64 MiB by, up to 1 GiB in all.
+Their memory returns within two minutes after the last such send. For the cap of a node, the launcher's variables give the number of ranks, or else the number of processors does.
