@@ -60,3 +60,24 @@ runs, and with 1 s in 0 of 2. The benchmark now disables the report. It also rem
 
 The rows are single runs under different loads. With the share of the first two rows, a run with the last option still failed,
 because starved ranks did not answer each other within 30 s.
+
+## The size of the demo
+
+`demo` measures
+how many cores it gets beside the machine's other work, prints the rate that follows, and uses 2 ranks a site for each core. Its rate and bytes fall with the square of the core count, from the full size at 32 cores
+to 78 Mbps and 23 MB at 2, so its link floor is 2.447 s on any machine.
+
+Ranks of the Rust API are kept in step over a Unix socket that no fault affects.
+
+## The MPI program's options, and its launchers
+
+- `--wait test` tests up to the first incomplete request. With `waitall`, one further thread sends the control messages, and one blocks in `MPI_Waitsome`.
+- A polling rank has one thread, so the `compute` shape also delays its control messages.
+- With `--wildcards`, each quarter of the bulk messages has its own communicator. `--derived-types` verifies the gaps too, and `--fresh-buffers` times the page faults of the receive buffers.
+- The arithmetic of `--compute` touches no memory, so competition for caches does not show.
+- `--idle 17s` lets congestion windows decay between exchanges, as in a real run. Site-local messages continue after a wide-area error.
+- `one-relay` has equal pairs, because a far busier rank would be limited by its one connection.
+
+Open MPI runs with `mpi_yield_when_idle`, because its ranks share cores. The program slows Open MPI's polling in `MPI_Init` and
+`MPI_Finalize`, with which hundreds of ranks would starve `mpirun`. `bench` also sets `orte_allowed_exit_without_sync`: if `mpirun`
+answers 2 s late in `MPI_Finalize`, Open MPI reports an improper exit, with or without Farlink.

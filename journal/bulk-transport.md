@@ -176,3 +176,8 @@ the link loses packets and the kernel denies BBR. More streams later took Reno a
 
 **Memory.** One relay a site with 1% loss at MTU 1500 is UDP's worst case, because both windows are full and on the heap. A
 window of 80 MiB had reached 250 MiB, and one of 104 MiB reached 293. UDP's window is now 64 MiB: 229 MiB, against TCP's 139.
+
+## The rules of the selection
+
+- **Connections.** Each pair of relays has two control connections, 2 to 256 TCP streams (128 with four relays a site, and 64 from eight on) and up to 64 QUIC streams. The count follows the rate, the round trip and the window of one stream. While TCP holds frames back without a queue, it doubles for as long as the delivery rate rises. A lossy link above 800 Mbps also gets two control connections over QUIC. Either side can dial all of them.
+- **Transport.** The sender selects TCP or QUIC for each frame, so a change loses nothing. It uses QUIC from a random loss of 0.04% with BBR or 0.004% without, behind a firewall without window scaling, and when the most TCP streams do not suffice, unless QUIC has delivered less. Without BBR, QUIC also carries what slow start after an idle period would delay. QUIC streams that stall are closed for 1 s, doubling up to 256 s. A slow link uses TCP.

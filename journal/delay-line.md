@@ -98,3 +98,8 @@ pause or avoid it. CUBIC has its own cost: after each idle period of 1.55 s it t
 - **Computing ranks** spin until their thread's processor clock has advanced. That needs no calibration, but misses competition for caches and memory.
 - **`shared` attachment** finds a node's forwarder by network namespace, and a launcher runs all ranks of a site in one. So `kilometer-shared` loads one forwarder with
   the traffic of a whole site. Its first exchange took 46 s, and the shares of the forwarder and of CUBIC in that were not separated.
+
+## The hosts' settings
+
+Each host's `wan` is a veth pair to a router's namespace, which has one thread for each 8 Gbps. The hosts use BIG TCP and `tcp_tso_rtt_log = 20`.
+With `--unprivileged`, the testbed occupies what a pipe quota has beyond 64 MiB. With `--without-bbr`, the hosts' routes select CUBIC, and every `setsockopt(TCP_CONGESTION)` fails.

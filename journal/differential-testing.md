@@ -96,3 +96,30 @@ Seed 7649 hung under `openmpi5` on one core. That is [a deadlock of Open MPI's](
 
 Seed 1026 aborted once under `mpich5` with "No topology associated with this communicator". Without Farlink, two threads that
 create a process's first topologies together gave that error in 13 of 1,399 launches, so the generator now avoids it there.
+
+## Running a long campaign
+
+The libraries are `openmpi` and `mpich` (Debian's 4.1.4 and 4.0.2), `openmpi5`, `mpich5` and `intel`. `openmpi-ofi` and
+`openmpi-ucx` select the libfabric and UCX transports of the first.
+
+Ranks poll, so a long campaign is cheapest with one core for each launch. This runs 10,000 programs under each library:
+
+```sh
+for seed in $(seq 0 500 9500); do printf "%s $seed\n" openmpi openmpi5 mpich mpich5 intel; done |
+  xargs -P "$(nproc)" -n 2 --process-slot-var CORE sh -c 'taskset -c $CORE tests/differential/run.py \
+    --mpi $0 --seed $1 --count 500 --modes native sites --timeout 10 --shrink 0 > target/differential-$0-$1.log 2>&1'
+```
+
+## The checks of each step
+
+| Steps | Checks |
+| --- | --- |
+| Messages: every send mode, sends to oneself, wildcards, probes and matched probes, persistent, cancelled and freed requests, `MPI_PROC_NULL`, `Sendrecv`, nested derived types | The non-overtaking rule, every status, and every byte of every buffer. A synchronous send ends after its receive began |
+| Every Wait and Test function, over the requests of several steps | Indices, empty statuses and handles |
+| Blocking, non-blocking and persistent collectives, with vector and neighborhood forms, `MPI_IN_PLACE`, user operations and floating-point modes | Every byte. No rank leaves a barrier early. An inexact allreduce gives equal bits |
+| `dup`, `idup`, `split`, `create`, `create_group`, intercommunicators, topologies, `free` and `disconnect` | Ranks and sizes; later steps use the communicator |
+| Any step inside a copy callback, a delete callback or an error handler | Each callback runs exactly once, in its call, and can use its communicator |
+| An invalid rank or a truncated receive, under an inherited handler or `MPI_ERRORS_RETURN` | The error class, the buffer's bounds, and the steps that follow |
+| In one program of 40, some ranks finalize early. The others continue, at times inside a delete callback of `MPI_COMM_SELF` | Those of the steps, whose messages also use the world |
+
+One launch of a C interpreter runs up to 250 programs, or until one finalizes.

@@ -22,3 +22,10 @@ one site exited 0 and the other 1 in 3 of 3 runs. Before the new set, both exite
 The simulator's ranks used to settle at once. They now prepare too, so it runs the same protocol as real ranks.
 
 **Tests.** `cut_of_any_direction_just_before_the_last_finalize_fails_both_sites`, `site_with_two_paused_ranks_has_the_outcome_of_the_other_site` and `paused_prepared_rank_fails_by_a_verdict_that_still_crosses_the_link`, in virtual time.
+
+## The four stages
+
+A rank is *closed* when its envelopes are acknowledged. It is *prepared* when its payloads and rejections are too, every rank is closed, and its [local path](../docs/local-path.md#failures) has
+finished; before that it declares a failure on a long unreceived message. It is *settled* when every rank is prepared, or after a declared failure, and *confirmed* when it knows that every rank is settled, and knows a declared failure or has a relay's echo of its own settlement. A prepared rank that sees a silence of `failure_timeout` also waits for another rank's confirmation, or until it hears all ranks 3 s later. It exits when all are confirmed, or have been silent for the timeout;
+after a declared failure of the whole job it waits for at most 2 s. A site's first rank also waits, for at most the timeout after the
+join, until every rank of its site has its welcome.

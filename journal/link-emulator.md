@@ -98,3 +98,40 @@ that is permitted. Nothing has a name: namespaces are held by descriptors, and `
 - A site's bridge lost its carrier with its only gateway, and in `half-open-restart` no rank of the site was then heard for
   seconds. The likely mechanism is that the kernel evicts the ARP entries and repeats its request once a second, in step with
   the restarts. With restarts of 350 ms, 5 of 16 runs failed, and 0 of 20 once the bridge had a permanent port.
+
+## How each fault is injected
+
+| Fault | Mechanism |
+| --- | --- |
+| Kill or pause a relay or rank | SIGKILL, or SIGSTOP and SIGCONT. The kernel still answers |
+| Kill a gateway or node | Its interfaces are deleted before its processes die, so no reset leaves. A restart gets a new namespace |
+| Pause a gateway or node | SIGSTOP, and all of its packets are dropped |
+| Cut the LAN; carrier loss | The machine's port leaves the bridge; the port goes down. Both need the emulator |
+| Link faults on sites | The settings of the affected directions change. Packets already in flight arrive |
+| Link faults on a gateway | A second link, between that gateway and the shared one |
+| Competing traffic | Paced Reno flows through the same queue |
+| Forget connections | Packets are dropped unless their flow's SYN came after the fault |
+| Corrupt | The relay flips one payload bit for each signal from the testbed: one at once, then by `probability` for each 64 KiB |
+| Sensor | The relay polls a file, whose reading rises to the critical threshold |
+| Drain, terminate | The request of `farlink drain`; SIGTERM |
+
+With user namespaces, a PID namespace ends every process of a run. Without them, a supervisor process kills every descendant.
+
+## Calibration with bare TCP
+
+The packet emulator at 10 Gbps, 45 ms and 3 GB each way:
+
+```sh
+cargo run --release -p farlink-testbed --example striped_tcp -- 9000 0 32 9.75e9    # MTU, loss, streams, pacing rate
+```
+
+On a 32-core AMD EPYC virtual machine shared with other work (load average about 10):
+
+| Setting | Link floor | Three exchanges | Control p50, p99 | Late packets |
+| --- | --- | --- | --- | --- |
+| MTU 9000, 32 streams paced to 9.75 Gbps | 2.447 s | 2.752, 2.529, 2.523 s | 23.3, 30.3 ms | 0.6% |
+| MTU 1500, 32 streams paced to 9.3 Gbps | 2.572 s | 2.976, 2.642, 2.644 s | 23.3, 33.4 ms | 0.5% |
+| MTU 9000, 0.1% loss, 64 streams, not paced | 2.447 s | 2.965, 2.627, 2.555 s | 60.6, 234 ms | 2.3% |
+
+At 10 Gbps each way the emulator's threads, which also run the receivers' TCP stacks, use about four cores. With 960 ranks
+and real-time priority, at most 0.2% of packets were late.

@@ -122,3 +122,18 @@ on a new TCP connection to `wan_address`, sealed with AES-256-GCM-SIV under rand
 - **Replay.** A recorded request gets a sealed answer, which shows that the relay runs, and holds one of at most 1,024
   connections for up to 24 s. It renews no heard time and adds no fact: that takes the echo of a time that was sent on the same connection.
 - **Tests of the segment size** are sealed in the same way, and also use `lan_address`. Each is one message of padding, which the relay returns once.
+
+## What counts as a payload stall
+
+`FullSizeSchedule` (`liveness/full_size.rs`) pads one probe in each direction to a full
+[small segment](../docs/architecture.md#mtu-black-holes) every 2 s, and repeats an unanswered one after about 0.4 s. Probes and siblings pass the result on, so
+one relay probes for all. A rank's `StallWatchdog` counts the time in
+which a link is heard and passes none of them, or a peer is heard and sends no acknowledgment. Deferred data does not count, nor does waiting for a turn
+while other ranks of the site get acknowledgments, which heartbeats and statuses report, unless all the rank's bulk connections keep stalling.
+Beside such acknowledgments, a pair also needs five late timeouts that no overflow of a relay explains. It
+declares a failure at twice `failure_timeout` plus 6 s. Its clock is the heard time, which stands still in an outage. A link's stall also needs an
+overdue full-size probe. Its end, and an acknowledgment of any pair, restart the count of every pair.
+
+## What a probe carries
+
+`farlink-net/src/probe.rs` seals a probe's messages with AES-256-GCM-SIV. The answer and the confirmation also carry the heard ranks and the run log, and name their process, which shows a replaced gateway.

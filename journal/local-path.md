@@ -220,3 +220,93 @@ of four mutations fails that test: removing the fence before the wake-up check, 
 clearing a stale header. For the hand-over between application and progress thread, which loom does not cover, four
 ranks exchanged 120,000 messages with random pauses, polls and sleeps; the slowest round took 38 ms. That
 program is not in the repository.
+
+## The limits of connections
+
+| | Same host | Different hosts |
+| --- | --- | --- |
+| Chosen when | Same kernel boot id and network namespace | Otherwise |
+| Listens on | An abstract Unix socket with a random name | An ephemeral TCP port, on all addresses; closed if the site has one host |
+| Data | Two rings in a `memfd`, passed over the socket | The socket, unencrypted |
+| Memory for each pair | 2 × 512 KiB; less above 32 ranks a host, down to 2 × 16 KiB, or to fit a file size limit | At each end, up to 256 KiB of input and 1 MiB of unacknowledged output |
+
+Memory is allocated as it is touched, and no file is created. A rank also connects to the next rank of its host, and within 0.25 s to the source of a pending receive. The contacts take about 35 bytes for each rank of the site. If failures
+during the join interrupt their exchange, a rank asks through the relays.
+
+A rank lists its addresses again when the first relay answers. If a network passes handshakes but no payload, peers try the addresses in turn, 100 ms apart. A rank needs two descriptors for each address while it dials. It prints a line if the hard
+limit is too low, or if it cannot map the rings, and then retries as after a cut.
+
+A wait spins for 300 µs without progress before it sleeps, or for
+2 µs if the host has more ranks of the site than processors, or if it has not used the local path since it last slept.
+While the application computes, the `farlink-local` thread takes over after about 2 ms. It blocks all signals.
+
+## The rules of failure detection
+
+A closed Unix socket shows an exit. The preceding rank's probe, every 250 ms, shows a pause or a lost host, and TCP keepalive, every second, a cut. Successive sockets that deliver nothing in one direction for `failure_timeout` + 5 s are a stall.
+
+A child from `fork` does not keep the rank's sockets, so it hides no exit. A rank closes a socket after an unanswered keepalive or a second retransmission, and then dials every 100 ms and resumes the stream on the first
+socket that connects, so TCP's backoff never delays the recovery. A firewall that rejects packets by ICMP is a cut too.
+So is one that answers with TCP resets: they count as an exit only once `farlink exec` has reported it to a relay, or at the end of finalize.
+
+After a socket that has delivered nothing, the next ones have a `TCP_MAXSEG` of 1,200. At least every 8 s, the rank then dials each address of its peer with a handshake
+that needs full-size segments. The first that completes continues the stream.
+
+While its probe has no answer, a rank probes four times as many successors every 100 ms, and closes those TCP sockets
+afterwards. It also names its silent successors to eight backup observers, its four nearest predecessors and four ranks
+spread over the site. Each probes and times them by itself, so a timeout continues as long as one of the nine ranks does.
+
+The rank that detects a failure forwards it along the ring and the tree, as one notice for each range of ranks. The failed rank's stored messages are discarded. The relays get the first timeout too, so `farlink status` reports it.
+
+Any data from a rank ends its silence, also a handshake or part of a message, so a slow or lossy network is no failure.
+A declared failure needs `failure_timeout` of silence, and then 1.5 s in which the detecting rank has run. Its own stalls do not count
+toward those 1.5 s, and do not restart them. Meanwhile it probes up to 16 ranks spread over the site. If most are silent, it waits 2.2 s instead, so
+that the smaller side of a cut is excluded before it can exclude others. If they answer late, it waits 1.2 s from then.
+Before a declared failure of a stall, a rank exchanges 10 kB with those ranks, and waits 3 s longer unless half of them answer.
+
+A saturated network can pass no data of one pair for many seconds. So a declared failure of silence waits, by at most 30 s, while the rank's kernel has
+answered within 8 s, and one of these holds:
+
+- The detecting rank sees congestion: a handshake advances after a retransmission, or a socket ends within seconds although it delivers full-size packets.
+- A socket has failed or connected within 8 s, and the rank's host has sent data since.
+
+A paused rank's kernel answers too, so each rank also probes the ranks of its own host in the same way, over shared memory. Those declared failures never wait.
+A short-lived socket that delivers full-size packets also ends the stalls of that direction with all ranks of its host, and postpones those with other hosts by up to 30 s.
+
+Finalize waits until the rank's messages have arrived and every live rank of the site has said the same. It reports a
+local failure, and messages that their receiver finalized without receiving. The other sites wait for that outcome.
+Under MPI, the ranks say so only once every rank of the job is finalizing, and monitor each other until all
+have also left the native `MPI_Finalize`. The progress of finalize spreads
+along the same connections, in summaries of at most 16 ranges of ranks, at most every 5 ms.
+
+## One pair against Open MPI
+
+These figures precede the [short messages without a request](native-channel.md#measurements).
+
+Two ranks on one host, each bound to a processor, against Open MPI 4.1.4 on the same processors. Each cell has two
+alternating runs on idle cores of a 32-core AMD EPYC virtual machine.
+
+| Message | One-way time, µs | Open MPI | Bandwidth, GB/s | Open MPI |
+| --- | --- | --- | --- | --- |
+| 8 B | 0.43, 0.44 | 0.44, 0.41 | 0.020, 0.019 | 0.039, 0.051 |
+| 256 B | 0.46, 0.57 | 0.56, 0.50 | 0.63, 0.54 | 0.81, 0.97 |
+| 4 KiB | 1.0, 1.2 | 4.3, 3.5 | 5.1, 5.1 | 1.7, 1.7 |
+| 32 KiB | 3.4, 3.1 | 7.4, 7.4 | 13.9, 15.7 | 6.9, 7.2 |
+| 256 KiB | 18, 17 | 38, 40 | 19.4, 18.8 | 9.9, 11.3 |
+| 1 MiB | 62, 59 | 137, 156 | 15.3, 15.6 | 4.8, 4.5 |
+| 16 MiB | 1,029, 1,003 | 3,221, 2,940 | 13.3, 12.2 | 3.9, 4.3 |
+
+The time is that of blocking calls, and the bandwidth that of windows of 16 non-blocking ones. For messages of 256 bytes
+or less, Open MPI's rate is 1.3 to 2.7 times higher; [Non-blocking calls](#non-blocking-calls) has the causes.
+In one run over loopback TCP, 8 bytes took 9.7 µs and 16 MiB moved at 3.7 GB/s, against Open MPI's 7.7 µs and 3.9 GB/s. An idle
+rank, both paths included, used 0.07% to 0.11% of a core in two runs, a third of it on the local path, with probes half as frequent.
+
+For comparison, one pair at two sites, through two relays a site on loopback, carried 9.1 to 10.4 Gbps each way with
+1.8 cores for each rank (one run of five exchanges, load average about 60). Give such a rank at least two processors.
+
+In these commands, 28 and 29 are two idle processors:
+
+```sh
+cargo run --release -p farlink-runtime --example pair_benchmark -- shared 28 29   # also: tcp, self, relay, idle
+mpicc -O2 -o pair_benchmark crates/farlink-runtime/examples/pair_benchmark.c
+mpirun -np 2 --cpu-list 28,29 --bind-to cpu-list:ordered ./pair_benchmark
+```

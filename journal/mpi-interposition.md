@@ -116,3 +116,41 @@ Means of 1,000 calls by 2 + 2 ranks under Open MPI, one run each at a load avera
 mpi4py's connection tests hung because one end was refused while the other waited; that refusal is now fatal. Its spawn
 tests hang under Open MPI 4.1.4 alone: one class in one run of six, and the whole module in two of two on busy cores.
 Concurrent spawns were suspected, but ranks that took turns hung too. The suite runs only the spawns that span sites.
+
+## The selection of the suites' tests
+
+- MPICH's suite: the default test lists of `attr`, `comm`, `group`, `pt2pt`, `coll`, `datatype` and `topo`, and of their
+  counterparts in `f77`, `f90` and `f08`, with 2 to 4 ranks. The refusals are `MPI_Win_create` and a split by file system.
+- mpi4py's suite: 2 + 1 ranks, and one added case with four receiving threads. The refusals are windows, files, partitioned
+  sends, process sets, spawns and connections. The spawns from `MPI_COMM_SELF` are left out: they hang at random under
+  Open MPI 4.1.4 alone, and Debian's MPICH cannot spawn.
+- The suites run on loopback, with one relay a site. `ctxalloc`, `ctxsplit` and `sendflood` cross between the sites 100,000
+  times or more. On six busy cores each takes 110 to 130 s alone, and up to 250 s beside three other cases; `--timeout` is 400 s.
+
+## Site-local overhead before the tracking of calls
+
+These figures precede the [tracking of calls](checkpoint-timeout.md#cost), and the [short messages without a request](native-channel.md#measurements).
+
+`overhead` alternates direct and interposed calls in the same two processes. The time that Farlink adds to an 8-byte
+message in ns, as the range of three runs under each MPI, on a 32-core AMD EPYC virtual machine:
+
+| Communicator | `MPI_Recv` | `MPI_Irecv` with `MPI_Wait` or `MPI_Waitall` |
+| --- | --- | --- |
+| Site-local | 4–8 | 2–8 |
+| Spanning, on Farlink's [local path](../docs/local-path.md) | 184–420 | 513–975 |
+
+On a spanning communicator, 64 KiB took 7 to 13 µs and 1 MiB 70 to 111 µs, which is less than natively. On a host with more
+ranks than processors, a wait there sleeps, and a message takes about 50 µs. The [journal](wildcard-arbitration.md#cost) has the conditions.
+
+`netpipe` runs a native and
+a Farlink job of NetPIPE on the same two processors, which alternate at each trial, for 40 sizes from 1 B to 1 MiB. The native
+one-way time in ns, and what Farlink adds, as medians of 11 runs:
+
+| MPI | Communicator | 8 B | 1 KiB | 64 KiB | 1 MiB |
+| --- | --- | --- | --- | --- | --- |
+| Open MPI | Site-local | 456 + 6 | 971 + 7 | 15,825 + 105 | 189,710 + 3,690 |
+| MPICH | Site-local | 691 + 24 | 1,287 + 25 | 16,009 − 10 | 181,046 − 635 |
+
+Of these 80 medians, 79 are within 5% or 50 ns of the native MPI. The other is MPICH's site-local 192 B, with 54 ns or 5.8%,
+where single runs ranged from −556 to 2,456 ns. Medians of only three runs exceed that limit at 2 to 4 of the 40 sizes, mostly
+between 256 B and 2 KiB, with up to 161 ns there.

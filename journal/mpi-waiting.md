@@ -141,3 +141,21 @@ A rank that waits on a spanning communicator spins, unless other threads need it
 ranks than processors. It then sleeps, and a message on such a communicator wakes it at once. It serves the native library at intervals of an
 eighth of the time since it last used that: at most 1 ms, and 4 ms more for each further rank on a processor.
 On such a host, Tests and probes on spanning communicators serve it equally seldom, unless they repeat without a pause.
+
+## Operations before the tracking of calls
+
+`operations` runs 2 + 2 pinned ranks natively and across two sites on loopback, and prints each operation's median. `waits` runs
+15 ranks for each processor at each site, which wait for 2 s. The ranges of three runs on an idle 32-core virtual machine, in µs.
+Its processors move between cache domains, which changes a native round trip threefold.
+
+| Operation | Open MPI: native | Farlink | MPICH: native | Farlink |
+| --- | --- | --- | --- | --- |
+| Local `MPI_Ssend` to a rank that waits across sites | 0.4–1.5 | 0.7 | 0.5–1.3 | 0.4–1.2 |
+| … `MPI_Send` of 16 KiB | 3.8–6.3 | 4.2–5.4 | 4.9–5.8 | 4.2–4.8 |
+| … lock, accumulate, unlock | 0.12–0.21 | 0.12–0.19 | 1.9–5.0 | 1.9–4.4 |
+| `MPI_Waitany`, one of 10,000 remote receives at a random index | 22–45 | 27–38 | 41–70 | 8–9 |
+| Empty `MPI_Test` | 0.02–0.03 | 0.11–0.21 | 0.03–0.05 | 0.07 |
+| Empty `MPI_Testall` of 32 | 0.05–0.10 | 0.08–0.15 | 0.20–0.36 | 0.06 |
+| Empty `MPI_Iprobe` | 0.08–0.10 | 0.17–0.28 | 0.03–0.05 | 0.14–0.15 |
+
+A site-local message to a wildcard takes 1.4 to 2.3 µs one way. The check that a buffer is accessible is one load below 1 MiB, once its page is known, and otherwise takes 1 to 3 µs.

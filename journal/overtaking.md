@@ -76,3 +76,9 @@ close the gap, but programs may rely on the payload that the buffer holds.
 
 `receives_probes_and_cancellations_agree_with_matching_in_send_order` runs random programs, with relay restarts, against a matcher that gets every message in order; 3,000 seeds passed. The simulator's generated seeds catch
 the defect `OvertakeAtWildcard`. `probes_and_cancellations_see_the_messages_that_a_received_one_has_overtaken` covers MPI.
+
+## The lane of each message
+
+An envelope takes two relays, or one if more than 16 envelopes wait. A payload of up to 128 bytes travels with it, and one of up to 8 KiB does within a rate budget. Any other message of up to 64 KiB takes its envelope along on the
+bulk lane, as does a flood of over 1,024 short ones. Messages of up to 64 KiB pass a pair's longer ones, but in a sustained stream get only half of its frames. Grants alternate between rotation and the largest backlog.
+A small deferred payload is cached, and a receive that finds it there completes at once.

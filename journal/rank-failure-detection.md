@@ -70,3 +70,14 @@ Simulated, 30 seeds of each family at `T` = 3 s, before the relay's liveness mon
 
 The total did not fall: the constants of connections, joins and compression remain, and the deferred cache, demands and
 the check of a silent relay added their own.
+
+## The rules of heard times
+
+Ranks send a heartbeat every 500 ms, each at its own phase, and relays report the ranks that they hear. Every
+report is dated by a lower bound of its send time in the receiver's clock, so one that waited in a socket buffer during an outage
+proves nothing new. A relay whose clock has stood still advances it to that bound, and keeps that step out of its estimates of other clocks. A process that is new to the relay, or was suspended too, has no such bound. So all processes also exchange the **run time** (`run_clock.rs`), the highest count since any rank's commit: it corrects a relay's clock, and limits the date of a report. A relay pushes a status whenever more ranks are heard.
+
+Heard times
+only grow, with one exception that makes overlapping outages of a LAN and of the link count as one: a relay that has lost all its
+ranks reports the heard time that they last had, and the other site adopts it. Likewise, a rank that returns from an outage of its own ignores a link time from within it. After a stall of its own, a rank waits for as long again, and at most until it has run for 2.5 s, counted from 2.5 s
+before the deadline. A declared failure that it makes after a stall, after it has missed reports, or without a current status, applies only to that rank.

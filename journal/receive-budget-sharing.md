@@ -65,3 +65,16 @@ That test ran 28 configurations with up to 24 ranks. Six that had collapsed ran 
 - Resident memory exceeds the stored bytes, as it did before. At 128 MiB it had grown by 167, 181 and 199 MiB after 0.4, 2.1 and 5.6 GB; the cause was not traced.
 - A payload above a sixteenth of `receive_buffer` is not read ahead. Beside a budget that is full of unreceived messages, each still costs a round trip.
 - A site-local payload that waits for room costs two more atomic additions. Not timed.
+
+## Credit and copies on the local path
+
+Each sender asks for credit before its first message: 16 KiB to 4 MiB, its share of a quarter of the budget. Credit counts against the
+budget, and is recalled when a payload needs its room; a paused sender returns it once it resumes. Beyond the budget, payload waits
+at its sender, while other channels continue. Each doubling of a message's length leaves more of the budget free, unless the message could then never fit,
+so unreceived fields of any size leave room for shorter messages.
+
+A blocking
+send that has made no progress for 5 ms completes by a copy within `send_buffer`; up to 128 KiB, it does so at once while the previous copy
+waits. A non-blocking send of up to 4 KiB is copied if its envelope must wait.
+
+On a full connection, short messages pass a long one by 64 KiB, and then share the connection with it equally.

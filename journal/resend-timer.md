@@ -33,3 +33,8 @@ that had nothing to do with the drain. With the three changes below, none of 200
 `sensor-power-loss` still resent something in 6 of 188 runs, six at a time. Ranks send the copy of a control frame through a drained
 relay too, so its power loss left output unanswered, which counted as a disruption. The rule for a drained relay's exit now also covers
 its silence: none of 156 runs.
+
+## Lost acknowledgments
+
+An acknowledgment travels through two relays only after a sign of failure. In case some are lost, their frames name the first incomplete message, and the acknowledgment of a duplicate names the bytes that the receiver holds around it.
+After two resend timeouts a pair repeats one frame about three times a second, on changing paths, within its rank's limit on resends.

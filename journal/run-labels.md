@@ -119,3 +119,10 @@ as in a job array, if the sites restart from different checkpoints, or if every 
 
 A restarted relay knows no run until its ranks return, and they then take their numbers from waiting processes. They lose them only if second
 submissions of all sites have formed a run meanwhile. One relay that has seen the pause for a second, and has not restarted, prevents that.
+
+## What a first rank echoes
+
+A first rank echoes nothing beside another [label](../docs/operations.md#labels),
+or without labels, across a failed start that the relays report; it then passes the cause on and fails. A first rank that misses the announcement learns
+it from the relays, even if a rank has restarted since its echo. A relay attaches waiting ranks of only one
+[submission](../docs/operations.md#submissions), changes it only for a complete one, and gives a rank's number to a member of a run before any other process.

@@ -103,3 +103,33 @@ farlink sim --family all --failure-timeout 10m --seeds 60000..60064 --no-seriali
 farlink sim --family outage-64kbps,two-outages-64kbps --failure-timeout 60s --seeds 60000..61000 --no-serialize
 farlink sim --family slowdown-64kbps --failure-timeout 3s --seeds 0..150 --no-serialize
 ```
+
+## The simulator's model
+
+| Part | Model |
+| --- | --- |
+| Connections | Byte streams with partial reads, bounded windows, slow start, retransmission with backoff, handshake round trips, lost resets and half-open connections |
+| Frames | Each is serialized and decoded, and arrives with its last byte. With `--seeds A..B --no-serialize` only corrupted ones are, which halves the cost and gives the same traces |
+| Link | One rate and one finite queue for each direction between two sites, and for each slowed gateway; loss, jitter and the faults of [scenarios.md](../docs/scenarios.md) |
+| LAN | A fixed delay. After a carrier loss, the first packet to a neighbor sends an ARP request. If that is lost, so is every packet to it until the repetition a second later. A process closes its LAN connections at the loss, and one in five is too slow to prevent a packet |
+| Processes | Each has its own clock, which a `suspend` stops, and up to 1 ms of timer lateness. A resumed process serves its timers and sockets in random order. Half of the ranks have a `farlink exec` that reports their exit |
+| Collectives | The production schedules of allreduce, allgather and broadcast, with verified results. Their site-local messages arrive at once |
+| Payloads | Real bytes, in mixed element types and either byte order, computed on demand. The receiver's digest changes if a byte is wrong, missing or written twice |
+
+A stream without a congestion window stands for QUIC, and a sensor's alarm starts the drain directly.
+
+A generated seed has 2 to 4 sites, up to 7 ranks and 4 relays a site, any `attachment`, a link of 10 Mbps to 10 Gbps, a
+random subset of the operation kinds and fault kinds, and often budgets small enough to force deferral. Its `failure_timeout` is
+1 s to 10 min, and at least 30 s in half of the seeds. Slowdowns reach the least rate that the guarantees cover. Fault durations
+cluster on both sides of the timeout, and gaps between faults just above the shortest that separates them.
+Ranks have a [label](../docs/operations.md#labels) only if the scenario restarts one during the join.
+
+## The checker's allowances
+
+A join may time out only if faults left it no 3 s and a gap, or broke the run. It may be refused only after the death of that rank, or of its site's first rank.
+
+A stall drops packets of 1,240 bytes, or has relays corrupt every frame. A stall and an outage next to it are timed separately.
+A carrier loss may last a second longer, until ARP resolves; on a node, only every second one of a series.
+
+A rank that is paused near its deadline gets 3 s of running time from when it first resumes. The time in which its own clock
+stood still does not count.

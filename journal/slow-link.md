@@ -196,3 +196,19 @@ acknowledgment in the slow direction. No gain came from single copies of the hea
 
 **Still open.** If the slowdown loses the receipts of a long message, its sender repeats all of it in chunks of 1 KiB. The receiver acknowledges each
 duplicate, and has no way to name the bytes that it already holds. Nothing new then arrives for minutes. [Receipts now name them](bug-late-finalize-on-slow-link.md).
+
+## The states of a link
+
+| State | When | Behavior |
+| --- | --- | --- |
+| `Down` | No answer has arrived for 0.6 s and two round trips. A pause of the relay itself does not count, up to 2 s | Nothing is written, so probes have the link to themselves. The connections are closed, after 2 s if the link was slow, so that TCP does not go on sending what it holds. After an answer the link waits up to 0.6 s until the other site's ranks are heard |
+| `Slow` | Either direction is below 0.8 Mbps, feedback is overdue, an outage ends with a delayed probe, or the link loses packets while another link of the relay has just gone down; until the link measures 1.6 Mbps | One control connection and one TCP stream to each peer, and one short frame in flight, whose round trip sets the rate. Quick probes and handshakes raise it too. A frame that takes little longer than the last five probes lengthens the next ones, and the link is fast once 8 KiB take at most 40 ms longer, whatever its jitter. Payload gets 30% of the capacity, and control frames as much, which keeps the queue empty for probes |
+| `Fast` | Otherwise | The mechanisms below fill the link |
+
+With five or more relays, a link of 64 to 200 kbps alternates between `Slow` and `Down`.
+
+## The interval at which a rank dials
+
+A rank dials at a fixed interval of 200 to 300 ms, drawn for each rank, and not with exponential backoff, which would
+delay the recovery from an outage. It waits 1 s after a refusal or a failed authentication, and while an attempt that
+the gateway has accepted is unanswered. It sends nothing while its interface has no carrier.

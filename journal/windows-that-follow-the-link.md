@@ -103,3 +103,7 @@ Relays need not have equal caps.
 
 Without a `send_buffer`, blocking sends that are already in flight may add twice what the link's measured rate × round trip exceeds 64 MiB by, up to 1 GiB in all.
 Their memory returns within two minutes after the last such send. For the cap of a node, the launcher's variables give the number of ranks, or else the number of processors does.
+
+## The parts of a small budget
+
+Below 256 MiB the parts of a relay's budget shrink, to leave the process 20 MiB. Beyond a round trip of 100 ms, TCP streams get half of the grants' part.
