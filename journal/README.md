@@ -1,54 +1,70 @@
 # Journal
 
 Each entry records one design decision or one bug: the problem, the options with their numbers, and what failed. An entry describes the
-project when it was written. The [manual](../README.md#documentation) describes it now, and the [known issues](../docs/known-issues.md) list what is still open.
+project when it was written. The [manual](../docs/README.md) describes it now, and only the [known issues](../docs/known-issues.md) say what is still open.
 
 Earlier entries say *verdict* for a declared failure, *receipt* for an acknowledgment, *ledger* for the run log, *auditor* for a monitor rank, and *witness* for a
 signal observer or a quorum peer.
 
-## Rate control and the data path
+## Rate control and transports
 
 Decisions:
 
 - [TCP or UDP for the bulk lane](bulk-transport.md)
 - [Feedback on a lossy link](lossy-link-feedback.md)
-- [The tail of control latency](control-latency.md)
-- [Where the MPI exchange spends its processor time](mpi-exchange-profile.md)
-- [The bytes in a rank](rank-bytes.md)
-- [The parts of the rank engine](rank-engine-parts.md)
 - [Rate control](rate-control.md)
-- [The CPU cost of forwarding](relay-cpu.md)
-- [The resend timer](resend-timer.md)
-- [A million short messages through eight relays](short-frames.md)
 - [A link that becomes very slow](slow-link.md)
 - [Windows that follow the link](windows-that-follow-the-link.md)
 - [A model-based rate controller](rate-controller-model.md)
-- [A relay's processor time for each byte](forwarding-cost.md)
-- [Long frames, and what limits 100 Gbps on one machine](long-frames.md)
-- [What a payload costs its sender and its receiver](payload-cost.md)
-- [The processor cost of a small message](small-message-cost.md)
-- [A queue for bursts of posts](post-queue.md)
-- [Short messages overtake a backlog](overtaking.md)
-- [Bursts on the control lane](control-lane-bursts.md)
 
 Bugs:
 
 - [A slewing clock was taken for a queue](bug-clock-slew-as-queue.md)
-- [Competing traffic on a slow link gives neither progress nor an error (open)](bug-competing-traffic-on-slow-link.md)
-- [Small messages between many pairs flooded links and relays](bug-control-lane-flood.md)
-- [A flood of small messages on a slow link had needless resends](bug-flood-resends.md)
-- [Small messages toward a slow LAN end a healthy job (open)](bug-flood-toward-slow-lan.md)
+- [Competing traffic on a slow link gives neither progress nor an error](bug-competing-traffic-on-slow-link.md)
 - [Behind a forwarded port, a long link never came up](bug-forwarded-port-round-trip.md)
 - [A gateway without its LAN kept its share of `max_rate`](bug-gateway-without-lan-keeps-share.md)
-- [Small messages waited for minutes after the link had healed](bug-late-resend.md)
-- [`check` exceeds `max_rate` beside drained relays (open)](bug-padding-of-drained-relays.md)
-- [A refused `splice` closed bulk connections](bug-refused-splice.md)
+- [`check` exceeds `max_rate` beside drained relays](bug-padding-of-drained-relays.md)
 - [Relays with separate peers exceeded `max_rate`](bug-separate-peers-exceed-max-rate.md)
 - [A relay behind a slow gateway competed with its own queue](bug-slow-gateway-competes.md)
-- [A slow gateway can cost more than its share (open)](bug-slow-gateway-costs-more.md)
+- [A slow gateway can cost more than its share](bug-slow-gateway-costs-more.md)
 - [A link that had recovered stayed slow](bug-slow-state-with-jitter.md)
 - [Small messages beside fields exceeded `max_rate`](bug-small-messages-exceed-max-rate.md)
-- [A node that loses large packets delays healthy nodes (open)](bug-stalled-node-takes-the-grants.md)
+- [A node that loses large packets delays healthy nodes](bug-stalled-node-takes-the-grants.md)
+
+## The cost of bulk data
+
+Decisions:
+
+- [The parts of the rank engine](rank-engine-parts.md)
+- [The bytes in a rank](rank-bytes.md)
+- [What a payload costs its sender and its receiver](payload-cost.md)
+- [Where the MPI exchange spends its processor time](mpi-exchange-profile.md)
+- [The CPU cost of forwarding](relay-cpu.md)
+- [A relay's processor time for each byte](forwarding-cost.md)
+- [Long frames, and what limits 100 Gbps on one machine](long-frames.md)
+
+Bugs:
+
+- [A refused `splice` closed bulk connections](bug-refused-splice.md)
+
+## Small messages, the control lane and resends
+
+Decisions:
+
+- [The processor cost of a small message](small-message-cost.md)
+- [A queue for bursts of posts](post-queue.md)
+- [Short messages overtake a backlog](overtaking.md)
+- [Bursts on the control lane](control-lane-bursts.md)
+- [The tail of control latency](control-latency.md)
+- [A million short messages through eight relays](short-frames.md)
+- [The resend timer](resend-timer.md)
+
+Bugs:
+
+- [Small messages between many pairs flooded links and relays](bug-control-lane-flood.md)
+- [A flood of small messages on a slow link had needless resends](bug-flood-resends.md)
+- [Small messages toward a slow LAN end a healthy job](bug-flood-toward-slow-lan.md)
+- [Small messages waited for minutes after the link had healed](bug-late-resend.md)
 - [A large message starved behind small ones](bug-starved-large-message.md)
 - [The control window delayed pairs on an idle link](bug-window-delays-running-pairs.md)
 
@@ -66,19 +82,19 @@ Decisions:
 
 Bugs:
 
-- [Carrier losses at the interval of ARP requests add up (open)](bug-carrier-loss-in-phase-with-arp.md)
+- [Carrier losses at the interval of ARP requests add up](bug-carrier-loss-in-phase-with-arp.md)
 - [Pairs on a congested link were declared unreachable](bug-congested-pairs-unreachable.md)
 - [On a slow link, a cut between two relay subsets ended a job that had a route](bug-cut-between-relay-subsets-on-a-slow-link.md)
 - [Two hosts that shared no relay declared each other silent](bug-hosts-share-no-relay.md)
 - [Listing the interfaces could stop a rank's heartbeats](bug-interface-list-stops-heartbeats.md)
 - [Lasting corruption gives a late error with a long timeout](bug-late-error-of-lasting-corruption.md)
-- [The stall of one pair beside progress can be reported late (open)](bug-late-stall-beside-progress.md)
+- [The stall of one pair beside progress can be reported late](bug-late-stall-beside-progress.md)
 - [A link that was heard during an outage of the LAN ended that outage](bug-link-heard-within-lan-outage.md)
 - [Links that shared a slow gateway displaced each other's probes](bug-links-displace-probes.md)
 - [The long copy of a send stopped its rank's heartbeats](bug-long-copy-of-a-send-stops-heartbeats.md)
 - [Many matches at once ended a healthy job on a slow link](bug-long-notice-frames-on-slow-link.md)
-- [A LAN that drops large packets delays the errors of many pairs (open)](bug-long-status-in-lan-stall.md)
-- [Repeated outages end a pair that waits in turn for a slow link (open)](bug-outages-beside-turns.md)
+- [A LAN that drops large packets delays the errors of many pairs](bug-long-status-in-lan-stall.md)
+- [Repeated outages end a pair that waits in turn for a slow link](bug-outages-beside-turns.md)
 - [Three more overlaps restarted the timeout](bug-overlaps-timed-apart.md)
 - [A cut between two relay subsets ended a job that had a route](bug-partial-cut-between-relay-subsets.md)
 - [A receiver kept two relays that passed it no payload](bug-receiver-keeps-faulty-relays.md)
@@ -111,17 +127,17 @@ Bugs:
 - [A receiver that computed was declared unreachable](bug-deferred-stream.md)
 - [Messages stopped if the job files differed in `receive_buffer`](bug-differing-receive-buffers.md)
 - [Unmatched envelopes exceeded their limit](bug-envelope-limit-across-peers.md)
-- [A freed buffered send is copied beyond its bound (open)](bug-freed-buffered-send-exceeds-its-bound.md)
 - [A freed buffered send read its buffer after a detach](bug-freed-buffered-send.md)
-- [A freed standard send is copied beyond `send_buffer` (partly open)](bug-freed-standard-send-exceeds-its-bound.md)
-- [The frames of stalled ranks are outside a relay's budget (open)](bug-grants-of-stalled-ranks.md)
+- [A freed buffered send is copied beyond its bound](bug-freed-buffered-send-exceeds-its-bound.md)
+- [A freed standard send is copied beyond `send_buffer`](bug-freed-standard-send-exceeds-its-bound.md)
+- [The frames of stalled ranks are outside a relay's budget](bug-grants-of-stalled-ranks.md)
 - [Idle peers kept the envelope limit](bug-idle-envelope-credit.md)
-- [A later deferred payload takes the room of an older one (open)](bug-later-payload-takes-the-room.md)
+- [A later deferred payload takes the room of an older one](bug-later-payload-takes-the-room.md)
 - [Site-local buffered sends took quadratic time](bug-local-buffered-sends-take-quadratic-time.md)
 - [150,000 posted receives deadlocked at the envelope limit](bug-many-posted-receives.md)
-- [Short site-local sends need a rendezvous beside unreceived fields (open)](bug-no-push-credit-beside-fields.md)
+- [Short site-local sends need a rendezvous beside unreceived fields](bug-no-push-credit-beside-fields.md)
 - [Each path had its own `receive_buffer`, and a local message could use only 2/3 of it](bug-one-receive-buffer.md)
-- [Copies for another site make a site-local send wait during an outage (open)](bug-outage-fills-send-buffer.md)
+- [Copies for another site make a site-local send wait during an outage](bug-outage-fills-send-buffer.md)
 - [Probes behind the envelope limit are slow](bug-slow-probes-at-envelope-limit.md)
 - [A relay exceeded a small `relay_memory`](bug-small-relay-memory.md)
 - [A receive into a write-protected buffer killed the rank](bug-tracked-receive-buffer.md)
@@ -140,7 +156,7 @@ Bugs:
 - [A rank that started while its host had no address was reported as exited](bug-address-absent-at-start.md)
 - [A saturated LAN still gave false verdicts, and congestion postponed true ones without bound](bug-congestion-without-backlog.md)
 - [A backlog of requested site-local sends made their sender unreachable](bug-copy-timer-searches-requested-sends.md)
-- [A host that is cut off just after its welcome gets late site-local errors (open)](bug-cut-just-after-the-welcome.md)
+- [A host that is cut off just after its welcome gets late site-local errors](bug-cut-just-after-the-welcome.md)
 - [The local path's simulation showed an unreported loss](bug-exclusion-taken-for-exit.md)
 - [A failed `mmap` was taken for the exit of a peer](bug-failed-mapping-taken-for-exit.md)
 - [A firewall's TCP resets looked like a rank's exit](bug-firewall-resets.md)
@@ -151,7 +167,7 @@ Bugs:
 - [A long `receive_vector` made its own rank unreachable](bug-long-receive-vector.md)
 - [The loss of all nine observers restarts a silent rank's timeout](bug-loss-of-all-observers.md)
 - [After a network failed within a handshake, a rank dialed only that one](bug-network-fails-within-handshake.md)
-- [After a short LAN cut, probes overload a site whose ranks share processors (open)](bug-probe-overload.md)
+- [After a short LAN cut, probes overload a site whose ranks share processors](bug-probe-overload.md)
 - [After a revoke, a firewall's resets looked like an exit](bug-resets-after-a-revoke.md)
 - [A host that returned from a cut excluded a healthy rank](bug-returning-host-excludes-others.md)
 - [An exchange that saturated a LAN ended a healthy job](bug-saturated-lan-unreachable.md)
@@ -239,7 +255,6 @@ Bugs:
 - [Another user could replace the preloaded library](bug-foreign-library-directory.md)
 - [A forked child hid the death of its rank](bug-forked-child-hides-exit.md)
 - [A forked child kept its rank's connections to relays](bug-forked-child-keeps-relay-connections.md)
-- [Postponing signal handlers](postponed-signals.md)
 - [A signal handler inside a cross-site send silenced its rank](bug-handler-inside-send.md)
 - [Under Hydra, the ranks beside a crashed one were only silent](bug-hydra-kills-the-site.md)
 - [Under Hydra, another site lost the code of `MPI_Abort`](bug-hydra-replaces-abort-code.md)
@@ -282,31 +297,36 @@ Bugs:
 
 ## MPI calls after a failure
 
+Decisions:
+
 - [One deadline after a failure, and the tracking of calls](checkpoint-timeout.md)
+- [Postponing signal handlers](postponed-signals.md)
+
 Bugs:
 
+- [The deadlock detector ended a site during its checkpoint](bug-checkpoint-taken-for-deadlock.md)
 - [After a verdict, `MPI_Finalize` waited for a rank in a site-local collective](bug-deadlock-after-verdict.md)
 - [One `MPI_Ireduce` disabled the deadlock detector](bug-deadlock-hidden-by-reduce.md)
 - [One call of a second thread hid a deadlock after a verdict](bug-deadlock-hidden-by-thread.md)
-- [`MPI_Comm_disconnect` hangs on a freed site-local request after a verdict (open)](bug-disconnect-after-a-verdict.md)
-- [`MPI_Comm_disconnect` of the result of a failed `MPI_Comm_idup` crashes (open)](bug-disconnect-of-a-failed-duplicate.md)
-- [After an unrelated verdict, a shift with `MPI_Sendrecv` has no flow control (open)](bug-exchange-loses-flow-control.md)
+- [`MPI_Comm_disconnect` hangs on a freed site-local request after a verdict](bug-disconnect-after-a-verdict.md)
+- [`MPI_Comm_disconnect` of the result of a failed `MPI_Comm_idup` crashes](bug-disconnect-of-a-failed-duplicate.md)
+- [After an unrelated verdict, a shift with `MPI_Sendrecv` has no flow control](bug-exchange-loses-flow-control.md)
 - [An exchange whose send a verdict fails could return `MPI_SUCCESS`](bug-exchange-succeeds-at-a-verdict.md)
 - [`MPI_Sendrecv` waited for its send after a verdict](bug-exchange-waits-after-verdict.md)
 - [A failed `MPI_Comm_disconnect` left freed requests active](bug-failed-disconnect-leaves-requests.md)
-- [A failed `MPI_Waitall` leaves stale requests under Open MPI's Fortran bindings (open)](bug-failed-waitall-in-fortran.md)
+- [A failed `MPI_Waitall` leaves stale requests under Open MPI's Fortran bindings](bug-failed-waitall-in-fortran.md)
 - [Freeing a communicator of a failed `MPI_Comm_idup` crashed](bug-free-after-a-failed-duplication.md)
 - [`MPI_Comm_create_group` hung after a verdict](bug-group-creation-after-verdict.md)
 - [`MPI_Intercomm_create` hung after a verdict](bug-intercommunicator-after-verdict.md)
 - [A site hung if the local leader omitted `MPI_Intercomm_create`](bug-leader-omits-intercommunicator.md)
 - [The deadlock detector ended long calls, and missed hangs](bug-long-call-taken-for-deadlock.md)
-- [An `MPI_Comm_idup` that a member omits after a verdict blocks site-local constructors (open)](bug-omitted-duplication-blocks-constructors.md)
+- [An `MPI_Comm_idup` that a member omits after a verdict blocks site-local constructors](bug-omitted-duplication-blocks-constructors.md)
 - [A checkpoint in a one-shot signal handler was taken for a deadlock](bug-one-shot-handler-taken-for-deadlock.md)
-- [A plain or staged send still waits after a verdict (open)](bug-sends-wait-after-verdict.md)
-- [Several failed `MPI_Comm_idup` calls block site-local constructors (open)](bug-several-failed-duplications.md)
+- [A plain or staged send still waits after a verdict](bug-sends-wait-after-verdict.md)
+- [Several failed `MPI_Comm_idup` calls block site-local constructors](bug-several-failed-duplications.md)
 - [A wait for a healthy third site was taken for a deadlock](bug-third-site-taken-for-deadlock.md)
 - [A long cross-site transfer was taken for a deadlock](bug-transfer-taken-for-deadlock.md)
-- [An unrelated `MPI_Comm_free` runs the delete callbacks of a deferred parent (open)](bug-unrelated-free-runs-a-delete-callback.md)
+- [An unrelated `MPI_Comm_free` runs the delete callbacks of a deferred parent](bug-unrelated-free-runs-a-delete-callback.md)
 
 ## Collectives and datatypes
 
@@ -356,7 +376,7 @@ Bugs:
 - [`MPI_Comm_idup` and the `_init` functions exchanged data with blocking calls](bug-agreement-in-another-order.md)
 - [A wait failed although another thread was about to cancel it](bug-cancelled-wait.md)
 - [A blocking constructor hung beside a pending `MPI_Comm_idup`](bug-constructor-beside-pending-idup.md)
-- [Constructors in different orders deadlock under Open MPI (open)](bug-constructors-in-different-orders.md)
+- [Constructors in different orders deadlock under Open MPI](bug-constructors-in-different-orders.md)
 - [A constructor failed at one site and succeeded at the other](bug-creation-fails-at-one-site.md)
 - [A mixed request array dropped `MPI_ERR_TRUNCATE`](bug-dropped-native-truncation.md)
 - [The error of a pending receive aborted the job after `MPI_Comm_free`](bug-error-of-freed-communicator.md)
@@ -407,7 +427,7 @@ Bugs:
 - [A constructor's `dlopen` of an MPI without `_init` escaped the refusal](bug-constructor-loads-library-without-init.md)
 - [Under gprof, a constructor's function from `dlsym` computed within one site](bug-constructor-under-gprof.md)
 - [The export of `dlclose` could crash or hang ordinary programs](bug-dlclose-export.md)
-- [`dlclose` calls a preloaded tool's `dl_iterate_phdr` from within its `dlclose` (open)](bug-dlclose-reenters-a-tool.md)
+- [`dlclose` calls a preloaded tool's `dl_iterate_phdr` from within its `dlclose`](bug-dlclose-reenters-a-tool.md)
 - [Without a redirection, a function from `dlsym` still computed within one site](bug-failed-redirection.md)
 - [The first call of an MPI function waited for another thread's constructor](bug-first-call-waits-for-constructor.md)
 - [A Fortran plugin with `RTLD_DEEPBIND` got its site's attributes](bug-fortran-plugin-with-deep-binding.md)
@@ -423,7 +443,7 @@ Bugs:
 - [A private stub replaced a Fortran binding](bug-private-stub-replaces-fortran-binding.md)
 - [A private stub of `MPI_Comm_rank` was taken for a profiling tool](bug-private-stub-taken-for-tool.md)
 - [After failed loads, the hook missed a new MPI library](bug-redirection-after-failed-loads.md)
-- [Reloads of one library exhaust the lazy references (open)](bug-reloaded-library-exhausts-lazy-references.md)
+- [Reloads of one library exhaust the lazy references](bug-reloaded-library-exhausts-lazy-references.md)
 - [A caller missed the stubs that only its parent links](bug-stubs-linked-by-parent.md)
 - [A library without `_init` lost its private stubs silently](bug-stubs-without-init-function.md)
 - [An unused MPI library was taken for the program's](bug-unused-second-library.md)
@@ -469,12 +489,11 @@ Bugs:
 
 - [`check` passed a gateway that lost all large outbound packets](bug-blocked-path-on-slow-link.md)
 - [`check` hung on a sensor file that blocks](bug-check-hangs-on-sensor-file.md)
-- [`check --program` takes another path of the system's interpreter for another interpreter (open)](bug-check-misses-an-alias-of-the-interpreter.md)
+- [`check --program` takes another path of the system's interpreter for another interpreter](bug-check-misses-an-alias-of-the-interpreter.md)
 - [`check --program` passes an executable that the loader refuses](bug-check-passes-an-unloadable-program.md)
 - [`check` passed what `exec` could not start](bug-check-passes-what-exec-refuses.md)
 - [`check --program` refused a program that finds MPI with `dlsym`](bug-check-refuses-dlsym.md)
-- [`check` passes a drained gateway that loses large inbound packets (open)](bug-check-skips-a-drained-relay.md)
-- [The deadlock detector ended a site during its checkpoint](bug-checkpoint-taken-for-deadlock.md)
+- [`check` passes a drained gateway that loses large inbound packets](bug-check-skips-a-drained-relay.md)
 - [Concurrent `check` runs on a slow link (not reproduced)](bug-concurrent-checks-on-a-slow-link.md)
 - [The countdown of `status` ended early in a payload stall](bug-countdown-in-payload-stall.md)
 - [`drain` accepted any relay of the other site as the end of a route](bug-drain-accepts-any-peer.md)
@@ -487,9 +506,9 @@ Bugs:
 - [`drain` approves the stop of a paused rank's only relay](bug-drain-ignores-a-paused-rank.md)
 - [`drain` accepted a route that reached only some ranks of the other site](bug-drain-ignores-ranks-of-peers.md)
 - [`drain` ignored a blocked path that `status` named](bug-drain-ignores-reports-of-hidden-peers.md)
-- [`drain` approves the stop of another node's only route for payload (open)](bug-drain-misses-another-node.md)
+- [`drain` approves the stop of another node's only route for payload](bug-drain-misses-another-node.md)
 - [`drain` takes the ranks of relays that do not answer for paused](bug-drain-refuses-beside-a-hidden-subset.md)
-- [`drain` refuses a safe stop if a required path gets no padding (open)](bug-drain-refuses-untested-paths.md)
+- [`drain` refuses a safe stop if a required path gets no padding](bug-drain-refuses-untested-paths.md)
 - [With relay subsets, a drain can cause resends](bug-drain-resends-with-relay-subsets.md)
 - [`drain` tested only the outbound direction where it could not ask the other site](bug-drain-tests-one-direction.md)
 - [`drain` trusted a rank's attachment that had just failed](bug-drain-trusts-stale-attachment.md)
@@ -499,17 +518,17 @@ Bugs:
 - [`init` shifted the ports of an equal LAN host name](bug-init-shifts-port-of-equal-names.md)
 - [`init` shifted the port of an equal private address](bug-init-shifts-private-port.md)
 - [Commands ignored their timeouts during a name server outage](bug-lookup-ignores-timeout.md)
-- [No alert fires while a LAN loses large packets (open)](bug-no-alert-for-lost-large-packets-on-a-lan.md)
+- [No alert fires while a LAN loses large packets](bug-no-alert-for-lost-large-packets-on-a-lan.md)
 - [No metric showed a cut between two nodes of a site](bug-no-metric-for-a-local-cut.md)
 - [One unanswered full-size probe counted as a stall](bug-one-lost-probe-counts-as-a-stall.md)
 - [Commands panicked on a full standard output](bug-panic-on-full-output.md)
 - [`status` said HEALTHY during a payload stall](bug-payload-stall-without-a-blocked-path.md)
 - [A probe's report hid waiting ranks](bug-probe-hides-waiting-ranks.md)
-- [A relay that knows no run disables `FarlinkRanksSilent` (open)](bug-relay-without-a-run-disables-an-alert.md)
+- [A relay that knows no run disables `FarlinkRanksSilent`](bug-relay-without-a-run-disables-an-alert.md)
 - [The commands took a second name server's NXDOMAIN](bug-second-name-server-overrides-the-first.md)
 - [Reports between a site's relays hid a missing route](bug-sibling-reports-hide-missing-routes.md)
 - [The TCP streams of a slow period hid a blocked UDP port](bug-slow-period-hides-blocked-udp.md)
-- [A slow or lost retry of a full-size probe counts as a stall (open)](bug-slow-probe-retry-counts-as-a-stall.md)
+- [A slow or lost retry of a full-size probe counts as a stall](bug-slow-probe-retry-counts-as-a-stall.md)
 - [`status` said STALLED although no message waited](bug-stall-report-after-a-needless-resend.md)
 - [`FarlinkStartFailed` fired when one gateway lost its LAN](bug-start-alert-without-lan.md)
 - [`status` said `HEALTHY` after it had refused ranks](bug-status-hides-refused-ranks.md)
@@ -520,11 +539,11 @@ Bugs:
 - [`status` said `STALLED` at the end of a healthy join](bug-status-stalled-at-join.md)
 - [`status` exited 0 while two ranks had no common route](bug-status-without-common-route.md)
 - [`status` counted a stopped relay as a route for large packets](bug-stopped-relay-counts-as-a-lan-route.md)
-- [One stopped relay hid ranks without a common route (partly open)](bug-stopped-relay-hides-missing-routes.md)
+- [One stopped relay hid ranks without a common route](bug-stopped-relay-hides-missing-routes.md)
 - [`check` and `status` missed lost large packets on a LAN or at one gateway](bug-tools-miss-large-packets.md)
 - [The summary of a run omitted ranks](bug-totals-with-subsets.md)
 - [Commands failed with two name servers that answer in 1 to 2 s](bug-two-slow-name-servers.md)
-- [With UDP, the tools pass a gateway that gets no full-size probe (open)](bug-udp-hides-lost-probes.md)
+- [With UDP, the tools pass a gateway that gets no full-size probe](bug-udp-hides-lost-probes.md)
 - [`status` takes a relay that does not answer for a stopped one](bug-unanswering-relay-taken-for-stopped.md)
 - [`check --wait-for` counted the ranks of a failed run](bug-wait-for-counts-failed-run.md)
 
