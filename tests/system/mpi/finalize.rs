@@ -155,6 +155,16 @@ fn site_ends_when_it_loses_a_rank_in_the_native_finalize() {
     outcome.get_exit_status("ocean");
 }
 
+/// Once a rank has left its own native finalize, it takes a TCP reset for a regular exit.
+#[test]
+fn known_issue_death_of_the_last_rank_of_a_host_in_the_native_finalize_fails_no_survivor() {
+    let mut fixture = create_fixture([Mpi::OpenMpi; 2]);
+    (fixture.prologue, fixture.launcher_options) = ("export FARLINK_NATIVE_CHANNEL=all", "--enable-recovery");
+    let outcome = fixture.run_program("failure_timeout = '1m'", &["native", "kill"]);
+    let line_counts = ["rank 0 passed", "rank 1 passed"].map(|text| outcome.count_lines(text));
+    assert_eq!(line_counts, [1, 0], "{}", outcome.output);
+}
+
 #[test]
 fn slow_native_finalize_is_no_failure() {
     let outcome = create_fixture([Mpi::OpenMpi; 2]).expect_success(SHORT_TIMEOUT, &["native", "slow"]);
