@@ -73,12 +73,14 @@ fn overflow_lowers_the_rate_to_the_earlier_delivery_rate() {
 
 #[test]
 fn stall_without_a_queue_or_behind_a_deep_one_is_no_overflow() {
-    for queue_milliseconds in [0, 30] {
+    // Draining the queue takes a third of the rate. An overflow would take half of the remainder.
+    for (queue_milliseconds, min_fraction) in [(0, 1.2), (30, 0.6)] {
         let mut fixture = Fixture::create_overshooting(CAPACITY, &[]);
         fixture.feedback.unconfirmed_bytes = 200_000_000;
         fixture.run_rounds(1, 0.3 * CAPACITY, queue_milliseconds);
         let capacity = fixture.controller.estimate_capacity();
         assert!(capacity > 0.97 * CAPACITY, "a queue of {queue_milliseconds} ms leaves {capacity}");
+        assert!(fixture.get_rate() > min_fraction * CAPACITY, "{}", fixture.get_rate() / CAPACITY);
     }
 }
 
