@@ -28,8 +28,8 @@ const MAX_SIGNAL: usize = 128;
 static IS_RANK: AtomicBool = AtomicBool::new(false);
 /// The program's handler of each signal that has a wrapper.
 static HANDLERS: [AtomicUsize; MAX_SIGNAL + 1] = [const { AtomicUsize::new(0) }; MAX_SIGNAL + 1];
-/// Whether the program has installed it with `SA_SIGINFO`, which the wrapper always has.
-static TAKES_INFO: [AtomicBool; MAX_SIGNAL + 1] = [const { AtomicBool::new(false) }; MAX_SIGNAL + 1];
+/// Whether only the wrapper has given the action `SA_SIGINFO`. The kernel keeps that flag when it resets a one-shot handler.
+static HAS_ADDED_FLAG: [AtomicBool; MAX_SIGNAL + 1] = [const { AtomicBool::new(false) }; MAX_SIGNAL + 1];
 static WRAPPER: Handler = run_handler;
 
 unsafe fn call_next_sigaction(signal: c_int, action: *const Action, previous: *mut Action) -> c_int {
@@ -64,13 +64,14 @@ unsafe extern "C-unwind" fn run_handler(signal: c_int, info: *mut siginfo_t, con
     };
     // SAFETY: the wrapper is installed with `SA_SIGINFO`.
     let deferrable_signal = unsafe { info.as_ref() }.filter(|_| !IMMEDIATE_SIGNALS.contains(&signal));
-    if store_or_handle_signal(deferrable_signal, || suspend_call(call_handler)) {
-        // The kernel has reset a one-shot handler, which has yet to run.
+    // The kernel has reset a one-shot handler, which has yet to run.
+    let restore_wrapper = || {
         update_action(signal, |action| {
             let is_reset = mem::replace(&mut action.sa_sigaction, WRAPPER as usize) == libc::SIG_DFL;
             is_reset && action.sa_flags & SA_RESETHAND != 0
         });
-    }
+    };
+    store_or_handle_signal(deferrable_signal, restore_wrapper, || suspend_call(call_handler));
 }
 
 fn needs_wrapper(handler: sighandler_t) -> bool {
@@ -87,10 +88,11 @@ fn wrap_handler(signal: c_int) {
     update_action(signal, |action| {
         let handler = action.sa_sigaction;
         if !needs_wrapper(handler) {
+            HAS_ADDED_FLAG[signal as usize].fetch_and(handler == WRAPPER as usize, Release);
             return false;
         }
         HANDLERS[signal as usize].store(handler, Release);
-        TAKES_INFO[signal as usize].store(action.sa_flags & SA_SIGINFO != 0, Release);
+        HAS_ADDED_FLAG[signal as usize].store(action.sa_flags & SA_SIGINFO == 0, Release);
         action.sa_sigaction = WRAPPER as usize;
         action.sa_flags |= SA_SIGINFO;
         true
@@ -115,10 +117,12 @@ unsafe extern "C" fn sigaction(signal: c_int, action: *const Action, previous: *
     if code == 0 && IS_RANK.load(Acquire) {
         // SAFETY: the call has written `previous`, unless that is null.
         if let Some(previous) = unsafe { previous.as_mut() }
-            && previous.sa_sigaction == WRAPPER as usize
+            && [WRAPPER as usize, libc::SIG_DFL].contains(&previous.sa_sigaction)
         {
-            previous.sa_sigaction = program_handler;
-            previous.sa_flags &= if TAKES_INFO[signal as usize].load(Acquire) { !0 } else { !SA_SIGINFO };
+            previous.sa_flags &= if HAS_ADDED_FLAG[signal as usize].load(Acquire) { !SA_SIGINFO } else { !0 };
+            if previous.sa_sigaction == WRAPPER as usize {
+                previous.sa_sigaction = program_handler;
+            }
         }
         if !action.is_null() {
             wrap_handler(signal);

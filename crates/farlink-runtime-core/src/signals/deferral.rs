@@ -81,7 +81,7 @@ impl ThreadState {
     }
 
     fn store_signal(&self, info: &siginfo_t) -> bool {
-        // SAFETY: a nested handler writes only a later entry.
+        // SAFETY: the caller has blocked the signals whose handlers write entries.
         let is_same = |stored: &UnsafeCell<siginfo_t>| unsafe { (*stored.get()).si_signo } == info.si_signo;
         // As in the kernel, only real-time signals queue.
         if info.si_signo < libc::SIGRTMIN()
@@ -118,16 +118,25 @@ pub fn allow_signals<T>(body: impl FnOnce() -> T) -> T {
     get_state().run_in_mode(false, body)
 }
 
-/// Stores `deferrable_signal` if the calling thread defers signals, and otherwise runs `handler`. Returns whether it was
-/// stored. This is async-signal-safe.
-pub fn store_or_handle_signal(deferrable_signal: Option<&siginfo_t>, handler: impl FnOnce()) -> bool {
+/// If the calling thread defers signals, stores `deferrable_signal` and runs `prepare_redelivery`. Otherwise runs `handler`.
+/// This is async-signal-safe.
+pub fn store_or_handle_signal(
+    deferrable_signal: Option<&siginfo_t>,
+    prepare_redelivery: impl FnOnce(),
+    handler: impl FnOnce(),
+) {
     // SAFETY: a value of the key is null or points to this thread's `STATE`, which lives as long as the thread.
     let find_state = |key| unsafe { libc::pthread_getspecific(key).cast::<ThreadState>().as_ref() };
-    match STATE_KEY.get().copied().flatten().and_then(find_state).filter(|state| state.is_deferring.load(Relaxed)) {
-        Some(state) if deferrable_signal.is_some_and(|info| state.store_signal(info)) => return true,
-        // The handler may leave by a jump.
-        Some(state) => state.run_in_mode(false, handler),
-        None => handler(),
+    let state = STATE_KEY.get().copied().flatten().and_then(find_state);
+    let Some(state) = state.filter(|state| state.is_deferring.load(Relaxed)) else { return handler() };
+    let Some(info) = deferrable_signal else {
+        // The handler may leave by a jump. The stored signals stay, because the interrupted code may hold a lock.
+        state.is_deferring.store(false, SeqCst);
+        handler();
+        return state.is_deferring.store(true, SeqCst);
+    };
+    // A nested handler must not raise an entry that is incomplete, or whose action is not yet prepared.
+    if super::run_with_blocked_signals(|| state.store_signal(info).then(prepare_redelivery)).is_none() {
+        state.run_in_mode(false, handler);
     }
-    false
 }
