@@ -85,6 +85,45 @@ impl Function<'_> {
         }
     }
 
+    /// Returns the statements that give the size of the call's data to `src/failure/transfer_time.rs`.
+    fn format_transfer_record(&self, is_large: &str) -> String {
+        let is_collective = matches!(self.action, "run_blocking" | "start_request" | "create_persistent_request");
+        let handler = if is_collective { self.operands[0] } else { self.action };
+        let (module, function) =
+            handler.split("::<").next().and_then(|path| path.rsplit_once("::")).unwrap_or_default();
+        let last_comm = || Some(self.argument_count - self.list_form_parameters().len() - 1);
+        // The indexes of the counts, each of which precedes its datatype, and the index of the communicator.
+        let (method, count_indexes, comm_index): (_, &[usize], _) = match (module, function) {
+            ("point_to_point", _) => ("record_message", &[1], Some(5)),
+            (_, "exchange_messages" | "start_exchange") => ("record_message", &[1, 6], Some(10)),
+            (_, "exchange_in_place" | "start_exchange_in_place") => ("record_message", &[1], Some(7)),
+            (_, "receive_claimed" | "start_claimed_receive") => ("record_message", &[1], None),
+            _ if !is_collective || function == "enter_barrier" => return String::new(),
+            (_, "broadcast_buffer") => ("record_message", &[1], last_comm()),
+            (_, "gather_uniform" | "scatter_uniform" | "all_gather_uniform" | "exchange_uniform") => {
+                ("record_blocks", &[1, 4], last_comm())
+            }
+            (_, "gather_varying" | "all_gather_varying") => ("record_blocks", &[1], last_comm()),
+            (_, "scatter_varying") => ("record_blocks", &[5], last_comm()),
+            (_, "exchange_varying" | "exchange_typed" | "reduce_scatter_varying") => ("", &[], last_comm()),
+            (_, "reduce_scatter_uniform") => ("record_blocks", &[2], last_comm()),
+            ("reduction", _) => ("record_message", &[2], last_comm()),
+            _ => panic!("the size of the data of {} is not described", self.name),
+        };
+        let is_request =
+            [self.action, function].iter().any(|name| name.starts_with("start_") || name.starts_with("create_"))
+                || self.action.contains("BUFFERED");
+        let comm = comm_index.map_or("None".into(), |index| format!("Some(word{index})"));
+        let transfer = format!("crate::failure::transfer_time::Transfer {{ comm: {comm}, is_request: {is_request} }}");
+        let format_record = |index: &usize| {
+            format!("{transfer}.{method}(super::call::decode_count(word{index}, {is_large}), word{});", index + 1)
+        };
+        match count_indexes {
+            [] => format!("{transfer}.record_unknown_size();"),
+            _ => count_indexes.iter().map(format_record).collect(),
+        }
+    }
+
     /// Returns the call of the function's tracker in `src/failure/call_activity.rs` with `body`, or `body` if it has none.
     fn format_tracked_body(&self, export: &str, body: String) -> String {
         let comm_index = || self.argument_count - self.list_form_parameters().len() - 1;
@@ -135,7 +174,8 @@ impl Function<'_> {
         // Tools, Open MPI's Fortran bindings and MPICH's `mpi_f08` call the profiling names.
         let public_symbol = has_profiling_name.then(|| (&name, format_tool_call(&native_name, &words)));
         for (symbol, tool_call) in public_symbol.into_iter().chain([(&native_name, String::new())]) {
-            let body = self.format_tracked_body(&export, format!("{attempt} serve_{name}({words})"));
+            let record = self.format_transfer_record(&is_large.to_string());
+            let body = self.format_tracked_body(&export, format!("{record} {attempt} serve_{name}({words})"));
             let body = format!("{tool_call}\n{body}");
             write_export(code, symbol, &parameters, &body);
         }
@@ -150,7 +190,8 @@ impl Function<'_> {
         let kinds: String = kinds.map(|kind| format!("Parameter::{kind}, ")).collect();
         let (name, lower_name, body) = (self.name, self.name.to_lowercase(), self.format_body());
         let export = format!("{name}_EXPORT");
-        let body = format!("Call::new(&{export}, is_large, words).run_handler(|call| {body})");
+        let record = self.format_transfer_record("is_large");
+        let body = format!("{record} Call::new(&{export}, is_large, words).run_handler(|call| {body})");
         let (body, (_, names)) = (self.format_tracked_body(&export, body), format_words(self.argument_count));
         writeln!(
             code,

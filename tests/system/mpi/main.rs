@@ -5,6 +5,7 @@
 mod fixture;
 
 mod checkpoint_timeout;
+mod deadlock_timeout;
 mod exports;
 mod failures;
 mod finalize;

@@ -12,6 +12,7 @@ use farlink_proto::Time;
 use farlink_runtime::calls::{CallArguments, CommunicatorId, Function, Peer, Tag, ThreadRecord, WaitTarget};
 
 use super::collective_log::{self, CollectiveId};
+use super::transfer_time;
 use crate::abi::{Comm, Op, Slot, get_abi};
 use crate::objects::communicator::inspect_communicator;
 use crate::objects::operator::kernel::is_predefined;
@@ -89,7 +90,10 @@ fn run_collective(function: &'static Function, comm: usize, bits: u32, body: imp
 
 /// Runs the part of `MPI_Finalize` that follows the program's callbacks, which MPICH runs inside its native call.
 pub fn track_finalize<T>(wait: impl FnOnce() -> T) -> T {
-    static FINALIZE: Function = Function { name: FINALIZE_NAME, index: 0, describe_wait: |_| WaitTarget::default() };
+    fn describe_wait(_: CallArguments) -> WaitTarget {
+        WaitTarget { max_transfer_time: transfer_time::get_max_transfer_time(), ..WaitTarget::default() }
+    }
+    static FINALIZE: Function = Function { name: FINALIZE_NAME, index: 0, describe_wait };
     super::checkpoint_deadline::record_finalize();
     track_call(&FINALIZE, Comm(0), NO_PEER, 0, || defer_signals(wait))
 }
@@ -119,6 +123,7 @@ pub fn track_message(
 
 #[inline(always)]
 pub fn track_completion(function: &'static Function, body: impl FnOnce() -> i32) -> i32 {
+    transfer_time::record_request_wait();
     track_call(function, Comm(0), NO_PEER, 0, body)
 }
 
@@ -222,5 +227,6 @@ pub fn describe_wait(arguments: CallArguments) -> WaitTarget {
         tag: has_peer.then(|| if tag as i32 == abi.any_tag { Tag::Any } else { Tag::Value(tag.into()) }),
         collective: find_collective(arguments).map(|id| id.group.describe_group()),
         may_work: bits & MAY_WORK_BIT != 0 || HAS_OTHER_WORK.load(Relaxed),
+        max_transfer_time: transfer_time::get_max_transfer_time(),
     }
 }

@@ -10,3 +10,4 @@ pub mod launcher;
 pub mod native_creation;
 pub mod signal_handlers;
 mod stream_flush;
+pub mod transfer_time;

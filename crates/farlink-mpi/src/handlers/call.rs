@@ -138,6 +138,11 @@ impl<'a> Call<'a> {
     }
 }
 
+#[inline(always)]
+pub fn decode_count(word: usize, is_large: bool) -> i64 {
+    if is_large { word as i64 } else { (word as i32).into() }
+}
+
 /// A parameter type of a handler.
 pub trait Argument<'a>: Sized {
     /// Returns `None` if the native library is to serve the call instead.
@@ -172,7 +177,7 @@ define_arguments! {
     Message = |word, _| Message::from_word(word);
     Op = |word, _| Op::from_word(word);
     Request = |word, _| Request::from_word(word);
-    Count = |word, call| Count(if call.is_large { word as i64 } else { (word as i32).into() });
+    Count = |word, call| Count(decode_count(word, call.is_large));
     Counts<'a> = |word, call| if call.is_large { Counts::Large(Slot::new(word)) } else { Counts::Small(Slot::new(word)) };
     Statuses<'a> = |word, _| Statuses::from_word(word);
     Spanning = |word, call| AnyCommunicator::decode(word, call)?.spanning?;

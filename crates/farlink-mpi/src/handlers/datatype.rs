@@ -3,6 +3,7 @@
 use super::call::Call;
 use crate::abi::error::{Error, Result, check_count};
 use crate::abi::{Address, Count, Counts, Datatype, Slot, get_abi};
+use crate::failure::transfer_time;
 use crate::objects::communicator::Spanning;
 use crate::objects::datatype::{Buffer, TYPE_MAPS, get_type_map};
 use crate::objects::retention::defer_free;
@@ -11,6 +12,7 @@ use crate::state::session::get_session;
 pub fn commit_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
     call.forward_natively()?;
     TYPE_MAPS.remove(datatype.read()?);
+    transfer_time::insert_datatype(datatype.read()?);
     Ok(())
 }
 
@@ -21,6 +23,7 @@ pub fn duplicate_datatype(call: &Call, _original: Datatype, duplicate: Slot<Data
 
 pub fn free_datatype(call: &Call, datatype: Slot<Datatype>) -> Result<()> {
     let handle = datatype.read()?;
+    transfer_time::remove_datatype(handle);
     let result = if defer_free(handle) { datatype.write(get_abi().datatype_null) } else { call.forward_natively() };
     // Open MPI can no longer describe a datatype to its delete callbacks, so they need the entry.
     TYPE_MAPS.remove(handle);

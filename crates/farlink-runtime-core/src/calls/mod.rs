@@ -85,6 +85,8 @@ pub struct WaitTarget {
     pub collective: Option<NativeCollective>,
     /// Whether the call may run a function of the program, access a file, or wait for a process outside the job.
     pub may_work: bool,
+    /// The longest time for which it may move data within the native MPI library.
+    pub max_transfer_time: Duration,
 }
 
 /// One thread's blocking call.
@@ -107,7 +109,8 @@ pub struct RankActivity {
     pub waits: Vec<Wait>,
     /// The time for which each thread of the program has stayed in one of `waits`, or been parked until another wakes it.
     pub unchanged_time: Option<Duration>,
-    /// `unchanged_time`, unless a call [may work](WaitTarget::may_work). Only another rank can end this state.
+    /// The part of `unchanged_time` after [any transfer](WaitTarget::max_transfer_time), unless a call
+    /// [may work](WaitTarget::may_work). Only another rank can end this state.
     pub blocked_time: Option<Duration>,
 }
 
@@ -192,7 +195,9 @@ impl CallTracker {
         let mut waits = Vec::from_iter(calls.iter().map(create_wait));
         waits.sort_by_key(|wait| std::cmp::Reverse(wait.duration));
         let unchanged_time = history.parked_threads.as_ref().map(|(_, start_time)| now - *start_time);
-        let blocked_time = unchanged_time.filter(|_| waits.iter().all(|wait| !wait.target.may_work));
+        let transfer_time = waits.iter().map(|wait| wait.target.max_transfer_time).max().unwrap_or_default();
+        let may_work = waits.iter().any(|wait| wait.target.may_work);
+        let blocked_time = unchanged_time.and_then(|time| time.checked_sub(transfer_time)).filter(|_| !may_work);
         RankActivity { waits, unchanged_time, blocked_time }
     }
 

@@ -1,0 +1,54 @@
+//! What `deadlock_timeout` takes for a deadlock. `tests/system/relay/waits.rs` tests the reports.
+
+use crate::fixture::{Fixture, Mpi};
+
+const SCENARIO_HEAD: &str = "deadlock_timeout = '10s'";
+const TRANSFER_LINE: &str = "the transfer is in progress";
+
+fn create_fixture() -> Fixture {
+    Fixture::new([Mpi::OpenMpi; 2], "long_waits.c", &["-rdynamic"])
+}
+
+#[track_caller]
+fn expect_complete_transfer(mode: &str) {
+    let outcome = create_fixture().expect_success(SCENARIO_HEAD, &[mode]);
+    assert_eq!(outcome.count_lines(TRANSFER_LINE), 1, "{}", outcome.output);
+}
+
+#[test]
+fn long_native_message_is_no_deadlock() {
+    expect_complete_transfer("message");
+}
+
+#[test]
+fn many_native_requests_are_no_deadlock() {
+    expect_complete_transfer("requests");
+}
+
+#[test]
+fn long_native_non_blocking_collective_is_no_deadlock() {
+    expect_complete_transfer("collective");
+}
+
+#[track_caller]
+fn expect_failure(mode: &str, expected_line: &str, is_deadlock_expected: bool) {
+    let scenario_head = format!("expect = 'fails'\n{SCENARIO_HEAD}\n{}", crate::SMALL_BUDGETS);
+    let output = create_fixture().run_program(&scenario_head, &[mode]).output;
+    assert!(output.contains(expected_line) && output.contains("deadlock: ") == is_deadlock_expected, "{output}");
+}
+
+/// The job should succeed.
+#[test]
+fn known_issue_stalled_native_transfer_is_taken_for_a_deadlock() {
+    expect_failure("short-message", TRANSFER_LINE, true);
+}
+
+#[test]
+fn known_issue_deadlock_with_a_polling_rank_is_not_reported() {
+    expect_failure("poll", "the wait has outlasted deadlock_timeout", false);
+}
+
+#[test]
+fn known_issue_deadlock_without_envelope_credit_is_not_reported() {
+    expect_failure("envelopes", "the wait has outlasted deadlock_timeout", false);
+}

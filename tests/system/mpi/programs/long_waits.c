@@ -1,0 +1,64 @@
+/* All ranks stay in MPI calls for longer than a deadlock_timeout of 10 s. The argument selects the calls of ranks 0 and 1. */
+#include <signal.h>
+
+#include "check.h"
+#include "write_hook.h"
+
+#define IS_MODE(name) (strcmp(arguments[1], name) == 0)
+
+enum { WAIT_SECONDS = 20, BLOCK_LENGTH = 1 << 20, BLOCK_COUNT = 128 };
+
+static __thread int delays_write;
+
+/* It stands in for a slow interconnect. */
+static void interrupt_write(void) {
+    if (delays_write) delays_write = 0, fputs("the transfer is in progress\n", stderr), sleep(WAIT_SECONDS);
+}
+
+static void report_wait(int signal_number) {
+    static const char line[] = "the wait has outlasted deadlock_timeout\n";
+    _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
+}
+
+int main(int argument_count, char **arguments) {
+    MPI_Comm site;
+    MPI_Datatype block;
+    MPI_Request requests[BLOCK_COUNT];
+    char *values = calloc(BLOCK_COUNT, BLOCK_LENGTH);
+    /* Open MPI then writes its messages on sockets. */
+    setenv("OMPI_MCA_pml", "ob1", 1), setenv("OMPI_MCA_btl", "self,tcp", 1), setenv("OMPI_MCA_btl_tcp_if_include", "lo", 1);
+    start_test(MPI_THREAD_SINGLE);
+    MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
+    MPI_Type_contiguous(BLOCK_LENGTH, MPI_CHAR, &block), MPI_Type_commit(&block);
+    MPI_Barrier(MPI_COMM_WORLD);
+    signal(SIGALRM, report_wait);
+    if (rank == 0 && IS_MODE("poll")) {
+        MPI_Irecv(NULL, 0, MPI_INT, 2, 0, MPI_COMM_WORLD, requests);
+        alarm(WAIT_SECONDS);
+        for (int flag = 0; !flag; usleep(1000)) MPI_Test(requests, &flag, MPI_STATUS_IGNORE);
+    } else if (rank == 0 && IS_MODE("envelopes")) {
+        for (;;) alarm(WAIT_SECONDS), MPI_Send(values, 64, MPI_CHAR, 2, 0, MPI_COMM_WORLD);
+    } else if (rank < 2) {
+        delays_write = rank == 0;
+        if (IS_MODE("short-message") || IS_MODE("message")) {
+            int count = IS_MODE("message") ? BLOCK_COUNT : 0;
+            if (rank == 0) MPI_Ssend(values, count, block, 1, 0, site);
+            else MPI_Recv(values, count, block, 0, 0, site, MPI_STATUS_IGNORE);
+        } else if (IS_MODE("requests")) {
+            delays_write = 0;
+            for (int index = 0; rank == 1 && index < BLOCK_COUNT; index++)
+                MPI_Irecv(values + index * BLOCK_LENGTH, 1, block, 0, 0, site, &requests[index]);
+            MPI_Barrier(site);
+            delays_write = rank == 0;
+            for (int index = 0; rank == 0 && index < BLOCK_COUNT; index++) MPI_Send(values, 1, block, 1, 0, site);
+            if (rank == 1) MPI_Waitall(BLOCK_COUNT, requests, MPI_STATUSES_IGNORE);
+        } else if (IS_MODE("collective")) {
+            delays_write = 0;
+            MPI_Ibcast(values, BLOCK_COUNT, block, 0, site, requests);
+            delays_write = rank == 0;
+            MPI_Wait(requests, MPI_STATUS_IGNORE);
+        }
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    return finish_test();
+}
