@@ -11,9 +11,12 @@ const EXPIRY: &str = "and the site has not ended within checkpoint_timeout (3s) 
 /// Runs a program whose second site dies. Returns also the number of checkpoints.
 fn run_program(mpi: Mpi, source: &str, mode: &str, has_short_deadline: bool) -> (Outcome, usize) {
     let mut fixture = Fixture::new([mpi; 2], source, &[]);
-    // The launcher may kill rank 2 before its exit is reported. It can then still send until `failure_timeout`.
-    let (prologue, failure_timeout) = if has_short_deadline { (SHORT_DEADLINE_PROLOGUE, "20s") } else { ("", "5s") };
+    let (prologue, failure_timeout) = if has_short_deadline { (SHORT_DEADLINE_PROLOGUE, "10m") } else { ("", "5s") };
     (fixture.prologue, fixture.timeout) = (prologue, "1m");
+    if mode == "open-rank" {
+        // Rank 2 then outlives rank 3.
+        fixture.launcher_options = "-disable-auto-cleanup";
+    }
     let scenario_head = format!("expect = 'fails'\nfailure_timeout = '{failure_timeout}'\n{}", crate::SMALL_BUDGETS);
     let outcome = fixture.run_program(&scenario_head, &[mode]);
     assert!(!outcome.output.contains(": failed: "), "{}", outcome.output);
@@ -37,11 +40,13 @@ fn site_ends_although_a_waiting_rank_has_a_custom_error_handler() {
     expect_end_by_deadline(Mpi::Mpich, "abandoned_site.c", "error-handler", &reason);
 }
 
+/// Both ranks should write their checkpoints, as they do after a blocking duplication.
 #[test]
-fn site_ends_when_a_failed_duplication_blocks_a_site_local_constructor() {
+fn known_issue_failed_non_blocking_duplication_blocks_a_site_local_constructor() {
     for mode in ["omitted-non-blocking", "several-non-blocking"] {
-        let reason = format!("has failed to create a communicator, {EXPIRY}");
-        expect_end_by_deadline(Mpi::OpenMpi, "calls_after_failure.c", mode, &reason);
+        let (outcome, checkpoint_count) = run_program(Mpi::OpenMpi, "calls_after_failure.c", mode, true);
+        expect_site_end(&outcome, "ocean", &format!("has failed to create a communicator, {EXPIRY}"));
+        assert_eq!((outcome.count_lines("MPI_Comm_dup begins"), checkpoint_count), (2, 0), "{}", outcome.output);
     }
 }
 
@@ -51,22 +56,43 @@ fn site_continues_without_a_limit_until_a_rank_gives_up() {
     assert!(checkpoint_count == 1 && !outcome.output.contains("deadlock"), "{}", outcome.output);
 }
 
-/// The line of a deadlock in which no rank has given up.
-const DEADLOCK: &str = "deadlock after a failure: each rank of the site";
-
+/// The site should end after `checkpoint_timeout`.
 #[test]
-fn site_ends_when_a_disconnect_waits_for_a_freed_request() {
-    expect_end_by_deadline(Mpi::Mpich, "calls_after_failure.c", "disconnect", DEADLOCK);
+fn known_issue_site_keeps_polling_if_no_rank_gives_up() {
+    let (outcome, checkpoint_count) = run_program(Mpi::Mpich, "abandoned_site.c", "mutual-poll", true);
+    assert!(checkpoint_count == 2 && !outcome.output.contains("deadlock"), "{}", outcome.output);
 }
 
-#[test]
-fn site_ends_when_a_send_waits_for_a_receive_that_a_failed_exchange_has_cancelled() {
-    expect_end_by_deadline(Mpi::OpenMpi, "sends_after_failure.c", "plain", DEADLOCK);
+/// Expects a deadlock in which no rank has given up, and rank 0 is in `function`.
+#[track_caller]
+fn expect_blocked_call(mpi: Mpi, source: &str, mode: &str, function: &str) {
+    let (outcome, _) = run_program(mpi, source, mode, true);
+    expect_site_end(&outcome, "ocean", "deadlock after a failure: each rank of the site");
+    assert!(outcome.output.contains(&format!("such as rank 0 in {function}\n")), "{}", outcome.output);
 }
 
+/// A rank whose exit has no report looks the same until `failure_timeout`.
 #[test]
-fn site_ends_when_an_exchange_waits_for_a_staged_send() {
-    expect_end_by_deadline(Mpi::OpenMpi, "sends_after_failure.c", "staged", DEADLOCK);
+fn blocked_site_ends_although_a_remote_rank_could_still_send() {
+    expect_blocked_call(Mpi::Mpich, "abandoned_site.c", "open-rank", "MPI_Recv");
+}
+
+/// The call should fail, because a member has.
+#[test]
+fn known_issue_disconnect_waits_for_a_freed_request_after_a_failure() {
+    expect_blocked_call(Mpi::Mpich, "calls_after_failure.c", "disconnect", "MPI_Comm_disconnect");
+}
+
+/// The send should return, because its destination has made the matching call.
+#[test]
+fn known_issue_send_waits_for_a_receive_that_a_failed_exchange_has_cancelled() {
+    expect_blocked_call(Mpi::OpenMpi, "sends_after_failure.c", "plain", "MPI_Send");
+}
+
+/// The exchange should return, as it does with a buffer in host memory.
+#[test]
+fn known_issue_exchange_waits_for_a_staged_send_after_a_failure() {
+    expect_blocked_call(Mpi::OpenMpi, "sends_after_failure.c", "staged", "MPI_Sendrecv");
 }
 
 #[track_caller]

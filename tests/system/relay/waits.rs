@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::alerts::assert_alerts_of_scrapes;
 use crate::fixture::{Deployment, FARLINK, RelayProcess, assert_contains, expect_output, wait_until};
-use crate::site_process::SiteProcess;
+use crate::site_process::{SiteProcess, create_exec_command};
 
 const PROGRAM_SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/system/mpi/programs/waits.c");
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -170,6 +170,33 @@ fn deadlock_timeout_fails_the_waits_of_a_rust_program() {
         assert!(matches!(&error, Error::Failed(cause) if matches!(**cause, Cause::Deadlock { .. })), "{error}");
         assert_contains(&error.to_string(), r#"tag 99 on "world", and holds an unmatched message from rank"#);
     }
+}
+
+/// The receives of ranks 0 and 1 should fail like that of rank 2. Each rank is a process that runs this test.
+#[test]
+fn known_issue_site_local_waits_of_a_rust_program_outlast_deadlock_timeout() {
+    if std::env::var_os("FARLINK_SITE").is_some() {
+        let session = Session::join_job().unwrap();
+        let (world, rank) = (session.get_world(), session.get_world().get_rank());
+        let error = world.receive_vector::<u8>(u32::from(rank == 0), 0).unwrap_err();
+        fs::write(format!("error-{rank}"), error.to_string()).unwrap();
+        loop {
+            std::thread::park();
+        }
+    }
+    let mut deployment = Deployment::new([2, 1], [1, 1]);
+    deployment.job.deadlock_timeout = Some(Job::MIN_DEADLOCK_TIMEOUT);
+    let (_relays, executable, thread) =
+        (deployment.start_relays(), std::env::current_exe().unwrap(), std::thread::current());
+    let program = ["--", executable.to_str().unwrap(), "--exact", thread.name().unwrap(), "--test-threads=1"];
+    let mut sites = [0, 1].map(|site| {
+        let mut command = create_exec_command(&deployment, &deployment.job, site, &program);
+        SiteProcess(command.process_group(0).spawn().unwrap())
+    });
+    let read_error = |rank: u32| fs::read_to_string(deployment.directory.path().join(format!("error-{rank}"))).ok();
+    wait_until(|| read_error(2).is_some_and(|error| error.contains("deadlock")));
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!((sites[0].0.try_wait().unwrap(), [0, 1].map(read_error)), (None, [None, None]));
 }
 
 fn check_summary(mode: &str, expected_delay: &str) {

@@ -1,11 +1,11 @@
 //! Finds a site whose ranks are all blocked after a declared failure, so that it need not wait for the
 //! [deadline](super::checkpoint_deadline).
 //!
-//! A rank is *passive* while its [sampled](farlink_runtime::calls) threads stay in their calls, no rank of another site can
-//! still send to it, and none of its cross-site messages is in transit. A call that may work counts only if it is a
-//! site-local collective. The site is deadlocked if every rank is passive, some have not finalized, and each such collective
-//! has a member that has not entered it. A long native transfer looks the same. So the ranks must have been passive for
-//! `failure_timeout` if one shows an [`Omission`], and otherwise for `checkpoint_timeout`.
+//! A rank is *passive* while its [sampled](farlink_runtime::calls) threads stay in their calls. A call that may work counts
+//! only if it is a site-local collective. The site is deadlocked if every rank has been passive for `checkpoint_timeout`,
+//! some have not finalized, and each such collective has a member that has not entered it. `failure_timeout` and the
+//! [time of a native transfer](super::transfer_time) suffice if a rank shows an [`Omission`], no rank of another site can
+//! still send, and no cross-site message is in transit.
 //!
 //! One token circulates in the site, as in Dijkstra's termination detection. An active rank keeps it, and restarts the
 //! search once it is passive. Each round counts the ranks that have entered one collective, and selects the next one.
@@ -19,6 +19,7 @@ use super::call_activity::{FINALIZE_NAME, find_collective, is_waiting_for_leader
 use super::checkpoint_deadline::Omission;
 use super::collective_log::{self, CollectiveId};
 use super::signal_handlers::has_unwrapped_handler;
+use super::transfer_time::get_max_transfer_time;
 use crate::state::session::Session;
 
 /// Shorter values of the two timeouts do not apply here.
@@ -30,7 +31,8 @@ struct Token {
     origin: u32,
     /// The least of the omissions, with its world rank.
     omission: Option<(Omission, u32)>,
-    has_blocked_rank: bool,
+    /// The least world rank that has not finalized, with the name of its call.
+    blocked_rank: Option<(u32, String)>,
     /// Whether a rank has been passive for less than `checkpoint_timeout`.
     has_recent_activity: bool,
     /// The collective of this round. The first round has none.
@@ -44,7 +46,10 @@ enum RoundResult {
     /// The site may still make progress.
     Restart,
     NextRound(Token),
-    Deadlock(Option<(Omission, u32)>),
+    Deadlock {
+        omission: Option<(Omission, u32)>,
+        blocked_rank: (u32, String),
+    },
 }
 
 impl Token {
@@ -52,9 +57,10 @@ impl Token {
         Self { origin, ..Self::default() }
     }
 
-    fn add_rank(&mut self, waits: &[Wait], omission: Option<(Omission, u32)>, has_recent_activity: bool) {
-        self.omission = self.omission.into_iter().chain(omission).min();
-        self.has_blocked_rank |= waits.iter().any(|wait| wait.function != FINALIZE_NAME);
+    fn add_rank(&mut self, rank: u32, waits: &[Wait], omission: Option<Omission>, has_recent_activity: bool) {
+        self.omission = self.omission.into_iter().chain(omission.map(|omission| (omission, rank))).min();
+        let calls = waits.iter().filter(|wait| wait.function != FINALIZE_NAME);
+        self.blocked_rank = calls.map(|wait| (rank, wait.function.to_owned())).chain(self.blocked_rank.take()).min();
         self.has_recent_activity |= has_recent_activity;
         self.entered_count += u32::from(self.collective.is_some_and(collective_log::has_entered));
         let collectives = waits.iter().filter_map(|wait| find_collective(wait.arguments));
@@ -63,11 +69,10 @@ impl Token {
 
     fn end_round(self) -> RoundResult {
         let can_complete = self.collective.is_some_and(|id| self.entered_count >= id.group.member_count);
-        if can_complete || !self.has_blocked_rank || (self.omission.is_none() && self.has_recent_activity) {
-            return RoundResult::Restart;
-        }
+        let may_continue = can_complete || (self.omission.is_none() && self.has_recent_activity);
+        let Some(blocked_rank) = self.blocked_rank.filter(|_| !may_continue) else { return RoundResult::Restart };
         match self.next_collective {
-            None => RoundResult::Deadlock(self.omission),
+            None => RoundResult::Deadlock { omission: self.omission, blocked_rank },
             collective => RoundResult::NextRound(Self { collective, ..Self::new(self.origin) }),
         }
     }
@@ -88,15 +93,17 @@ fn has_open_remote_rank(session: &Session) -> bool {
 pub struct DeadlockSearch<'a> {
     session: &'a Session,
     held_token: Option<Token>,
-    /// The last sample at which a cross-site message was in transit, or a call or a signal handler may have worked.
+    /// The last sample at which a call or a signal handler may have worked.
     work_time: Instant,
+    /// The last sample at which a cross-site message was in transit.
+    transit_time: Instant,
     needs_restart: bool,
 }
 
 impl<'a> DeadlockSearch<'a> {
     pub fn new(session: &'a Session) -> Self {
         let held_token = (session.rank == session.site_ranks.start).then(|| Token::new(session.rank));
-        Self { session, held_token, work_time: Instant::now(), needs_restart: true }
+        Self { session, held_token, work_time: Instant::now(), transit_time: Instant::now(), needs_restart: true }
     }
 
     pub fn wait_for_token(&mut self, deadline: Instant) {
@@ -115,29 +122,32 @@ impl<'a> DeadlockSearch<'a> {
         let short_timeout = endpoint.get_job().failure_timeout.clamp(MIN_PASSIVE_TIME, long_timeout);
         let activity = endpoint.get_call_tracker().sample_activity();
         let may_work = |wait: &Wait| wait.target.may_work && wait.target.collective.is_none();
-        if activity.waits.iter().any(may_work)
-            || has_unwrapped_handler()
-            || endpoint.get_wide_area().has_message_in_transit()
-        {
+        if activity.waits.iter().any(may_work) || has_unwrapped_handler() {
             self.work_time = Instant::now();
         }
+        if endpoint.get_wide_area().has_message_in_transit() {
+            self.transit_time = Instant::now();
+        }
         let passive_time = activity.unchanged_time.unwrap_or_default().min(self.work_time.elapsed());
-        if passive_time < short_timeout {
+        // A remote rank whose exit has no report stays open for `failure_timeout`, which may be the longer one.
+        let has_expired = passive_time >= long_timeout;
+        let idle_time = passive_time.saturating_sub(get_max_transfer_time()).min(self.transit_time.elapsed());
+        if !has_expired && idle_time < short_timeout {
             self.needs_restart = true;
             return None;
         }
-        let mut token = self.held_token.take_if(|_| !has_open_remote_rank(self.session))?;
+        let mut token = self.held_token.take_if(|_| has_expired || !has_open_remote_rank(self.session))?;
         if std::mem::take(&mut self.needs_restart) {
             token = Token::new(rank);
         } else if token.origin == rank {
             token = match token.end_round() {
-                RoundResult::Deadlock(omission) => {
+                RoundResult::Deadlock { omission, blocked_rank: (blocked_rank, function) } => {
                     let (evidence, timeout) = omission.map_or((String::new(), long_timeout), |(omission, rank)| {
                         (format!("rank {rank} {omission}, and "), short_timeout)
                     });
                     return Some(format!(
                         "deadlock after a failure: {evidence}each rank of the site that has not finalized has waited \
-                         for other ranks in one MPI call for {timeout:?}"
+                         for other ranks in one MPI call for {timeout:?}, such as rank {blocked_rank} in {function}"
                     ));
                 }
                 RoundResult::NextRound(token) => token,
@@ -148,7 +158,7 @@ impl<'a> DeadlockSearch<'a> {
             };
         }
         let omission = omission.or(is_waiting_for_leader().then_some(Omission::LeaderWait));
-        token.add_rank(&activity.waits, omission.map(|omission| (omission, rank)), passive_time < long_timeout);
+        token.add_rank(rank, &activity.waits, omission, !has_expired);
         endpoint.pass_site_token(postcard::to_stdvec(&token).expect("a token is serializable"));
         None
     }

@@ -1,4 +1,5 @@
-/* The second site dies, and rank 0 finalizes after its error. The argument says how rank 1 then waits for it. */
+/* The second site dies, and rank 0 finalizes after its error. The argument says how rank 1 then waits for it, or
+ * what both do instead. */
 #include <pthread.h>
 #include <signal.h>
 
@@ -26,13 +27,20 @@ int main(int argument_count, char **arguments) {
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &site);
     if (rank != 3) MPI_Send(NULL, 0, MPI_INT, 3, 1, MPI_COMM_WORLD);
     for (int source = 0; rank == 3 && source < 3; source++) MPI_Recv(NULL, 0, MPI_INT, source, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-    while (rank == 2) pause();
-    if (rank == 3) _exit(1);
+    while (rank == 2 && access("ocean.exited", F_OK) != 0) usleep(100000);
+    if (rank >= 2) _exit(1);
     CHECK(MPI_Recv(NULL, 0, MPI_INT, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE) != MPI_SUCCESS);
 
     if (IS_MODE("late-finalize")) {
         if (rank == 0) work_slowly(), write_checkpoint();
         MPI_Barrier(site);
+        return MPI_Finalize(), 0;
+    }
+    if (IS_MODE("open-rank")) MPI_Recv(NULL, 0, MPI_INT, 1 - rank, 0, site, MPI_STATUS_IGNORE), CHECK(0);
+    if (IS_MODE("mutual-poll")) {
+        int flag;
+        for (double end_time = MPI_Wtime() + 10; MPI_Wtime() < end_time; usleep(1000)) MPI_Iprobe(1 - rank, 0, site, &flag, MPI_STATUS_IGNORE);
+        write_checkpoint(), MPI_Barrier(site);
         return MPI_Finalize(), 0;
     }
     if (rank == 0) return MPI_Finalize(), 0;

@@ -103,6 +103,7 @@ int main(int argument_count, char **arguments) {
         for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
         CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS && delete_count == 1);
     }
+    fputs("MPI_Comm_dup begins\n", stderr);
     CHECK(MPI_Comm_dup(site, &site_duplicate) == MPI_SUCCESS);
     write_checkpoint();
     MPI_Barrier(site);
