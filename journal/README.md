@@ -300,6 +300,7 @@ Bugs:
 Decisions:
 
 - [One deadline after a failure, and the tracking of calls](checkpoint-timeout.md)
+- [Telling a native transfer from a deadlock](native-transfer-time.md)
 - [Postponing signal handlers](postponed-signals.md)
 
 Bugs:

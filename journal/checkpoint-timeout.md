@@ -52,7 +52,8 @@ That is 8 ns for each message, or 0.5% at 620,000 messages a second in one rank.
 
 - The first tests cut the link 5 s after the join. With 20 jobs on four cores, the cut preceded the programs' `MPI_Comm_split`. Their failure now follows the program's progress.
 - One of about 100 runs without a rank that gives up did not end within its minute, at a load average of 146 and a `failure_timeout` of ten minutes. It did not recur in 90 runs with
-  diagnostics. The probable cause is a remote rank whose [exit had no report](bug-lost-exit-report.md), and which thus could still send. The tests no longer depend on that report.
+  diagnostics. The probable cause is a remote rank whose [exit had no report](bug-lost-exit-report.md), and which thus could still send. A tester then reproduced that: such a rank held the site for
+  `failure_timeout`, beyond `checkpoint_timeout`. An open remote rank, or a message in transit, now prevents only the earlier end.
 
 ## Limits
 

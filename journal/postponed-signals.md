@@ -23,6 +23,12 @@ library, or yields or sleeps in a wait. The same thread thus runs the handler, a
 A rank sends without a pause, and one `SIGALRM` runs a handler of 5 s at a `failure_timeout` of 1 s: 12 of 12 jobs succeed. The tests that showed an unreachable rank and a lost
 code of an abort are inverted. The [cost](checkpoint-timeout.md#cost) is part of that of the tracking.
 
+## A regression
+
+With `SIGPROF` every millisecond and a one-shot `SIGALRM` handler, a tester lost a rank in 4 of 4 runs. The profiler's handler left the deferring mode, which
+raised the stored signals, at times before the wrapper had undone the kernel's reset of the action. It also ran them inside Farlink's locks.
+An immediate handler now leaves them stored, and a signal is stored and its action restored with signals blocked. If that handler jumps, they wait for the next MPI call.
+
 ## Limits
 
 - A fault cannot be postponed. The signals of profilers are not, because they need the interrupted context.

@@ -26,8 +26,8 @@ Three cases needed more than that:
 - **A native collective may work** for any time. Excluding such ranks would miss the usual deadlock, in which most ranks wait in a barrier of
   their own model. It counts as working while all its members are in it.
 
-Two limits remain. A native message that takes 30 s while every rank is blocked looks like a wait: the site's MPI does not say whether it
-moves data. A sender without envelope credit is never passive, because its receiver repeats its demands.
+Two limits remain. The site's MPI does not say whether a call moves data, so [only its size](native-transfer-time.md) tells a transfer from a wait.
+A site-local sender without envelope credit is never passive, because its receiver repeats its demands.
 
 Simulated, 600 seeds of each of the families `deadlock`, `long-wait` and `long-wait-faults` had no violation. Removing conditions shows what the families test:
 

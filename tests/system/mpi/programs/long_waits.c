@@ -37,8 +37,8 @@ int main(int argument_count, char **arguments) {
         alarm(WAIT_SECONDS);
         for (int flag = 0; !flag; usleep(1000)) MPI_Test(requests, &flag, MPI_STATUS_IGNORE);
     } else if (rank == 0 && IS_MODE("envelopes")) {
-        for (;;) alarm(WAIT_SECONDS), MPI_Send(values, 0, MPI_CHAR, 2, 0, MPI_COMM_WORLD);
-    } else if (rank == 2 && IS_MODE("envelopes")) {
+        for (;;) alarm(WAIT_SECONDS), MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    } else if (rank == 1 && IS_MODE("envelopes")) {
         MPI_Recv(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     } else if (rank < 2) {
         delays_write = rank == 0;
