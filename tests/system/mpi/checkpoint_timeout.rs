@@ -40,13 +40,11 @@ fn site_ends_although_a_waiting_rank_has_a_custom_error_handler() {
     expect_end_by_deadline(Mpi::Mpich, "abandoned_site.c", "error-handler", &reason);
 }
 
-/// Both ranks should write their checkpoints, as they do after a blocking duplication.
 #[test]
-fn known_issue_failed_non_blocking_duplication_blocks_a_site_local_constructor() {
+fn site_ends_when_a_failed_duplication_blocks_a_site_local_constructor() {
     for mode in ["omitted-non-blocking", "several-non-blocking"] {
-        let (outcome, checkpoint_count) = run_program(Mpi::OpenMpi, "calls_after_failure.c", mode, true);
-        expect_site_end(&outcome, "ocean", &format!("has failed to create a communicator, {EXPIRY}"));
-        assert_eq!((outcome.count_lines("MPI_Comm_dup begins"), checkpoint_count), (2, 0), "{}", outcome.output);
+        let reason = format!("has failed to create a communicator, {EXPIRY}");
+        expect_end_by_deadline(Mpi::OpenMpi, "calls_after_failure.c", mode, &reason);
     }
 }
 

@@ -133,6 +133,16 @@ fn omitted_blocking_duplication_permits_a_checkpoint() {
     expect_checkpoints_after_failure(Mpi::OpenMpi, "omitted-blocking");
 }
 
+/// Both ranks should write their checkpoints, as they do after a blocking duplication.
+#[test]
+fn known_issue_failed_non_blocking_duplication_blocks_a_site_local_constructor() {
+    for mode in ["omitted-non-blocking", "several-non-blocking"] {
+        let fixture = Fixture::new([Mpi::OpenMpi; 2], "calls_after_failure.c", &[]);
+        let output = fixture.run_program(LONG_TIMEOUT, &[mode, "alarm"]).output;
+        assert!(count_checkpoints(&fixture) == 0 && output.contains("MPI_Comm_dup blocks"), "{output}");
+    }
+}
+
 /// A collective callback hangs there, because the other members need not make that call.
 #[test]
 fn known_issue_unrelated_free_runs_the_delete_callback_of_a_deferred_parent() {

@@ -1,14 +1,15 @@
 /* The second site dies. Ranks 0 and 1 then make the calls that the argument selects, duplicate their site's communicator,
- * as MPI_File_open does, and write a checkpoint. */
+ * as MPI_File_open does, and write a checkpoint. A second argument limits the time of that duplication. */
 #include "check.h"
 #include <signal.h>
 
 #define IS_MODE(name) (strcmp(arguments[1], name) == 0)
 
-static void report_crash(int signal_number) {
-    static const char line[] = "MPI_Comm_disconnect crashes\n";
-    _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
-}
+static void exit_with_line(const char *line, int status) { _exit(write(STDOUT_FILENO, line, strlen(line)) < 0 ? 1 : status); }
+
+static void report_crash(int signal_number) { exit_with_line("MPI_Comm_disconnect crashes\n", signal_number); }
+
+static void report_blocked_call(int signal_number) { exit_with_line("MPI_Comm_dup blocks\n", signal_number); }
 
 static int delete_count;
 
@@ -103,7 +104,7 @@ int main(int argument_count, char **arguments) {
         for (int step = 0; step < 200; step++) usleep(5000), MPI_Barrier(site);
         CHECK(MPI_Comm_free(&parent) == MPI_SUCCESS && delete_count == 1);
     }
-    fputs("MPI_Comm_dup begins\n", stderr);
+    if (argument_count > 2) signal(SIGALRM, report_blocked_call), alarm(5);
     CHECK(MPI_Comm_dup(site, &site_duplicate) == MPI_SUCCESS);
     write_checkpoint();
     MPI_Barrier(site);
