@@ -24,7 +24,7 @@ impl RankEngine {
         let result = self.connections.handle_frame(now, connection, &frame, &mut self.timers).and_then(|input| {
             match input {
                 Some(Input::Routed(relay_index)) => self.handle_routed_frame(now, (connection, relay_index), &frame)?,
-                Some(Input::Status(relay_index, status)) => self.handle_status(now, relay_index, status),
+                Some(Input::Status(relay_index, status)) => self.handle_status(now, (connection, relay_index), status),
                 Some(Input::Grant(grant)) => {
                     self.pairs.resources.encoder.handle_grant(&grant);
                     if grant.slack.is_zero() {
@@ -92,13 +92,16 @@ impl RankEngine {
         Ok(())
     }
 
-    fn handle_status(&mut self, now: Time, relay_index: usize, status: Box<Status>) {
+    fn handle_status(&mut self, now: Time, (connection, relay_index): (ConnectionId, usize), status: Box<Status>) {
         let liveness = self.liveness.as_mut().filter(|_| status.run_id == self.connections.get_run_id());
         let is_current = liveness.is_some();
         let has_new_facts = is_current && self.run_state.merge_run_log(&status.run_log);
         let send_time = status.timestamp.get_send_time(now);
-        if let Some(report) = &status.join_report {
-            self.joiner.record_start_failures(send_time.unwrap_or(now), report);
+        // A status before the first heartbeat has no `send_time`. `now` is no lower bound of it, because it may have waited.
+        if let Some(report) = &status.join_report
+            && let Some(send_time) = send_time.or_else(|| self.connections.get_handshake_time(connection))
+        {
+            self.joiner.record_start_failures(send_time, report);
         }
         if let Some((liveness, send_time)) = liveness.zip(send_time) {
             let may_be_due = liveness.record_status(send_time, &status, self.connections.get_new_relay_time());

@@ -408,3 +408,23 @@ fn site_without_a_label_prints_the_unequal_labels_that_have_caused_a_failed_star
     deployment.connect_ranks(&ice);
     deployment.assert_failure(&ice, THREE_SITE_MISMATCH);
 }
+
+/// A status that precedes a rank's first heartbeat has no send time, and waits in the socket of a paused rank.
+#[test]
+fn pause_of_a_connecting_leader_does_not_postpone_an_earlier_failed_start() {
+    for (paused_site, step_count) in (0..8).flat_map(|step_count| [(OCEAN, step_count), (ATMOSPHERE, step_count)]) {
+        let mut deployment = Deployment::new();
+        deployment.fail_start(OCEAN, None);
+        let submissions = [ATMOSPHERE, OCEAN].map(|site| {
+            let submission = deployment.start_site(site, None);
+            if site == paused_site {
+                (0..step_count).for_each(|_| deployment.cluster.run_step(|_| {}));
+                deployment.cluster.paused.insert(submission.engines.start);
+                deployment.cluster.run_for(Duration::from_millis(300));
+                deployment.cluster.paused.remove(&submission.engines.start);
+            }
+            submission
+        });
+        deployment.assert_run(submissions.each_ref());
+    }
+}

@@ -280,6 +280,10 @@ impl RelayConnections {
         self.table.record_handshake_start(now, connection);
     }
 
+    pub fn get_handshake_time(&self, connection: ConnectionId) -> Option<Time> {
+        self.table.get_handshake_time(connection)
+    }
+
     /// Returns the id of an inbound connection, which is already closed.
     pub fn refuse_connection(&mut self) -> ConnectionId {
         let connection = self.table.add_connection(ConnectionRole { relay_index: 0, lane: Lane::Control });
