@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use farlink_config::RunLabel;
+use farlink_config::{RunLabel, RunName};
 use serde::{Deserialize, Serialize};
 
 use crate::late_writer::LateWriter;
@@ -25,20 +25,27 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// Returns the label of the attempt's ranks.
-    pub fn create_label(&self) -> RunLabel {
+    /// Returns the label of the attempt's ranks. It includes `run_name`, because a launcher may pass on only the label.
+    pub fn create_label(&self, run_name: Option<&RunName>) -> RunLabel {
         let Self { number, id, checkpoint } = self;
-        format!("attempt-{number}-checkpoint-{checkpoint}-{id:016x}").parse().expect("the label is short and printable")
+        let suffix = run_name.map(|name| format!("@{name}")).unwrap_or_default();
+        let text = format!("attempt-{number}-checkpoint-{checkpoint}-{id:016x}{suffix}");
+        text.parse().expect("the label is short and printable")
     }
 
-    /// Returns the attempt whose label is `label`, if there is one.
-    pub fn parse_label(label: &RunLabel) -> Option<Self> {
-        let ["attempt", number, "checkpoint", checkpoint, id] = Vec::from_iter(label.as_str().split('-'))[..] else {
+    /// Returns the attempt whose label is `label`, if there is one, and its run name.
+    pub fn parse_label(label: &RunLabel) -> Option<(Self, Option<RunName>)> {
+        let (text, run_name) = match label.as_str().split_once('@') {
+            Some((text, name)) => (text, Some(name.parse().ok()?)),
+            None => (label.as_str(), None),
+        };
+        let ["attempt", number, "checkpoint", checkpoint, id] = Vec::from_iter(text.split('-'))[..] else {
             return None;
         };
         let (number, checkpoint, id) =
             (number.parse().ok()?, checkpoint.parse().ok()?, u64::from_str_radix(id, 16).ok()?);
-        Some(Self { number, id, checkpoint }).filter(|attempt| attempt.create_label() == *label)
+        let attempt = Self { number, id, checkpoint };
+        (attempt.create_label(run_name.as_ref()) == *label).then_some((attempt, run_name))
     }
 
     /// Returns the environment variables of the attempt's ranks, apart from the label.
@@ -158,6 +165,19 @@ impl History {
             let (writer, attempts) = self.late_writer.get_or_insert((new_writer, Vec::new()));
             writer.newest_checkpoint = writer.newest_checkpoint.max(newest_checkpoint);
             attempts.push(last_attempt);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_label_has_the_attempt_and_the_run_name() {
+        let attempt = Attempt { number: u64::MAX, id: u64::MAX, checkpoint: u64::MAX };
+        for run_name in [None, Some("m-".repeat(RunName::MAX_LENGTH / 2).parse().unwrap())] {
+            assert_eq!(Attempt::parse_label(&attempt.create_label(run_name.as_ref())), Some((attempt, run_name)));
         }
     }
 }

@@ -12,12 +12,16 @@ use crate::{ConfigError, Job};
 /// The variable that has the run name of a rank or a command.
 pub const RUN_VARIABLE: &str = "FARLINK_RUN";
 
-/// Selects one of the runs on a job's relays. It has the syntax of a site's name.
+/// Selects one of the runs on a job's relays. It has the syntax of a site's name, and at most
+/// [`MAX_LENGTH`](Self::MAX_LENGTH) bytes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct RunName(String);
 
 impl RunName {
+    /// The most bytes of a name, so that it fits into each label of `farlink launch`.
+    pub const MAX_LENGTH: usize = 50;
+
     /// Parses the environment `variable`, if it is set.
     pub fn read_variable(variable: &str) -> Result<Option<Self>, ConfigError> {
         let name = crate::parse_variable::<String>(variable)?.map(Self::try_from).transpose();
@@ -34,6 +38,12 @@ impl TryFrom<String> for RunName {
     type Error = ConfigError;
 
     fn try_from(name: String) -> Result<Self, ConfigError> {
+        if name.len() > Self::MAX_LENGTH {
+            let (length, limit) = (name.len(), Self::MAX_LENGTH);
+            return Err(ConfigError::new(format!(
+                "invalid name {name:?}: it has {length} bytes, and the limit is {limit}"
+            )));
+        }
         check_name(&name).map(|()| Self(name)).map_err(ConfigError::new)
     }
 }
@@ -118,7 +128,7 @@ mod tests {
 
     #[test]
     fn run_name_is_safe_in_paths_and_metrics() {
-        for name in ["", "../a", "a b", "a\"", "-a", &"a".repeat(64)] {
+        for name in ["", "../a", "a b", "a\"", "-a", &"a".repeat(51), &"é".repeat(26)] {
             assert!(name.parse::<RunName>().unwrap_err().message.contains("invalid name"), "{name:?}");
         }
     }

@@ -204,8 +204,23 @@ campaigns_of_an_ensemble_share_the_relays() {
   expect_outcome second-ocean 7 '"attempt":2'
   expect_outcome second-atmosphere 7 '"attempt":2'
   wait_for_output 'the run ended run="first" .*outcome="finished"' cat ocean-1.log
-  expect_status 2 env OMPI_FARLINK_LABEL=1 OMPI_FARLINK_RUN=first farlink exec --run third --site ocean -n 2 true
-  expect_output 'run differs from that of `farlink launch`'
+  local label=attempt-1-checkpoint-0-0123456789abcdef variable
+  for variable in {OMPI_,}FARLINK_LABEL=$label{,@first}; do
+    expect_status 2 env "$variable" farlink exec --run third --site ocean -n 2 true
+    expect_output 'run differs from that of `farlink launch`'
+  done
+}
+
+label_carries_the_run_name_and_its_loss_stops_every_site() {
+  mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
+  cp "$examples"/*.sh .
+  local model='./run_ranks farlink exec --config job.toml --site "$FARLINK_SITE" -- ./coupled_model "$FARLINK_SITE" 1 >&2'
+  local options=(--run member --list-checkpoints ./list_checkpoints.sh) environment='env -i PATH="$PATH" TMPDIR="$TMPDIR"'
+  start_launches "${options[@]}" -- sh -c "$environment FARLINK_LABEL=\$FARLINK_LABEL $model"
+  expect_outcomes 0 '"attempt":1,'
+  wait_for_output 'the run ended run="member" .*outcome="finished"' cat ocean-1.log
+  start_launches "${options[@]}" -- sh -c "$environment $model"
+  expect_outcomes 6 'no rank has had the label of attempt 2'
 }
 
 abort_ends_the_campaign() {

@@ -12,6 +12,7 @@ test_cases!(
     signal_reaches_every_rank_and_the_next_launch_resumes,
     each_rank_gets_each_signal_once,
     campaigns_of_an_ensemble_share_the_relays,
+    label_carries_the_run_name_and_its_loss_stops_every_site,
     abort_ends_the_campaign,
     killed_launch_ends_its_ranks_and_its_successor_continues,
     unreachable_node_neither_delays_nor_disturbs_the_next_attempt,

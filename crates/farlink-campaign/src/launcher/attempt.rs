@@ -22,6 +22,10 @@ pub(super) struct AttemptState {
     pub attempt: Attempt,
     start_time: Time,
     has_joined: bool,
+    /// Whether a `farlink exec` of any site has reported the attempt's label.
+    pub has_submission: bool,
+    /// Whether a run with neither a name nor a label has begun during this attempt of a named run.
+    has_unnamed_run: bool,
     /// The first declared failure of the run.
     run_failure: Option<Outcome>,
     /// The outcome if the command fails without a join, once ranks have asked for a run without the attempt's label.
@@ -44,6 +48,8 @@ impl AttemptState {
             attempt,
             start_time: now,
             has_joined: false,
+            has_submission: false,
+            has_unnamed_run: false,
             run_failure: None,
             label_failure: None,
             stop_request: None,
@@ -101,6 +107,25 @@ impl AttemptState {
             );
             self.label_failure = Some(Outcome::new(OutcomeKind::NoCheckpoint, message));
         }
+    }
+
+    /// Records a run with neither a name nor a label, which began at `start_time`. It cancels nothing, because it may be
+    /// unrelated to the campaign.
+    pub fn record_unnamed_run(&mut self, start_time: Time) {
+        self.has_unnamed_run |= start_time > self.start_time;
+    }
+
+    /// Returns the outcome of an ended command whose ranks have probably lost the label, and with it the run name.
+    fn find_lost_name_failure(&self) -> Option<Outcome> {
+        (self.has_unnamed_run && !self.has_submission && !self.has_joined).then(|| {
+            let message = format!(
+                "no rank has had the label of attempt {}, and ranks have joined with neither a run name nor a label, so \
+                 they may not have started from checkpoint {}. Pass {LABEL_VARIABLE} on to every `farlink exec`, and \
+                 remove what they have written",
+                self.attempt.number, self.attempt.checkpoint
+            );
+            Outcome::new(OutcomeKind::NoCheckpoint, message)
+        })
     }
 
     /// Returns whether ranks that began at `start_time` are newer than the attempt, and `label` is that of no attempt.
@@ -228,7 +253,8 @@ impl Launcher {
             }
         };
         let stop_request = state.stop_request.clone().or(state.has_deadline_signal.then(|| self.describe_deadline()));
-        Report { attempt_id: state.attempt.id, has_succeeded: failure.is_none(), fault: stop_request.or(failure) }
+        let fault = stop_request.or_else(|| state.find_lost_name_failure());
+        Report { attempt_id: state.attempt.id, has_succeeded: failure.is_none(), fault: fault.or(failure) }
     }
 
     /// Decides from the reports on `attempt` whether to stop, to restart or to wait.

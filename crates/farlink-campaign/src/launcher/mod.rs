@@ -180,16 +180,19 @@ impl Launcher {
             self.link_times.get_mut(*site).into_iter().for_each(|time| *time = Some(now));
         }
         let Phase::Attempting(state) = &mut self.phase else { return };
-        if let Some((_, run_log)) = view.run.as_ref().filter(|(label, _)| *label == state.attempt.create_label()) {
+        let attempt_label = state.attempt.create_label(self.settings.job.run_name.as_ref());
+        if let Some((_, run_log)) = view.run.as_ref().filter(|(label, _)| *label == attempt_label) {
             state.record_run_log(&self.settings.job, run_log);
             run_log.failures.iter().for_each(|failure| self.silent_ranks.insert_all(&find_silent_ranks(failure)));
         }
+        state.has_submission |= view.submission_labels.iter().any(|(_, label)| label.as_ref() == Some(&attempt_label));
         // An answer that has waited during a pause of this process makes an earlier run seem recent.
         if now - self.poll_time <= NOTICE_INTERVAL {
             view.run_labels.iter().for_each(|(age, label)| state.check_run_label(now - *age, label.as_ref()));
             for (age, label) in &view.submission_labels {
                 state.check_submission_label(now - *age, label.as_ref());
             }
+            view.unnamed_run_ages.iter().for_each(|age| state.record_unnamed_run(now - *age));
         }
     }
 
@@ -251,7 +254,8 @@ impl Launcher {
                 self.publication.insert((notice, self.status.clone(), now)).0.clone()
             }
         };
-        let ended_label = self.ended_attempt.map(|attempt| attempt.create_label());
+        let run_name = self.settings.job.run_name.as_ref();
+        let ended_label = self.ended_attempt.map(|attempt| attempt.create_label(run_name));
         let Phase::Attempting(state) = &self.phase else {
             return CampaignRequest { notice, label: None, signals: Vec::new(), ended_label };
         };
@@ -261,7 +265,7 @@ impl Launcher {
         let signals = numbers.map(|(site, number)| SignalRequest { id: DEADLINE_SIGNAL_ID, site, number });
         let is_due = self.status.is_running && self.is_deadline_near(now);
         let signals = if is_due { signals.collect() } else { Vec::new() };
-        CampaignRequest { notice, label: Some(state.attempt.create_label()), signals, ended_label }
+        CampaignRequest { notice, label: Some(state.attempt.create_label(run_name)), signals, ended_label }
     }
 
     /// Returns whether the ranks of all sites are running, so that requests may be less frequent.

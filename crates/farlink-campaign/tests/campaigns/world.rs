@@ -189,12 +189,12 @@ impl World {
     fn answer_request(&mut self, relay: usize, request: CampaignRequest) -> CampaignView {
         self.network.handle_notice(self.now, &mut self.random, relay, relay, &request.notice);
         let has_labels = self.sites.iter().any(|site| site.passes_label);
-        let find_label = |run: &Run| has_labels.then(|| run.attempt.create_label());
+        let find_label = |run: &Run| has_labels.then(|| run.attempt.create_label(None));
         let run_labels = self.runs.iter().map(|run| (self.now - run.start_time, find_label(run))).collect();
         let run = self.runs.iter_mut().find(|run| has_labels && find_label(run) == request.label).map(|run| {
             let new_signals = request.signals.iter().filter(|signal| !run.run_log.signals.contains(signal));
             run.run_log.signals.extend(Vec::from_iter(new_signals));
-            (run.attempt.create_label(), run.run_log.clone())
+            (run.attempt.create_label(None), run.run_log.clone())
         });
         let is_linked = |site: &usize| self.network.is_linked(self.now, *site, relay / RELAYS_PER_SITE);
         CampaignView {
@@ -202,6 +202,7 @@ impl World {
             linked_sites: (0..self.sites.len()).filter(is_linked).collect(),
             run,
             run_labels,
+            unnamed_run_ages: Vec::new(),
             submission_labels: Vec::new(),
             relay_time_left: None,
         }

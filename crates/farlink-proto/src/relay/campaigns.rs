@@ -7,6 +7,7 @@ use farlink_config::RunLabel;
 use super::RelayEngine;
 use crate::wire::campaign::{CampaignRequest, CampaignView, Notice};
 use crate::wire::hop::RouteMessage;
+use crate::wire::routed::RunKey;
 use crate::{Cause, Failure, RunLog, SignalRequest, Time};
 
 /// The most notices of one site. Each submission has its own, which stays for a reader that was paused.
@@ -59,6 +60,7 @@ impl RelayEngine {
             self.request_signals(run_id, &signals);
             Some((label, self.slot.membership.runs.get_run(run_id)?.run_log.clone()))
         });
+        let unnamed_run_ages = self.list_unnamed_run_ages(now);
         let linked = self.links.iter().filter(|link| link.iter_heard_peers().next().is_some());
         let submissions =
             self.slot.membership.launches.list_reports(now).into_iter().filter_map(|report| report.latest);
@@ -67,6 +69,7 @@ impl RelayEngine {
             linked_sites: linked.map(|link| link.get_site()).collect(),
             run,
             run_labels: self.list_run_labels(now),
+            unnamed_run_ages,
             submission_labels: submissions.map(|submission| (submission.age, submission.label)).collect(),
             relay_time_left: self.end_time.map(|time| time - now),
         }
@@ -78,6 +81,14 @@ impl RelayEngine {
         let heard = runs.iter_runs().filter(|(_, run)| !run.totals.is_empty());
         let find_age = |run_id| runs.find_run_time(&self.context, Some(run_id), now);
         heard.filter_map(|(run_id, run)| Some((find_age(run_id)?, run.label.clone()))).collect()
+    }
+
+    fn list_unnamed_run_ages(&mut self, now: Time) -> Vec<Duration> {
+        if self.slot.key == RunKey::UNNAMED {
+            return Vec::new();
+        }
+        let run_labels = self.with_slot(RunKey::UNNAMED, |engine| engine.list_run_labels(now)).unwrap_or_default();
+        run_labels.into_iter().filter(|(_, label)| label.is_none()).map(|(age, _)| age).collect()
     }
 
     /// Returns the latest run with `label`. A script may start several in one attempt.

@@ -44,6 +44,8 @@ pub struct CampaignView {
     pub run: Option<(RunLabel, RunLog)>,
     /// The age and the label of each run of which the relay has had a rank.
     pub run_labels: Vec<(Duration, Option<RunLabel>)>,
+    /// For a request with a run name: the age of each run that has neither a name nor a label.
+    pub unnamed_run_ages: Vec<Duration>,
     /// The age and the label of the latest submissions that no run has followed.
     pub submission_labels: Vec<(Duration, Option<RunLabel>)>,
     /// The time until the relay's own batch job ends, if the relay knows it.

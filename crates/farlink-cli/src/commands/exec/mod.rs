@@ -40,7 +40,7 @@ use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
 use self::supervisor::Supervisor;
 use super::attempt_lock::acquire_attempt_lock;
-use super::run_name::{RunArgument, find_launch_run};
+use super::run_name::RunArgument;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -99,17 +99,16 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
     let (start_time, supervisor_id) = (farlink_net::read_clock(), rand::random());
     // The path is absolute because the program may change its directory before it joins.
     let config = path::absolute(&arguments.config)?;
-    let job = arguments.run.load_job(&config)?;
+    let label_text = arguments.label.or_else(|| env::var_os(FORWARDED_LABEL_VARIABLE));
+    let job = apply_attempt_run(arguments.run.load_job(&config)?, label_text.as_deref())?;
     let secret = Secret::load(&job.secret_file)?;
     let site = job.require_site(&arguments.site).map_err(|error| error.with_path(&config))?;
     let reporter = &ExitReporter::new(&job, &secret, site);
     let mut identity = LaunchIdentity { supervisor_id, submission: None, label: None, start_time };
-    let label_text = arguments.label.or_else(|| env::var_os(FORWARDED_LABEL_VARIABLE));
     let label = label_text.as_deref().map(RunLabel::parse_argument).transpose();
     let launch = label.and_then(|label| {
         identity.label = label;
         check_attempt_label(label_text.as_deref())?;
-        check_attempt_run(&job)?;
         launcher::plan_launch(&job.sites[site], arguments.rank_count)
     });
     let launch = launch.inspect_err(|error| {
@@ -137,7 +136,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
 
     let mut outcome = LaunchOutcome::new(&library_path, supervisor_id, job.sites[site].ranks.start)?;
     let (mut join_markers, mut lock_files) = (BTreeMap::new(), Vec::new());
-    let attempt = identity.label.as_ref().and_then(Attempt::parse_label);
+    let attempt = identity.label.as_ref().and_then(Attempt::parse_label).map(|(attempt, _)| attempt);
     let attempt_lock = attempt.map(|attempt| acquire_attempt_lock(&job.secret_file, site, attempt)).transpose();
     let attempt_lock = attempt_lock.with_context(|| {
         format!("cannot lock {:?} for `farlink launch`; move secret_file to a file system with locks", job.secret_file)
@@ -267,12 +266,18 @@ fn check_attempt_label(label: Option<&OsStr>) -> Result<(), ConfigError> {
     }
 }
 
-/// Refuses a run name other than that of `farlink launch`, which would neither see nor signal these ranks.
-fn check_attempt_run(job: &Job) -> Result<(), ConfigError> {
-    if env::var_os(FORWARDED_LABEL_VARIABLE).is_some() && job.run_name != find_launch_run()? {
-        return Err(ConfigError::new("--run differs from that of `farlink launch`; give both commands the same name"));
+/// Gives `job` the run name in the label of `farlink launch`, if there is such a label. It refuses another name, because
+/// that launch would neither see nor signal these ranks.
+fn apply_attempt_run(job: Job, label: Option<&OsStr>) -> Result<Job, ConfigError> {
+    let forwarded_label = env::var_os(FORWARDED_LABEL_VARIABLE);
+    let label = forwarded_label.as_deref().or(label).and_then(|text| RunLabel::parse_argument(text).ok());
+    let Some((_, run_name)) = label.as_ref().and_then(Attempt::parse_label) else { return Ok(job) };
+    match job.run_name.as_ref().filter(|name| Some(*name) != run_name.as_ref()) {
+        Some(name) => {
+            Err(ConfigError::new(format!("--run differs from that of `farlink launch`; omit `--run {name}`")))
+        }
+        None => Ok(Job { run_name, ..job }),
     }
-    Ok(())
 }
 
 /// Returns the limits that can end a program with `signal`.

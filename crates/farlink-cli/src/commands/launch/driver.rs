@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use farlink_campaign::{Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Outcome, Settings};
-use farlink_config::{Job, LABEL_VARIABLE, Secret};
+use farlink_config::{Job, LABEL_VARIABLE, RUN_VARIABLE, Secret};
 use farlink_net::read_clock;
 use farlink_proto::{RankSet, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -22,7 +22,6 @@ use super::relays::RelayClients;
 use super::summary::AttemptSummary;
 use crate::commands::attempt_lock::is_attempt_locked;
 use crate::commands::operator::escape_controls;
-use crate::commands::run_name::export_launch_run;
 
 /// The longest delay until the exit of a child or a signal is noticed.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -174,10 +173,10 @@ impl<'a> Driver<'a> {
     fn create_command(&self, program: impl AsRef<OsStr>, attempt: Option<Attempt>) -> Command {
         let mut command = Command::new(program);
         command.env("FARLINK_CONFIG", &self.arguments.config).env("FARLINK_SITE", &self.arguments.site);
-        export_launch_run(&mut command, &self.job);
+        command.envs(self.job.run_name.as_ref().map(|name| (RUN_VARIABLE, name.as_str())));
         if let Some(attempt) = attempt {
             command.envs(attempt.list_variables());
-            let label = attempt.create_label();
+            let label = attempt.create_label(self.job.run_name.as_ref());
             command.envs([LABEL_VARIABLE, FORWARDED_LABEL_VARIABLE].map(|name| (name, label.as_str())));
         }
         command
@@ -233,7 +232,7 @@ impl<'a> Driver<'a> {
                 "a rank of an earlier attempt may still write a checkpoint, so no restart will use the first new one"
             );
         }
-        self.attempts.push(attempt.into());
+        self.attempts.push(AttemptSummary::new(&self.job, attempt));
         self.nodes.request_query();
         let (program, program_arguments) = self.arguments.command.split_first().expect("the command is required");
         let site_ranks = &self.job.sites[self.site].ranks;

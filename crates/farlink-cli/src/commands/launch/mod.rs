@@ -37,7 +37,7 @@ Examples:
 
 Run it once for each site. Before each attempt, the sites agree on the greatest checkpoint that all have from one
 attempt. The command gets FARLINK_CHECKPOINT, FARLINK_ATTEMPT and FARLINK_LABEL; the label must reach every rank.
-With --run it also gets FARLINK_RUN; if the launcher drops that, give `farlink exec` the same --run.
+With --run it also gets FARLINK_RUN, and the label includes the name.
 
 Exit status:
    0  finished at every site              6  no common checkpoint, a failed listing, or no label

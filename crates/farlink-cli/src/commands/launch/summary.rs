@@ -30,9 +30,9 @@ pub struct AttemptSummary {
     pub failure: Option<String>,
 }
 
-impl From<Attempt> for AttemptSummary {
-    fn from(attempt: Attempt) -> Self {
-        let label = attempt.create_label().as_str().to_owned();
+impl AttemptSummary {
+    pub fn new(job: &Job, attempt: Attempt) -> Self {
+        let label = attempt.create_label(job.run_name.as_ref()).as_str().to_owned();
         Self { attempt: attempt.number, checkpoint: attempt.checkpoint, label, failure: None }
     }
 }
