@@ -428,3 +428,23 @@ fn pause_of_a_connecting_leader_does_not_postpone_an_earlier_failed_start() {
         deployment.assert_run(submissions.each_ref());
     }
 }
+
+/// A leader that was paused reads one relay's connection first, so the last status of the other still has the rank.
+#[test]
+fn leader_with_an_outdated_status_proposes_no_rank_whose_exit_is_reported() {
+    for label in [None, Some("1")] {
+        let mut deployment = Deployment::new();
+        let failed = deployment.start_site(OCEAN, label);
+        deployment.cluster.run_for(Duration::from_secs(1));
+        deployment.cluster.is_dropped = |source, destination, _| (source, destination) == (FIRST_RELAY + 1, 0);
+        deployment.cluster.kill_engine(1);
+        deployment.cluster.run_for(Duration::from_millis(10));
+        let status = "exit status: 1".to_owned();
+        deployment.send_report(OCEAN, OperatorRequest::ReportExit { rank: 1, supervisor: 1, status });
+        let atmosphere = deployment.start_site(ATMOSPHERE, label);
+        assert_eq!(deployment.collect_results(&atmosphere), []);
+        assert_eq!(deployment.collect_results(&failed), []);
+        let ocean = deployment.start_site(OCEAN, label);
+        deployment.assert_run([&ocean, &atmosphere]);
+    }
+}

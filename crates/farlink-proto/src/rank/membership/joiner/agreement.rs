@@ -266,12 +266,19 @@ impl Agreement {
         Some(Withdrawal::new(rejection, recipients))
     }
 
+    /// Returns whether a relay has reported the exit of a member, which an outdated status of another may call reachable.
+    fn has_exited_member(&self) -> bool {
+        let find_incarnation = |rank| self.members.get(rank).map(|member| member.incarnation);
+        self.exits.iter().any(|(rank, (incarnation, _))| find_incarnation(rank) == Some(*incarnation))
+    }
+
     fn advance_agreement(&mut self, now: Time, reachable: &RankSet, output: &mut JoinOutput) -> Option<JoinOutcome> {
         self.members.insert(self.identity.rank, Member { request_time: now, ..self.own.clone() });
         let ranks = &self.identity.get_own_site().ranks;
         if self.members.len() < ranks.len()
             || !reachable.contains_all(&ranks.clone().into())
             || self.members.values().any(|member| now - member.request_time > self.get_request_lifetime())
+            || self.has_exited_member()
         {
             return None;
         }
