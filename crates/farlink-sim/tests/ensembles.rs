@@ -68,30 +68,44 @@ fn runs_share_the_link_equally_whatever_their_rank_counts() {
     });
 }
 
+/// Returns the milliseconds of 40 round trips of one run, while `flood_count` others send 64,000 short messages over `link`.
+fn measure_round_trips(seed: u64, link: &str, flood_count: u32) -> u64 {
+    let format_flood = |index| {
+        let count = 2000 / flood_count;
+        format!(
+            ", {{ name = 'flood-{index}', ranks = [16, 16], start = '4s', messages = {count}, length = 128, window = 256 }}"
+        )
+    };
+    let text = format!(
+        r#"link = {link}
+        operations = {{ messages = 0 }}
+        neighbor = [{{ name = "quiet", ranks = [1, 1], start = "4500ms", messages = 40, length = 8, window = 1 }}{}]"#,
+        String::from_iter((0..flood_count).map(format_flood))
+    );
+    let report = simulate_text(seed, &text);
+    assert_isolation(&report);
+    get_count(&report, "quiet", "last_receive_milliseconds") - 4500
+}
+
 /// Each flooding run sizes its windows for the whole link, so twelve of them fill the control lane's queue.
 #[test]
 fn floods_of_short_messages_hardly_delay_the_round_trips_of_another_run() {
-    let measure_duration = |seed, flood_count: u32| {
-        let format_flood = |index| {
-            let count = 2000 / flood_count;
-            format!(
-                ", {{ name = 'flood-{index}', ranks = [16, 16], start = '4s', messages = {count}, length = 128, window = 256 }}"
-            )
-        };
-        let text = format!(
-            r#"link = {{ rate = "100 Mbps", max_rate = "10 Mbps" }}
-            operations = {{ messages = 0 }}
-            neighbor = [{{ name = "quiet", ranks = [1, 1], start = "4500ms", messages = 40, length = 8, window = 1 }}{}]"#,
-            String::from_iter((0..flood_count).map(format_flood))
-        );
-        let report = simulate_text(seed, &text);
-        assert_isolation(&report);
-        get_count(&report, "quiet", "last_receive_milliseconds") - 4500
-    };
+    let link = r#"{ rate = "100 Mbps", max_rate = "10 Mbps" }"#;
     run_seeds(2, |seed| {
-        let durations = [0, 1, 12].map(|flood_count| measure_duration(seed, flood_count));
+        let durations = [0, 1, 12].map(|flood_count| measure_round_trips(seed, link, flood_count));
         assert!(durations[1] < durations[0] * 5 / 4 && durations[2] < durations[0] * 2, "{durations:?}");
     });
+}
+
+/// Correct: less than a quarter longer, as in the previous test, where only `max_rate` is 10 Mbps.
+#[test]
+fn known_issue_flood_of_one_run_delays_the_round_trips_of_another_at_10_mbps() {
+    let has_delay = |seed| {
+        let durations = [0, 1].map(|flood_count| measure_round_trips(seed, r#"{ rate = "10 Mbps" }"#, flood_count));
+        println!("seed {seed}: {durations:?} ms");
+        durations[1] > durations[0] * 3 / 2
+    };
+    assert!((0..8).any(has_delay), "no seed has round trips that take half as long again");
 }
 
 /// The paused receivers of three runs are sent far more than the relays' memory, whose bound the checker verifies.
