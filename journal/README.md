@@ -213,6 +213,7 @@ Bugs:
 - [`status` said `FAILED` for a running job beside a mistyped `exec`](bug-failed-start-beside-a-run.md)
 - [`status` lost a failed start beside the survivors of a failed run](bug-failed-start-beside-survivors.md)
 - [A job that has died silently hides the next failed start](bug-failed-start-hidden-by-a-silent-run.md)
+- [A paused first rank failed a site that started after a failed start](bug-paused-leader-fails-a-later-site.md)
 - [A submission with a dead rank replaced a healthy one](bug-incomplete-submission-replaces-healthy.md)
 - [A first join was said to wait for an earlier run](bug-join-blames-an-earlier-run.md)
 - [A job that was killed during a pause blocked the next run](bug-killed-run-blocks-next.md)

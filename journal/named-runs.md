@@ -56,3 +56,12 @@ and in 10 of 400 after it. But it showed that no comparison could tell the chang
 new fields are suffixes that are absent by default. Six seeds of `relay-kill` then had the same duration and the same wide-area byte counts as before, and both tests passed unchanged.
 
 Without a name, the relays' engines ran 2.8% more instructions in a simulation of 8,000 messages of up to 16 KiB (Callgrind, test profile, 266 and 273 million).
+
+## The name in the label of an attempt
+
+A launcher that passed on only `FARLINK_LABEL` made the ranks join the run without a name, and `launch --run` reported success for a run that it never saw.
+The label now ends in `@NAME`, from which `exec` takes the name; that replaced `OMPI_FARLINK_RUN`. A hash of the name would have kept names of 63
+characters, but could only have refused those ranks. The name has at most 50 bytes instead, so that the longest label has 128.
+
+If the label is lost too, only the relays know of the ranks. Another user's run looks the same, so `launch` cancels nothing. It stops after the
+command's exit, if no `exec` has reported the attempt's label, and a run with neither a name nor a label has begun meanwhile.
