@@ -30,6 +30,11 @@ fn long_native_non_blocking_collective_is_no_deadlock() {
     expect_complete_transfer("collective");
 }
 
+#[test]
+fn long_signal_handler_without_a_wrapper_is_no_deadlock() {
+    create_fixture().expect_success(SCENARIO_HEAD, &["unwrapped-handler"]);
+}
+
 #[track_caller]
 fn expect_failure(mode: &str, expected_line: &str, is_deadlock_expected: bool) {
     let scenario_head = format!("expect = 'fails'\n{SCENARIO_HEAD}\n{}", crate::SMALL_BUDGETS);

@@ -12,6 +12,7 @@ use farlink_proto::Time;
 use farlink_runtime::calls::{CallArguments, CommunicatorId, Function, Peer, Tag, ThreadRecord, WaitTarget};
 
 use super::collective_log::{self, CollectiveId};
+use super::signal_handlers::has_unwrapped_handler;
 use super::transfer_time;
 use crate::abi::{Comm, Op, Slot, get_abi};
 use crate::objects::communicator::inspect_communicator;
@@ -226,7 +227,7 @@ pub fn describe_wait(arguments: CallArguments) -> WaitTarget {
         peer,
         tag: has_peer.then(|| if tag as i32 == abi.any_tag { Tag::Any } else { Tag::Value(tag.into()) }),
         collective: find_collective(arguments).map(|id| id.group.describe_group()),
-        may_work: bits & MAY_WORK_BIT != 0 || HAS_OTHER_WORK.load(Relaxed),
+        may_work: bits & MAY_WORK_BIT != 0 || HAS_OTHER_WORK.load(Relaxed) || has_unwrapped_handler(),
         max_transfer_time: transfer_time::get_max_transfer_time(),
     }
 }

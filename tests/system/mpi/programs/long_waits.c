@@ -15,6 +15,11 @@ static void interrupt_write(void) {
     if (delays_write) delays_write = 0, fputs("the transfer is in progress\n", stderr), sleep(WAIT_SECONDS);
 }
 
+/* This name of the C library bypasses the preloaded library, as a plugin with RTLD_DEEPBIND does. */
+extern int __sigaction(int, const struct sigaction *, struct sigaction *);
+
+static void work_on_signal(int signal_number) { write_checkpoint(), sleep(WAIT_SECONDS); }
+
 static void report_wait(int signal_number) {
     static const char line[] = "the wait has outlasted deadlock_timeout\n";
     _exit(write(STDOUT_FILENO, line, sizeof line - 1) < 0 ? 1 : signal_number);
@@ -40,6 +45,12 @@ int main(int argument_count, char **arguments) {
         for (;;) alarm(WAIT_SECONDS), MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
     } else if (rank == 1 && IS_MODE("envelopes")) {
         MPI_Recv(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    } else if (rank == 0 && IS_MODE("unwrapped-handler")) {
+        __sigaction(SIGALRM, &(struct sigaction){.sa_handler = work_on_signal}, NULL), alarm(1);
+        MPI_Recv(NULL, 0, MPI_INT, 1, 0, site, MPI_STATUS_IGNORE);
+    } else if (rank == 1 && IS_MODE("unwrapped-handler")) {
+        while (access("checkpoint-0", F_OK) != 0) usleep(10000);
+        MPI_Ssend(NULL, 0, MPI_INT, 0, 0, site);
     } else if (rank < 2) {
         delays_write = rank == 0;
         if (IS_MODE("short-message") || IS_MODE("message")) {
