@@ -189,3 +189,87 @@ blocked backlog in a sliding period, and its first exchange often lost 1.5 s. Co
 | `small-fields`: with derived types, probes and wildcards | 1.09–1.28 | 1.67–1.74 | 1,210–2,075 | 4.3–5.4 | 1.1–1.2 |
 | `one-message`: 4.5 GB each way | 1.06–1.10 | 1.45–1.50 | 41–47 | 1.8–2.0 | 1.1–1.2 |
 | `rust`: the Rust API, 480 + 480 ranks | 1.03–1.04 | 1.06–1.62 | 196–219 | | |
+
+## Commits db813c6 to c3aae9e
+
+Real processes ran on one idle 32-core AMD EPYC virtual machine, over the emulated link: 10 Gbps, 45 ms round trip, MTU 9000, two
+relays a site, default settings, and 3 GB each way. The link floor is 2.447 s. Unless a row says otherwise, an
+[MPI program](../docs/benchmark.md#the-mpi-program) with 48 + 48 ranks ran under Open MPI 4.1.4, polled every 0.25 ms and sent incompressible
+data. Every byte was verified. The testbed ran as root, which [raises the priority](../docs/testbed.md#privileges) of the emulator and the relays.
+
+```sh
+scripts/measure-performance target/release/farlink --fields DIRECTORY    # names select cases; --executable runs another version
+```
+
+Each range is of three runs. Rows marked ³ have six exchanges a run, at commit `e134436`; the others are of `db813c6`. The earlier commits and Open MPI ran on another machine of that kind, with the same emulator
+and program, [alternating](earlier-measurements.md#commit-47f47b0) with `47f47b0`. Rows marked ¹ are one run. Rows marked ² and the
+`faults` run are of `47f47b0`, whose first exchange often lost 1.5 s.
+Times are multiples of the floor. CPU is in seconds for each GB; that of the ranks includes their idle polls.
+
+| Case | Mean of later exchanges | First exchange | Control p99 (ms) | Rank CPU | Relay CPU |
+| --- | --- | --- | --- | --- | --- |
+| `test`: polls with `MPI_Test` and `MPI_Iprobe` ³ | 1.02–1.04 | 1.02–1.11 | 37–47 | 2.5–2.6 | 1.1–1.3 |
+| … at `1e04c37` | 1.22–1.24 | 1.23–1.26 | 83–97 | 2.9–3.0 | 2.5 |
+| … at `0572384` | 1.24–1.31 | 1.26–1.37 | 86–103 | 3.0–3.2 | |
+| … `open-mpi`: plain Open MPI ¹ | 1.90 | 1.86 | 3,813 | | |
+| … `16-cores` | 1.12–1.21 | 1.15–1.25 | 96–120 | 1.5–1.6 | 0.8 |
+| … `fresh-buffers` ¹ ² | 1.02 | 1.06 | 54 | 2.5 | 1.1 |
+| … `loss`: 0.1% ¹ ² | 1.10 | 1.72 | 158 | 2.6 | 1.3 |
+| `waitall`: blocks in `MPI_Waitall` ² | 1.01 | 1.13–1.63 | 42–186 | 1.8–2.1 | 1.1–1.2 |
+| `fortran-mpich` ¹ ² | 1.47 | 1.64 | 31 | 2.8 | 1.8 |
+| `480-waitall`: 480 + 480 ranks ³ | 1.01–1.02 | 1.02 | 115–127 | 2.2–2.3 | 1.2–1.3 |
+| `480-test`: they poll every 5 ms | 1.03–1.04 | 1.05–1.06 | 40–42 | 3.0 | 1.2 |
+| `fields`: model output ³ | 0.71–0.82 | 0.87–1.00 | 76–98 | 3.0–3.2 | 1.1–1.2 |
+| … at `1e04c37` | 1.01–1.17 | 1.22–1.47 | 134–421 | 3.5–4.3 | 2.6–2.8 |
+| … `open-mpi-fields`: plain Open MPI | 1.87–1.90 | 1.93–2.07 | 3,829–3,903 | | |
+| `small-fields`: with derived types, probes and wildcards | 1.12–1.14 | 1.20–1.52 | 2,371–3,221 | 4.4–4.9 | 1.1 |
+| … at `1e04c37` ¹ | 1.45 | 1.57 | 2,201 | 5.4 | 2.4 |
+| `one-message`: 4.5 GB each way | 1.04–1.10 | 1.04–1.10 | 35–40 | 1.8–1.9 | 1.0–1.2 |
+| … at `1e04c37` | 1.29–1.58 | 1.31–1.60 | 44–47 | 2.5–2.9 | 2.5–2.7 |
+| `rust`: the Rust API, 480 + 480 ranks | 1.03–1.04 | 1.02–1.03 | 217–275 | | |
+
+In one run of `faults`, the exchanges with a relay pause, a gateway loss, a drain or no fault took 1.03 to 1.16. The first, with a relay kill,
+took 1.68, and the one with a cut of 1 s took 1.67.
+
+With `--ranks 480 --wait waitall --faults kill,gateway-loss,drain,cut` ³, the exchange with the relay kill took 1.06–1.22, with the gateway loss
+1.08–1.15, with the drain 1.04–1.08, and with a cut as long as the floor 2.24–2.28.
+
+### What limits these runs
+
+| Case | Limit |
+| --- | --- |
+| `16-cores` | Processors. The emulator alone needs 1.7–2.3 CPU-seconds for each GB, or 4 to 6 cores |
+| `480-waitall` | The control p99 includes sends that began 40–51 ms late. The likely cause: one rank announces each start to 480 others 245 ms ahead, and that takes [about nine round trips](../docs/scale.md#small-messages-between-many-pairs) |
+| `fields` | Processors: all 32 cores were busy, 6 with the polling threads and 5 with the emulator |
+| `fortran-mpich` | [The scheduler favors MPICH's ranks](../docs/benchmark.md#the-mpi-program) over relays on the same machine. With the relays' group raised, an earlier run took 1.01 |
+| `small-fields` | In one traced run, most of a control message's delay passed before its send, while the rank was still posting fields |
+| `rust` | The control p99 was 35–39 ms at `1e04c37`. The cause of the increase is unknown; the last exchange is also the slowest |
+| Plain Open MPI | The emulator delivered 36–44% of its packets late, so these runs overstate its time. In all other runs at most 1.9% were late |
+
+### Fast links
+
+These [cases](../docs/benchmark.md#named-cases) ran on the [delay line](../docs/testbed.md#the-delay-line), with relays and ranks as ordinary users, 24 + 24 ranks, BBR and default
+settings. Each range is of three runs at commit `638c7de`, on the same kind of machine.
+
+```sh
+farlink bench --case kilometer --exchanges 3 --mode mpi,tcp,open-mpi --tcp-links 4    # also 25-gbps and 40-gbps
+```
+
+| Case | Each later exchange | First exchange | Control p99 (ms) | Rank CPU | CPU of each relay | Emulator CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| `25-gbps`: 7.5 GB each way | 1.27–1.39 | 1.27–1.46 | 40–47 | 1.53–1.58 | 0.74–0.79 | 0.32–0.34 |
+| … bare TCP | 1.01 | 1.10 | 31 | | | 0.18–0.19 |
+| … plain Open MPI | 2.80–5.51 | 2.77–2.84 | 4,549–4,862 | | | 0.23–0.25 |
+| `40-gbps`: 12 GB each way | 2.01–2.22 | 2.05–2.13 | 44–46 | 1.50–1.55 | 0.72–0.76 | 0.35–0.36 |
+| … bare TCP | 1.01–1.02 | 1.10–1.11 | 30–31 | | | 0.17–0.19 |
+| … plain Open MPI | 3.47–3.92 | 3.47–3.71 | 6,624–7,052 | | | 0.22–0.24 |
+| `kilometer`: 100 Gbps, 30 GB out and 13 GB back | 3.66–4.30 | 3.65–3.90 | 654–893 | Sender 1.81–1.93, receiver 1.42–1.50 | 0.69–0.82 | 0.64–0.72 |
+| … bare TCP | 1.02–1.12 | 1.11–1.12 | 33–51 | | | 0.23–0.24 |
+| … plain Open MPI | 6.87–7.26 | 6.89–7.22 | 5,917–6,681 | | | 0.35–0.39 |
+
+Those rows precede the present rate controller and data path. At commit `c3aae9e`, on a machine without AVX-512, the later exchanges of `25-gbps` took 1.09–1.35, and
+those of `kilometer` 3.81–6.27, with 1.5–1.7 CPU-seconds for each GB at each relay. Other tenants starved that machine in two of the three runs. Alternating with it, the earlier
+data path took 1.38–1.69 and 3.82–5.72, with 0.8–0.9 at each relay of `kilometer`.
+
+Bare TCP at 100 Gbps takes 1.02–1.03, except in the exchange that [BBR pauses](delay-line.md#what-remains-between-bare-tcp-and-the-floor) to measure the round trip.
+With plain Open MPI, 1.3–2.9% of the packets were late, so the machine limited those runs; in the others at most 0.6% were.

@@ -79,6 +79,11 @@ on a core that it shares with several bulk threads.
 relay and 0.29 at the receiver, and are now half of the total. A quarter of the sender's is the kernel clearing each page that it allocates (`init_on_alloc`). Most of the
 remainder is the kernel's work for each packet of the emulated LAN and link, part of which a network card would do.
 
+On an idle EPYC (Zen 3), alternating with `cc639cc`, commit `7f05122` took `kilometer` from 4.35–6.03 to 2.90–3.08 times the floor, and the relays from 1.2–1.6 to 0.6–1.0 s/GB.
+That includes the new test for doubling the streams, and was not separated from it. **The control p99 rose from 318–612 to 816–913 ms**, probably because bulk threads now fill the cores while the ranks post.
+Its ranks take 1.3 to 1.4 s/GB, twice the Xeon's. That machine was not profiled, but one cause is known: without AVX-512, AWS-LC 0.48 has no code for VAES. On the Xeon with
+AVX-512 masked, its AES-GCM took 0.20 to 0.23 s/GB instead of 0.08. `ring` 0.17.14, which has VAES code for AVX2, took 0.13. It encrypts only in place, and was not tried in the product.
+
 Not built: `vmsplice` at the sender would save its copy, but a buffer would then be in use until the receiver's acknowledgment, and encrypting into such cold memory costs half the gain.
 
 With `shared` attachment the sender took 1.18 instead of 0.63, and the exchange 1.6 times as long. The forwarder adds a copy, the clearing of its pages, and a Unix socket
