@@ -72,3 +72,9 @@ The sampling thread's processor time, from `/proc/PID/task/TID/schedstat`, in on
 | Blocked in a barrier | 0.072% | 0.038% |
 
 A rank's report follows every other heartbeat, in the same write. The cost within each call is in [the entry on the tracker](checkpoint-timeout.md).
+
+## A report that held heartbeats
+
+With `shared` attachment, `status` called a healthy job `STALLED` in 19 of 72 calls, and took 3 s for each of them. A forwarder holds a rank's heartbeat while the previous one
+has no answer, and it took every frame without a route for a heartbeat. No relay answers an activity report, so the next heartbeat waited for a status that the relay sent by itself.
+Reports of stalls had the same fault, but are rare. The forwarder now holds only heartbeats. The simulated families had no violation, so a test on real processes found this.

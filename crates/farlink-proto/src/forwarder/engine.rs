@@ -10,7 +10,7 @@ use super::{ChannelMessage, SHARED_MARKER, decode_channel_message, encode_channe
 use crate::connection::{ConnectionTable, Dialer, SilenceTimeouts};
 use crate::load::{LONG_ANSWER_TIMEOUT, compute_batch_delay, compute_load_allowance, is_recovery_urgent};
 use crate::wire::handshake::{Client, Hello};
-use crate::wire::hop::is_pushed_status;
+use crate::wire::hop::{is_heartbeat, is_pushed_status};
 use crate::{Action, CloseReason, ConnectError, ConnectionId, Engine, Frame, Lane, Network, Time};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -21,7 +21,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Heartbeats on a trunk with more channels than this wait to share a write, which saves the relay most of its reads.
 const MAX_UNBATCHED_CHANNEL_COUNT: usize = 16;
 const BATCH_DURATION: Duration = Duration::from_millis(20);
-/// Routed control frames are dropped beyond these unwritten bytes. Grants and confirmations bound the bulk frames.
+/// Control frames other than heartbeats are dropped beyond these unwritten bytes. Grants and confirmations bound the bulk frames.
 const RANK_QUEUE_LIMIT: u64 = 1 << 20;
 const TRUNK_QUEUE_LIMIT: u64 = 16 << 20;
 
@@ -180,6 +180,7 @@ impl ForwarderEngine {
         let trunk = &mut self.trunks[index];
         let Some(connection) = trunk.dialer.established else { return };
         frame.hop_sequence = channel.0;
+        let channel_count = trunk.channels.len();
         if trunk.lane == Lane::Bulk {
             self.table.send_frame(connection, frame);
         } else if frame.is_routed {
@@ -187,11 +188,15 @@ impl ForwarderEngine {
             let time = if may_wait { trunk.next_acknowledgment_time } else { now };
             self.add_to_batch(now, index, frame, time);
         } else if let Some(state) = trunk.channels.get_mut(&channel) {
+            let time = if channel_count > MAX_UNBATCHED_CHANNEL_COUNT { now + BATCH_DURATION } else { now };
+            // The relay answers no report, so one that counted as a request would hold the channel's next heartbeat.
+            if !is_heartbeat(&frame) {
+                return self.add_to_batch(now, index, frame, time);
+            }
             if !trunk.waiting_channels.insert(channel) {
                 return state.held_heartbeat = Some(frame);
             }
             trunk.dialer.silence.record_request(now);
-            let time = if trunk.channels.len() > MAX_UNBATCHED_CHANNEL_COUNT { now + BATCH_DURATION } else { now };
             self.add_to_batch(now, index, frame, time);
             self.schedule_notices(now);
         }
@@ -213,7 +218,7 @@ impl ForwarderEngine {
         let Some(connection) = trunk.dialer.established.filter(|_| !trunk.batch.is_empty()) else { return };
         (trunk.flush_time, trunk.next_acknowledgment_time) = (None, now + self.batch_delay);
         for frame in trunk.batch.drain(..) {
-            let limit = if frame.is_routed { TRUNK_QUEUE_LIMIT } else { u64::MAX };
+            let limit = if is_heartbeat(&frame) { u64::MAX } else { TRUNK_QUEUE_LIMIT };
             self.table.try_send_frame(connection, frame, limit);
         }
     }
@@ -379,7 +384,7 @@ impl Engine for ForwarderEngine {
             let trunk = &self.trunks[index];
             // A heartbeat in the batch has not waited for the relay yet.
             let is_batched =
-                |id: ConnectionId| trunk.batch.iter().any(|frame| !frame.is_routed && frame.hop_sequence == id.0);
+                |id: ConnectionId| trunk.batch.iter().any(|frame| frame.hop_sequence == id.0 && is_heartbeat(frame));
             let channels = trunk.waiting_channels.iter().filter(|_| is_notice_due && trunk.lane == Lane::Control);
             let waiting: Vec<_> = channels.map(|id| (*id, is_batched(*id))).collect();
             for (connection, is_batched) in waiting {

@@ -10,6 +10,7 @@ use farlink_config::Job;
 use super::{ChannelMessage, Demultiplexer, ForwarderEngine, encode_channel_message};
 use crate::load::compute_batch_delay;
 use crate::wire::handshake::{Client, RankIdentity, encode_hello};
+use crate::wire::hop::{RankMessage, encode_hop_message};
 use crate::wire::routed::{Body, Route, Transfer, encode_routed_frame};
 use crate::{
     Action, ConnectionId, Engine, Frame, Lane, Network, OperatorRequest, RelayEngine, Time, encode_operator_request,
@@ -120,6 +121,29 @@ fn relay_of_a_large_site_holds_acknowledgments_beyond_a_burst_until_a_message_or
     assert_eq!([fixture.pass_relay(Some(1)), fixture.pass_relay(None)], [101 - written_count, 0]);
     fixture.relay.handle_timeout(START_TIME + compute_batch_delay(&fixture.job, 0));
     assert_eq!(take_write(&mut fixture.relay, fixture.trunk[1]).iter().filter(|frame| frame.is_routed).count(), 1);
+}
+
+#[test]
+fn only_an_unanswered_heartbeat_holds_the_next_one() {
+    let Fixture { mut forwarder, channel, trunk, .. } = Fixture::new(4);
+    let answer = Frame { hop_sequence: channel.0, ..Frame::encode_message(false, &"the answer to the hello") };
+    forwarder.handle_input(START_TIME, trunk[0], 0, vec![answer]);
+    let report = encode_hop_message(&RankMessage::Stall { peer: 0, duration: Duration::ZERO });
+    let heartbeat = encode_hop_message(&RankMessage::Heartbeat {
+        timestamp: crate::time::PeerClock::default().create_timestamp(START_TIME),
+        run_id: None,
+        run_time: Duration::ZERO,
+        run_log: Default::default(),
+        totals: Default::default(),
+        acknowledgment_ages: Default::default(),
+        subscription: Default::default(),
+        small_segment_peers: Default::default(),
+    });
+    let written_counts = [&report, &heartbeat, &heartbeat, &report].map(|frame| {
+        forwarder.handle_input(START_TIME, channel, 0, vec![frame.clone()]);
+        take_write(&mut forwarder, trunk[0]).len()
+    });
+    assert_eq!(written_counts, [1, 1, 0, 1]);
 }
 
 #[test]

@@ -142,6 +142,11 @@ pub(crate) fn readdress_status(frame: &Frame, timestamp: Timestamp, bulk_counts:
     frame.replace_prefix(&(variant_index, timestamp, bulk_counts, is_answer))
 }
 
+/// Returns whether `frame`, which is from a rank, is a [`RankMessage::Heartbeat`].
+pub(crate) fn is_heartbeat(frame: &Frame) -> bool {
+    !frame.is_routed && matches!(frame.decode_message::<u32>(), Ok(0))
+}
+
 /// Returns whether `frame` is a [`RelayMessage::Status`] that answers no heartbeat.
 pub(crate) fn is_pushed_status(frame: &Frame) -> bool {
     matches!(frame.decode_message::<(u32, Timestamp, ByteCounts, bool)>(), Ok((0, _, _, false)))
