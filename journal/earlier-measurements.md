@@ -273,3 +273,195 @@ data path took 1.38–1.69 and 3.82–5.72, with 0.8–0.9 at each relay of `kil
 
 Bare TCP at 100 Gbps takes 1.02–1.03, except in the exchange that [BBR pauses](delay-line.md#what-remains-between-bare-tcp-and-the-floor) to measure the round trip.
 With plain Open MPI, 1.3–2.9% of the packets were late, so the machine limited those runs; in the others at most 0.6% were.
+
+## Scale with earlier protocols
+
+Each row is one run, of the second release or an earlier commit, without the [window](../docs/scale.md#small-messages-between-many-pairs) of small messages. Nodes have 128 ranks, and every byte was verified. An exchange has 3 GB each way over four pairs a
+rank, with four messages a pair: at full size, a million messages of 3 KB each way.
+
+### Real relays, many engines in each process
+
+Each node is one thread with 128 rank engines and their forwarder, and real sockets and TLS to the relays. There is no
+local path. The sites are [virtual machines](#the-main-job-through-mpi) 45 ms apart, and relays have `--threads 2`.
+Times are the maxima over all processes.
+
+```sh
+cargo build --release -p farlink-testbed --example many_engines
+target/release/examples/many_engines --config job.toml --site ocean --scenario run.toml \
+    --start-time UNIX_SECONDS --period 20 --process-index 0 --process-count 8
+```
+
+Run it on each compute machine, with its own index and one future start time, beside `farlink relay` on each gateway.
+`run.toml` is a [scenario](../docs/scenarios.md) with the job file's sites, such as `scenarios/full/122880-ranks.toml` with your link.
+
+| Machines of a site | Link | Join (s) | Exchanges of 122,880 engines ÷ floor | Peak relay memory (MiB) |
+| --- | --- | --- | --- | --- |
+| 8 gateways with 6 cores, 8 compute machines with 8 | 4 Gbps | 4.8 | 1.09, 1.05, 1.06 | 86 |
+| | | 3.7 | 1.12, 1.05, 1.05 | 81 |
+| | | 3.6 | 1.11, 1.05, 1.05 | 87 |
+| | | 3.0 | 1.11, 1.09\*, 1.05 | 83 |
+| 24 gateways and 24 compute machines, with 4 cores | 10 Gbps | 3.1 | 1.31, 1.31, 1.14 | 60 |
+| | | 2.8 | 1.26, 1.10, 1.11 | 53 |
+| | | 2.9 | 1.40, 1.28, 1.39 | 65 |
+
+\* A relay was killed during this exchange, and not restarted.
+
+Both rates are near what those machines carry: with bare TCP at the link's rate, the slowest gateway reached 58–65% of its
+share. On [another set of machines](short-frames.md), with slower gateways, 4 Gbps took 1.07–1.42 × the floor.
+
+The network tunnel is the limit: its one thread uses up to 0.9 cores of a gateway. With 8 relays, a relay's control thread uses
+0.22 cores while idle and 0.48 during an exchange, and its bulk threads 0.57. After the join, the largest process has 43 KiB for
+each of its 7,680 engines.
+
+### Simulated
+
+This and the following sections are of protocol version 1, without liveness probes, exact heard times and shared writes.
+
+10 Gbps and 45 ms; the relays start 8 s before the ranks. The simulator has **no CPU or TLS cost**. Its memory is that of
+all engines, the payload and the history. The heartbeat share is of one direction of the link, with reports, declared failures and
+packet headers, averaged over the run.
+
+```sh
+cargo run --release -p farlink-sim --example scale -- scenarios/full/122880-ranks.toml    # 16 GB, 12 minutes of one core
+```
+
+The other rows use that file with two relays a site, fewer ranks, and four pairs for each rank of a site. For the first:
+
+```sh
+sed 's/ranks = 61440/ranks = 480/; s/relays = 8/relays = 2/; s/pairs = 245760/pairs = 1920/' \
+    scenarios/full/122880-ranks.toml > 960-ranks.toml
+cargo run --release -p farlink-sim --example scale -- 960-ranks.toml
+```
+
+| Ranks | `attachment` | Relays a site | Join (s) | Exchange ÷ floor | Heartbeats ÷ link | Control p99 (ms) | Memory (GB) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 960 | `direct` | 2 | 0.12 | 1.02 | 0.016% | 47 | 0.6 |
+| 3,840 | `direct` | 2 | 0.36 | 1.07 | 0.016% | 156 | 2.0 |
+| 15,360 | `shared` | 2 | 0.62 | 1.08 | 0.018% | 332 | 5.9 |
+| 122,880 | `shared` | 8 | 0.45 | 1.12 | 0.14% | 185 | 15.8 |
+
+The last run has 12 s, including the long reports of join and finalize. Between those, 8 + 8 relays take 0.101% of the
+link during exchanges (simulated with 512 ranks), and under 0.1% while idle. Control latency is far above that of small
+jobs, because all ranks send their envelopes and inline payloads at once.
+
+### 4,096 real processes
+
+On one 32-core AMD EPYC virtual machine, `farlink run scenarios/full/4096-processes.toml` (`direct`, 2 Gbps, 600 MB each way) joined 9.7 s after the first process
+started. Its exchanges took 3.37, 1.14 and 1.10 × the floor, a relay used at most 80 MiB, and every promise held.
+
+### Three and eight sites
+
+`scenarios/full/three-sites.toml` has links of 0.5 to 2 Gbps and 10 to 90 ms; `eight-sites.toml` has 50 to 400 Mbps and
+10 to 150 ms. One pair of sites is cut for 5 s from the start of the third exchange. The cells are the times of the
+**other** directions ÷ the floor of their own link: the median, and the worst in parentheses. They are `pair_exchanges` in
+the `--json` report.
+
+| Sites | Run | Before the cut | During it | After it |
+| --- | --- | --- | --- | --- |
+| 3 | Simulated | 1.01 (1.02) | 1.02 (1.02) | 1.01 (1.02) |
+| 3 | Real processes | 1.03 (1.04) | 1.03 (1.03) | 1.03 (1.03) |
+| 8 | Simulated | 1.08 (1.37) | 1.06 (1.15) | 1.06 (1.22) |
+| 8 | Real processes on 24 machines | 1.13 (1.63), the first exchange | 1.07 (1.47) | 1.06 (2.05) |
+
+The last row is the second of two runs on virtual machines with 4 cores, in which the cut lasted 3 s, began within the
+second exchange after that pair had finished, and five exchanges followed. In the first run the medians were 1.04–1.13. Its cut hit the reduction that
+starts an exchange, so one site started late. The worst directions have round trips of 120 and 150 ms at 50 to 100 Mbps.
+
+On one machine, eight sites with their 56 emulated directions need about 22 cores. The ranks, which have the lowest
+priority, then wait up to 100 ms for a core, and exchanges take 1.4–2.0 × the floor.
+
+## Separate machines with earlier protocols
+
+Every figure here is from real processes, and every received byte was verified. The runs under faults, the endurance runs and
+the scaling with gateways used protocol version 1, without [liveness probes](../docs/architecture.md#the-link-failure), so the times
+of errors and of recovery from a cut may differ now.
+
+### The main job through MPI
+
+480 + 480 ranks of the [benchmark's MPI program](../docs/benchmark.md) under MPICH 5.0.2, 3 GB each way, 10 Gbps and 45 ms. The floor is
+2.425 s. Each site has 24 compute machines and 24 gateways, with 4 cores each; relays have `--threads 2`.
+
+These are virtual machines whose network is a tunnel with an MTU of 60,000. The tunnel uses their own cores, and carries
+about 1.2 Gbps each way for one machine, both networks together, which is why there are so many gateways. Bare TCP carried
+9.97–9.99 Gbps between them, and 9.8–10.0 Gbps to the compute machines at the same time. Processors differ by up to a factor of two.
+
+```sh
+farlink bench --ranks 480 --exchanges 5 --idle 3s --save-plan plan.txt
+mpicc -O2 -pthread -o exchange crates/farlink-cli/benchmark/exchange.c -lm
+srun farlink exec --config job.toml --site ocean -- ./exchange plan.txt result.json     # at each site, with its launcher
+```
+
+| Run | Exchanges ÷ floor | Control p50, p99 (ms) | Peak relay memory (MiB) |
+| --- | --- | --- | --- |
+| Ranks poll every 250 µs | 1.37, 1.20, 1.14, 1.05, 1.05 | 33, 110 | 52 |
+| The same | 1.25, 1.05, 1.04, 1.05, 1.06 | 32, 72 | 47 |
+| The same | 1.33, 1.05, 1.05, 1.06, 1.05 | 32, 89 | 39 |
+| The same; a relay is killed at peak traffic in the third exchange | 1.12, 1.05, 1.05, 1.06, 1.05 | 32, 71 | 44 |
+| Ranks block: `--wait waitall --threads` | 1.41, 1.05, 1.05, 1.05, 1.05 | 32, 199 | 52 |
+
+The first exchange is slower in every run, and the latencies include it.
+
+### Throughput against the number of gateways
+
+Separate machines, 48 + 48 ranks, 45 ms, each gateway capped at 300 Mbps, and 150 MB each way for each gateway. Each
+figure is the mean of five exchanges. Bare TCP between the same gateways carried 287–301 Mbps a pair.
+
+| Gateways a site | First set of machines: Mbps each way | ÷ linear | Second set | ÷ linear |
+| --- | --- | --- | --- | --- |
+| 1 | 284 | 1 | 228 | 1 |
+| 2 | 561 | 0.99 | 465 | 1.02 |
+| 4 | 1,090 | 0.96 | 911 | 1.00 |
+| 8 | 2,137 | 0.94 | 1,894 | 1.04 |
+
+In the second set, the hypervisor withheld up to a quarter of a gateway's processor time. The relays take such delays
+for a queue and slow down, which bare TCP does not. Give a relay cores of its own.
+
+### Faults on separate machines
+
+480 + 480 ranks of the Rust workload and 3 GB each way, on 48 compute machines with 2 cores and 4 + 4 gateways with 4 cores,
+45 ms apart. They were virtual machines like those above, and **the link was scaled down to 2 Gbps**, where the floor is 12.04 s.
+
+#### An hour under faults
+
+One run of 62 minutes with `failure_timeout = "30s"`: 205 exchanges 5 s apart, and 16 faults that all hit traffic. The
+checker passed 1,517,000 messages and 1.23 TB, and no operation failed. From minute 6 on, the clocks of a gateway and of
+two compute machines were stepped by +1 year, −1 year and +1 hour.
+
+| Fault | Exchanges during it (s) |
+| --- | --- |
+| None: 170 exchanges | 12.19–12.44; the median is 1.016 × the floor |
+| A gateway loses power, twice | 12.2–12.5 |
+| A gateway is destroyed, and replaced 146 s later | 12.3–12.7 |
+| A gateway is paused or cut off for 35 to 45 s, three times | 12.3–12.5 |
+| The sites are partitioned for 28, 26 and 10 s | 40.6, 38.6, 19.2 |
+| The same one way, for 25, 25 and 15 s | 38.8, 33.1, 28.2 |
+| A compute machine is paused or cut off for 20 to 28 s, four times | 25.8–29.5 |
+
+| Median of each quarter of the run | |
+| --- | --- |
+| Exchange (s) | 12.28, 12.26, 12.23, 12.23 |
+| Control latency (ms), as the mean of both directions, because the clocks drifted by up to 0.1 s | 29.3, 30.5, 29.2, 29.1 |
+| Rank memory, mean (MiB) | 15.2, 15.5, 15.8, 15.9 |
+| Relay memory, mean of the six that never restarted (MiB) | 34.5, 37.1, 37.6, 38.2 |
+| Descriptors of a rank, mean; of a relay | 35–36; 1,053 |
+| Threads of a rank; of a relay | 6; 10 |
+
+Five ranks grew by 4 to 12 MiB in one step.
+
+#### Faults that end the job
+
+One run each, with `failure_timeout = "10s"`, in the second exchange. The checker passed each history.
+
+| Fault | First error after | Failed operations |
+| --- | --- | --- |
+| The sites partitioned for 20 s (3 Gbps link) | 11.9 s | 32,732 |
+| The same, one way | 11.8 s | 22,240 |
+| A compute machine with 20 ranks destroyed | 10.6 s | 2,801; all other pairs continued |
+
+#### Other runs
+
+| Run | Result |
+| --- | --- |
+| 328 machines: 320 with one core and three ranks, and 8 gateways; the same job and link. A gateway lost power in the sixth of nine exchanges | The checker passed. Exchanges took 12.16–12.35 s |
+| `exchange.c` under MPICH 4.2 with OFI over TCP: 16 + 16 ranks on 16 machines, 500 exchanges. A gateway lost power, another was paused, and the sites were partitioned for 15 s, and one way for 10 s | Every rank passed |
+| The [OASIS tutorial](../docs/oasis.md), 100 times as long, with each model on its own machine. Six of eight relays were killed | The received fields equal the native run's |

@@ -3,7 +3,7 @@
 ## Problem
 
 Every earlier result came from one machine: one clock, one kernel, one MPI transport, and runs of a minute. The figures
-of the runs below are in [machines.md](../docs/machines.md).
+of the runs below are in [the earlier measurements](earlier-measurements.md#separate-machines-with-earlier-protocols).
 
 ## Recording a history without a coordinator
 

@@ -3,7 +3,7 @@
 **Problem.** 122,880 engines took 1.14–2.70 × the floor at 4 Gbps on real relays, and the control thread was blamed.
 Each of 245,760 pairs sends 12 KB, so a relay forwards 6,000 frames a second each way, and a receipt for each.
 
-All figures are from the virtual machines of [scale.md](../docs/scale.md#real-relays-many-engines-in-each-process), with 8 + 8
+All figures are from the virtual machines of [the earlier measurements](earlier-measurements.md#real-relays-many-engines-in-each-process), with 8 + 8
 gateways at 4 Gbps. Each set of machines had one to three gateways from which the hypervisor withheld one or two of six
 cores, and they changed between runs. Packet counts repeat within 10%; single exchange times do not.
 

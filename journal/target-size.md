@@ -12,3 +12,60 @@ the relays and the link emulator would compete for its cores, and it has one ker
 4. Is `farlink status` right at that size?
 
 If those are answered: the same for 122,880 engines, and for as many real processes as fit.
+
+## Method
+
+The figures are in [scale.md](../docs/scale.md#measurements) and [machines.md](../docs/machines.md#faults-on-separate-machines), for commit `7f051229`, on 64 virtual machines with 4 cores.
+The link's rate is a cap on what a whole site sends, with a queue for each machine.
+
+The control is bare TCP along the same three hops: each compute machine has one stream through each pair of gateways, which copy it. The return direction is paced.
+The rates are those received from the fourth second on, so they omit the start and the tail that an exchange includes.
+
+| Gateways a site | Cap (Gbps) | Out, back (Gbps) |
+| --- | --- | --- |
+| 16 | None | 21.0, 5.0 |
+| 16 | 16 | 15.1, 6.9 |
+| 16 | 10 | 9.9, 4.3 |
+| 8 | 4 | 4.1, 4.0 |
+| 4 | None | 4.9, 1.3 |
+| 3 | 2.5 | 1.9, 1.0 |
+
+The machines' capacity changed from minute to minute, because the hypervisor withheld up to 2.2 of a machine's 4 cores over a whole run.
+
+## Answers
+
+1. **Yes.** The five joins took 0.8 to 4.0 s.
+2. **With `shared` attachment**: 1.01–1.03 at 10 Gbps, and 1.045–1.105 at 16 Gbps, where bare TCP no longer fills the link. **Not with the default and 16 gateways.**
+3. A relay kill cost nothing measurable, in three runs. After a power loss, 1.18 was at a rate above that of bare TCP on three gateways. Every byte arrived after the partition.
+4. **Not always**; see below.
+
+### `direct` attachment with 16 relays
+
+The 1,920 ranks then have 61,440 connections. While idle, their gateways used 1.1 cores each, against 0.4 with `shared`.
+The rate took 9 to 10 s to reach 14 Gbps, against 2 s with `shared`. The first guess was that `status`, which tests every route, caused the 1.42 of the first run.
+The second run had no `status` during the exchange and the same slow start. In it the link then idled at 0.4 Gbps, waiting for one compute machine with half of its cores withheld. The exchange took 50 s, which overran the run's schedule.
+The default depends on the rank count alone; the product of ranks and relays would be the better criterion. That change was not tried.
+
+### `status`
+
+It named the killed relay and the lost gateway in its next answer, and the partition too. Three answers said `STALLED: no relay hears ranks ...`, each followed by one that did not:
+
+| When | Ranks | Judgment |
+| --- | --- | --- |
+| At the end of a join of 2.7 s | 85 | The [allowance for a commit](bug-status-stalled-at-join.md) is 2 s at any size, which is the likely cause |
+| In an exchange | 3 | Possibly true: their machine had 2.2 cores withheld |
+| 3 s after the partition healed | 184 | The next line said that all 17,280 were connected. The cause was not isolated |
+
+With 16 + 16 relays and `direct` attachment, it took up to 12 s, and 9 of its 33 answers were `DEGRADED`, for single ranks or for a relay that had not answered within 2 s.
+
+### 122,880 engines collapse
+
+One direction of the first exchange took 1.17 × the floor. The other still lacked 3% of its messages about 3 s later; one of its gateways had 1.8 cores withheld.
+Meanwhile the compute machines, with 960 engines on each core, went from 40% to 100% of their processors, and ranks began to bypass their forwarders.
+That continued for the remaining 70 s: about 90,000 bypasses and 11,000 lost connections for each 3,840 ranks. Relays grew from 75 to 243 MiB. No operation failed, and 0.5% of
+that direction's messages never arrived. It resembles the [join that collapsed](short-frames.md#a-join-that-collapsed).
+
+### 9,600 real processes collapse
+
+1,920 + 7,680 processes of `farlink rank`, with 30 and 120 on each core, were all connected 7 s after their launch. From 10 s on, every compute machine was at 100% of its processors,
+mostly in the kernel, and still was 50 s later.
