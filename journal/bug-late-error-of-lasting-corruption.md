@@ -10,3 +10,5 @@ The same seed is 2 s late at `T` = 3 min, 9 s at 4 min and 5 s at 5 min, and in 
 **Cause.** Not traced. The verdict is a pair's, not the link's.
 
 **Test.** `known_issue_lasting_corruption_of_a_pair_is_reported_late_with_a_long_timeout`, at 4 min.
+
+It no longer shows since [a forwarder holds only heartbeats](waits.md#a-report-that-held-heartbeats). Its test is now `reports_of_stalls_change_no_error_behind_a_forwarder`.

@@ -78,3 +78,7 @@ A rank's report follows every other heartbeat, in the same write. The cost withi
 With `shared` attachment, `status` called a healthy job `STALLED` in 19 of 72 calls, and took 3 s for each of them. A forwarder holds a rank's heartbeat while the previous one
 has no answer, and it took every frame without a route for a heartbeat. No relay answers an activity report, so the next heartbeat waited for a status that the relay sent by itself.
 Reports of stalls had the same fault, but are rare. The forwarder now holds only heartbeats. The simulated families had no violation, so a test on real processes found this.
+
+Three known issues with `shared` attachment stopped showing with that change. The late error of lasting corruption went from most seeds to 0 of 60. The evidence for the other two is
+weaker, because their causes were never traced: a pair's late error with a long timeout shows in 0 of 101 seeds, where at least one had it, and the false error after a black hole and
+a pause in 0 of 3,500, where about one in 1,000 had it. Their seeds are regression tests now.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use farlink_scenario::compute_stall_deadline;
 use farlink_sim::{Campaign, FAMILIES, Family, Serialization, run_campaign, simulate_scenario};
-use rayon::prelude::*;
 
 use self::seeds::{run_seeds, simulate_text};
 
@@ -117,25 +116,24 @@ fn thousands_of_pairs_and_floods_keep_the_promises_under_generated_faults() {
     }
 }
 
-/// Correct: the error comes within 2 `T` + 10 s. Seed 78 is late; after a change of the protocol, another one may be.
+/// Both seeds have a `shared` attachment. They had a late and a false error while a rank's reports held its heartbeats.
 #[test]
-fn known_issue_lasting_corruption_of_a_pair_is_reported_late_with_a_long_timeout() {
-    let family = Family::find_by_name("stall-corruption").unwrap();
-    let has_late_error = |seed| {
-        let report = simulate_scenario(&family.create_scenario(seed, Some(Duration::from_secs(240)))).unwrap();
-        let violation = format!("{:?}", report.check.find_first_violation());
-        ["was unreachable from", "expected it to complete by", "was stalled from"]
-            .iter()
-            .all(|part| violation.contains(part))
-    };
-    assert!(has_late_error(78) || (8..108).into_par_iter().any(has_late_error));
+fn reports_of_stalls_change_no_error_behind_a_forwarder() {
+    for (name, seed, timeout_seconds) in [("stall-corruption", 78, 240), ("black-hole-impaired", 920_173, 20)] {
+        let scenario =
+            Family::find_by_name(name).unwrap().create_scenario(seed, Some(Duration::from_secs(timeout_seconds)));
+        assert_eq!(simulate_scenario(&scenario).unwrap().check.find_first_violation(), None, "{name}");
+    }
 }
 
-/// Correct: a pause of all gateways that is shorter than `failure_timeout` only delays. One seed in 1,000 has the error.
 #[test]
-fn known_issue_pause_of_almost_the_timeout_after_a_black_hole_ends_the_job() {
-    let (family, seed) = (Family::find_by_name("black-hole-impaired").unwrap(), 920_173);
-    let scenario = family.create_scenario(seed, Some(Duration::from_secs(20)));
-    let violation = format!("{:?}", simulate_scenario(&scenario).unwrap().check.promise_results);
-    assert!(violation.contains("reached no relay"), "{violation}");
+fn lasting_corruption_is_reported_in_time_behind_a_forwarder() {
+    let text = r#"failure_timeout = "20s"
+        attachment = "shared"
+        expect = "either"
+        site = [{ name = "ocean", ranks = 4, relays = 2 }, { name = "atmosphere", ranks = 3, relays = 1 }]
+        link = { rate = "50 Mbps", round_trip = "10ms" }
+        operations = { messages = 60, duration = "3s", max_length = "512 KiB", pairs = 2, burst = 0.9, wildcard = 1.0, collectives = 10 }
+        fault = [{ action = "corrupt", relay = "ocean", probability = 1.0, at = "666ms" }]"#;
+    run_seeds(16, |seed| assert_eq!(simulate_text(seed, text).check.find_first_violation(), None, "seed {seed}"));
 }

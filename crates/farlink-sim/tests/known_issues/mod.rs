@@ -112,19 +112,6 @@ fn every_operation_completes_after_a_drop_to_64_kbps() {
     });
 }
 
-/// Correct: each error comes within 2 `failure_timeout` + 10 s, as with direct connections. Most seeds have a later one.
-#[test]
-fn known_issue_lasting_corruption_is_reported_late_behind_a_forwarder() {
-    let text = r#"failure_timeout = "20s"
-        attachment = "shared"
-        expect = "either"
-        site = [{ name = "ocean", ranks = 4, relays = 2 }, { name = "atmosphere", ranks = 3, relays = 1 }]
-        link = { rate = "50 Mbps", round_trip = "10ms" }
-        operations = { messages = 60, duration = "3s", max_length = "512 KiB", pairs = 2, burst = 0.9, wildcard = 1.0, collectives = 10 }
-        fault = [{ action = "corrupt", relay = "ocean", probability = 1.0, at = "666ms" }]"#;
-    expect_violation(text, Promise::ErrorsNeverHangs, &["was unreachable from", "was stalled from"]);
-}
-
 /// The link passes packets for 0.2 s between its cuts, while one site's gateway is off its LAN.
 ///
 /// Correct: the three faults are one outage, which is an error by 14 s. Nine seeds in ten have it 5 s later.
