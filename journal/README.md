@@ -6,6 +6,8 @@ project when it was written. The [manual](../docs/README.md) describes it now, a
 Earlier entries say *verdict* for a declared failure, *receipt* for an acknowledgment, *ledger* for the run log, *auditor* for a monitor rank, and *witness* for a
 signal observer or a quorum peer.
 
+The [trade-offs of the relay design](relay-design.md) underlie all entries.
+
 ## Rate control and transports
 
 Decisions:
@@ -19,6 +21,7 @@ Decisions:
 
 Bugs:
 
+- [The windows of idle relays limited a busy pair](bug-busy-pair-limited-by-idle-relays.md)
 - [A slewing clock was taken for a queue](bug-clock-slew-as-queue.md)
 - [Competing traffic on a slow link gives neither progress nor an error](bug-competing-traffic-on-slow-link.md)
 - [Behind a forwarded port, a long link never came up](bug-forwarded-port-round-trip.md)
@@ -42,6 +45,7 @@ Decisions:
 - [The CPU cost of forwarding](relay-cpu.md)
 - [A relay's processor time for each byte](forwarding-cost.md)
 - [Long frames, and what limits 100 Gbps on one machine](long-frames.md)
+- [The cost of each byte on AMD processors, and the state of each target](cost-of-each-byte.md)
 
 Bugs:
 
@@ -53,6 +57,7 @@ Decisions:
 
 - [The processor cost of a small message](small-message-cost.md)
 - [A queue for bursts of posts](post-queue.md)
+- [Posting on busy cores](posting-on-busy-cores.md)
 - [Short messages overtake a backlog](overtaking.md)
 - [Bursts on the control lane](control-lane-bursts.md)
 - [The tail of control latency](control-latency.md)
@@ -281,6 +286,7 @@ Decisions:
 
 Bugs:
 
+- [A death inside the native finalize failed no survivor](bug-death-in-native-finalize.md)
 - [A Rust finalize succeeded across a cut that had begun earlier](bug-finalize-across-an-earlier-cut.md)
 - [Finalize succeeded after a cut inside a site](bug-finalize-after-local-cut.md)
 - [Finalize failed at one site and succeeded at the others](bug-finalize-at-one-site.md)
@@ -559,6 +565,7 @@ Decisions:
 - [What the correctness fixes cost the main job](cost-of-the-fixes.md)
 - [A 100 Gbps link on one machine: the delay line](delay-line.md)
 - [Differential testing of the MPI layer](differential-testing.md)
+- [Final measurements](final-measurements.md)
 - [Earlier measurements](earlier-measurements.md)
 - [The link emulator and the testbed's isolation](link-emulator.md)
 - [Runs on separate machines, and long runs](real-machines.md)

@@ -81,3 +81,72 @@ Ranks of the Rust API are kept in step over a Unix socket that no fault affects.
 Open MPI runs with `mpi_yield_when_idle`, because its ranks share cores. The program slows Open MPI's polling in `MPI_Init` and
 `MPI_Finalize`, with which hundreds of ranks would starve `mpirun`. `bench` also sets `orte_allowed_exit_without_sync`: if `mpirun`
 answers 2 s late in `MPI_Finalize`, Open MPI reports an improper exit, with or without Farlink.
+
+## The figures of a report
+
+| Figure | Definition |
+| --- | --- |
+| Link floor | The larger direction's bytes, with packet headers, at the link rate, plus the one-way delay. Compression can beat it |
+| Exchange time | From the common start until a rank sees the last bulk send or receive complete. The mean is also given without the first exchange, and without the time of cuts |
+| Control latency | One way, from the scheduled send time until the receiving application has the message. Messages sent after the exchange do not count |
+| … on bulk pairs | Only the messages whose rank pair and communicator also carry bulk data |
+| Resent | Payload bytes that ranks transmitted more than once |
+| Peak relay memory | Resident memory plus socket buffers of the largest relay, sampled |
+| Relay CPU | Processor time for each forwarded GB, with the part of the emulated network that runs in the relays' system calls |
+| Rank CPU | For each GB that an MPI rank sends or receives: the time in its MPI calls, plus that of Farlink's threads until all ranks have finished. Filling and checking do not count. Idle polls, which neither post nor complete an operation, are a stated part. Sleeps between polls are given apart |
+| Emulator CPU | The testbed's own process within the exchanges, for each GB that a site sends, with the TCP input of the receiving gateways |
+| First and later exchanges | The rate of the first site's payload, the messages a second, and the CPU of the sender, the receiver, each relay and the emulator |
+| … sender and receiver | Rank CPU by direction, with idle polls. It is measured with `--return-bytes 0`, and derived from the two sites' totals up to half of `--bytes` |
+| … computation lost | With `--compute`: by how much the slowest rank's step exceeds its computation. For the mean rank, the time of posting, preemption and waiting, and that of Farlink's threads, which may have run on idle cores |
+| … all ranks posted, all completed | In the slowest exchange: when 50%, 90% and all of the ranks had posted, and had completed, their bulk operations |
+| … processors busy | The whole machine's `/proc/stat`, until 90% had completed |
+| Rank page faults | Of all MPI ranks, within an exchange |
+| Messages verified | Receives whose every value equals the value sent |
+| Emulator lateness | Packets delivered more than 2 ms late. Above 1%, the machine limited the run |
+| Rank lateness | The p99 of how late control sends were posted. It is shown above 5 ms, when the ranks were short of CPU |
+
+The exit status is 1 if a promise is violated. Rust ranks record a history for the [checker](scenario-families.md#what-the-checker-requires), and the MPI program checks delivery and order itself.
+
+With several values of `--mode`, each run gets a new link with the same settings. The table gives the ratio of the first mode's mean to each other's.
+
+- `open-mpi` runs the same executable as one job with direct, unencrypted TCP. It needs an emulator.
+- `tcp` sends the same byte counts over bare paced connections, without verification. It is the practical ceiling if each connection gets dozens of its 128 KiB blocks.
+- `--executable` runs another version of `farlink` on this version's emulator and MPI program. `--faults` fails with an earlier release.
+
+`demo`, `bench`, `run` and `sim` print the same report, which names the kind of link. `--json` prints one object:
+
+| Field | Contents |
+| --- | --- |
+| `summary` | The figures above: `mean_floor_ratio`, `exchange_seconds`, `control.p99_milliseconds`, `cpu_seconds_per_gigabyte`, `costs_by_exchange` and so on |
+| `check` | The checker's results |
+| `measurements` | Every sample and counter |
+| `runs` | In a comparison, and with `--mode mpi` without `--html`: each run's `name`, `round`, `summary` and `cpu_seconds_per_gigabyte` |
+
+## The shapes and faults of a workload
+
+Every exchange has the same messages with new contents, on the world communicator.
+
+| `--shape` | Bulk data |
+| --- | --- |
+| `uneven` (default) | Pair sizes vary by a factor of 7, and one pair in 50 is 20 times as busy |
+| `equal`, `one-to-many` | The same bytes for every pair; the same, from one sender |
+| `zipf` | The k-th pair carries bytes in proportion to 1/k |
+| `one-pair` | One pair sends everything |
+| `many-to-one` | One receiver, which posts its receives evenly over the floor plus `--delay` |
+| `late-receivers` | One receiver in four posts its receives after `--delay` |
+| `small-fields` | Messages of 1 to 15 KiB on 16 tags |
+| `surface-fields` | Messages of 4 KiB to 4 MiB on 23 tags, with a mean of 173 KB |
+| `asymmetric` | The second site sends a tenth as much |
+| `compute` | Ranks sleep for `--delay` between posting and waiting |
+| `strided` | `uneven` with `--derived-types` |
+
+A polling rank has one thread and sleeps for `--poll-interval` between passes, which adds up to that much to each latency.
+MPICH starts each rank in its own session, so with `kernel.sched_autogroup_enabled` each has the scheduling weight of all relays together.
+
+Run by hand, `exchange.c` takes `--wildcards`, `--derived-types`, `--fresh-buffers`, `--blocking-sends`, `--computation-ns`, `--wait`, `--poll-interval-ns`, and `--threads`, which `waitall` needs for control messages.
+
+With `--fields`, payloads are tiled with the file's fields, each tile multiplied by its own factor in [1, 2), so no tile repeats. The full size then needs 52 GB.
+
+`--faults` puts the listed faults at 40% of evenly spaced exchanges. `--mixed-faults` uses every kind equally often, at 10% to 90% of an exchange.
+With `--fields` these fractions are multiplied by 0.4, because progress is counted on the link. `--competing-traffic` adds one Reno flow for each 250 Mbps, and reports the rate that
+they keep. Above the link's rate they are unlimited.

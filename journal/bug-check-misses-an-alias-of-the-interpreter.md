@@ -1,4 +1,4 @@
-# `check --program` takes another path of the system's interpreter for another interpreter (open)
+# `check --program` takes another path of the system's interpreter for another interpreter
 
 **Found by** an independent, model-run test of the fix for [unloadable programs](bug-check-passes-an-unloadable-program.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `list_libraries` ignores version errors if `ldd` shows that it has replaced the interpreter, and does not compare the two files.
 
-**Left to try.** No fix was tried. It could compare the canonical paths.
+**Fix.** It compares the two files.
 
-**Test.** `known_issue_check_misses_a_symbol_version_behind_another_path_of_the_interpreter`.
+**Test.** `check_judges_symbol_versions_behind_another_path_of_the_system_interpreter`.

@@ -18,3 +18,18 @@ enters the native abort. That part has no test of its own.
 **Cost.** None measured.
 
 **Test.** `failures::other_site_exits_with_the_abort_code`. Without the fix it failed under Intel MPI, MPICH 5 and MVAPICH, and passed under MPICH 4.
+
+## Intel MPI's `mpiexec` died of SIGPIPE
+
+That test failed once in CI with status 141, and in none of 696 repeats.
+
+**Cause,** from `strace`. Intel's proxy reports an abort to `mpiexec`, kills the ranks, and exits as soon as their output has ended, 12 ms later in the trace. `mpiexec` answers the report with a command to
+send SIGKILL, and gets SIGPIPE if the proxy is gone. With each of its writes delayed by 100 ms, the status was 141 after one abort command, after two, and after a native `MPI_Abort` without Farlink.
+
+**Wrong guess.** That the abort commands of several ranks collide. One suffices.
+
+**Fix.** The signal observer that outlives the kill has the rank's output. Under Intel's Hydra it now stays for 1 s, and so does the proxy. A launch that Hydra kills ends that much later.
+
+**Open.** A longer stall of `mpiexec` still gives 141. No process of a rank can see that the answer has arrived. With SIGPIPE ignored for `mpiexec`, as by `trap '' PIPE`, the status was 7.
+
+**Tests.** `short_stall_of_the_launcher_keeps_the_abort_code`, which gave 141 at both sites before, and `known_issue_long_stall_of_the_launcher_replaces_the_abort_code`.

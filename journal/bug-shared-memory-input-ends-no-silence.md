@@ -1,6 +1,6 @@
 # Messages over shared memory do not end a rank's silence
 
-**Found by** a model's reading of the local path's failure detector, during the [study of starved ranks](starved-processes.md). The bug is open.
+**Found by** a model's reading of the local path's failure detector, during the [study of starved ranks](starved-processes.md).
 
 **Symptom.** In a unit test with real sockets and rings, a rank excluded a rank of its host from which it read a message every 0.75 s, at a
 `failure_timeout` of 3 s. It takes a probe or an answer that waits for that long, as behind a full ring with a slow reader. No failure of real processes was traced to it.
@@ -12,6 +12,12 @@ Neither do the steps of a handshake over a Unix socket restart a timeout.
 But `exchange_of_all_pairs_that_saturates_the_network_is_no_failure` gave a false verdict between two hosts in 2 of 15 runs on three loaded cores, against 0 of 13
 without the change. The loads were not all equal, and no mechanism was found, so that may be chance. Side by side, with 12 to 16 copies of that test on seven cores,
 it failed in 5 of 148 runs with the change and in 2 of 148 without. So that verdict exists without the change, and whether the change makes it more frequent is not settled.
-It was not kept, because the bug that it fixes has ended no real job.
+It was not kept at first, because the bug had ended no real job.
 
-**Test.** `known_issue_messages_over_shared_memory_do_not_restart_the_timeout_of_a_probe`.
+**Fix.** That change, dated by the previous check. At a load average of 190, the same test had declared rank 30 unreachable from rank 29, which is of the same host.
+
+That verdict still occurs with the fix: in 1 of 30 runs, six at a time on four contended cores, again within a host. In 18 of those runs, which all passed, the threads' states were sampled about twice a second.
+Each run had a thread that was never found in `epoll_wait` for 3.1 to 8.5 s: it was runnable, or waited for the shared address space or descriptor table.
+So the likely cause is a rank that got no processor for longer than the test's timeout of 3 s. No failing run was sampled.
+
+**Test.** `messages_over_shared_memory_restart_the_timeout_of_a_probe`.

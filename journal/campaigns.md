@@ -60,8 +60,17 @@ Every launcher requests the deadline's signal for every site, under one id, so a
 ## A dead node
 
 `rank_timeout` is the timeout of the local path alone. Its detector needs no relay, so a cut or the loss of all relays cannot be taken for a dead node. Shortening the relays' timeout for
-single ranks was rejected for that reason: a rank that is unheard there may only have lost its gateways. A site without a surviving rank still takes `failure_timeout`, unless its batch system ends the step.
-A restart by `launch` once no relay hears its site's ranks was not built either. Such ranks may be healthy behind a cut of the LAN, and could write several checkpoints, whereas a late writer may write only one.
+single ranks was rejected for that reason: a rank that is unheard there may only have lost its gateways.
+
+A site without a surviving rank took `failure_timeout`, two hours in the example. Its `launch` now applies `rank_timeout` to the heard times of its relays. That had been rejected for two reasons:
+
+| Objection | Rule |
+| --- | --- |
+| The ranks may only have lost their gateways | Only time counts in which every relay of the site answers the launch without a gap of 3 s. A dead gateway beside a silent site still costs `failure_timeout` |
+| Ranks behind a cut hear each other, and could write several checkpoints, whereas a late writer may write only one | Ranks that can write hold their lock. The launch ends its command, and reports the failure only once that lock is free, or after `failure_timeout` as before |
+
+With `rank_timeout` at 30 s, the next first step ends 38.1 to 38.7 s after the pause of a whole site (`scripts/measure-restart FARLINK paused-site`, three concurrent runs of a development build on a busy machine).
+Settled ranks do not count as silent, because a script may continue after them. A restarted relay may not know that they have settled, so it reports a silence only of ranks that it has heard of since its start.
 
 Slurm does not share that timeout. With a node's `slurmd` paused too, the next `srun` was still waiting after 90 s: the old step keeps the processors of all its nodes until
 `SlurmdTimeout`. At its default of 300 s, 16 failures would cost 0.8% of a week. The earlier tests had missed that, because they paused only ranks, or marked the node as down.
@@ -94,12 +103,57 @@ They did not notice a leftover checkpoint that keeps its old origin, which matte
   A discard now removes at most two.
 - **The campaign fell back to the initial state**, after such a listing, and with the documented retention of three checkpoints: a leftover and a late writer made two new ones
   unusable, one site lacked the third, and the start checkpoint was deleted. No fixed count suffices, so the model must keep its start checkpoint, and every site stops before a start from 0 after progress.
-  An option to permit that was rejected, like `--adopt`. In attempts from 0, a wrong listing beside at most two checkpoints still looks like a site that is behind.
+  An option to permit that was rejected, like `--adopt`.
 - **No site passed the label on.** The ranks joined without one, ignored the checkpoint, and the campaign ended as finished. Open MPI was the likely cause, so the label is also
   exported with the prefix `OMPI_`, which `mpirun` forwards. For other causes, relays list the labels of their runs, and an unlabelled one that begins during an attempt stops every site.
   Requiring a join for success was rejected: a restarted relay forgets a short run.
   If only one site lacks the label, no run forms, so relays also list the labels of submissions. Those explain a failed join and cancel nothing, because a submission may be unrelated.
+- **A launch that reached only a relay without a link** heard the other sites through that relay's sibling, but was never heard, so its campaign could not start, restart or finish, although the ranks had a route.
+  Relays now pass their own site's notices to their siblings too. Each relay still sends a notice once to each peer. A site without any link already ended with status 5 after `join_timeout`.
 - **A lost last notice** held a finished launch for `failure_timeout`. It now exits once it has been linked to every site for 8 s, in which its own notice is repeated eight times.
+
+## A script that loses its launcher's status
+
+A later independent, model-run test of 48 campaigns found a false success. With `mpirun ... | tee log` or `mpirun ...; postprocess` at both sites, a rank was killed at step 20 of 200,
+and both sites reported `finished`. `launch` had read the run's declared failure, but used it only to explain a failed command. With such a script at one site, the false success
+also made a correct listing look wrong. A command that exits with 0 after a declared failure has now failed. The three reproductions restart, and end with the uninterrupted checksum.
+A second test found the same after all relays had been down for longer than `failure_timeout`, since no run log then has the failure. So a success also needs a relay's report of a settled rank.
+If all relays restart just after a finalize, before `launch` has asked them, the last segment is needlessly repeated.
+A failure before the join leaves no declared failure, so the script's status is still the only evidence of that.
+
+## A wrong listing beside the first checkpoints
+
+In an attempt from 0, no record showed progress. If one site then listed only 0 beside two checkpoints of another, that one discarded both, and the campaign started over: reproduced with real processes.
+With a wrong path in the script and one checkpoint for each allocation, every allocation would have started from 0, and submitted its successor.
+
+| Option | Result |
+| --- | --- |
+| Stop whenever only 0 is common and any site has a checkpoint | Not built. A kill during the first checkpoint gives the same listings, and must lead to a restart |
+| Restart, but never discard the first checkpoint | Not built. The rerun overwrites it anyway, and its number stays unusable, so a model with one checkpoint for each launch never progresses |
+| List again after a delay | Not built. No delay bounds an outage of a file system |
+| **Record evidence that does not depend on the next listing** | Built, as `Progress` |
+
+A site's record now says that it has listed a checkpoint during the attempt, or that its command has succeeded, with or without a signal. For the first, `launch` lists at intervals of a
+sixteenth of the attempt's age until it sees one checkpoint: 92 listings in 30 minutes, and none in later attempts. That also covers wrong listings at all sites at once. Two checkpoints beside none stop
+every site without any evidence, and so do three after a later common checkpoint. A first version of that rule stopped 5 of 5,000 seeds with correct listings, in which a signal's checkpoint closely followed the first regular one.
+The record therefore has the signal too, which permits one more. Of 10,000 seeds with late writers, three still stop, and none combines checkpoints: such a writer adds a second checkpoint after a kill during the first. The example's script created a missing directory, and so printed 0 for an unmounted file system; it now fails.
+
+The evidence is cleared before a discard, or a launch that is killed just after one would find its own listing wrong.
+
+**Limit.** Two executions give equal observations: a kill during the first checkpoint, and a site whose only checkpoint no listing has ever shown. Both restart from 0, with a warning, which costs one
+checkpoint interval. A script that never prints a checkpoint at any site shows only after a signal.
+
+## What a silent node costs the week
+
+The week's table has 36 s for each silent node, and 94 s for the checkpoint that is then not used. Neither was reduced.
+
+| Term | Parts | Why it stays |
+| --- | --- | --- |
+| 36 s | `rank_timeout` of 30 s, `--grace-period` of 3 s, and about 3 s for the detection's slack, the kill, the agreement and the start | The target fixes the 30 s. All the rest is 98 s a week, or 0.016% |
+| 94 s | A second failure between the first two new checkpoints costs one interval of 1,800 s, and a deadline before the first costs half of one | A dead node and a paused one give `launch` the same evidence: silence, and a lock that the file system drops after a time. [Each other proof](late-writers.md#options) fails for a paused node |
+
+The second term is proportional to the square of the checkpoint interval: 1,500 s a week at 30 minutes, and 375 s at 15. The example's directories would make the rule unnecessary, but `launch` cannot verify that of a model,
+and a wrong claim would combine checkpoints without an error. So no option turns the rule off.
 
 ## Why a leftover checkpoint is not used
 

@@ -32,6 +32,19 @@ Only the chosen design was built. These were rejected by reading them against th
 | A sampling thread for the totals | 100 wake-ups a second in each rank, for figures that are only estimates |
 | Peers and tags of the requests in a Wait | A table entry in each `MPI_Isend` and `MPI_Irecv`. The engines already know their unmatched receives |
 
+## Why the token and one scan of `/proc` remain
+
+Both were to be replaced by the [reports of waits](waits.md). Those share the tracker with the token, and cannot take over these cases:
+
+| Part | Case | Tests |
+| --- | --- | --- |
+| The token | The reports meet only in the relays, and a rank is not passive in them while a link is unheard. After a cut, or the loss of a site's relays, only the local path is left to find that all ranks are blocked. Without the token, such a site waits for `checkpoint_timeout` | `site_ends_when_it_waits_for_a_rank_that_has_finalized_after_a_failure`, `rank_whose_threads_all_wait_is_blocked` |
+| The token | No rank has given up, so no deadline has started, and the site would wait until its allocation ends | `blocked_site_ends_although_a_remote_rank_could_still_send`, and the other callers of `expect_blocked_call` |
+| The scan | A thread outside MPI makes no call that the tracker could see. If it counted as idle, its checkpoint would be lost, and `status` would report a computing rank as deadlocked | `checkpoint_on_a_second_thread_is_no_deadlock`, `thread_that_computes_beside_blocked_calls_is_no_deadlock` |
+| The scan | If it counted as active, no program with an idle OpenMP or BLAS worker would ever be blocked | `parked_thread_that_has_made_a_call_does_not_hide_a_deadlock`, `thread_that_parks_after_its_rank_has_finalized_does_not_hide_a_deadlock` |
+
+So the scan is an input of the tracker, and no second mechanism beside it. The guess from signal masks is gone.
+
 ## Cost
 
 One rank of Open MPI repeats each call 200,000 times, with `MPI_PROC_NULL` as the peer. The times are the least of five alternating runs of release builds, on reserved cores of a busy
@@ -68,3 +81,16 @@ A rank is blocked while no other site can still exchange a message with it, and 
 - Any other blocking send, receive, probe, Wait, collective or constructor. These do not count in a rank that has ever set an error handler of its own,
   started a generalized request, a file request or a non-blocking user reduction, or connected to other processes.
 - A wait without a timeout for another thread, as of an idle OpenMP worker.
+
+## The complete rules of a site's end
+
+| Event | The site ends |
+| --- | --- |
+| One of its ranks exits, is paused or loses its host, or two of its hosts are cut apart | Within `failure_timeout` + 3 s. After an exit, a rank with an error handler has `failure_timeout` for its checkpoint, and any other ends the site after 2 s |
+| After a declared failure, a rank *gives up*: it calls `MPI_Finalize`, or a constructor of a communicator fails | **`checkpoint_timeout` later**, an hour by default, whatever the other ranks do |
+| After a declared failure, all its ranks are [blocked](checkpoint-timeout.md#when-a-rank-is-blocked). One that computes, polls, accesses a file or runs a signal handler never is | After `checkpoint_timeout`, and never within 5 s. If a rank has given up or a local leader omits an `MPI_Intercomm_create`, and no other site can still send, after `failure_timeout` and the [time of a native transfer](../docs/operations.md#who-waits-for-whom) |
+
+Otherwise a site continues after a declared failure without a limit. In the first row, `abort_signal` and its grace period come first. That row holds until every rank of the site has left the
+native `MPI_Finalize`, which may take any time in a healthy job, and 5 s after a declared failure. There the death of a host's last rank [can go unnoticed](../docs/known-issues.md#reports-of-a-ranks-exit) by the other ranks.
+
+After an `MPI_Abort`, calls under `MPI_ERRORS_RETURN` return errors, and `exit` waits for the site's end. Only a crash, or a nonzero exit before any call has failed, gives another status than its code.

@@ -106,3 +106,6 @@ Beyond its first 2 MiB, the history is in slabs of 32 MiB, which use transparent
 Released blocks are reused, and a slab returns to the system within a minute after its last block. Shorter blocks are on the
 heap, which is trimmed within a minute once they have shrunk by 2 MiB. The first use of this
 memory costs page faults, mostly in the first exchange.
+
+While sizes change, the history can take twice its usual memory. Each direction has half of `compression_history`, and a rank holds up to 8 encoded frames beyond it.
+Unused history is released after 8 coupling periods or 10 minutes, whichever is longer.

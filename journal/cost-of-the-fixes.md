@@ -29,7 +29,11 @@ Without options, the ranks' CPU time rose from 2.14–2.22 to 2.40–2.53 s/GB. 
 The host withheld processor time then, and limited five of those six runs.
 
 The endurance scenario passed with the Rust workload on 4 cores, a few commits before `425dc60`: 2,661,120 messages, and at most 32.8 MiB a relay. The descriptors of
-the two relays that never restart went from 69 to 75 and from 73 to 70, and the report marks the first as growth. That was not traced.
+the two relays that never restart went from 69 to 75 and from 73 to 70, and the report marks the first as growth.
+
+That is no leak. A later run, at `6c76e3f8`, listed the descriptors by kind every 30 s. While the faults lasted, those two relays had 33 to 79 sockets, depending on which peers were down. In the
+37 minutes after the faults they had 55 to 57, and 59. Pipes, which a pool keeps, varied between 1 and 27 throughout. So a quarter with faults has a lower median than one without:
+78, 87, 90, 90 and 75, 90, 90, 90. That run passed too, with 2,661,120 messages and at most 34 MiB a relay.
 
 ## Labels, the route table, small segments and the further step of finalize
 

@@ -103,3 +103,12 @@ pause or avoid it. CUBIC has its own cost: after each idle period of 1.55 s it t
 
 Each host's `wan` is a veth pair to a router's namespace, which has one thread for each 8 Gbps. The hosts use BIG TCP and `tcp_tso_rtt_log = 20`.
 With `--unprivileged`, the testbed occupies what a pipe quota has beyond 64 MiB. With `--without-bbr`, the hosts' routes select CUBIC, and every `setsockopt(TCP_CONGESTION)` fails.
+
+## What the delay line lacks
+
+- It hides the cost of each wire packet, because hosts send TCP packets of up to 512 KiB. The MTU sets only the segment size and the charge for headers.
+- A full queue drops all segments of such a packet, so `--loss` needs the packet emulator.
+- A lost gateway's packets in flight are dropped with it.
+- It has no firewall and no faults on one gateway's link, so `farlink run` does not offer it.
+
+Without its requirements, `bench` says so and uses the packet emulator. With `--unprivileged`, `net.core.rmem_max` and `wmem_max` remain the machine's, and `bench` prints those above 212,992.

@@ -274,6 +274,40 @@ data path took 1.38–1.69 and 3.82–5.72, with 0.8–0.9 at each relay of `kil
 Bare TCP at 100 Gbps takes 1.02–1.03, except in the exchange that [BBR pauses](delay-line.md#what-remains-between-bare-tcp-and-the-floor) to measure the round trip.
 With plain Open MPI, 1.3–2.9% of the packets were late, so the machine limited those runs; in the others at most 0.6% were.
 
+## Commits 7f05122 and aae870e
+
+The named cases, on a 32-core EPYC (Zen 3). Each range is of three runs at commit `7f05122`, or `aae870e` where marked ¹, which alternated with `cc639cc`. Other tenants withheld the machine's processors for 2 to 71 s in
+each run of all cases. Times are multiples of the link floor, and include the first exchange. CPU is in seconds for each GB.
+
+| Case | Each exchange | … at `cc639cc` | Control p99 (ms) | Rank CPU | Relay CPU |
+| --- | --- | --- | --- | --- | --- |
+| `coupled`: 10 Gbps, 3 GB each way | 1.01–1.02 | 1.01–1.02 | 36–40 | 2.4–2.5 | 0.9 |
+| `small-fields` | 1.04–1.15 | 1.04–1.17 | 474–572 | 3.0–3.1 | 0.9 |
+| `25-gbps` | 1.02–1.08 | 1.07–1.16 | 45–49 | 1.3 | 0.6 |
+| `40-gbps` | 1.44–1.63 | 1.65–1.94 | 42–46 | 1.2 | 0.5–0.6 |
+| `kilometer`: 100 Gbps, 30 GB out and 13 GB back | 2.90–3.08 | 4.35–6.03 | 816–913 | 1.3–1.4 | 0.6–1.0 |
+| `480-ranks` ¹ | 1.01–1.05 | 1.01–1.18 | 131–253 | | |
+| `loss`: 0.1%, without BBR ¹ | 1.14–1.27 | 1.16–1.30 | 48–51 | | |
+| `high-loss`: 1% ¹ | 1.30–1.45 | 1.50–1.59 | 47–58 | | |
+| `long-loss`: 0.1% over 150 ms ¹ | 1.29–1.48 | 1.27–1.61 | 101–109 | | |
+| `halo` ¹ | 1.13–1.16 | 1.17–1.44 | | | |
+| `one-to-480` ¹ | 1.82–2.18 | 1.85–2.32 | | | |
+
+| Case | Rate in the later exchanges | … at `cc639cc` |
+| --- | --- | --- |
+| `one-pair` | 36–38 Gbps | 19–21 |
+| `one-pair-blocking` | 26–30 Gbps | 18–19 |
+| `message-rate` | 597,000–642,000 messages a second | 321,000–387,000 |
+| `one-relay` ¹ | 44–46 Gbps | 33–35 |
+| `relay-message-rate` ¹ | 3.9–4.2 million messages a second | 3.3–3.5 |
+| `broadcast-rate` ¹ | 217,000–226,000 calls a second | 121,000–143,000 |
+
+Both sites and the link share the machine's cores. `kilometer` takes 4.5 to 4.7 CPU-seconds for each GB in all stages, so its 43 GB keep 32 cores busy for over 6 s.
+[The processor matters](long-frames.md#the-limit): a Xeon with AVX-512 needs about half as much. In `kilometer` and `small-fields`, most of a control message's delay
+passes before its send, while the busiest rank is still posting on a core that it shares.
+
+A week's campaign then lost 1.9%: 64 ms in each exchange, 0.54 s for a gateway fault and 0.69 s for a cut at 10 Gbps, and 2,083 s in restarts.
+
 ## Scale with earlier protocols
 
 Each row is one run, of the second release or an earlier commit, without the [window](../docs/scale.md#small-messages-between-many-pairs) of small messages. Nodes have 128 ranks, and every byte was verified. An exchange has 3 GB each way over four pairs a

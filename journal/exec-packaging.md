@@ -74,3 +74,21 @@ such a program fails. Whenever a program ends without having joined the job, `ex
 status. A wrapper that also removes those two variables is detected only then.
 
 `FARLINK_JOIN_MARKER` names a file beside the library, through which the rank shows that it has called `MPI_Init`, and that it joins.
+
+## The limits of a rank's process
+
+| Subject | Behavior |
+| --- | --- |
+| MPI programs that a rank starts after `MPI_Init` | Run natively, outside the job. As without Farlink, remove the launcher's variables first |
+| Thread-local data, such as `threadprivate` arrays | Any size. Each of Farlink's threads has a copy, and a stack of 2 MiB |
+| `ulimit -v`, `ulimit -d` | `send_buffer`, `receive_buffer` and `compression_history` are each reduced to 1/32 of what the limit leaves at `MPI_Init` |
+| `ulimit -v` | New threads, the program's too, share the existing `malloc` arenas, because each reserves 64 MiB. `MALLOC_ARENA_MAX` overrides this |
+| `ulimit -f` | Shared memory shrinks to fit, down to 33 KiB. The hard limit must allow the library's size, about 21 MB, unless it is already extracted |
+
+`exec` extracts the library to `$TMPDIR/farlink-UID/` (default `/tmp`), and appends it to `LD_PRELOAD`. Set another `TMPDIR` if it refuses the path:
+one through a directory that another user owns or can modify, on a `noexec` file system, or that `LD_PRELOAD` cannot express.
+
+`exec` kills a rank that has been in the site's own `MPI_Init` for `join_timeout`, unless an earlier program of its script has joined.
+
+`FARLINK_LAUNCH_TIME`,
+`FARLINK_SUPERVISOR` and `FARLINK_JOIN_MARKER` are for Farlink's library.

@@ -67,3 +67,15 @@ MPI addresses Farlink's, under glibc 2.17, 2.28 and 2.36, Valgrind and gdb on x8
   two datatypes for four ranks, and Farlink read beyond them: that run failed with `MPI_ERR_TYPE`, but only the heap's contents decided that. `MPI_Init` and `MPI_Finalize` now refuse
   that library, also if a later `dlopen` has redirected it. They miss one that is unloaded before. All tested MPI libraries have both references.
 - The first call of a Fortran collective with array arguments still uses `dlsym`, and so waits for another thread's constructor.
+
+## Symbol tables that cannot be changed
+
+Of several privately loaded MPI libraries, Farlink uses the one that the first caller of an MPI function links.
+
+In three cases Farlink cannot change a library's symbol table, and `MPI_Init` fails:
+
+| Case | Remedy |
+| --- | --- |
+| The process may use neither `/proc/self/mem` nor `mprotect` to write, and the executable or one of its libraries, apart from MPI's, imports `dlopen` or `dlsym` | Allow one method |
+| The program uses `dlopen` for an MPI library that was itself linked with `-nostartfiles`. If that is Open MPI's `libmpi_mpifh` and loads after `MPI_Init`, `MPI_Finalize` fails | Link the executable with that library, or use `farlink exec ... -- sh -c 'LD_PRELOAD=$LD_PRELOAD:libmpi.so exec ./model'` |
+| The program imports `dlopen` or `dlsym` as in the first case, MPI loads before `main`, and the program or a preloaded tool replaces `__gmon_start__`, or `__monstartup` under `-pg`. `-pg` alone works | Remove that definition, or append the tool to `LD_PRELOAD` in the same way |

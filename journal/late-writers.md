@@ -20,8 +20,9 @@ Only the last was built. The others were rejected by argument.
 ## The rule
 
 A survivor gets no more messages, so it reaches at most one checkpoint after the newest that any site has listed. Its number is unknown. The next attempt's first checkpoint is no bound
-by itself: after a signal it can be 33, while the survivor writes 40. So a checkpoint is safe once some site lists an earlier one of the same attempt that is also beyond that newest one.
-Any site's listing counts, so the rule needs no longer retention, and no listing during a run.
+by itself: after a signal it can be 33, while the survivor writes 40. So a checkpoint is safe once some site lists two of its attempt that are beyond that newest one, and not beyond itself.
+A site with survivors of its own needs one more for each attempt that has left any, because their files seem to be from the last attempt. Any site's listing counts, so the rule needs no listing during a run,
+and no longer retention unless every site has survivors of two attempts.
 
 Two kinds of evidence show a survivor. A declared silence covers a node whose locks the file system has dropped. A lock covers an attempt that ended for another reason, and a later launch.
 The lock is on the secret file, because `exec` knows that path without a further variable, and needs no write access. The signal observers do not hold it, since they outlive a killed rank.
@@ -34,8 +35,12 @@ The rule costs one checkpoint interval if a second failure comes between the fir
 The seeded test found that a late checkpoint can seem to be from an attempt that only its site has started. The other site's record then looked outdated, and the campaign stopped.
 That check now ignores the checkpoints that a late writer may have written. The test passes 3,000 seeds.
 
+The first rule accepted a checkpoint after any earlier new one. A change of the simulated network gave other seeds, and one of them combined two attempts: a signal ended an attempt at 13, and survivors
+of two earlier attempts, one at each site, then wrote 15. That seemed to be the attempt's second checkpoint. Hence the count for each site, and a scripted test.
+With that count, one seed stopped for good: a site that had missed an attempt's start applied its old rule to that attempt's start checkpoint, and the other sites had already marked the earlier ones as unusable. Such a rule is now ignored.
+
 ## The rule of `launch`
 
 A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So after a rank was silent, or if a process of
-the last attempt still exists, `launch` warns, and no restart uses the first checkpoint after the newest one of any site. The second one ends that rule, as does a new
+the last attempt still exists, `launch` warns, and no restart uses the first checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks, as does a new
 launch that finds no such process. It finds them by a lock on the `secret_file`, which each rank and its children inherit.

@@ -135,3 +135,20 @@ On a 32-core AMD EPYC virtual machine shared with other work (load average about
 
 At 10 Gbps each way the emulator's threads, which also run the receivers' TCP stacks, use about four cores. With 960 ranks
 and real-time priority, at most 0.2% of packets were late.
+
+## The accuracy and the limits of the testbed
+
+It charges rate and loss for each wire packet, with 38 bytes of Ethernet overhead. Jitter does not reorder packets.
+Reading and delivering can each add 0.2 ms. LANs have no added delay or limit.
+
+The checker allows a rank 250 ms to record a result, so a machine that withholds the CPU for longer can cause a report of a late error.
+Under root, relays get nice -5, and the emulator and their control threads real-time priority. The proxy lets peers see a dead gateway's connections close.
+
+Several testbeds can run at once, and none leaves a process, namespace, port or file behind. The exception is a temporary directory, after SIGKILL of the whole
+process group without namespaces.
+
+With a program of the user:
+
+- A program records no history, so the report judges only its exit statuses and the relays' memory. With `--json`, its standard output goes to standard error.
+- A program that cannot start, or fails before the first fault, does not meet `expect = "fails"`. One that never joins passes no scenario whose faults wait for the join.
+- `at` counts from when a relay first sees the joined run. `exchange` and `progress` count bytes on the link: `workload.bytes` in every direction is one exchange.

@@ -103,6 +103,11 @@ Later fixes cover [shared gateways](bug-links-displace-probes.md), [many relays]
 - **Links that share a slow gateway displace each other's probes.** The scenario `probes-fill-slow-gateways` fails under 0.4% to 1% of its seeds, against
   3.6% before. Shorter chunks, a division of the slow estimate among the links, and a sliding period for the backlog check gained nothing measurable. A feedback timeout of
   0.3 s left 0 of 400, but it expires before the link is `Down`, so every cut would end in `Slow`.
+- **At 20% loss, every probe that could report a rank in the shortest gap can be lost.** In seed 7006 of `two-outages-loss` (commit 76d0ae7f), a site's gateways
+  return for 561 ms. Rank 8 reconnects after 213 ms, when its forwarder's SYN is repeated. The last answer that arrives was written 5 ms earlier, and reports the link
+  and rank 7. Each of the five later probes loses its SYN or SYN-ACK, which has a probability of 0.36. So the other site adds up the outages of rank 8, and declares it silent.
+  With 19 such gaps in each run, 23 of 200 seeds fail with one relay at that site, 15 with two, and none with two and without the loss.
+  It was not fixed: more probes would only lower the rate, and would fill the slowest links. A shorter interval only during the recovery of a link without a queue was not tried.
 - **Two stalls of almost `T` on a slow link add up**, if no payload crosses the gap between them.
 - **Peers keep their own rules for a silent connection.** `Dialer::check_silence` covers dialed connections, and half of a peer's are accepted ones.
 
@@ -137,3 +142,13 @@ overdue full-size probe. Its end, and an acknowledgment of any pair, restart the
 ## What a probe carries
 
 `farlink-net/src/probe.rs` seals a probe's messages with AES-256-GCM-SIV. The answer and the confirmation also carry the heard ranks and the run log, and name their process, which shows a replaced gateway.
+
+## The rules of a link failure
+
+1. When answers stop, a relay dials up to ten [probes](liveness-probes.md) a second. Each is a new TCP connection without a TLS handshake, so none waits for TCP's backoff.
+   Reports on the control connections count as answers, so a healthy link needs no such probes.
+2. A probe is a request, an answer and a confirmation, so both sites get an answer even if only one can dial.
+3. An answer echoes the send time of what it answers, which becomes the link's **heard time**. That proves both directions since then, however long the answer waited in a socket.
+4. Relays pass the heard time to their ranks. A rank's `FailureDetector`, never a relay, declares the failure.
+
+A link is down once no probe is answered for 0.6 s and two round trips. Each relay probes for itself, so with five or more relays, probes take most of a link of 64 to 200 kbps.

@@ -254,6 +254,7 @@ that needs full-size segments. The first that completes continues the stream.
 While its probe has no answer, a rank probes four times as many successors every 100 ms, and closes those TCP sockets
 afterwards. It also names its silent successors to eight backup observers, its four nearest predecessors and four ranks
 spread over the site. Each probes and times them by itself, so a timeout continues as long as one of the nine ranks does.
+That expansion [waits](bug-probe-overload.md#the-backoff) while no backup observer answers, and after late answers.
 
 The rank that detects a failure forwards it along the ring and the tree, as one notice for each range of ranks. The failed rank's stored messages are discarded. The relays get the first timeout too, so `farlink status` reports it.
 
@@ -275,7 +276,7 @@ A short-lived socket that delivers full-size packets also ends the stalls of tha
 Finalize waits until the rank's messages have arrived and every live rank of the site has said the same. It reports a
 local failure, and messages that their receiver finalized without receiving. The other sites wait for that outcome.
 Under MPI, the ranks say so only once every rank of the job is finalizing, and monitor each other until all
-have also left the native `MPI_Finalize`. The progress of finalize spreads
+[know](bug-death-in-native-finalize.md) that all have left the native `MPI_Finalize`. The progress of finalize spreads
 along the same connections, in summaries of at most 16 ranges of ranks, at most every 5 ms.
 
 ## One pair against Open MPI

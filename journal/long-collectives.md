@@ -64,3 +64,45 @@ cross through different leaders. An allgather's block of 240 KiB or more leaves 
 
 On an intercommunicator, the same algorithms run from each group to the other. There, a reduce-scatter sends the whole result
 to each site.
+
+## What crosses the link, and the rules of each call
+
+| Operation | What crosses the link |
+| --- | --- |
+| Barrier, reductions, scans | Each site's partial result, once to each site that needs it |
+| Broadcast, allgather | The data, once to each other site |
+| All-to-all with blocks up to 1 KiB, and 64 MiB in total | One message for each pair of sites |
+| Other all-to-all, gather, scatter, neighborhood | One message for each block that is not empty |
+
+A buffer of 32 KiB or more is read and written in place. A rank needs additional memory for its `send_buffer` and for the pieces of a
+reduction, up to about the length of its operand. An input that overlaps an output is copied first, as are the buffers of a big-endian rank in a
+job of mixed byte order.
+
+- A commutative operation is applied within each site, in a binary tree over the members, and then across the sites.
+- Any other operation keeps rank order. It is applied within each run of consecutive ranks at one site, so a communicator
+  that interleaves the sites sends one partial result for each run.
+- Every operation, a user's too, runs in the default floating-point environment: rounding to nearest, subnormal numbers, and
+  no traps. The mode of the calling thread has no effect, and is restored.
+- The predefined minimum or maximum of 32-bit or 64-bit floating-point numbers is NaN if any operand is. A sum or product that is
+  NaN has the payload of its first NaN operand, or else is the positive quiet NaN, on every processor.
+- A user's operation, or one that the native MPI computes, such as on `long double`, may round differently at each site. One site
+  therefore computes the result of an allreduce and sends it to the others, which costs a second one-way delay.
+- A **non-blocking or persistent** allreduce with such an operation takes the result of the first rank that waits for it, because any
+  given rank may be blocked elsewhere. That costs up to four one-way delays. All ranks get the same bits, but if their functions round
+  differently, a rerun may get those of another rank.
+
+If a member fails for another reason, such as a wrong length,
+the members that depend on it fail with its message.
+
+In a broadcast, allgather or reduction, a member that receives from one with another length fails. Members that disagree on the root or the order of calls, or whose lengths differ enough to select different
+messages, may wait forever, as they would under a native MPI. An empty block of a gather, scatter or all-to-all is not compared.
+
+- A constructor costs one one-way delay. `MPI_Intercomm_create` costs two, as does a split of an intercommunicator whose groups share a site.
+- `reorder` has no effect on a topology.
+- A background thread completes a non-blocking collective while the program computes or is blocked in a native call. The steps inside
+  a site use Farlink's [local path](../docs/local-path.md), and not the native collectives.
+- That thread computes the predefined operations on integers, `float`, `double`, their complex forms and their
+  `MPI_MINLOC` pairs. A user operation, or one on `long double`, runs only inside the program's MPI calls. A **non-blocking
+  or persistent** reduction with such an operation sends every operand to each rank that needs the result, which costs the
+  communicator's size times the traffic and memory. The blocking form does not.
+- A call whose send and receive buffers are the same memory is an error at an MPICH site, and works at an Open MPI site.

@@ -48,6 +48,26 @@ about 5.5 Gbps at one relay, so two relays at 10 Gbps send what they sent before
 A network card delivers fragments of at most a page, and a long frame then needs more than the 256 slots that an ordinary user's pipe can have. So a
 ciphertext continues in further pipes.
 
+## A doubling of the streams that shortened the frames for good
+
+On an idle EPYC (Zen 3), equal runs of `kilometer` took either 2.7 or 3.0 to 3.3 times the floor. One took 3.9 to 5.9, with relays at 1.1 to 2.0 s/GB, and broke a promise.
+That run's output did not name the promise, and it has not recurred. The guess is relay memory under QUIC, which is selected at the greatest stream count.
+In two other runs a relay's budget was 2.3 and 2.6 GiB, where the checker allows 1.5; with TCP it used at most 0.6.
+
+Samples of one relay's connections showed the cause of the 3.0 to 3.3. In six of eight runs the streams doubled, mostly during the warm-up, from 60 to as many as 124 for each peer.
+The count never falls, and a doubling shortens the frames to 192 KiB, so one moment of stalled processors would have cost a quarter more at each relay for the rest of a week.
+The [kernel's evidence](lossy-link-feedback.md#a-shortage-of-streams-or-of-processors) does not separate the two cases: BBR's pacing holds bytes back on nearly every busy stream.
+
+| Option | Result |
+| --- | --- |
+| Let the short frames expire, and try long ones again | Not built. A link with small windows would then double again, up to QUIC |
+| The most bytes that a stream has had in flight | Not built. A shaper's queue would look like a large window |
+| **No shortage while one stream's `tcpi_delivery_rate` has lately been twice the mean of all**, unless packets are lost | Kept. Under a limit of each flow, all streams run at that limit |
+
+Alternating four times, the last two beside 32 busy processes during the warm-up, the streams doubled in two runs without the rule, and in none with it. The slowest
+exchange went from 3.08 to 2.91, and the costliest relay from 0.83 to 0.74 s/GB. The busy processes provoked no doubling: they only slowed the warm-up.
+`--case policer --drop-udp` took 2.72 and 1.56 without the rule, and 2.82 and 1.69 with it, in one run each. The simulator reports no such rate, so only a unit test and real sockets cover the rule.
+
 ## The passes over the bytes
 
 One thread, over 1 GiB in frames of 512 KiB, best of three, in s/GB. AES-GCM alone takes 0.084 from the L1 cache.
@@ -82,7 +102,7 @@ remainder is the kernel's work for each packet of the emulated LAN and link, par
 On an idle EPYC (Zen 3), alternating with `cc639cc`, commit `7f05122` took `kilometer` from 4.35–6.03 to 2.90–3.08 times the floor, and the relays from 1.2–1.6 to 0.6–1.0 s/GB.
 That includes the new test for doubling the streams, and was not separated from it. **The control p99 rose from 318–612 to 816–913 ms**, probably because bulk threads now fill the cores while the ranks post.
 Its ranks take 1.3 to 1.4 s/GB, twice the Xeon's. That machine was not profiled, but one cause is known: without AVX-512, AWS-LC 0.48 has no code for VAES. On the Xeon with
-AVX-512 masked, its AES-GCM took 0.20 to 0.23 s/GB instead of 0.08. `ring` 0.17.14, which has VAES code for AVX2, took 0.13. It encrypts only in place, and was not tried in the product.
+AVX-512 masked, its AES-GCM took 0.20 to 0.23 s/GB instead of 0.08. `ring` 0.17.14, which has VAES code for AVX2, took 0.13. It is [now used there](cost-of-each-byte.md).
 
 Not built: `vmsplice` at the sender would save its copy, but a buffer would then be in use until the receiver's acknowledgment, and encrypting into such cold memory costs half the gain.
 

@@ -154,3 +154,75 @@ one-way time in ns, and what Farlink adds, as medians of 11 runs:
 Of these 80 medians, 79 are within 5% or 50 ns of the native MPI. The other is MPICH's site-local 192 B, with 54 ns or 5.8%,
 where single runs ranged from −556 to 2,456 ns. Medians of only three runs exceed that limit at 2 to 4 of the 40 sizes, mostly
 between 256 B and 2 KiB, with up to 161 ns there.
+
+## Rarer differences from a native run
+
+These concern communicators that span sites, in addition to [the manual's](../docs/mpi.md#differences-from-a-native-run).
+
+| Inquiry | Value |
+| --- | --- |
+| `MPI_TAG_UB` | The least of the sites' bounds. A larger tag gives `MPI_ERR_TAG` |
+| `MPI_APPNUM` | Counts the programs through the sites in order: 0 and 1 for one program at each of two sites |
+| `MPI_UNIVERSE_SIZE` | At least the job's rank count |
+| `MPI_WTIME_IS_GLOBAL` | 0 |
+| `maxprocs` of `MPI_INFO_ENV` | The job's rank count, if the library has the key |
+| `MPI_Get_processor_name` | The native name, or `NAME@SITE` if a node of another site has the same |
+| `MPIX_Query_cuda_support` and the like | 0. `mpi_memory_alloc_kinds` lists no device memory |
+
+**Sends and receives**
+
+- A buffered send that fits neither `send_buffer` nor the attached buffer waits like a standard send, and gives no `MPI_ERR_BUFFER`.
+- A site-local blocking send waits for its receive once `receive_buffer` and `send_buffer` are [full](../docs/local-path.md#messages): by default after over 300,000 unreceived small messages.
+- A buffer in GPU memory, or another unreadable one, is refused with `MPI_ERR_BUFFER` in a message between sites, a wildcard receive or a collective.
+  Other site-local messages work, through a copy. The same holds for a datatype that Farlink cannot decode.
+- `MPI_ANY_SOURCE` serves the sites in proportion to their ranks.
+
+**Waits**
+
+- While its receiver is in a native call, a site-local send that is synchronous or longer than 128 KiB can take 1 to 2 ms more. Between hosts, see the [native channel](../docs/local-path.md#the-native-channel).
+
+**Constructors and errors**
+
+- Between the hosts of a site, the native library may end the job at a cut or at a rank's death, as in a native run. [`FARLINK_NATIVE_CHANNEL=off`](../docs/local-path.md#the-native-channel) uses only TCP there.
+- A blocking constructor fails at every member if the native library fails at one.
+- If one site's library rejects a predefined operation on a datatype, the reduction fails at each member that depends on that site; a non-blocking or persistent one at its completion.
+- A new communicator keeps the error handler that its parent had, as the standard says, also under MPICH's family.
+- The error of a request whose communicator has been freed is returned if that had `MPI_ERRORS_RETURN`, and otherwise goes to the world's handler.
+
+**Finalize**
+
+- A blocking receive from a rank that has finalized fails instead of hanging, as does a synchronous send to it. Another send to it returns.
+- A blocking wildcard receive or probe fails once all other members have finalized, unless the rank's own message matches. Under `MPI_THREAD_MULTIPLE` it waits.
+- A Wait on receives whose senders have finalized fails too. Under `MPI_THREAD_MULTIPLE`, it does so once each other thread waits without a timeout for a lock, a condition or a join.
+- A pending receive still matches during `MPI_Finalize`, also if its request has been freed.
+- `MPI_Finalize` leaves the job also while an MPI session is open. MPICH's family then runs the delete callbacks in the last `MPI_Session_finalize`, where a spanning call fails.
+- Under Open MPI 4, `MPI_Finalized` is still false in the delete callbacks of `MPI_COMM_WORLD`, so that they can communicate.
+
+**Calls after a failure**
+
+- A death during the creation of a communicator is an error at every survivor, from that call or from the next collective. A death inside the native library's part of the call ends its site.
+- `MPI_Waitall` returns as soon as one request has failed, and marks unfinished ones `MPI_ERR_PENDING`.
+- `MPI_Sendrecv` and its variants, on a communicator with a failed member, return as soon as their receive has ended, unless they send from GPU memory.
+- Under Open MPI, a failed `MPI_Comm_idup` can block later site-local constructors and `MPI_File_open` until `checkpoint_timeout`.
+
+**Refusals**
+
+`MPI_Comm_accept`, `MPI_Comm_connect`, and an `MPI_Intercomm_create` of spawned processes with ranks of another site always end the job. `MPI_Group_union` of those is refused too.
+With `unsupported_calls = "return"`, each rank prints the first refusal of each function.
+
+With an Open MPI whose private structures are unknown, [a few more calls](open-mpi-private-structures.md#the-calls-that-an-unknown-layout-refuses) are refused. `farlink check --program` reports that.
+
+## XIOS 3 across sites
+
+XIOS 3 seemed to need one-sided calls between sites. [Two settings](../docs/mpi-clients.md#software-with-known-limits) replace its windows with messages, so those calls were not built.
+
+Commit 6c76e3f8 ran the `generic_testcase` of XIOS commit 8b3e8e8f for 4 steps, with 2 + 2 ranks under Open MPI 4.1.4 and `farlink run` at 1 Gbps and 45 ms. XIOS was built with `--debug --netcdf_lib netcdf4_seq`, and wrote `multiple_file` output.
+The output was compared with that of a native run by `ncdump -p 9,17`, without the attributes `timeStamp` and `uuid`. The machine was too busy for times.
+
+| Settings | First site | Second site | Result |
+| --- | --- | --- | --- |
+| Defaults | 2 `atm` ranks | 2 servers | `MPI_Win_allocate` is refused, and the job ends |
+| Both | 2 `atm` ranks | 2 servers | Identical in 3 of 3 runs |
+| Both | 2 `atm` ranks | 1 `oce` rank and 1 server | Identical in 3 of 3 runs |
+
+In one run of the third release, one dimension of one file had another name, for an unknown reason. That did not recur.

@@ -65,3 +65,5 @@ characters, but could only have refused those ranks. The name has at most 50 byt
 
 If the label is lost too, only the relays know of the ranks. Another user's run looks the same, so `launch` cancels nothing. It stops after the
 command's exit, if no `exec` has reported the attempt's label, and a run with neither a name nor a label has begun meanwhile.
+
+Ranks are refused while their name is in use with other rank counts. `status` and `signal` take a run's rank counts from the relays, and `check` measures no throughput while any run is in progress.

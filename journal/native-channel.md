@@ -59,12 +59,32 @@ TCP carried 0.01% of the halos' bytes, and 0.5% in a run at a load average of 17
 | A blocking send in a direct transfer no longer makes its rank store the peer's answer | The copy left the profile of 64 KiB, but the time did not change |
 | A wait with a channel counts as a native one, so it yields for 2 ms before it sleeps | After one slow yield, waits slept, and 64 KiB took 180 µs: three timer wake-ups. Not measured by itself |
 
+## Direct transfers were lost for a while
+
+Commit 905a6540 removed `find_memory` from the receive buffer of MPI calls by mistake. The trait has a default, so every long message silently took packets, and no test noticed.
+A profile of 1 MiB showed as much time in `memmove` as in the library's own copy. With the method restored, its tenth percentile went from 241 to 114 µs, against 95 natively.
+The statistics now show the direct bytes, and `messages_complete_whatever_the_peer_does` requires some.
+
+## Two attempts on the remaining excess
+
+In the profile, the progress thread took 6% of a core at each rank, and a wait yields every 20 µs. Both were switched off from outside, sample by sample within one job: by a timer slack
+of 20 ms for that thread, and by an empty `sched_yield`. These are medians of 101 samples in µs, from two runs on 8 reserved cores of a busy machine.
+
+| Length | Native | World | Without yields | With the timer slack | Both |
+| --- | --- | --- | --- | --- | --- |
+| 8 B | 0.50, 0.25 | 1.53, 1.47 | 1.67, 1.55 | 1.49, 1.39 | 1.46, 1.45 |
+| 64 KiB | 9.2, 8.4 | 14.2, 12.6 | 14.3, 13.3 | 14.2, 13.0 | 14.0, 12.8 |
+| 256 KiB | 23.5, 23.6 | 31.0, 29.4 | 30.8, 29.9 | 30.9, 29.5 | 29.5, 29.8 |
+| 1 MiB | 87, 97 | 98, 112 | 99, 111 | 94, 110 | 96, 109 |
+
+The yields cost nothing, and the timers at most 4% at 1 MiB, so both stay.
+
 ## Limits
 
 - **8 bytes** miss native + 0.4 µs. The profile is flat: the largest of Farlink's functions has 5%. A message costs a native wildcard receive and a
   non-blocking send of 60 bytes, four locks, the lookups of its communicator and datatype, and credit.
-- **A direct message** costs the native time and 5 to 10 µs: the envelope, the request, and two completions. At 1 MiB the excess is 25 to 40 µs, for a
-  reason that was not found, and at 16 MiB it is 0 to 11%. Two ranks that exchange halos without work also answer each other's requests only between the library's copies, which an interconnect with RDMA does not make.
+- **A direct message** costs the native time and 4 to 14 µs. Its envelope and its request are two short messages in series, which alone take 3 µs, so
+  no length below 256 KiB can be within 10% of shared memory. The excess grows with the length, probably because the copy evicts the caches. At 16 MiB it is 0 to 11%. Two ranks that exchange halos without work also answer each other's requests only between the library's copies, which an interconnect with RDMA does not make.
 - The next step is a receiver that offers its buffer when it posts a receive that is certain to match first. That removes the round
   trip, but a cancellation would then need the sender's answer.
 - The first version applied the timeout of 1 s to every call that is not tracked as blocking. A loop of native Tests would have taken 1 s for each

@@ -19,3 +19,13 @@ measurements.
 `2>/dev/full` a relay therefore exited at its first line, and `farlink exec` panicked before it reported a killed rank.
 Both now ignore the error. A relay also logs from the thread that accepts connections, so it writes through a queue that
 drops lines when full. The cost is that SIGKILL can lose the last lines.
+
+## Logs, restarts and drains
+
+Each kind of [log](../docs/commands.md) line appears at most 20 times in a burst, and then once every 5 s. If standard error fails or blocks, the relay
+drops lines and keeps serving. `link state changed` gives the [state](../docs/architecture.md#the-wide-area-link) of a link, and the reason.
+
+`--supervise` restarts a relay at most once a second. Exit statuses 0, 1 and 2 are final.
+
+A relay is `drained` once 150 ms have passed, every live peer has confirmed, and it holds no payload. A last resort, or a relay with data for a paused rank, may never get there. Its connections stay open.
+The triggers are independent: `--resume` does not override an alarm, and exits with 1. If the whole job is silent, `drain` fails for twice `failure_timeout`. A relay looks up its `lan_address` once a second.

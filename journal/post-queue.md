@@ -5,8 +5,8 @@ took turns at the engine's lock, so their times added up: a send took 2.4 to 2.8
 for an `MPI_Isend` and 3,000 for its frame and acknowledgment, and 6,500 and 5,000 at the receiver. No function had a tenth of them.
 
 **Design.** After 128 posts that are less than 20 µs apart on average, further ones go to a queue. Each holder of the engine's lock drains it, and a timer does every 0.25 ms, so a post makes no
-system call. Any test, wait or other call drains and closes it. A lone operation therefore still reaches the engine within its posting call. So do a blocking send above 128 bytes, whose caller waits, and
-a send above 64 KiB, whose request needs its sequence number.
+system call. Any test, wait or other call drains and closes it. A lone operation therefore still reaches the engine within its posting call. So does a blocking send above 128 bytes, whose caller waits.
+[Posting on busy cores](posting-on-busy-cores.md) has the later changes.
 
 ## Each change
 

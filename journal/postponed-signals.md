@@ -35,3 +35,5 @@ An immediate handler now leaves them stored, and a signal is stored and its acti
 - A signal can be a sleep of the wait late: milliseconds, or up to 1 s for a thread that another relieves of serving the native library.
 - A plugin with `RTLD_DEEPBIND` bypasses the exports. Its handler runs at once, and its rank never counts as blocked after a failure.
 - A program of the Rust API has no wrapper.
+
+The handlers of faults, `SIGPROF`, `SIGVTALRM` and `SIGIO` [run at once](../docs/known-issues.md#signals).

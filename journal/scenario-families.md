@@ -133,3 +133,44 @@ A carrier loss may last a second longer, until ARP resolves; on a node, only eve
 
 A rank that is paused near its deadline gets 3 s of running time from when it first resumes. The time in which its own clock
 stood still does not count.
+
+## What the checker requires
+
+The checker sees each rank's calls and results, and the times of the faults. It does not depend on the protocol crate. T is `failure_timeout`.
+
+| Promise | Rule |
+| --- | --- |
+| Exactly once, in order, bit-exact | The nth successful receive of a channel has the length and digest of its nth send, and completes in that order. A wildcard tag does not overtake. A synchronous send does not complete before its receive is posted |
+| No spurious errors | An error names one of its two ranks or their link. It follows that rank's death, an outage longer than T, or a stall longer than 2 T |
+| Errors in time, never hangs | After a death, or a cut or pause longer than T + 3 s, every dependent operation fails within T + 3 s. A stall has [its own deadline](../docs/guarantees.md#what-counts-as-a-failure). Later operations of the two ranks fail, as do both finalizes. Every operation of a live rank completes |
+| Local traffic | A message within a site fails only if one of its ranks did, and arrives within 3 s while both run |
+| Bounded memory | Relays stay within `relay_memory` + 32 KiB a rank, and ranks within `send_buffer`, `receive_buffer` and `compression_history` |
+| Expected outcome | The scenario's `expect` |
+
+In a *stall*, small packets pass and payload does not. Heavy loss, partial corruption and the slowest links permit errors, but do not require them.
+
+In the table of families, `Errors` counts the seeds in which an operation failed, rightly or not. `--failure-timeout` scales the faults of a family or a generated seed; in a scenario file and the `seed-*` families, it replaces only the timeout.
+The suite runs 2,000 fixed seeds, or `FARLINK_SEED_COUNT`, and the shrunk past failures in `crates/farlink-sim/tests/regressions`. A panic in an engine counts as a violation.
+
+The simulator also omits the post queue, matched probes, cancellation, BBR and thus long frames, the packets of QUIC, clock drift, sensor polling, socket buffers and a workload's `fields`.
+
+## Keys that only the simulator takes
+
+`slow_start_after_idle = true` makes the simulated TCP restart like Linux's CUBIC. `max_status_range_count = 1` makes a small job use the summaries of [large sites](../docs/scale.md).
+
+For `farlink sim` only, an `[operations]` table replaces `[workload]` with a seeded random program.
+
+| Key | Default | Meaning |
+| --- | --- | --- |
+| `messages`, `duration` | 100, 2 s | Sends, spread over this time |
+| `max_length` | 256 KiB | Lengths are log-uniform up to this; element types are mixed |
+| `pairs`, `tags`, `communicators` | 8, 2, 1 | Channels; a few pairs are far busier than the rest |
+| `burst`, `wildcard`, `probe`, `synchronous`, `unbuffered`, `late_receive` | 0 | The probability of each for a message |
+| `fields` | `false` | Every message is a compressible field, mostly with the same length as the last on its tag |
+| `collectives` | 0 | Calls of allreduce, allgather and broadcast on all ranks, spread over `duration` |
+| `revoke_at` | never | A random rank calls `revoke` |
+| `deadlock` | `false` | Two ranks end with receives that nothing matches. It needs `deadlock_timeout` |
+
+For `farlink sim` only, `run` gives the scenario's run a [name](../docs/ensembles.md), and each `[[neighbor]]` table adds a run on the same relays. Each of its ranks
+sends `messages` of `length` bytes to the next site, `window` at a time. It also has a `name`, a list of `ranks`, an optional `start`, and an optional `fault` of its
+last site: `kill`, `pause` or `revoke`. Counters that begin with `neighbor.NAME.` have its outcome.

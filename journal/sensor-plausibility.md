@@ -33,3 +33,6 @@ Each of these counts as a failure of the source. An explicit `range` replaces th
 | Thresholds that cannot work | `clear` or `warning` outside the range, as in millidegrees; an `hwmon` temperature with `clear` above `warning` above 30 °C |
 | A faulty `hwmon` channel | Its `_fault` attribute is 1. A fan's reading still counts if it shows the failure |
 | One of several chips fails | The others can raise an alarm, but cannot clear one |
+
+An `hwmon` reading is the worst value among the chips of that name. A source may yield at most 4 KiB, and `interval` ranges from 1 ms to 1 h. Replace a `file` by renaming another onto it.
+No sensor can delay forwarding or another sensor. After each reading, and when the relay stops or crashes, whatever is left of a command's process group is killed.

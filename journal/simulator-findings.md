@@ -243,6 +243,23 @@ Each engine change moves most traces, so a fix does not leave the other seeds as
 | 575928 | Five faults in 2.6 s, and an early link verdict. No other of 200 seeds fails its scenario |
 | 769984 | An early link verdict, for a cut 1.3 s after seven short ones: 2/200, and 0/200 at 50a5991 |
 
+## New seeds and families at 76d0ae7f
+
+The rate control after an outage and the ranks' dials had changed since be13269d, so the engines of both commits ran the families, each with its own `failure_timeout`.
+
+| Campaign | be13269d | 76d0ae7f |
+| --- | --- | --- |
+| Generated seeds 91000000..91020000: 9.3 million messages under 96,702 faults | Not run | No violation in 20,000 |
+| The 59 families other than `100gbps*`, seeds 0..12 | No violation in 708 | No violation in 708 |
+| The first 43 of them, up to `scattered-silent-ranks`, seeds 12..36 | No violation in 1,032 | No violation in 1,032 |
+| [19 shortest gaps at 20% loss](liveness-probes.md#open), seeds 0..200 | 22 spurious errors | 23 spurious errors |
+
+At `6fa6d8b7`, seeds 92000000..92060000 had two violations: a finalize that was 88 ms late after a carrier loss (92000849), and suspensions that added up (92059957).
+Their shrunk scenarios fail as often at `be13269d`, in 33 of 300 seeds and in 2 of 200, and are known issues now. Their causes were not traced.
+
+So few seeds of a family show only a large regression: 36 without a
+violation bound its rate by 8%, and 12 by 22%, with 95% confidence.
+
 ## Tests that count resent bytes
 
 They failed now and then on a busy machine. With a load of 250, one of three runs of `slow-receiver`, which has no fault,

@@ -64,3 +64,36 @@ A rate below half of `max_rate` is a warning. While a job is running, nothing is
 - `stopped waiting to join` and `no run began` mean that no exit status arrived: the ranks were killed with their `exec`, or their nodes were lost. A new submission replaces any ranks that are left.
 
 With `--site`, the table of links has only those of that site. Faults at and between other sites are still reported.
+
+## Rarer messages of `status`
+
+| Message | Cause and remedy |
+| --- | --- |
+| `no answer` | A firewall drops the port, or the gateway is down or paused. At a site that cannot dial, the other site's relay may also never have started |
+| `it was connected until ... ago` | The port was open, so the relay or its gateway is probably down |
+| `Network is unreachable` | Expected on a compute node for another site's relays. Use `--site` |
+| `this site refuses connections from ...` | That gateway has another secret, job file or version. Ranks keep waiting |
+| `the job files differ in ...`, `the protocol versions differ`, `relay ... refused` | Use [matching job files](../docs/job-file.md#what-the-copies-must-agree-on), and one release |
+| `is unreachable from rank ...`, `no rank reaches relay ...`, `only one relay is reachable from ...` | Check the LAN between those nodes and that gateway |
+| `messages between ... have waited` | Nothing has passed between two nodes of a site for 3 s. Their network is cut, or loses large packets |
+| `connect by TCP but not by UDP` | With `bulk_transport = "udp"`, a firewall drops UDP |
+| `in the site's own MPI_Init` | They wait for the site's missing ranks. If none is missing, the site's MPI is slow or stuck |
+| `ended (...) before it joined`, `stopped waiting to join`, `and no run began` | That site's start failed. Submit it again, and without [labels](../docs/operations.md#labels) also the sites that waited |
+| `in its script after an earlier run` | A script under `exec` failed between two of its programs |
+| `in a later submission, ...` | A start has failed beside a silent run, which may be paused or dead |
+| `a run of this job is already in progress`, or a rank's message about another submission | The site was [submitted twice](../docs/operations.md#submissions), or a rank of the previous run is alive. `status` shows the connected ranks |
+| `two processes run as relay ...` | A replaced relay still runs. Stop it |
+
+A link is `STALLED` after 2 s without progress, or up to 13 s if it is very slow. A client of another release makes the status `DEGRADED`. With a label that was used before, `--label` gives that earlier run until the new one reaches a relay.
+Rank numbers are those of `MPI_COMM_WORLD`, and `(its rank 1)` gives that of the site's launcher. In JSON, a rank set is a list of `[first, last]`. `--ranks` lists up to 18 waits of each site.
+
+## What `check --program` reports
+
+`--program` names an executable's MPI library, without running the program. It fails for an unsupported or statically linked MPI, a missing library,
+another architecture, or set-user-ID. It warns in these cases:
+
+- The program imports [functions that are refused across sites](../docs/mpi.md#unsupported-calls). It works if it calls them only within a site, or never. Open MPI 4's C++ header imports six by itself.
+- Open MPI's private structures are unknown, or that library does not initialize as a single process on this host.
+- The file is a script, or links no MPI. Pass the file that does: mpi4py's `MPI.*.so`, or the `libmpi*` that the program loads.
+
+A measured rate below half of `max_rate` is a warning of `check`.

@@ -15,7 +15,8 @@ If those are answered: the same for 122,880 engines, and for as many real proces
 
 ## Method
 
-All runs were on one set of 64 virtual machines with 4 cores; [scale.md](../docs/scale.md#measurements) describes them. *Before* is commit `7f051229`, and *after* is `67a79876`.
+All runs were on one set of 64 virtual machines with 4 cores, 45 ms apart, with 16 compute machines a site. Their network is a tunnel with an MTU of 60,000. Relays had `--threads 2`, and TCP used BBR.
+With 16 gateways, an exchange had 30 GB and 13 GB in 388,000 messages, and with four 5 GB and 2.2 GB in 245,760. *Before* is commit `7f051229`, and *after* is `67a79876`.
 In between, `6afc27d5` fixed a forwarder that held its ranks' heartbeats for seconds after an activity report. That bug was found elsewhere, while these runs were in progress.
 The link's rate is a cap on what a whole site sends, with a queue for each machine.
 
@@ -88,4 +89,73 @@ The same run after the fix had no bypass. Held heartbeats are therefore the like
 ### 9,600 real processes collapse
 
 1,920 + 7,680 processes of `farlink rank`, with 30 and 120 on each core, were all connected 7 s after their launch. From 10 s on, every compute machine was at 100% of its processors,
-mostly in the kernel, and still was 50 s later.
+mostly in the kernel, and still was 50 s later. A run of 5,760 processes stalled in the same way, and so did two of three runs of 2,880, with 4,500 to 9,000 connections a second on each machine.
+The cause was the [local path's probes](bug-probe-overload.md).
+
+## Real MPI ranks
+
+The runs above have rank engines, which lack the MPI library, the local path and a process each. One machine holds neither 17,280 processes nor the cores that 100 Gbps need beside them.
+
+1. Where does the time of the main job go with 1,920 + 15,360 MPI processes, at the highest rate that bare TCP shows the machines to carry? What bends first beyond that?
+2. Do those ranks keep their promises through a gateway's power loss and a partition? Does `farlink launch` recover from a destroyed compute machine within 60 s, with `rank_timeout = "30s"`?
+
+### The method with MPI
+
+The virtual machines have 4 cores and a tunnel with an MTU of 60,000, and their processors differ by up to a factor of two. Of the compute machines, 60 have 32 ranks and 120 have 128.
+`FARLINK_NODE` divides them into 480 + 480 nodes with a forwarder each. Relays and ranks run without root, with default settings, on the machines' default of BBR. Clocks are set from one machine before each run.
+
+The MPI is MPICH 4.0.2 with the device `ch3:sock`, which connects on first use and sleeps in its waits. No launcher was available, so a script on each machine starts its ranks under `farlink exec`, and
+they find each other through a PMI-1 key-value server. Those scripts are not part of the repository. The native channel is off, because hosts have more ranks than processors.
+
+`exchange.c` runs with `--wait waitall --threads`, timestamps around its phases, and a lead time of 1.5 s. Its plan is that of `farlink bench --ranks 15360 --pairs 1920 --shape surface-fields --bytes 30GB --return-bytes 13GB`,
+with the first site's ranks taken modulo 1,920. So 1,666 + 3,398 ranks have bulk data.
+
+Bare TCP has about 16 streams through each gateway in each direction, and the return direction sends 13/30 of what it has received. With 120 to 240 streams each way it was slower than Farlink, so the runs with 4 and 8 gateways have no control.
+
+### Runs with MPI
+
+The join counts from the launch to the last return of `MPI_Init`. In the last two rows, 5 to 8 s of it passed before Farlink's part began.
+
+| Commit | Ranks | Gateways a site | Join (s) | Exchanges (s) |
+| --- | --- | --- | --- | --- |
+| `6c76e3f8` | 192 + 1,024, on machines with 8 cores | 4 | 26.5 | None: 10,000 connection attempts a second on each machine, whose processors were 30% idle |
+| `7cffa6c2`, the first [backoff of probes](bug-probe-overload.md) | 192 + 1,024 | 4 | 3.6 | Three of 4 GB |
+| | 1,920 + 15,360 | 32 | Not within 110 | Runs of three or four consecutive machines made up to 27,000 attempts a second each |
+| `17587dc5`, with a budget of retries | 192 + 5,120, at 64 a core | 4 | 12.0 | Two of 4 GB |
+| | 1,920 + 15,360 | 32 | Not within 110 | Five machines had up to 54,000 sockets, many of them dials to every relay |
+| | 1,920 + 7,680 | 32 | 6.8 | 10.7, 10.6, 11.6. In a run with `bulk_transport = "tcp"`: 13.0, 12.7 |
+| | 1,920 + 15,360 | 8 | 16.0 | 26.2, without a tail: 90% of the machines took 25.9 |
+| `312301ad`, with a backoff of dials to relays, and [a change of the windows](where-the-time-goes.md#at-full-size-on-244-machines) | 1,920 + 15,360 | 32 | 49.6, 18.8, 15.3, 15.0 | [The table](where-the-time-goes.md#at-full-size-on-244-machines) |
+| | 1,920 + 15,360 | 16, at 16 Gbps | 16.0, 31.7 | 15.55 and 18.31, which are 1.04 and 1.22 × the floor. The second run had faults |
+
+**Wrong guess:** that 5,120 ranks at twice the density would show what 15,360 do. That run had 4 relays, and the remaining storm grew with their number.
+
+**The join still has storms, which now end.** In the join of 49.6 s, three machines made up to 5,700 attempts a second, until 30, 41 and 47 s, and all other ranks waited for them.
+
+**Finalize takes 7 to 12 s.** With 8 gateways, the larger site needed 4.5 s, in which the local path's threads had a third of the processors. The smaller site needed 9 s, in which the machine of rank 0 sent and received 50,000 packets a second.
+That rank had exchanged messages with all 1,920 of its site. In the campaign, which has no such rank, the same site needed 2.6 s. The likely cause is that finalize's summaries take every open connection; it was not verified.
+
+### Faults with MPI
+
+All have 1,920 + 15,360 ranks, and each row is one run. The first and the last are of `17587dc5` with four gateways a site. `exchange.c` checks delivery, order and that no call fails; no history was recorded.
+
+| Faults | Outcome |
+| --- | --- |
+| A gateway is cut off and loses power in the first exchange, and the sites are partitioned for 20 s in the second | All 536,408 messages verified. The exchanges took 59.4 s and 88.8 s, with the remaining three gateways at 1.8 Gbps each in the first |
+| With the last commit, 16 gateways and 16 Gbps: a power loss 4 s into the first exchange, and a partition from 25 to 45 s | All 536,408 messages verified. 90% of the machines had finished at 15.9 s. One with 72% withheld was the only one of its site to meet the partition, and finished at **68.4 s**. The second exchange took 1.12 × the floor |
+| A machine with 128 ranks is destroyed under `farlink launch`, with the example's model and settings | The second attempt continued from checkpoint 20 on a spare machine. The final checksum equals that of a sequential computation |
+
+The starved machine was 2% idle, and handled 5,400 packets a second each way, against about 600 on the others. So it spent its few cycles on short packets, and hardly on payload.
+
+| After the machine's loss | Seconds |
+| --- | --- |
+| The failure ends the ranks | 32 |
+| The next attempt starts | 36 |
+| All ranks have joined | 51 |
+| `MPI_Comm_split` has returned | 56 |
+| All ranks have their checkpoint, which one rank scatters (503 MB), and have made a step | **63** |
+
+So the job is joined again within 60 s, and computes 3 s after that limit. With 192 + 1,024 ranks, the first step came after 38 s.
+
+In the first run, `farlink status` named the lost gateway, and the link during the partition. Three of its 24 answers were `STALLED` for ranks without a fault:
+one just after the join, one before the first exchange, and one for 27 ranks of one node in the second.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs generated MPI programs natively and across two sites, and checks each result against the MPI standard.
 
-Exits 1 if a program has a violation across sites that it does not have natively. See docs/differential-testing.md.
+Exits 1 if a program has a violation across sites that it does not have natively. See README.md.
 """
 
 import argparse

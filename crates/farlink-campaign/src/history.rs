@@ -69,9 +69,21 @@ pub(crate) enum Origin {
     Ambiguous,
 }
 
+/// An event of an attempt from the initial state. It shows which checkpoints a site must have, whatever its listing says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Progress {
+    /// The ranks have got a signal, which requests a checkpoint that may closely follow a regular one.
+    Signal,
+    /// The command has succeeded, so the site has every checkpoint that the attempt has written at another site.
+    Success,
+    /// A listing during the attempt has had one of its checkpoints.
+    ListedCheckpoint,
+}
+
 /// The origins of a site's checkpoints. The default value is that of a new campaign.
 ///
-/// It is saved before each attempt, and needs no update after it: an attempt writes only checkpoints after its own, so each
+/// It is saved before each attempt, and the origins need no update after it: an attempt writes only checkpoints after its own, so each
 /// such checkpoint without an entry is from `last_attempt`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -79,9 +91,12 @@ pub struct History {
     /// The greatest checkpoint that the user has supplied, or from which an attempt has started.
     protected_checkpoint: u64,
     origins: BTreeMap<u64, Origin>,
-    /// The late writers that no attempt has passed, and their attempts.
+    /// The late writers that no attempt has passed, and the attempts that may have left one at this site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     late_writer: Option<(LateWriter, Vec<Attempt>)>,
+    /// Empty unless `last_attempt` has started from the initial state.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) progress: BTreeSet<Progress>,
 }
 
 /// What is known of the ranks of [`History::iter_recent_attempts`].
@@ -89,6 +104,8 @@ pub struct History {
 pub(crate) enum EarlierRanks {
     /// Those of the last attempt may still run.
     MayRun,
+    /// Those of the last attempt have ended at this site, and may still run at another, whose launcher may not know that.
+    MayRunElsewhere,
     /// Those of the last attempt have ended, and those of earlier ones may still run.
     LastEnded,
     /// All have ended.
@@ -113,6 +130,10 @@ impl History {
 
     pub(crate) fn get_late_writer(&self) -> Option<LateWriter> {
         self.late_writer.as_ref().map(|(writer, _)| *writer)
+    }
+
+    pub(crate) fn count_late_attempts(&self) -> usize {
+        self.late_writer.as_ref().map_or(0, |(_, attempts)| attempts.len())
     }
 
     pub(crate) fn find_origin(&self, checkpoint: u64) -> Origin {
@@ -141,10 +162,11 @@ impl History {
     ) {
         self.protected_checkpoint = self.find_protected_checkpoint(listing).max(attempt.checkpoint);
         let listed = BTreeSet::from_iter(listing.iter().map(|checkpoint| (*checkpoint, self.find_origin(*checkpoint))));
+        let sites = [(&listed, self.count_late_attempts())];
         let is_ambiguous = |entry: (u64, Origin)| match entry.0.cmp(&attempt.checkpoint) {
             Ordering::Greater => true,
             Ordering::Equal => false,
-            Ordering::Less => self.get_late_writer().is_some_and(|writer| writer.may_write(entry, &listed)),
+            Ordering::Less => self.get_late_writer().is_some_and(|writer| writer.may_write(entry, &sites)),
         };
         let listed_origins = Vec::from_iter(
             listed.iter().map(|&entry| if is_ambiguous(entry) { (entry.0, Origin::Ambiguous) } else { entry }),
@@ -153,18 +175,19 @@ impl History {
         // An earlier checkpoint that is no longer listed may return from an archive.
         self.origins.retain(|checkpoint, _| *checkpoint <= attempt.checkpoint);
         self.origins.extend(listed_origins);
-        self.last_attempt = Some(attempt);
+        (self.last_attempt, self.progress) = (Some(attempt), BTreeSet::new());
     }
 
     fn update_late_writer(&mut self, attempt: Attempt, newest_checkpoint: u64, earlier_ranks: EarlierRanks) {
         self.late_writer.take_if(|(writer, _)| {
             earlier_ranks == EarlierRanks::AllEnded || attempt.checkpoint > writer.newest_checkpoint
         });
-        if let Some(last_attempt) = self.last_attempt.filter(|_| earlier_ranks == EarlierRanks::MayRun) {
+        let may_run = matches!(earlier_ranks, EarlierRanks::MayRun | EarlierRanks::MayRunElsewhere);
+        if let Some(last_attempt) = self.last_attempt.filter(|_| may_run) {
             let new_writer = LateWriter { attempt_number: last_attempt.number, newest_checkpoint };
             let (writer, attempts) = self.late_writer.get_or_insert((new_writer, Vec::new()));
             writer.newest_checkpoint = writer.newest_checkpoint.max(newest_checkpoint);
-            attempts.push(last_attempt);
+            attempts.extend((earlier_ranks == EarlierRanks::MayRun).then_some(last_attempt));
         }
     }
 }

@@ -18,15 +18,21 @@ pub(crate) struct LateWriter {
     pub newest_checkpoint: u64,
 }
 
+/// The checkpoints of one site with their apparent origins, and the number of its attempts that may have late writers.
+pub(crate) type SiteCheckpoints<'a> = (&'a BTreeSet<(u64, Origin)>, usize);
+
 impl LateWriter {
-    /// Returns whether a late writer may have written `checkpoint`, which seems to have `origin`. `known_checkpoints` has
-    /// the checkpoints of any sites.
-    pub fn may_write(&self, (checkpoint, origin): (u64, Origin), known_checkpoints: &BTreeSet<(u64, Origin)>) -> bool {
-        // An attempt's last checkpoint may follow a signal, and precede the late writer's. No other one does.
-        let is_passed = |(earlier, earlier_origin): &(u64, Origin)| {
-            *earlier_origin == origin && self.newest_checkpoint < *earlier && *earlier < checkpoint
+    /// Returns whether a late writer may have written `checkpoint`, which seems to have `origin`. `sites` has the
+    /// checkpoints of any sites.
+    pub fn may_write(&self, (checkpoint, origin): (u64, Origin), sites: &[SiteCheckpoints]) -> bool {
+        // An attempt's last checkpoint may follow a signal, and precede the late writer's. No other one does, so two show
+        // that it has passed that. Each late attempt of a site may have added one that only seems to have `origin`.
+        let is_new = |(number, other_origin): &&(u64, Origin)| {
+            *other_origin == origin && self.newest_checkpoint < *number && *number <= checkpoint
         };
-        matches!(origin, Origin::Attempt { number, .. } if number > self.attempt_number)
-            && !known_checkpoints.iter().any(is_passed)
+        let is_passed = |(listed, late_attempt_count): &SiteCheckpoints| {
+            listed.iter().filter(is_new).nth(late_attempt_count + 1).is_some()
+        };
+        matches!(origin, Origin::Attempt { number, .. } if number > self.attempt_number) && !sites.iter().any(is_passed)
     }
 }

@@ -6,7 +6,7 @@ use farlink_config::Job;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::history::{MAX_DISCARDED_COUNT, Origin};
+use crate::history::{MAX_DISCARDED_COUNT, Origin, Progress};
 use crate::late_writer::LateWriter;
 use crate::{Attempt, History, Listing, Outcome, OutcomeKind};
 
@@ -24,8 +24,11 @@ pub(crate) struct Offer {
     pub last_attempt_number: u64,
     /// The checkpoint from which that attempt started, or 0.
     pub last_start_checkpoint: u64,
+    pub progress: BTreeSet<Progress>,
     pub checkpoints: Result<BTreeMap<Origin, Vec<u64>>, Outcome>,
     pub late_writer: Option<LateWriter>,
+    /// The number of attempts that may have left a late writer at this site.
+    pub late_attempt_count: usize,
     /// The outcome if the common checkpoint is not after this one, from which too many attempts have failed.
     pub exhausted_checkpoint: Option<(u64, Outcome)>,
 }
@@ -92,17 +95,19 @@ fn select_checkpoint(job: &Job, offers: &[&Offer]) -> Result<u64, Outcome> {
             .collect())
     };
     let origins: Vec<BTreeSet<(u64, Origin)>> = offers.iter().map(list_origins).collect::<Result<_, _>>()?;
-    let known_checkpoints = BTreeSet::from_iter(origins.iter().flatten().copied());
+    let sites = Vec::from_iter(origins.iter().zip(offers.iter().map(|offer| offer.late_attempt_count)));
+    // A site that has missed the start of an attempt still has the late writer that this attempt has passed.
+    let find_writer = |offer: &&Offer| {
+        let later_offers = offers.iter().filter(|other| other.last_attempt_number > offer.last_attempt_number);
+        let start_checkpoint = later_offers.map(|other| other.last_start_checkpoint).max().unwrap_or(0);
+        offer.late_writer.filter(|writer| start_checkpoint <= writer.newest_checkpoint)
+    };
+    let writers = Vec::from_iter(offers.iter().filter_map(find_writer));
     let apply_late_writers = |entry: (u64, Origin)| {
-        let mut writers = offers.iter().flat_map(|offer| offer.late_writer);
-        if writers.any(|writer| writer.may_write(entry, &known_checkpoints)) {
-            (entry.0, Origin::Ambiguous)
-        } else {
-            entry
-        }
+        if writers.iter().any(|writer| writer.may_write(entry, &sites)) { (entry.0, Origin::Ambiguous) } else { entry }
     };
     let origins =
-        Vec::from_iter(origins.into_iter().map(|set| BTreeSet::from_iter(set.into_iter().map(apply_late_writers))));
+        Vec::from_iter(origins.iter().map(|set| BTreeSet::from_iter(set.iter().copied().map(apply_late_writers))));
     // An attempt writes a checkpoint only after its ranks have joined, and so after every site has saved its history.
     for (offer, site) in offers.iter().zip(&job.sites) {
         for (checkpoint, origin) in origins.iter().flatten() {
@@ -122,7 +127,7 @@ fn select_checkpoint(job: &Job, offers: &[&Offer]) -> Result<u64, Outcome> {
     let is_common =
         |entry: &&(u64, Origin)| entry.1 != Origin::Ambiguous && origins.iter().all(|set| set.contains(entry));
     let problem = match origins[0].iter().rfind(is_common) {
-        Some(&(checkpoint, _)) => match describe_lost_progress(checkpoint, offers, &origins) {
+        Some(&(checkpoint, _)) => match describe_lost_progress(job, checkpoint, offers, &origins) {
             Some(problem) => problem,
             None => return Ok(checkpoint),
         },
@@ -135,23 +140,48 @@ fn select_checkpoint(job: &Job, offers: &[&Offer]) -> Result<u64, Outcome> {
 
 /// Returns why an attempt must not start from the greatest common `checkpoint`: it would overwrite the campaign's
 /// progress, which only the user may decide. `origins` has the checkpoints of each of the `offers`.
-fn describe_lost_progress(checkpoint: u64, offers: &[&Offer], origins: &[BTreeSet<(u64, Origin)>]) -> Option<String> {
+fn describe_lost_progress(
+    job: &Job,
+    checkpoint: u64,
+    offers: &[&Offer],
+    origins: &[BTreeSet<(u64, Origin)>],
+) -> Option<String> {
     let start_checkpoint = offers.iter().map(|offer| offer.last_start_checkpoint).max().unwrap_or(0);
-    // No record shows the progress of an attempt from the initial state. A number that any site lists as ambiguous was
-    // never usable.
-    let is_usable = |(checkpoint, origin): &&(u64, Origin)| {
-        matches!(origin, Origin::Attempt { .. })
-            && !origins.iter().any(|set| set.contains(&(*checkpoint, Origin::Ambiguous)))
+    // A number that any site lists as ambiguous was never usable.
+    let is_lost = |(number, origin): &&(u64, Origin)| {
+        *number > checkpoint
+            && matches!(origin, Origin::Attempt { .. })
+            && !origins.iter().any(|set| set.contains(&(*number, Origin::Ambiguous)))
     };
-    let has_progress = |set: &BTreeSet<(u64, Origin)>| set.iter().filter(is_usable).count() > MAX_DISCARDED_COUNT;
+    let lost_count = origins.iter().map(|set| set.iter().filter(is_lost).count()).max().unwrap_or(0);
     // Between two launches, the user may remove a bad checkpoint.
-    let is_restart = offers.iter().any(|offer| offer.started_count > 0);
-    let evidence = if checkpoint < start_checkpoint && (checkpoint == 0 || is_restart) {
-        format!("an attempt has started from checkpoint {start_checkpoint}")
-    } else if checkpoint == 0 && origins.iter().any(has_progress) {
-        format!("a site has written more than {MAX_DISCARDED_COUNT} checkpoints")
-    } else {
+    if checkpoint > 0 && offers.iter().all(|offer| offer.started_count == 0) {
         return None;
+    }
+    let has_signal = offers.iter().any(|offer| offer.progress.contains(&Progress::Signal));
+    // The usual wrong listing has only the initial state.
+    let check_empty_listing = |(index, offer): (usize, &&Offer)| {
+        let event = if origins[index].iter().any(|(number, _)| *number > 0) {
+            return None;
+        } else if offer.progress.contains(&Progress::ListedCheckpoint) {
+            "has listed a checkpoint during the last attempt".to_owned()
+        } else if offer.progress.is_superset(&[Progress::Signal, Progress::Success].into()) {
+            "has completed an attempt after the signal for a checkpoint".to_owned()
+        } else if offer.progress.contains(&Progress::Success) && lost_count > 0 {
+            "has completed an attempt that wrote a checkpoint".to_owned()
+        } else if lost_count > 1 + usize::from(has_signal) {
+            format!("would then lack all {lost_count} checkpoints of another site")
+        } else {
+            return None;
+        };
+        Some(format!("site {:?} {event}", job.sites[index].name))
+    };
+    let evidence = if checkpoint < start_checkpoint {
+        format!("an attempt has started from checkpoint {start_checkpoint}")
+    } else if lost_count > MAX_DISCARDED_COUNT {
+        format!("a site has written {lost_count} checkpoints after it")
+    } else {
+        offers.iter().enumerate().find_map(check_empty_listing)?
     };
     let remedy = match checkpoint {
         0 => "to start over, remove the checkpoints and the campaign records of all sites",

@@ -43,11 +43,11 @@
 /* What each rank measures in each exchange. */
 enum cost {
     MPI_CALL_CPU_NS, LIBRARY_THREAD_CPU_NS, SLEEP_CPU_NS, IDLE_POLL_CPU_NS, PAGE_FAULTS,
-    COMPUTATION_CPU_NS, POSTING_NS, PREEMPTION_NS, WAITING_NS, COST_COUNT
+    COMPUTATION_CPU_NS, POSTING_NS, PREEMPTION_NS, WAITING_NS, LAST_POST_NS, COMPLETION_NS, PAYLOAD_BYTES, COST_COUNT
 };
 static const char *const COST_NAMES[COST_COUNT] = {
     "mpi_call_cpu_ns", "library_thread_cpu_ns", "sleep_cpu_ns", "idle_poll_cpu_ns", "page_faults",
-    "computation_cpu_ns", "posting_ns", "preemption_ns", "waiting_ns",
+    "computation_cpu_ns", "posting_ns", "preemption_ns", "waiting_ns", "last_post_ns", "completion_ns", "payload_bytes",
 };
 
 static MPI_Comm coordination; /* keeps the barrier's messages apart from the plan's */
@@ -92,7 +92,7 @@ static void add_process_costs(int64_t *costs, int sign) {
 /* Runs an exchange and the barrier after it. The library's threads count until all ranks have finished. */
 static int64_t measure_exchange(int64_t *costs) {
     current.thread_cpu_ns = current.sleep_cpu_ns = current.idle_poll_cpu_ns = 0;
-    current.computation_end_ns = current.computation_cpu_ns = 0;
+    current.computation_end_ns = current.computation_cpu_ns = current.last_post_ns = 0;
     add_process_costs(costs, -1);
     int64_t main_cpu_ns = -read_nanoseconds(CLOCK_THREAD_CPUTIME_ID), main_sleep_cpu_ns = -sleep_cpu_ns;
     int64_t duration_ns = run_exchange();
@@ -109,6 +109,9 @@ static int64_t measure_exchange(int64_t *costs) {
     costs[LIBRARY_THREAD_CPU_NS] -= current.thread_cpu_ns;
     wait_for_all_ranks(0);
     add_process_costs(costs, 1);
+    costs[LAST_POST_NS] = current.last_post_ns;
+    costs[COMPLETION_NS] = duration_ns;
+    FOR_EACH_OPERATION(operation) costs[PAYLOAD_BYTES] += (int64_t)operation->value_count * sizeof *operation->values;
     return duration_ns;
 }
 

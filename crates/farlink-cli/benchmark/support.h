@@ -8,7 +8,7 @@
 
 enum wait_method { TEST, TESTALL, TESTSOME, WAITALL, WAIT_METHOD_COUNT };
 
-/* docs/benchmark.md describes each. */
+/* `farlink bench --help` describes each. */
 static struct {
     int wait_method, has_threads, has_wildcards, has_derived_types, has_fresh_buffers, has_blocking_sends, has_broadcasts;
     int64_t poll_interval_ns, computation_ns;

@@ -9,6 +9,7 @@ static communicator_handle communicators[MATCHING_COUNT];
 /* The running exchange. The arrays have an element for each control message of the plan. */
 static struct {
     int64_t start_ns, computation_start_ns, computation_end_ns, computation_cpu_ns, *latencies_ns, *send_delays_ns;
+    int64_t last_post_ns;     /* from the start until the last bulk operation was posted */
     int64_t idle_poll_cpu_ns; /* of the passes that neither post nor complete an operation */
     _Atomic int64_t thread_cpu_ns, sleep_cpu_ns; /* of the threads for small messages */
 } current;
@@ -62,7 +63,7 @@ static void post_operation(struct operation_list *list, struct operation *operat
                        &list->requests[operation - list->operations]);
     }
     operation->is_posted = 1;
-    list->posted_count++;
+    if (++list->posted_count == list->count && list == &plan.lists[BULK_LIST]) current.last_post_ns = read_clock() - current.start_ns;
 }
 
 /* Returns the time at which the next operation is due, or INT64_MAX. */

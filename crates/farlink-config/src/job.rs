@@ -183,6 +183,9 @@ impl Job {
     /// The most ranks of a site whose default attachment is [`Attachment::Direct`].
     pub const MAX_DIRECT_RANK_COUNT: usize = 4096;
 
+    /// The most pairs of a rank and a relay in such a site. See `journal/target-size.md`.
+    const MAX_DIRECT_PAIR_COUNT: usize = 8192;
+
     /// Returns how long the ranks of a site wait for one of them that they cannot reach.
     pub fn get_rank_timeout(&self) -> Duration {
         self.rank_timeout.unwrap_or(self.failure_timeout)
@@ -190,7 +193,9 @@ impl Job {
 
     /// Returns how the ranks of `site` connect to its relays.
     pub fn get_attachment(&self, site: usize) -> Attachment {
-        let is_large = self.sites[site].ranks.len() > Self::MAX_DIRECT_RANK_COUNT;
+        let Site { ranks, relays, .. } = &self.sites[site];
+        let is_large =
+            ranks.len() > Self::MAX_DIRECT_RANK_COUNT || ranks.len() * relays.len() > Self::MAX_DIRECT_PAIR_COUNT;
         self.attachment.unwrap_or(if is_large { Attachment::Shared } else { Attachment::Direct })
     }
 

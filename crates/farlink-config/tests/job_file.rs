@@ -207,3 +207,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn default_attachment_depends_on_the_counts_of_ranks_and_relays() {
+    use farlink_config::Attachment::{Direct, Shared};
+    let address = parse_job(JOB_TEXT).relays[0].lan_address.clone();
+    for (rank_count, relay_count, expected) in [
+        (4096, 2, Direct),
+        (4097, 1, Shared),
+        (2048, 4, Direct),
+        (2049, 4, Shared),
+        (512, 16, Direct),
+        (513, 16, Shared),
+    ] {
+        let mut job = Job::new("test", "job.secret");
+        job.add_site("ocean", rank_count);
+        (0..relay_count)
+            .for_each(|index| _ = job.add_relay(format!("ocean-{index}"), address.clone(), address.clone()));
+        assert_eq!(job.get_attachment(0), expected, "{rank_count} ranks, {relay_count} relays");
+    }
+}

@@ -25,6 +25,8 @@ enum Transport {
         producer: Producer<SharedMemory>,
         consumer: Consumer<SharedMemory>,
         fragment_length: usize,
+        /// Whether a record was read since the last call of `take_shared_input`.
+        has_read: bool,
     },
     Tcp(Box<RecordStream>),
 }
@@ -51,7 +53,7 @@ impl Connection {
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
             peer,
-            transport: Transport::Shared { socket, producer, consumer, fragment_length },
+            transport: Transport::Shared { socket, producer, consumer, fragment_length, has_read: false },
             error: None,
             written_byte_count: 0,
         })
@@ -95,6 +97,12 @@ impl Connection {
         if let Transport::Tcp(stream) = &mut self.transport {
             stream.check_sockets(report);
         }
+    }
+
+    /// Returns whether a record was read from shared memory since the last call.
+    pub(crate) fn take_shared_input(&mut self) -> bool {
+        let Transport::Shared { has_read, .. } = &mut self.transport else { return false };
+        std::mem::take(has_read)
     }
 
     pub(crate) fn get_stall_duration(&self, postponements: Directions<Duration>) -> Duration {
@@ -152,8 +160,9 @@ impl Connection {
     #[inline]
     pub(crate) fn read_record(&mut self, handle: impl FnOnce(&[u8]) -> io::Result<()>) -> bool {
         let result = match &mut self.transport {
-            Transport::Shared { socket, consumer, .. } => {
+            Transport::Shared { socket, consumer, has_read, .. } => {
                 let result = consumer.read_record(handle);
+                *has_read |= matches!(result, Ok(Some(_)));
                 if consumer.take_producer_wakeup() {
                     wake_peer(socket);
                 }

@@ -26,6 +26,11 @@ pub(crate) const SPARE_HANDSHAKE_COUNT: usize = 64;
 
 /// The most unsuccessful dials that get an attempt in one `RETRY_INTERVAL`. A rank that is cut off dials its whole site.
 const DIAL_BUDGET: usize = 512;
+/// The most repeated attempts in one `BACKOFF_RETRY_INTERVAL` during a backoff. Each attempt that gets an answer allows as many more,
+/// so the retries follow the rate that the network carries, and after a cut they double with each handshake.
+const BACKOFF_RETRY_BUDGET: usize = 2;
+/// Rounded up to three retry intervals, it lets an attempt use a gap of 0.5 s between two cuts.
+const BACKOFF_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of retries of a dial that lacks its contact or is refused, for each question through the relays.
 const RETRIES_PER_RELAY_QUERY: u32 = 4;
 /// The duration of TCP refusals, without an answer of the rank through the relays, for each [`Outcome::Reset`].
@@ -111,6 +116,11 @@ pub(crate) struct Connector {
     /// The dials that are due for an attempt, and wait for `dial_budget`.
     dial_queue: VecDeque<u32>,
     dial_budget: usize,
+    /// The same for the dials that have had an attempt. They also wait for `retry_budget`.
+    retry_queue: VecDeque<u32>,
+    retry_budget: usize,
+    /// The last time that `retry_budget` was renewed.
+    renewal_time: Instant,
     relay_lookup: RelayLookup,
     /// The ranks to ask through the relays. It is present, possibly empty, while answers are awaited.
     relay_queries: Option<Vec<u32>>,
@@ -144,6 +154,9 @@ impl Connector {
             dials: BTreeMap::new(),
             dial_queue: VecDeque::new(),
             dial_budget: DIAL_BUDGET,
+            retry_queue: VecDeque::new(),
+            retry_budget: DIAL_BUDGET,
+            renewal_time: Instant::now(),
             relay_lookup,
             relay_queries: None,
             retry_time: None,
@@ -175,8 +188,9 @@ impl Connector {
     }
 
     fn dial_rank(&mut self, peer: u32) {
-        if !std::mem::replace(&mut self.dials.entry(peer).or_default().is_queued, true) {
-            self.dial_queue.push_back(peer);
+        let dial = self.dials.entry(peer).or_default();
+        if !std::mem::replace(&mut dial.is_queued, true) {
+            if dial.targets.is_empty() { &mut self.dial_queue } else { &mut self.retry_queue }.push_back(peer);
         }
     }
 
@@ -189,6 +203,7 @@ impl Connector {
     pub(crate) fn stop_dial(&mut self, peer: u32) {
         self.dials.remove(&peer);
         self.dial_budget = DIAL_BUDGET.min(self.dial_budget + 1);
+        self.retry_budget += BACKOFF_RETRY_BUDGET;
     }
 
     /// Passes overdue questions for contacts to the relays, and returns their answers. It takes the wide area's lock.
@@ -217,6 +232,7 @@ impl Connector {
         now: Instant,
         contacts: &ContactLog,
         is_needed: impl Fn(u32) -> bool,
+        is_backing_off: impl FnOnce() -> bool,
     ) -> Option<Instant> {
         if self.retry_time.take_if(|time| now >= *time).is_some() {
             self.accept_connections();
@@ -232,23 +248,35 @@ impl Connector {
             }
             self.dial_budget = DIAL_BUDGET;
             Vec::from_iter(self.dials.keys().copied()).into_iter().for_each(|peer| self.dial_rank(peer));
-            // The nearest successor goes first, because its answer ends the probes of the postponed ones.
-            if let Some((peer, _)) = self.dials.range(self.directory.rank..).chain(&self.dials).next() {
-                self.dial_queue.push_front(*peer);
-            }
+            self.renew_retry_budget(now, is_backing_off());
         }
         while self.dial_budget > 0
-            && let Some(peer) = self.dial_queue.pop_front()
+            && let Some(peer) =
+                self.dial_queue.pop_front().or_else(|| self.retry_queue.pop_front_if(|_| self.retry_budget > 0))
         {
             if self.dials.get_mut(&peer).is_some_and(|dial| std::mem::take(&mut dial.is_queued)) {
                 self.dial_budget -= 1;
+                let last_token = self.last_token;
                 self.start_attempts(peer, contacts);
+                self.retry_budget = self.retry_budget.saturating_sub(usize::from(self.last_token != last_token));
             }
         }
         if !self.dials.is_empty() {
             self.start_retry_timer();
         }
         self.retry_time
+    }
+
+    fn renew_retry_budget(&mut self, now: Instant, is_backing_off: bool) {
+        if is_backing_off && now < self.renewal_time + BACKOFF_RETRY_INTERVAL {
+            self.retry_budget = 0;
+            return;
+        }
+        (self.retry_budget, self.renewal_time) = (if is_backing_off { BACKOFF_RETRY_BUDGET } else { DIAL_BUDGET }, now);
+        // The nearest successor goes first, because its answer ends the probes of the postponed ones.
+        if let Some((peer, _)) = self.dials.range(self.directory.rank..).chain(&self.dials).next() {
+            self.dial_queue.push_front(*peer);
+        }
     }
 
     fn schedule_retry(&mut self, error: &io::Error) {
@@ -412,6 +440,7 @@ impl Connector {
         let Some(Dial { targets, refusals, is_excluded, .. }) = self.dials.get_mut(&peer) else { return };
         let Some(target) = targets.iter_mut().find(|target| target.attempts.contains(&token)) else { return };
         target.has_refused = true;
+        self.retry_budget += BACKOFF_RETRY_BUDGET;
         if target.address.is_unix() {
             return self.update_dial(peer, Vec::new());
         }

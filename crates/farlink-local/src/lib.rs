@@ -4,6 +4,7 @@
 //! lock, pool or queue with the wide area, except in a [`RelayLookup`], a [`FailureReporter`] and a [`StallHandler`], and
 //! detects failures by itself. Both paths count their use of the [`MessageBudgets`].
 
+mod backoff;
 mod connection;
 mod connector;
 mod contact;

@@ -8,9 +8,18 @@ use farlink_proto::{Cause, Error, RankSet};
 
 use super::record::{Notice, Summary};
 
+/// How far a rank has come in its finalize. Each stage has a set in [`Summary`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FinalizeStage {
+    Closed,
+    Settled,
+    Released,
+    Finished,
+}
+
 /// The notices and summaries that a rank has received, and the sets that follow from them.
 ///
-/// In a large site, `closed`, `settled` and `finished` are incomplete until the end: see [`Self::update_summary`].
+/// In a large site, the sets of the stages are incomplete until the end: see [`Self::update_summary`].
 pub(crate) struct Membership {
     rank: u32,
     site_name: String,
@@ -24,7 +33,7 @@ pub(crate) struct Membership {
     closed: RankSet,
     /// Ranks that are settled or have failed.
     settled: RankSet,
-    /// Those of `settled` that need no other rank any longer.
+    released: RankSet,
     finished: RankSet,
     summary: Summary,
     summary_version: u64,
@@ -46,6 +55,7 @@ impl Membership {
             failed: RankSet::default(),
             closed: RankSet::default(),
             settled: RankSet::default(),
+            released: RankSet::default(),
             finished: RankSet::default(),
             summary: Summary::default(),
             summary_version: 0,
@@ -72,6 +82,7 @@ impl Membership {
         }
         self.failed.insert_all(&ranks);
         self.settled.insert_all(&ranks);
+        self.released.insert_all(&ranks);
         self.finished.insert_all(&ranks);
         self.is_summary_stale |= !ranks.is_empty();
         self.first_failure = self.first_failure.take().or_else(|| self.find_failure(ranks.iter_ranks().next()?));
@@ -83,19 +94,22 @@ impl Membership {
     pub(crate) fn add_summary(&mut self, summary: &Summary) -> bool {
         let is_new = !self.closed.contains_all(&summary.closed)
             || !self.settled.contains_all(&summary.settled)
+            || !self.released.contains_all(&summary.released)
             || !self.finished.contains_all(&summary.finished);
         self.closed.insert_all(&summary.closed);
         self.settled.insert_all(&summary.settled);
+        self.released.insert_all(&summary.released);
         self.finished.insert_all(&summary.finished);
         self.is_summary_stale |= is_new;
         is_new
     }
 
-    /// Records that this rank is closed, and possibly settled and finished. Returns whether that is new.
-    pub(crate) fn add_own_progress(&mut self, is_settled: bool, is_finished: bool) -> bool {
-        let create_set = |is_member: bool| if is_member { self.rank.into() } else { RankSet::default() };
-        let [closed, settled, finished] = [true, is_settled, is_finished].map(create_set);
-        self.add_summary(&Summary { closed, settled, finished })
+    /// Records that this rank has reached `stage`. Returns whether that is new.
+    pub(crate) fn add_own_progress(&mut self, stage: FinalizeStage) -> bool {
+        use FinalizeStage::{Closed, Finished, Released, Settled};
+        let create_set = |set_stage| if stage >= set_stage { self.rank.into() } else { RankSet::default() };
+        let [closed, settled, released, finished] = [Closed, Settled, Released, Finished].map(create_set);
+        self.add_summary(&Summary { closed, settled, released, finished })
     }
 
     pub(crate) fn is_summary_stale(&self) -> bool {
@@ -111,8 +125,9 @@ impl Membership {
             true => set.clone(),
             false => set.iter_ranges().find(|ranks| ranks.contains(&self.rank)).unwrap_or_default().into(),
         };
-        let [closed, settled, finished] = [&self.closed, &self.settled, &self.finished].map(summarize);
-        let summary = Summary { closed, settled, finished };
+        let [closed, settled, released, finished] =
+            [&self.closed, &self.settled, &self.released, &self.finished].map(summarize);
+        let summary = Summary { closed, settled, released, finished };
         let has_changed = summary != self.summary;
         (self.summary, self.is_summary_stale) = (summary, false);
         self.summary_version += u64::from(has_changed);
@@ -218,6 +233,11 @@ impl Membership {
         self.own_failure.is_some() || self.settled.count_ranks() == self.site_ranks.len()
     }
 
+    /// Returns whether every live rank has ended its staged finalize.
+    pub(crate) fn is_site_released(&self) -> bool {
+        self.released.count_ranks() == self.site_ranks.len()
+    }
+
     /// Returns whether no rank of the site needs this rank any longer.
     pub(crate) fn is_site_finished(&self) -> bool {
         self.own_failure.is_some() || self.finished.count_ranks() == self.site_ranks.len()
@@ -252,7 +272,7 @@ mod tests {
         let (mut summary_count, mut max_range_count) = (0, 0);
         for step in 0..30 + 2 * RANK_COUNT.ilog2() as usize + 2 {
             for rank in order.chunks(RANK_COUNT as usize / 30).nth(step).unwrap_or_default() {
-                ranks[*rank].add_own_progress(true, true);
+                ranks[*rank].add_own_progress(FinalizeStage::Finished);
             }
             let is_changed = |rank: &usize| ranks[*rank].is_summary_stale() && ranks[*rank].update_summary();
             for rank in Vec::from_iter((0..RANK_COUNT as usize).filter(is_changed)) {

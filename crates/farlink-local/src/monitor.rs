@@ -2,6 +2,7 @@
 //!
 //! Each rank probes its successor in rank order, so a site of any size needs one connection for each rank. While no
 //! probe is answered, the number of probed successors quadruples, so the ranks of a lost host time out together.
+//! An [`ExpansionBackoff`] keeps late answers from multiplying the probes.
 //!
 //! A timeout must outlive the rank that runs it, so that rank names its silent successors to a few *backup observers*.
 //! Each probes and times them by itself. No time passes between ranks, so a stale request cannot shorten a timeout.
@@ -23,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use farlink_proto::RankSet;
 
+use super::backoff::ExpansionBackoff;
 use super::quorum::QuorumCheck;
 
 /// The time between two probes while every rank answers.
@@ -54,6 +56,10 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const BACKUP_COUNT: usize = 4;
 /// Delays the declared failure of a backup observer, so that the site normally gets one notice, from the predecessor.
 const BACKUP_DELAY: Duration = Duration::from_millis(200);
+/// Dials back off while more ranks than this have an outage, as at the backup observers of a silent host.
+const MAX_EAGER_DIAL_COUNT: usize = 16;
+/// They do not in this last part of a timeout, which is at most half of it.
+const EAGER_DIAL_DURATION: Duration = Duration::from_secs(3);
 
 /// What is due at one time.
 #[derive(Default)]
@@ -108,10 +114,19 @@ pub(crate) struct Monitor {
     outage_timeouts: BTreeMap<u32, Timeout>,
     /// The ranks of the last round of probes.
     last_probed_ranks: Vec<u32>,
+    /// The backup observers of the current expansion's last round.
+    last_backup_observers: Vec<u32>,
+    backoff: ExpansionBackoff,
+    /// The time of the last round of probes before an expansion has waited.
+    delayed_expansion_time: Instant,
+    /// The time of each probe whose timeout is backdated, by the result of `get_distance`.
+    backdated_probe_times: BTreeMap<u32, Instant>,
     /// Other ranks' suspects, and backup observers, until their probes start.
     due_checks: Vec<u32>,
     /// The same from then on, until they answer. They are timed in `outage_timeouts`.
     open_checks: BTreeSet<u32>,
+    /// Those of both that are only backup observers. Their checks end once every successor has answered.
+    observer_checks: BTreeSet<u32>,
     /// The latest one. Its quorum peers are not timed.
     quorum_check: Option<QuorumCheck>,
     /// The check for a payload stall. Only its start and its quorum peers count.
@@ -147,8 +162,13 @@ impl Monitor {
             probe_timeouts: BTreeMap::new(),
             outage_timeouts: BTreeMap::new(),
             last_probed_ranks: Vec::new(),
+            last_backup_observers: Vec::new(),
+            backoff: ExpansionBackoff::new(failure_timeout),
+            delayed_expansion_time: now,
+            backdated_probe_times: BTreeMap::new(),
             due_checks: Vec::new(),
             open_checks: BTreeSet::new(),
+            observer_checks: BTreeSet::new(),
             quorum_check: None,
             payload_check: None,
             released_quorum_peers: Vec::new(),
@@ -198,9 +218,17 @@ impl Monitor {
             .max()
     }
 
+    /// Returns whether a host may be overloaded, and no timeout is about to expire.
+    pub(crate) fn is_backing_off(&self, now: Instant) -> bool {
+        let max_silence = self.failure_timeout.saturating_sub(EAGER_DIAL_DURATION).max(self.failure_timeout / 2);
+        (self.backoff.is_active() || self.outage_timeouts.len() > MAX_EAGER_DIAL_COUNT)
+            && self.find_longest_silence(now).is_none_or(|(duration, _)| duration < max_silence)
+    }
+
     /// Makes this rank a backup observer of `ranks`.
     pub(crate) fn add_suspects(&mut self, ranks: Range<u32>) {
         let site_ranks = ranks.start.max(self.site_ranks.start)..ranks.end.min(self.site_ranks.end);
+        self.observer_checks.retain(|rank| !site_ranks.contains(rank));
         self.due_checks.extend(site_ranks.filter(|rank| *rank != self.rank));
     }
 
@@ -215,6 +243,9 @@ impl Monitor {
     pub(crate) fn record_input(&mut self, rank: u32, input_time: Instant) {
         let expiry = input_time + PROBE_INTERVAL + self.failure_timeout;
         self.iter_rank_timeouts(rank).for_each(|timeout| timeout.restart_timeout(expiry));
+        if input_time > self.delayed_expansion_time + EXPANSION_INTERVAL && self.probe_timeouts.contains_key(&rank) {
+            self.revert_backdating(rank);
+        }
     }
 
     pub(crate) fn record_socket_failure(&mut self, now: Instant) {
@@ -282,6 +313,7 @@ impl Monitor {
         if self.quorum_check.as_mut().is_some_and(|check| check.silent_ranks.remove(&rank)) {
             self.released_quorum_peers.push(rank);
         }
+        self.observer_checks.remove(&rank);
         if self.open_checks.remove(&rank) {
             self.answered_ranks.insert(rank);
         }
@@ -289,7 +321,11 @@ impl Monitor {
             self.answered_ranks.insert(rank);
             self.nearest_answer =
                 self.nearest_answer.into_iter().chain([rank]).min_by_key(|rank| self.get_distance(*rank));
-            self.next_probe_count = 1;
+            self.revert_backdating(rank);
+            if self.next_probe_count > 1 {
+                self.backoff.record_answer(self.next_probe_count > EXPANSION_FACTOR);
+            }
+            self.end_expansion();
         }
     }
 
@@ -309,6 +345,7 @@ impl Monitor {
         self.probe_timeouts.remove(&rank);
         self.outage_timeouts.remove(&rank);
         self.open_checks.remove(&rank);
+        self.backdated_probe_times.remove(&self.get_distance(rank));
     }
 
     /// Forgets a failed rank. It may have been the successor, so the next one is probed at once, unless a probe is
@@ -316,7 +353,8 @@ impl Monitor {
     pub(crate) fn record_failure(&mut self, rank: u32) {
         self.forget_rank(rank);
         if self.probe_timeouts.is_empty() {
-            (self.is_probe_due, self.next_probe_count) = (true, 1);
+            self.is_probe_due = true;
+            self.end_expansion();
         }
     }
 
@@ -332,12 +370,15 @@ impl Monitor {
 
     fn run_timers(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> MonitorActions {
         let mut actions = MonitorActions::default();
-        if now >= self.get_probe_time() {
+        if now >= self.get_probe_time() && !self.delay_expansion(now) {
             let unanswered = self.last_probed_ranks.iter().filter(|rank| self.probe_timeouts.contains_key(rank));
             actions.suspected_ranks = unanswered.copied().collect();
             if !actions.suspected_ranks.is_empty() {
                 actions.backup_observers = self.select_backup_observers(&is_live);
+                let is_new = |rank: &&u32| !self.open_checks.contains(rank) && !self.due_checks.contains(rank);
+                self.observer_checks.extend(actions.backup_observers.iter().filter(is_new));
                 self.due_checks.extend(&actions.backup_observers);
+                self.last_backup_observers.clone_from(&actions.backup_observers);
             }
             actions.probed_ranks = self.start_probes(now, &is_live);
             self.last_probed_ranks.clone_from(&actions.probed_ranks);
@@ -354,6 +395,38 @@ impl Monitor {
         actions.checked_ranks.extend(self.run_quorum_check(now, &is_live));
         actions.failed_ranks = self.take_failed_ranks(now);
         actions
+    }
+
+    /// Returns whether the round of probes that is due must wait, and then counts the time since the last one.
+    fn delay_expansion(&mut self, now: Instant) -> bool {
+        let observers = &self.last_backup_observers;
+        let is_silent = !observers.is_empty() && observers.iter().all(|rank| self.open_checks.contains(rank));
+        if self.probe_timeouts.is_empty() || !self.backoff.must_wait(is_silent) {
+            return false;
+        }
+        if self.backoff.get_delay().is_zero() {
+            self.delayed_expansion_time = self.last_probe_time;
+        }
+        // A stall of this rank backdates no timeout.
+        self.backoff.add_delay((now - self.last_probe_time).min(EXPANSION_INTERVAL + STALL_THRESHOLD), is_silent);
+        self.last_probe_time = now;
+        true
+    }
+
+    fn end_expansion(&mut self) {
+        self.next_probe_count = 1;
+        self.last_backup_observers.clear();
+        self.backoff.reset_delay();
+    }
+
+    /// Times the ranks beyond `rank`, which has run, from their own probes. So a backdated timeout expires only together
+    /// with those of all nearer ranks.
+    fn revert_backdating(&mut self, rank: u32) {
+        for (distance, probe_time) in self.backdated_probe_times.split_off(&self.get_distance(rank)) {
+            if let Some(timeout) = self.probe_timeouts.get_mut(&self.rank.wrapping_add(distance)) {
+                timeout.restart_timeout(probe_time + self.failure_timeout);
+            }
+        }
     }
 
     /// Starts a check for the first expiry that the last one does not cover, and then returns its quorum peers.
@@ -404,7 +477,13 @@ impl Monitor {
         let candidates =
             self.iter_successors().filter(|rank| is_live(*rank) && !self.probe_timeouts.contains_key(rank));
         let ranks: Vec<u32> = candidates.take(self.next_probe_count).collect();
-        self.probe_timeouts.extend(ranks.iter().map(|rank| (*rank, Timeout::new(now + self.failure_timeout))));
+        let delay = self.backoff.get_delay();
+        for rank in &ranks {
+            self.probe_timeouts.insert(*rank, Timeout::new(now + self.failure_timeout - delay));
+            if !delay.is_zero() {
+                self.backdated_probe_times.insert(self.get_distance(*rank), now);
+            }
+        }
         self.next_probe_count = self.next_probe_count.saturating_mul(EXPANSION_FACTOR);
         (self.last_probe_time, self.is_probe_due) = (now, false);
         ranks
@@ -434,6 +513,8 @@ impl Monitor {
         let mut ranks = std::mem::take(&mut self.released_quorum_peers);
         if self.probe_timeouts.is_empty() {
             ranks.extend(std::mem::take(&mut self.answered_ranks));
+            let observers = std::mem::take(&mut self.observer_checks);
+            ranks.extend(observers.into_iter().filter(|rank| self.open_checks.remove(rank)));
         }
         ranks
     }
@@ -549,26 +630,109 @@ mod tests {
         assert_eq!(find_failure_time_in_congestion(Duration::MAX), FAILURE_TIMEOUT + MAX_POSTPONEMENT + FAILURE_SLACK);
     }
 
-    /// Returns the number of probes of rank 0 of 240 in 10 s, if every answer takes `latency`.
-    fn count_probes(latency: Duration) -> usize {
+    /// Runs the monitor of rank 0 of 2,880 in steps of 10 ms. `get_answer_time` has the time of a probe and its rank.
+    /// Returns the time of each probe, those of backup observers included, and of each declared failure.
+    fn run_monitor(
+        failure_timeout: Duration,
+        duration: Duration,
+        get_answer_time: impl Fn(Duration, u32) -> Duration,
+    ) -> (Vec<Duration>, BTreeMap<u32, Duration>) {
         let start = Instant::now();
-        let (mut monitor, mut answers, mut probe_count) =
-            (Monitor::new(0, 0..240, FAILURE_TIMEOUT, start), Vec::<(Instant, u32)>::new(), 0);
-        for now in (0..1000).map(|step| start + Duration::from_millis(10 * step)) {
-            answers.extract_if(.., |(time, _)| now >= *time).for_each(|(_, rank)| monitor.record_answer(rank));
-            let actions = monitor.handle_timeout(now, |_| true).unwrap_or_default();
-            probe_count += actions.probed_ranks.len();
-            answers
-                .extend(actions.probed_ranks.iter().chain(&actions.checked_ranks).map(|rank| (now + latency, *rank)));
+        let mut monitor = Monitor::new(0, 0..2880, failure_timeout, start);
+        let (mut answers, mut probe_times, mut failures) = (Vec::<(Duration, u32)>::new(), Vec::new(), BTreeMap::new());
+        for elapsed in (0..).map(|step| Duration::from_millis(10 * step)).take_while(|elapsed| *elapsed < duration) {
+            answers.extract_if(.., |(time, _)| elapsed >= *time).for_each(|(_, rank)| monitor.record_answer(rank));
+            let actions = monitor.handle_timeout(start + elapsed, |rank| !failures.contains_key(&rank));
+            let MonitorActions { probed_ranks, checked_ranks, failed_ranks, .. } = actions.unwrap_or_default();
+            for rank in probed_ranks.into_iter().chain(checked_ranks) {
+                answers.push((get_answer_time(elapsed, rank), rank));
+                probe_times.push(elapsed);
+            }
+            for rank in failed_ranks {
+                failures.insert(rank, elapsed);
+                monitor.record_failure(rank);
+            }
         }
-        probe_count
+        (probe_times, failures)
     }
 
-    /// Correct: lasting late answers, as on overloaded hosts, do not multiply the load.
     #[test]
-    fn known_issue_late_answers_multiply_the_probes_without_a_backoff() {
-        let [normal_count, late_count] = [10, 500].map(|latency| count_probes(Duration::from_millis(latency)));
-        assert!(normal_count <= 41 && late_count > 5 * normal_count, "{normal_count} and {late_count} probes");
+    fn late_answers_do_not_multiply_the_probes() {
+        for failure_timeout in [30, 600].map(Duration::from_secs) {
+            let count_probes = |latency| {
+                let latency = Duration::from_millis(latency);
+                let (times, failures) = run_monitor(failure_timeout, Duration::from_mins(1), |time, _| time + latency);
+                assert_eq!(failures, BTreeMap::new());
+                times.len()
+            };
+            let normal_count = count_probes(10);
+            for latency in [150, 300, 500, 1000, 3000, 7000] {
+                let late_count = count_probes(latency);
+                // The excess is that of the first false alarms.
+                assert!(
+                    late_count <= normal_count + 30,
+                    "{late_count} probes at {latency} ms, {normal_count} at 10 ms"
+                );
+            }
+        }
+    }
+
+    const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+    const FAULT_TIME: Duration = Duration::from_secs(40);
+
+    /// Returns the declared failures if answers take 5 s until `FAULT_TIME`, and each rank then has the given pause.
+    fn collect_failures_after_overload(get_pause: impl Fn(u32) -> Range<Duration>) -> BTreeMap<u32, Duration> {
+        let get_answer_time = |time: Duration, rank| match get_pause(rank) {
+            _ if time < FAULT_TIME => FAULT_TIME.min(time + Duration::from_secs(5)),
+            pause if pause.contains(&time) => pause.end,
+            _ => time,
+        };
+        run_monitor(OVERLOAD_TIMEOUT, FAULT_TIME + 2 * OVERLOAD_TIMEOUT, get_answer_time).1
+    }
+
+    #[test]
+    fn lost_hosts_fail_within_three_seconds_of_the_timeout_during_a_backoff() {
+        for end in [2, 129, 2880] {
+            let get_pause = |rank| if rank < end { FAULT_TIME..Duration::MAX } else { Range::default() };
+            let failures = collect_failures_after_overload(get_pause);
+            assert!(failures.keys().copied().eq(1..end));
+            let expected = FAULT_TIME + OVERLOAD_TIMEOUT..FAULT_TIME + OVERLOAD_TIMEOUT + Duration::from_secs(3);
+            assert!(failures.values().all(|time| expected.contains(time)), "{failures:?}");
+        }
+    }
+
+    #[test]
+    fn overlapping_pauses_of_exactly_the_timeout_are_no_failure_during_a_backoff() {
+        for offset in (0..20).map(|step| step * Duration::from_millis(500)) {
+            let get_start = |rank| if rank == 1 { FAULT_TIME } else { FAULT_TIME + offset };
+            let failures = collect_failures_after_overload(|rank| get_start(rank)..get_start(rank) + OVERLOAD_TIMEOUT);
+            assert_eq!(failures, BTreeMap::new(), "with an offset of {offset:?}");
+        }
+    }
+
+    /// Correct: only rank 1 fails, because the pause of rank 2 is no longer than the timeout.
+    #[test]
+    fn known_issue_backdated_timeout_excludes_a_paused_rank_together_with_a_lost_one() {
+        let pause_start = FAULT_TIME + Duration::from_secs(4);
+        let failures = collect_failures_after_overload(|rank| match rank {
+            1 => FAULT_TIME..Duration::MAX,
+            2 => pause_start..pause_start + OVERLOAD_TIMEOUT,
+            _ => Range::default(),
+        });
+        assert_eq!(Vec::from_iter(failures.into_keys()), [1, 2]);
+    }
+
+    #[test]
+    fn backup_observer_of_a_silent_host_dials_sparingly_until_shortly_before_the_timeout() {
+        let start = Instant::now();
+        let mut monitor = Monitor::new(0, 0..480, FAILURE_TIMEOUT, start);
+        monitor.add_suspects(128..256);
+        monitor.handle_timeout(start, |_| true);
+        monitor.record_answer(1);
+        assert_eq!(
+            [1, 7, 8].map(|seconds| monitor.is_backing_off(start + Duration::from_secs(seconds))),
+            [true, true, false]
+        );
     }
 
     #[test]

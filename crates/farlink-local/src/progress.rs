@@ -101,8 +101,8 @@ impl ProgressThread {
             }
         }
         let protocol = &state.protocol;
-        let retry_time =
-            self.connector.handle_timeout(now, protocol.get_contacts(), |peer| protocol.is_connecting(peer));
+        let (is_needed, is_backing_off) = (|peer| protocol.is_connecting(peer), || protocol.is_backing_off(now));
+        let retry_time = self.connector.handle_timeout(now, protocol.get_contacts(), is_needed, is_backing_off);
         state.release_probed_ranks(|rank| self.connector.is_postponed(rank));
         while let Some(outcome) = self.connector.outcomes.pop() {
             let (peer, result) = match outcome {

@@ -213,7 +213,9 @@ pub(crate) struct Summary {
     pub closed: RankSet,
     /// Ranks that have failed, or that are settled: closed, with all of their messages arrived or rejected.
     pub settled: RankSet,
-    /// Ranks that have failed, or that are settled and need no other rank any longer.
+    /// Ranks that have failed, or that are settled and whose front end needs no other rank any longer.
+    pub released: RankSet,
+    /// Ranks that have failed, or that are released and take the exit of another rank for a regular one.
     pub finished: RankSet,
 }
 
@@ -264,7 +266,7 @@ pub(crate) trait RecordWriter {
 
     /// Appends a control record, like `write_record`.
     fn write_control(&mut self, control: &Control) -> bool {
-        let mut bytes = [0; 16 + 30 * Summary::MAX_RANGE_COUNT];
+        let mut bytes = [0; 16 + 40 * Summary::MAX_RANGE_COUNT];
         let bytes = postcard::to_slice(control, &mut bytes).expect("a range has at most 10 bytes");
         self.write_record(HEADER_LENGTH + bytes.len(), |record| {
             encode_header(record, KIND_CONTROL, 0, 0, 0).copy_from_slice(bytes);

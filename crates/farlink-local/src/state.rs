@@ -245,14 +245,20 @@ impl State {
         self.congestion_times.iter().flatten().any(|time| now < *time + CONGESTION_SLACK)
     }
 
-    /// Reports each TCP connection's last input and its stall to the protocol, if the failure detector is about to run.
+    /// Reports each connection's last input and its stall to the protocol, if the failure detector is about to run.
     /// Returns the peers that are due a size test.
     pub(crate) fn check_sockets(&mut self, now: Instant) -> Vec<u32> {
         let is_recent = self.last_check_time.is_some_and(|time| now < time + MIN_CHECK_INTERVAL);
         if is_recent || !self.protocol.is_monitor_due(now) {
             return Vec::new();
         }
-        self.last_check_time = Some(now);
+        // Reading a record takes no time stamp, so the last check dates it.
+        let last_check_time = self.last_check_time.replace(now).unwrap_or(now);
+        for (_, connection) in &mut self.connections {
+            if connection.take_shared_input() {
+                self.protocol.handle_shared_input_time(connection.peer, last_check_time);
+            }
+        }
         self.share_congestion(now);
         // The congested hop may be this host's own, so evidence from other hosts postpones the declared failure of a stall too.
         let is_congested = |time: Option<Instant>| time.is_some_and(|time| now < time + CONGESTION_SLACK);

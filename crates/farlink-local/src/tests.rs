@@ -259,23 +259,36 @@ fn short_pause_is_no_failure() {
 
 /// Rank 0 reads messages of rank 1 and no answer to its probe, as when that answer is at the end of a full ring.
 #[test]
-fn known_issue_messages_over_shared_memory_do_not_restart_the_timeout_of_a_probe() {
+fn messages_over_shared_memory_restart_the_timeout_of_a_probe() {
     // With a second host, rank 0 times rank 1 in both of its monitors.
     let endpoints = Site::bind_ranks(&[0, 0, 1]).start_ranks();
     [0, 2].into_iter().for_each(|destination| assert_delivery(&endpoints, 1, destination));
-    let (mut state, end_time) = (endpoints[1].core.lock_state(), Instant::now() + 2 * FAILURE_TIMEOUT);
-    while Instant::now() < end_time {
+    let send_messages = |state: &mut state::State| {
         for destination in [0, 2] {
             let (mode, buffer) = (SendMode::Standard, Box::new(vec![7u8]));
             let send = SendRequest { destination, context: 0, tag: 0, layout: Layout::BYTES, mode, buffer };
             state.protocol.post_send(send, Envelope { source: 1, context: 0, tag: 0, length: 1 }, Request::new());
         }
         state.write_output();
+    };
+    // A lock that interrupts the exchange of offsets on a second TCP socket also stops the output to rank 2.
+    let mut state = loop {
+        let (mut state, receive) = (endpoints[1].core.lock_state(), post_receive(&endpoints[2], 1));
+        send_messages(&mut state);
+        if endpoints[2].wait_until(Some(Instant::now() + FAILURE_TIMEOUT / 10), || receive.is_complete()) {
+            break state;
+        }
+        drop(state);
+        assert_eq!(wait_result(&endpoints[2], &receive), Ok(vec![7]));
+    };
+    let end_time = Instant::now() + 2 * FAILURE_TIMEOUT;
+    while Instant::now() < end_time {
+        send_messages(&mut state);
         thread::sleep(FAILURE_TIMEOUT / 4);
     }
-    let failure = format!("{:?}", endpoints[0].core.lock_state().protocol.get_site_failure());
+    let failures = [0, 2].map(|rank| endpoints[rank].core.lock_state().protocol.get_site_failure().cloned());
     drop(state);
-    assert!(failure.contains("Unreachable { source: 0, destination: 1,"), "{failure}");
+    assert_eq!(failures, [None, None]);
 }
 
 #[test]

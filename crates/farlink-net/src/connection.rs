@@ -18,6 +18,11 @@ pub(crate) trait Transport: Send {
 
     fn deregister_sources(&mut self, registry: &Registry);
 
+    /// Changes the subscription to the events that the transport now waits for. Only its owner calls this.
+    fn update_interest(&mut self, _registry: &Registry, _token: Token) -> io::Result<()> {
+        Ok(())
+    }
+
     fn record_event(&mut self, event: &Event);
 
     fn tune_for_lane(&mut self, _network: Network, _lane: Lane) {}

@@ -130,6 +130,11 @@ impl<E: Engine> Driver<E> {
         result
     }
 
+    /// Makes the control thread run the hook at once. The caller does not wait for the engine's lock.
+    pub fn request_hook(&self) {
+        self.shared.request_timers();
+    }
+
     /// Makes `epilogue` run after each access to the engine, once the lock is released. A thread that the hook woke
     /// could preempt the holder of the lock, and then wait for it.
     pub fn set_epilogue(&self, epilogue: impl Fn() + Send + Sync + 'static) {

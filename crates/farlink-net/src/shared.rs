@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -155,6 +156,7 @@ pub(crate) struct Shared<E> {
     /// A `timerfd`, because pacing needs a finer resolution than the milliseconds of `epoll_wait`, and because any
     /// thread can advance it without waking the control worker.
     timer: OwnedFd,
+    has_timer_request: AtomicBool,
 }
 
 impl<E: Engine> Shared<E> {
@@ -181,7 +183,19 @@ impl<E: Engine> Shared<E> {
             }),
             wakers: polls.iter().map(|poll| Waker::new(poll.registry(), WAKER_TOKEN)).collect::<io::Result<_>>()?,
             timer,
+            has_timer_request: AtomicBool::new(false),
         })
+    }
+
+    /// Makes the control worker run the timers early. It needs no lock, so it cannot arm `timer`.
+    pub fn request_timers(&self) {
+        self.has_timer_request.store(true, Ordering::Release);
+        self.wakers[CONTROL_WORKER].wake().expect("an eventfd accepts a write");
+    }
+
+    /// Returns whether `worker` must run the timers because of `request_timers`.
+    pub fn take_timer_request(&self, worker: usize) -> bool {
+        worker == CONTROL_WORKER && self.has_timer_request.swap(false, Ordering::Acquire)
     }
 
     /// Runs `operation` and the hook under the lock, then carries out what the engine requests. The calling thread runs

@@ -78,13 +78,16 @@ impl Slot {
 mod tests {
     use farlink_proto::Network;
     use mio::net::UnixStream;
+    use mio::{Poll, Token};
 
     use super::*;
     use crate::ConnectionError;
+    use crate::connection::Transport;
     use crate::unix::UnixTransport;
 
     fn create_slot() -> Slot {
-        let transport = UnixTransport::new(UnixStream::pair().unwrap().0).unwrap();
+        let mut transport = UnixTransport::new(UnixStream::pair().unwrap().0).unwrap();
+        transport.register_sources(Poll::new().unwrap().registry(), Token(0)).unwrap();
         Slot::new(Box::new(Connection::new(Box::new(transport), Network::Lan)))
     }
 

@@ -8,13 +8,14 @@ use farlink_proto::{CongestionControl, TcpSample, TransportSample};
 use mio::net::TcpStream;
 use socket2::SockRef;
 
-/// Byte offsets into `struct tcp_info` of `linux/tcp.h`. The C library's declaration ends before the last four.
+/// Byte offsets into `struct tcp_info` of `linux/tcp.h`. The C library's declaration ends before the last five.
 const OPTIONS_OFFSET: usize = 5;
 const SEND_MSS_OFFSET: usize = 16;
 const CONGESTION_WINDOW_OFFSET: usize = 80;
 const RETRANSMISSION_COUNT_OFFSET: usize = 100;
 const UNSENT_BYTES_OFFSET: usize = 144;
 const DATA_SEGMENT_COUNT_OFFSET: usize = 156;
+const DELIVERY_RATE_OFFSET: usize = 160;
 const BUFFER_WAIT_OFFSET: usize = 184;
 const DUPLICATE_COUNT_OFFSET: usize = 216;
 const INFO_LENGTH: usize = DUPLICATE_COUNT_OFFSET + size_of::<u32>();
@@ -48,10 +49,12 @@ pub(crate) fn sample_stream(stream: &TcpStream) -> Option<TransportSample> {
     let info = read_tcp_info(stream)?;
     let read_field =
         |offset: usize| u64::from(u32::from_ne_bytes(*info[offset..].first_chunk().expect("the field is in range")));
-    let buffer_wait = u64::from_ne_bytes(*info[BUFFER_WAIT_OFFSET..].first_chunk().expect("the field is in range"));
+    let read_long_field =
+        |offset: usize| u64::from_ne_bytes(*info[offset..].first_chunk().expect("the field is in range"));
     let tcp = TcpSample {
         has_unsent_bytes: read_field(UNSENT_BYTES_OFFSET) > 0,
-        buffer_wait: Duration::from_micros(buffer_wait),
+        buffer_wait: Duration::from_micros(read_long_field(BUFFER_WAIT_OFFSET)),
+        delivery_rate: read_long_field(DELIVERY_RATE_OFFSET),
         congestion_window: read_field(CONGESTION_WINDOW_OFFSET) * read_field(SEND_MSS_OFFSET),
         has_window_scaling: info[OPTIONS_OFFSET] & WINDOW_SCALE_OPTION != 0,
         congestion_control: classify_congestion_control(stream),
@@ -86,6 +89,7 @@ mod tests {
         assert!(!tcp.has_unsent_bytes);
         SockRef::from(&stream).set_nonblocking(true).unwrap();
         while stream.write(&[0; 1 << 16]).is_ok() {}
-        assert!(sample_stream(&stream).unwrap().tcp.unwrap().has_unsent_bytes);
+        let tcp = sample_stream(&stream).unwrap().tcp.unwrap();
+        assert!(tcp.has_unsent_bytes && tcp.delivery_rate > 0, "{tcp:?}");
     }
 }

@@ -22,6 +22,9 @@ pub(crate) struct UnixTransport {
     unsent: bytes::Bytes,
     is_readable: bool,
     is_writable: bool,
+    /// Whether the socket is registered for writability. Unlike TCP, a Unix socket raises that event whenever its peer has
+    /// read something, so a permanent registration would wake the owner after each write.
+    has_write_interest: bool,
 }
 
 impl UnixTransport {
@@ -31,10 +34,10 @@ impl UnixTransport {
         if user != rustix::process::geteuid() {
             return Err(ConnectionError::Protocol(format!("the forwarder's socket is used by user {}", user.as_raw())));
         }
-        let (decoder, unsent, is_readable, is_writable) = Default::default();
+        let (decoder, unsent, is_readable, is_writable, has_write_interest) = Default::default();
         let mut socket = SectionSocket::new(socket);
         (socket.is_authenticated, socket.strips_headers) = (true, true);
-        Ok(Self { socket, is_bulk: false, decoder, unsent, is_readable, is_writable })
+        Ok(Self { socket, is_bulk: false, decoder, unsent, is_readable, is_writable, has_write_interest })
     }
 
     fn flush_bytes(&mut self) -> io::Result<()> {
@@ -62,7 +65,18 @@ impl UnixTransport {
 
 impl Transport for UnixTransport {
     fn register_sources(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.has_write_interest = true;
         registry.register(&mut *self.socket.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// A socket that has become writable since the last write raises its event at the registration.
+    fn update_interest(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        if self.has_write_interest != self.is_writable {
+            return Ok(());
+        }
+        self.has_write_interest = !self.is_writable;
+        let interest = if self.is_writable { Interest::READABLE } else { Interest::READABLE | Interest::WRITABLE };
+        registry.reregister(&mut *self.socket.socket, token, interest)
     }
 
     fn deregister_sources(&mut self, registry: &Registry) {
@@ -95,7 +109,8 @@ impl Transport for UnixTransport {
     }
 
     fn can_transfer(&self) -> bool {
-        self.is_readable || (self.is_writable && !self.unsent.is_empty())
+        // A thread that has borrowed the connection and filled the socket must wake the owner for `update_interest`.
+        self.is_readable || if self.is_writable { !self.unsent.is_empty() } else { !self.has_write_interest }
     }
 
     fn can_write(&self) -> bool {
@@ -141,8 +156,11 @@ impl Transport for UnixTransport {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use farlink_config::Job;
     use farlink_proto::{OperatorRequest, encode_operator_request};
+    use mio::{Events, Poll};
 
     use super::*;
 
@@ -163,6 +181,42 @@ mod tests {
         }
         assert_eq!(input.byte_count, input.frames.iter().map(Frame::get_length).sum::<usize>());
         input.frames
+    }
+
+    #[test]
+    fn peers_read_wakes_only_a_sender_that_has_filled_its_socket() {
+        let (socket, mut peer) = UnixStream::pair().unwrap();
+        let (mut sender, mut poll) = (UnixTransport::new(socket).unwrap(), Poll::new().unwrap());
+        sender.register_sources(poll.registry(), Token(0)).unwrap();
+        let mut count_events = |sender: &mut UnixTransport| {
+            let mut events = Events::with_capacity(4);
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| sender.record_event(event));
+            sender.update_interest(poll.registry(), Token(0)).unwrap();
+            events.iter().count()
+        };
+        let mut drain_peer = || while peer.read(&mut [0; 1 << 16]).is_ok() {};
+        let frames = [encode_operator_request(&Job::new("test", "unused"), 0, OperatorRequest::GetStatus)];
+        let mut scratch = Scratch::default();
+        assert_eq!(count_events(&mut sender), 1);
+        // The peer reads after the owner's `update_interest`, and then before it.
+        for is_read_early in [false, true] {
+            sender.write_frames(&mut scratch, &frames).unwrap();
+            drain_peer();
+            assert_eq!(count_events(&mut sender), 0);
+
+            while sender.can_write() {
+                sender.write_frames(&mut scratch, &frames).unwrap();
+            }
+            assert!(sender.can_transfer());
+            is_read_early.then(&mut drain_peer);
+            assert_eq!(count_events(&mut sender), 0);
+            assert!(!sender.can_transfer());
+            drain_peer();
+            assert_eq!(count_events(&mut sender), 1);
+            sender.transfer_records(&mut scratch, &mut Input::default()).unwrap();
+            assert!(sender.can_write());
+        }
     }
 
     #[test]

@@ -158,7 +158,7 @@ impl<E: Engine + Send + 'static> Worker<E> {
             }
             self.serve_slice(&mut round);
             // Timers run after input, so that a thread that was descheduled does not mistake its delay for silence.
-            if events.iter().any(|event| event.token() == TIMER_TOKEN) {
+            if self.shared.take_timer_request(self.index) || events.iter().any(|event| event.token() == TIMER_TOKEN) {
                 self.access_state(State::run_timers);
                 close_idle_pipes();
             }
@@ -361,7 +361,9 @@ impl<E: Engine + Send + 'static> Worker<E> {
         let Some(mut connection) = slot.update_connection(|connection| connection.is_queued = false) else { return };
         let lanes: &[Lane] = if self.index == CONTROL_WORKER { &[] } else { &[Lane::Control, Lane::Bulk] };
         let mut caller = Caller::new(Some(self.index), lanes);
-        let result = self.transfer_frames(&mut caller, id, &mut connection);
+        let result = self
+            .transfer_frames(&mut caller, id, &mut connection)
+            .and_then(|()| Ok(connection.transport.update_interest(self.poll.registry(), Token(id.0 as usize))?));
         queue_connection(&mut self.ready_queue, id, &mut connection);
         drop(connection);
         if let Err(error) = result {

@@ -20,6 +20,7 @@ mod run_clock;
 mod run_log;
 mod segment_limit;
 mod sequence_map;
+mod sorted_ranges;
 mod summary;
 mod time;
 mod totals;

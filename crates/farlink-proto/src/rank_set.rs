@@ -6,6 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::sorted_ranges;
+
 /// A set of world ranks. Its size in memory and on the wire grows with the number of contiguous ranges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RankSet(SmallVec<[Range<u32>; 2]>);
@@ -31,18 +33,7 @@ impl RankSet {
 
     /// Adds a range of ranks.
     pub fn insert_range(&mut self, ranks: Range<u32>) {
-        if ranks.is_empty() {
-            return;
-        }
-        let first = self.0.partition_point(|own| own.end < ranks.start);
-        let end = self.0.partition_point(|own| own.start <= ranks.end);
-        if first == end {
-            return self.0.insert(first, ranks);
-        }
-        self.0[first] = ranks.start.min(self.0[first].start)..ranks.end.max(self.0[end - 1].end);
-        if end > first + 1 {
-            self.0.drain(first + 1..end);
-        }
+        sorted_ranges::insert_range(&mut self.0, ranks);
     }
 
     /// Adds every rank of `other`.
@@ -131,10 +122,9 @@ impl RankSet {
         self.iter_ranges().flatten()
     }
 
-    /// Returns the ranges that have a rank in common with `ranks`, which is not empty.
+    /// Returns the ranges that have a rank in common with `ranks`.
     pub(crate) fn find_overlapping(&self, ranks: &Range<u32>) -> &[Range<u32>] {
-        let later = &self.0[self.0.partition_point(|own| own.end <= ranks.start)..];
-        &later[..later.partition_point(|own| own.start < ranks.end)]
+        &self.0[sorted_ranges::find_overlaps(&self.0, ranks)]
     }
 
     fn order_by_length<'a>(&'a self, other: &'a RankSet) -> (&'a [Range<u32>], Cursor<'a>) {

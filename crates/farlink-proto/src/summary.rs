@@ -55,6 +55,11 @@ impl HeardTimes {
         self.frame.take();
     }
 
+    /// Returns when the last of `ranks` was heard, if any was.
+    pub fn find_latest_time(&self, ranks: Range<u32>) -> Option<Time> {
+        self.times.iter_overlapping(ranks).map(|(_, time)| time).max().filter(|time| *time > Time(0))
+    }
+
     /// Returns the ages for a status, or if they are long, the frame that follows it instead.
     pub fn encode_times(&self, now: Time) -> (RankAges, Option<Frame>) {
         if self.times.iter_entries().nth(MAX_INLINE_TIME_COUNT).is_none() {

@@ -26,6 +26,8 @@ pub struct TcpSample {
     pub has_unsent_bytes: bool,
     /// The total time for which the send buffer has limited the bytes in flight.
     pub buffer_wait: Duration,
+    /// The bytes per second that the newest acknowledgments have confirmed over a round trip, or 0 if that is unknown.
+    pub delivery_rate: u64,
     /// The kind of the connection's algorithm.
     pub congestion_control: CongestionControl,
 }

@@ -461,8 +461,8 @@ impl Endpoint {
         Some(FinalizeReport { error, unreceived_message_count })
     }
 
-    /// Waits until this rank's messages have arrived and every live rank has finalized, then stops the threads.
-    pub fn finalize(&self) -> FinalizeReport {
+    /// Waits until this rank's messages have arrived and every live rank has finalized. It can still publish failures.
+    pub fn wait_for_finalize(&self) -> FinalizeReport {
         self.begin_finalize();
         self.local.end_staged_finalize();
         let mut report = None;
@@ -470,10 +470,15 @@ impl Endpoint {
             report = self.get_finalize_report();
             report.is_some()
         });
+        report.expect("the wait has no deadline")
+    }
+
+    /// Waits as [`Self::wait_for_finalize`] does, then stops the threads.
+    pub fn finalize(&self) -> FinalizeReport {
+        let report = self.wait_for_finalize();
         self.activity.stop_thread();
         self.local.stop_endpoint();
         self.wide_area.stop_endpoint();
-        let report = report.expect("the wait has no deadline");
         // After a failure, `farlink exec` reports the exit, which a relay with this rank's confirmation ignores.
         let has_succeeded = !matches!(report.error, Some(Error::Failed(_)));
         let _ = farlink_config::preload::set_finalized(has_succeeded);

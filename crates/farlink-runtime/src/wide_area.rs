@@ -14,10 +14,10 @@ use farlink_proto::{
     OperationId, Pattern, RankEngine, RankEvent, RankOptions, RankSet, RankStatistics, ReceiveBuffer, ReceiveRequest,
     SendBuffer, SendHeader, SendMode, SendRequest, SequenceMap, ShortSend, Time, UnreceivedMessages,
 };
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex};
 
 use crate::encoder::EncoderThread;
-use crate::post_queue::{MAX_ENTRY_COUNT, PostQueue};
+use crate::post_queue::{MAX_ENTRY_COUNT, PostQueue, Producer};
 use crate::probe_cache::ProbeCache;
 use crate::{JoinOptions, StartError};
 use farlink_local::{FailureReporter, RelayAnswers, RelayLookup, StallHandler};
@@ -148,7 +148,8 @@ impl Shared {
     }
 
     fn post_batch(&self, engine: &mut RankEngine, now: Time, mut batch: Drain<Post>) {
-        self.update_operations(|operations| {
+        engine.post_burst(batch.len(), |engine| {
+            let operations = &mut self.outcomes.lock().operations;
             batch.as_slice().iter().take(PREFETCH_DISTANCE).for_each(Post::prefetch_state);
             while let Some(post) = batch.next() {
                 batch.as_slice().get(PREFETCH_DISTANCE - 1).inspect(|post| post.prefetch_state());
@@ -358,11 +359,11 @@ impl WideAreaEndpoint {
         if may_queue && let Some(mut producer) = self.shared.post_queue.lock_producer() {
             let is_charged = producer.reservation.try_charge_copy(&self.shared.budgets, length, is_blocking);
             if is_charged {
-                producer.entries.push(Post::ShortSend(send));
+                self.queue_post(producer, Post::ShortSend(send));
             }
             return is_charged;
         }
-        self.post_directly(|engine, now| engine.try_send(now, send))
+        self.post_directly(may_queue, |engine, now| engine.try_send(now, send))
     }
 
     /// Posts a send to a rank of another site.
@@ -374,8 +375,8 @@ impl WideAreaEndpoint {
             // The handler of a page fault may run for any time. Under the lock, it would stop the heartbeats.
             touch_pages(&*send.buffer, length);
         }
-        // The caller needs the sequence number of a long send, and waits for a blocking one.
-        let may_queue = length <= MAX_UNRECEIVED_LENGTH && send.mode != SendMode::Blocking;
+        // The caller waits for a blocking send.
+        let may_queue = send.mode != SendMode::Blocking;
         self.post_request(Post::Send(send, request.clone(), envelope), may_queue);
         request
     }
@@ -390,29 +391,42 @@ impl WideAreaEndpoint {
 
     #[inline]
     fn post_request(&self, post: Post, may_queue: bool) {
-        if may_queue && let Some(mut producer) = self.shared.post_queue.lock_producer() {
-            return producer.entries.push(post);
+        if may_queue && let Some(producer) = self.shared.post_queue.lock_producer() {
+            return self.queue_post(producer, post);
         }
-        self.post_directly(|engine, now| {
+        self.post_directly(may_queue, |engine, now| {
             self.shared.update_operations(|operations| post.post_operation(engine, now, operations))
         });
     }
 
-    /// Like `with_engine`, but continues a burst of posts.
     #[inline]
-    fn post_directly<T>(&self, post: impl FnOnce(&mut RankEngine, Time) -> T) -> T {
-        self.driver.with_engine(|engine, now| {
+    fn queue_post(&self, mut producer: MappedMutexGuard<Producer<Post>>, post: Post) {
+        if producer.push_entry(post) {
+            drop(producer);
+            self.driver.request_hook();
+        }
+    }
+
+    /// Like `with_engine`, but continues a burst of posts. Only a post that `may_queue` begins one.
+    #[inline]
+    fn post_directly<T>(&self, may_queue: bool, post: impl FnOnce(&mut RankEngine, Time) -> T) -> T {
+        let call_time = read_clock();
+        let result = self.driver.with_engine(|engine, now| {
             self.shared.drain_post_queue(engine, now);
             let result = post(engine, now);
-            if self.shared.may_queue_posts(engine) {
-                self.shared.post_queue.record_post(now);
+            if may_queue && self.shared.may_queue_posts(engine) {
+                self.shared.post_queue.record_post(call_time, now);
             }
             result
-        })
+        });
+        if may_queue {
+            self.shared.post_queue.record_return(read_clock());
+        }
+        result
     }
 
     /// Passes the queued operations to the engine, which otherwise gets them within 0.25 ms. After that, a short one that needs no
-    /// other rank is complete.
+    /// other rank is complete, and a long send has its [sequence number](Request::get_send_sequence).
     #[inline]
     pub fn flush_posts(&self) {
         if self.shared.post_queue.is_open() {

@@ -506,6 +506,25 @@ fn loss_of_a_rank_while_a_staged_finalize_waits_for_another_site_fails_that_site
     });
 }
 
+/// Under MPI, rank 2 would die inside the native finalize, which the other ranks have left.
+#[test]
+fn exit_before_the_end_of_a_staged_finalize_fails_the_ranks_that_have_ended_theirs() {
+    let deployment = Deployment::start_relays(&[3, 1], |job| job.failure_timeout = Duration::from_secs(5));
+    let mut endpoints = deployment.join_ranks();
+    map_in_parallel(&endpoints, |endpoint| {
+        endpoint.begin_staged_finalize();
+        wait_until(endpoint, || endpoint.get_finalize_report().is_some());
+    });
+    let exiting_endpoint = endpoints.remove(2);
+    let reports = thread::scope(|scope| {
+        let finalizer = scope.spawn(|| finalize_ranks(&endpoints[..2]));
+        thread::sleep(Duration::from_millis(500));
+        drop(exiting_endpoint);
+        finalizer.join().unwrap()
+    });
+    assert!(reports.iter().all(|report| matches!(report.error, Some(Error::Failed(_)))), "{reports:?}");
+}
+
 #[test]
 fn last_two_ranks_of_a_large_site_reach_each_other_without_relays() {
     let use_subsets = |job: &mut farlink_config::Job| job.attachment = Some(farlink_config::Attachment::Subset);

@@ -126,7 +126,7 @@ pub enum Outcome {
     },
 }
 
-/// What an error names as its cause.
+/// What an error names as its cause. History files store the index of the variant, so add new variants at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FailureCause {
     /// This world rank is dead, unreachable or excluded. It may be the caller.
@@ -139,10 +139,10 @@ pub enum FailureCause {
     Finalized(u32),
     /// The join did not complete within `join_timeout`.
     JoinTimeout,
+    /// A cause without a variant of its own. No fault justifies it.
+    Other,
     /// Every rank was blocked for `deadlock_timeout`.
     Deadlock,
-    /// Anything else. No fault justifies it.
-    Other,
 }
 
 /// A fault that began.

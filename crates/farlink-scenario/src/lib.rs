@@ -29,8 +29,8 @@ pub use neighbor::{Neighbor, NeighborFault};
 pub use pair_link::{PairExchanges, PairLink};
 pub use policer::Policer;
 pub use report::{
-    CheckResult, ExchangeCost, ExchangeRecord, LatencySample, LinkKind, Measurements, Promise, PromiseResult,
-    RelaySample, RelayTimeline, Report, ResendSample, Violation,
+    CheckResult, ExchangeCost, ExchangeRecord, LatencySample, LinkKind, Measurements, ProcessorTicks, Promise,
+    PromiseResult, RankPhases, RelaySample, RelayTimeline, Report, ResendSample, Violation,
 };
 pub use scenario::{
     Endianness, ExpectedOutcome, FORMAT_VERSION, Link, OperationMix, PACKET_OVERHEAD_BYTES, Scenario, Site,

@@ -175,6 +175,33 @@ pub struct ExchangeCost {
     pub preemption: Duration,
     /// The time from the end of the computation until the last bulk operation completed.
     pub waiting: Duration,
+    /// By rank.
+    pub rank_phases: Vec<RankPhases>,
+    /// What the machine's processors did until 90% of the ranks had completed.
+    pub processor_ticks: ProcessorTicks,
+}
+
+/// When one rank finished each phase, from the start of the exchange.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankPhases {
+    /// The rank had posted all its bulk operations.
+    pub last_post: Duration,
+    /// All of those had completed.
+    pub completion: Duration,
+    /// Sent and received.
+    pub payload_bytes: u64,
+}
+
+/// The clock ticks of all processors in user code, in the kernel, waiting for a disk, idle, and withheld by a hypervisor.
+pub type ProcessorTicks = [u64; 5];
+
+impl ExchangeCost {
+    /// Returns the time by which `percent` of the ranks had reached `get_time`.
+    pub fn compute_phase_percentile(&self, percent: usize, get_time: fn(&RankPhases) -> Duration) -> Duration {
+        let mut times: Vec<Duration> = self.rank_phases.iter().map(get_time).collect();
+        times.sort_unstable();
+        times.get((times.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
+    }
 }
 
 /// The one-way latency of a control message.

@@ -230,6 +230,7 @@ impl Transport {
             has_window_scaling: socket.max_window > MAX_UNSCALED_WINDOW,
             has_unsent_bytes: socket.sent_offset < socket.written_offset,
             buffer_wait: Duration::ZERO,
+            delivery_rate: 0,
             congestion_control: self.congestion_control,
         });
         let Socket { sent_packet_count, lost_packet_count, .. } = **socket;

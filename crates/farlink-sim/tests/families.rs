@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use farlink_scenario::compute_stall_deadline;
 use farlink_sim::{Campaign, FAMILIES, Family, Serialization, run_campaign, simulate_scenario};
+use rayon::prelude::*;
 
 use self::seeds::{run_seeds, simulate_text};
 
@@ -116,13 +117,18 @@ fn thousands_of_pairs_and_floods_keep_the_promises_under_generated_faults() {
     }
 }
 
-/// Both seeds have a `shared` attachment. They had a late and a false error while a rank's reports held its heartbeats.
+/// Seeds 78 and 920,173 have a `shared` attachment. They had a late and a false error while a rank's reports held its
+/// heartbeats. A change of the protocol can move such an error to another seed.
 #[test]
 fn reports_of_stalls_change_no_error_behind_a_forwarder() {
-    for (name, seed, timeout_seconds) in [("stall-corruption", 78, 240), ("black-hole-impaired", 920_173, 20)] {
-        let scenario =
-            Family::find_by_name(name).unwrap().create_scenario(seed, Some(Duration::from_secs(timeout_seconds)));
-        assert_eq!(simulate_scenario(&scenario).unwrap().check.find_first_violation(), None, "{name}");
+    for (name, seeds, timeout_seconds) in
+        [("stall-corruption", 8..108, 240), ("black-hole-impaired", 920_173..920_174, 20)]
+    {
+        let family = Family::find_by_name(name).unwrap();
+        seeds.into_par_iter().for_each(|seed| {
+            let scenario = family.create_scenario(seed, Some(Duration::from_secs(timeout_seconds)));
+            assert_eq!(simulate_scenario(&scenario).unwrap().check.find_first_violation(), None, "{name}, seed {seed}");
+        });
     }
 }
 

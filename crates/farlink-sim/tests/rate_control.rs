@@ -95,6 +95,15 @@ fn link_stays_full_while_a_relay_leaves_and_returns() {
 }
 
 #[test]
+fn link_resumes_at_its_former_rate_after_a_cut() {
+    run_seeds(3, |seed| {
+        let fault = r#"{ action = "cut", exchange = 2, progress = 0.4, duration = "1s" }"#;
+        let ratios = simulate_exchanges(seed, (1000, "4s"), 2, r#"mtu = 1500"#, fault);
+        assert!(ratios[1] < 1.6, "seed {seed}: {ratios:?}");
+    });
+}
+
+#[test]
 fn rate_returns_after_a_link_has_been_a_thousand_times_slower() {
     run_seeds(4, |seed| {
         let fault = r#"{ action = "slow", rate = "400 kbps", exchange = 1, progress = 0.2, duration = "20s" }"#;

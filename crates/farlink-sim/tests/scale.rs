@@ -237,3 +237,21 @@ fn cut_of_one_pair_of_sites_does_not_delay_the_others() {
         assert_eq!(total > reference.mul_f64(1.15), is_cut, "{:?}: {total:?} against {reference:?}", pair.sites);
     }
 }
+
+/// The pair has 2 of the 16 sending relays. With 1/16 of each inbound window, its exchange took over 3 times its floor.
+#[test]
+fn one_pair_is_not_limited_by_the_windows_of_idle_relays() {
+    let text = r#"attachment = "shared"
+        compression = false
+        site = [
+            { name = "ocean", ranks = 64, relays = 16, ranks_per_node = 16, start_delay = "8s" },
+            { name = "atmosphere", ranks = 64, relays = 2, ranks_per_node = 16, start_delay = "8s" },
+        ]
+        workload = { exchanges = 1, bytes = "400 MB", return_bytes = 0, pairs = 1, control_messages = 0 }"#;
+    run_seeds(2, |seed| {
+        let report = simulate_text(seed, text);
+        let exchange = &report.measurements.exchanges[0];
+        assert!(exchange.duration.unwrap() < 2 * exchange.floor, "seed {seed}: {exchange:?}");
+        assert_eq!(get_counter(&report, "rank.resent_bytes"), 0, "seed {seed}");
+    });
+}

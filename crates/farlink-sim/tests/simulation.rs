@@ -153,6 +153,23 @@ fn drains_resend_nothing_and_a_slow_link_almost_nothing() {
     }
 }
 
+/// The rate probes of the first seconds cause resends too, so only those from the stop on count.
+#[test]
+fn stop_of_a_drained_relay_resends_nothing_with_relay_subsets() {
+    let text = r#"failure_timeout = "10s"
+        attachment = "subset"
+        site = [{ name = "ocean", ranks = 3, relays = 3 }, { name = "atmosphere", ranks = 3, relays = 3 }]
+        link = { rate = "50 Mbps", round_trip = "45ms" }
+        workload = { exchanges = 200, shape = "equal", pairs = 3, messages_per_pair = 1, bytes = 120000, control_messages = 0, delay = "0s" }
+        fault = [{ action = "terminate", relay = "ocean-2", at = "7s" }]"#;
+    run_seeds(12, |seed| {
+        let report = simulate_text(seed, text);
+        let samples = report.measurements.resends.iter().filter(|sample| (7..10).contains(&sample.time.as_secs()));
+        let byte_counts = std::collections::BTreeSet::from_iter(samples.map(|sample| sample.resent_bytes));
+        assert_eq!(byte_counts.len(), 1, "seed {seed}: {byte_counts:?}");
+    });
+}
+
 #[test]
 fn saved_scenario_replays_the_same_trace_and_other_seeds_do_not() {
     let mut hashes = std::collections::BTreeSet::new();

@@ -62,3 +62,23 @@ fn find_agreed_start(updates: &[Update]) -> Option<Duration> {
     });
     start.filter(|_| has_agreed)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The default workload in the format of the third release, which has no `return_bytes`.
+    const EARLIER_WORKLOAD: &str = r#"[1,{"bytes":3000000000,"control_bytes":64,"control_messages":2000,"delay":"1s",
+        "exchanges":3,"fields":[],"idle":"0s","local_bytes":4096,"local_messages":0,"messages_per_pair":3,"pairs":400,
+        "shape":"uneven"}]"#;
+
+    #[test]
+    fn workload_of_an_earlier_release_matches_only_its_scenario() {
+        let updates = [Update::Workload(EARLIER_WORKLOAD.to_owned())];
+        let mut scenario = Scenario::default();
+        OriginChecker::new(&scenario).check_history(0, Duration::ZERO, &updates).unwrap();
+        scenario.workload.pairs += 1;
+        let error = OriginChecker::new(&scenario).check_history(0, Duration::ZERO, &updates).unwrap_err();
+        assert!(error.to_string().starts_with("the rank ran the seed and workload"), "{error}");
+    }
+}

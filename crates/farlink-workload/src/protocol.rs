@@ -89,3 +89,28 @@ pub(crate) fn read_value<T: DeserializeOwned>(mut stream: impl Read) -> io::Resu
     }
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use farlink_scenario::FailureCause;
+
+    use super::*;
+
+    /// History files store the index of a variant. The indexes up to 5 are those of the first three releases.
+    #[test]
+    fn stored_failure_causes_keep_their_meaning() {
+        let cases: [(&[u8], _); 7] = [
+            (&[0, 7], FailureCause::Rank(7)),
+            (&[1, 0, 1], FailureCause::Link(0, 1)),
+            (&[2], FailureCause::Revoked),
+            (&[3, 7], FailureCause::Finalized(7)),
+            (&[4], FailureCause::JoinTimeout),
+            (&[5], FailureCause::Other),
+            (&[6], FailureCause::Deadlock),
+        ];
+        for (payload, expected) in cases {
+            let record = [&(payload.len() as u32).to_le_bytes(), payload].concat();
+            assert_eq!(read_value::<FailureCause>(&record[..]).unwrap(), expected);
+        }
+    }
+}

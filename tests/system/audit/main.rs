@@ -1,4 +1,4 @@
-//! An audit of the promises with clients and a checker of its own: see `docs/audit.md`.
+//! An audit of the promises with clients and a checker of its own: see `tests/system/audit/README.md`.
 
 mod cases;
 mod checker;
@@ -177,7 +177,7 @@ fn mpi_client_joins_during_a_mixture_of_faults() {
 
 /// The whole audit. Its executable is also the Rust client, which therefore needs no build step of its own.
 #[test]
-#[ignore = "takes about 20 minutes; see docs/audit.md"]
+#[ignore = "takes about 20 minutes; see tests/system/audit/README.md"]
 fn every_seed_keeps_the_promises() {
     if let Ok(arguments) = env::var(CLIENT_VARIABLE) {
         let values: Vec<u64> = arguments.split(' ').map(|word| word.parse().unwrap()).collect();

@@ -32,10 +32,16 @@ exec mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi
   --mca orte_tmpdir_base "$PWD/session-$$" -n 2 "$@"
 END
   chmod +x run_ranks
-  # The relays need the same failure_timeout as the ranks.
-  [[ $1 != *_after_failure_timeout ]] || sed -i -e '1i failure_timeout = "12s"' -e '/^failure_timeout/d' job.toml
   local relay
-  for relay in ocean-1 ocean-2 atmosphere-1; do farlink relay --name $relay --supervise --deadline 2h 2> $relay.log & done
+  for relay in ocean-1 ocean-2 atmosphere-1; do cp job.toml $relay.toml; done
+  # ocean-1 and atmosphere-1 dial each other at an address without a listener.
+  if [[ $1 == *_without_a_link ]]; then
+    sed -i 's/127.0.0.2:7401/127.0.0.4:7401/' ocean-1.toml
+    sed -i 's/127.0.0.1:7401/127.0.0.4:7401/' atmosphere-1.toml
+  fi
+  for relay in ocean-1 ocean-2 atmosphere-1; do
+    farlink relay --name $relay --config $relay.toml --supervise --deadline 2h 2> $relay.log &
+  done
   "$1"
 }
 
@@ -109,6 +115,37 @@ END
   start_launch atmosphere --discard-checkpoints 'exit 9' -- touch started
   expect_outcomes 6 '--discard-checkpoints has failed.*exit status: 9'
   [[ ! -e started ]]
+}
+
+# The atmosphere's checkpoints become invisible at the end of attempt 1. The ocean has two, or has one and the atmosphere
+# has listed it before.
+wrong_listing_beside_the_first_checkpoints_stops_every_site() {
+  cat > model <<'END'
+#!/bin/sh
+for checkpoint in $1; do touch "$FARLINK_SITE/$checkpoint"; done
+[ "$FARLINK_SITE" = atmosphere ] || exit 0
+until [ -e "ocean/${1##* }" ] && eval "$2"; do sleep 0.1; done
+mv atmosphere unmounted
+exit 1
+END
+  chmod +x model
+  local checkpoints condition expected options=(--discard-checkpoints 'rm -f "$FARLINK_SITE"/*'
+    --list-checkpoints 'echo 0; ls "$FARLINK_SITE" || true')
+  while IFS='|' read -r checkpoints condition expected; do
+    rm -rf ocean unmounted ./*.campaign
+    mkdir ocean atmosphere
+    start_launches "${options[@]}" -- ./model "$checkpoints" "$condition"
+    expect_outcomes 6 "$expected.*\"attempts\":\[\{[^{]*\$"
+    start_launches "${options[@]}" -- true
+    expect_outcomes 6 "$expected"
+    mv unmounted atmosphere
+    start_launches --list-checkpoints 'ls "$FARLINK_SITE"' -- true
+    expect_outcomes 0 "\"attempt\":2,\"checkpoint\":${checkpoints##* },"
+    rm -r atmosphere
+  done <<'END'
+10 20|true|lack all 2 checkpoints
+10|grep -q listed_checkpoint *.atmosphere.campaign|site ..atmosphere.. has listed a checkpoint
+END
 }
 
 missing_or_damaged_record_stops_every_site() {
@@ -340,15 +377,31 @@ rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut() {
   expect_output 'attempt 1 has failed: rank [01] of site "ocean" was unreachable .* rank_timeout .*\(5s\)'
 }
 
-# Only a rank of the same site applies rank_timeout.
-known_issue_site_whose_ranks_are_all_silent_restarts_only_after_failure_timeout() {
+# No rank is left to apply rank_timeout, and failure_timeout is 10 minutes.
+site_whose_ranks_are_all_silent_restarts_after_rank_timeout() {
   sed -i '1i rank_timeout = "5s"' job.toml
   start_model
   local rank_pids
   mapfile -t rank_pids < <(pgrep --full '^./coupled_model ocean')
   kill -STOP "${rank_pids[@]}"
   wait_for_output 'attempt 2 starts' cat atmosphere.log
-  expect_output 'attempt 1 has failed: no relay heard .* of site "ocean" for longer than failure_timeout \(12s\)'
+  expect_output 'attempt 1 has failed: .* of site "ocean"'
+  wait_for_output '^ocean has written checkpoint' sed -n '/attempt 2 starts/,$p' ocean.log
+  wait_for_output 'attempt 1 has failed: no relay heard any rank of site "ocean" for longer than rank_timeout \(5s\)' cat ocean.log
+  expect_output 'may still write a checkpoint'
+}
+
+command_outlasts_its_finalized_ranks_beyond_rank_timeout() {
+  sed -i '1i rank_timeout = "2s"' job.toml
+  mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
+  mkdir -p checkpoints/{ocean,atmosphere}
+  start_launches --grace-period 100ms -- sh -c './run_ranks farlink exec -- ./coupled_model "$FARLINK_SITE" 40 >&2 && sleep 20'
+  wait_for_output 'the run ended' cat ocean-1.log
+  sleep 8
+  # The new relays learn of the run only from the atmosphere's.
+  local relay
+  for relay in ocean-1 ocean-2; do kill -KILL "$(pgrep --newest --full "relay --name $relay")"; done
+  expect_outcomes 0 '"attempts":\[\{"attempt":1,[^{]*$'
 }
 
 lost_link_is_named() {
@@ -358,6 +411,25 @@ lost_link_is_named() {
   wait_for_output 'attempt 1 starts' cat ocean.log
   kill -STOP "$(pgrep --newest --full 'relay --name atmosphere-1')"
   expect_outcome ocean 5 '"outcome":"link_failed".*hear none of that site'
+}
+
+join_timeout_ends_a_launch_whose_only_relay_is_without_a_link() {
+  sed -i -e '1i join_timeout = "6s"' -e '/^join_timeout/d' job.toml
+  wait_for_output '^2$' pgrep --count --full 'relay --name ocean-2'
+  kill -STOP "$(pgrep --newest --full 'relay --name ocean-2')"
+  start_launches -- touch started
+  expect_outcomes 5 '"outcome":"link_failed".*hear none of that site'
+  [[ ! -e started ]]
+}
+
+# The ocean's launch reaches only ocean-1, and only ocean-2 has a link.
+notices_pass_through_a_sibling_of_a_relay_without_a_link() {
+  sed -i -e '1i join_timeout = "30s"' -e '/^join_timeout/d' job.toml
+  sed 's/127.0.0.3:7400/127.0.0.4:7400/' job.toml > ocean.toml
+  start_launch ocean --config ocean.toml -- true
+  start_launch atmosphere -- true
+  expect_outcomes 0 '"outcome":"finished"'
+  wait_for_output 'cannot reach relay ocean-2' cat ocean.log
 }
 
 bad_usage_is_refused() {

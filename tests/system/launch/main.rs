@@ -7,6 +7,7 @@ mod shell_cases;
 test_cases!(
     new_campaign_adopts_the_greatest_common_checkpoint,
     bad_listing_stops_every_site_and_is_shown,
+    wrong_listing_beside_the_first_checkpoints_stops_every_site,
     missing_or_damaged_record_stops_every_site,
     failed_start_ends_the_other_command_and_is_repeated,
     signal_reaches_every_rank_and_the_next_launch_resumes,
@@ -21,7 +22,10 @@ test_cases!(
     label_missing_at_one_site_stops_every_site,
     command_that_ignores_sigterm_is_killed_before_a_restart,
     rank_timeout_applies_to_a_paused_rank_and_not_to_a_cut,
-    known_issue_site_whose_ranks_are_all_silent_restarts_only_after_failure_timeout,
+    site_whose_ranks_are_all_silent_restarts_after_rank_timeout,
+    command_outlasts_its_finalized_ranks_beyond_rank_timeout,
     lost_link_is_named,
+    join_timeout_ends_a_launch_whose_only_relay_is_without_a_link,
+    notices_pass_through_a_sibling_of_a_relay_without_a_link,
     bad_usage_is_refused
 );

@@ -56,6 +56,23 @@ test_libraries!(other_site_exits_with_the_abort_code, |mpi| {
     }
 });
 
+/// Returns the sites' exit statuses after an abort with 7, during which their launchers are stopped for `delay_ms`.
+fn abort_with_stalled_launchers(mpi: Mpi, delay_ms: &str) -> ([i32; 2], String) {
+    let outcome = Fixture::new([mpi; 2], "stalled_launcher.c", &[]).run_program(LONG_TIMEOUT, &[delay_ms]);
+    (SITES.map(|site| outcome.get_exit_status(site)), outcome.output)
+}
+
+test_libraries!(short_stall_of_the_launcher_keeps_the_abort_code, [intel], |mpi| {
+    let (statuses, output) = abort_with_stalled_launchers(mpi, "300");
+    assert_eq!(statuses, [7, 7], "{output}");
+});
+
+// The statuses should be 7. A native run has the same defect.
+test_libraries!(known_issue_long_stall_of_the_launcher_replaces_the_abort_code, [intel], |mpi| {
+    let (statuses, output) = abort_with_stalled_launchers(mpi, "6000");
+    assert_eq!(statuses, [128 + libc::SIGPIPE; 2], "{output}");
+});
+
 test_libraries!(site_that_ignores_errors_exits_with_the_abort_code, |mpi| {
     let fixture = Fixture::new([mpi; 2], "returned_abort.c", &[]);
     for arguments in [&["finalize"][..], &[]] {

@@ -155,14 +155,18 @@ fn site_ends_when_it_loses_a_rank_in_the_native_finalize() {
     outcome.get_exit_status("ocean");
 }
 
-/// Once a rank has left its own native finalize, it takes a TCP reset for a regular exit.
+/// Each rank counts as a host. The survivor leaves its own native finalize before it can know of the death.
 #[test]
-fn known_issue_death_of_the_last_rank_of_a_host_in_the_native_finalize_fails_no_survivor() {
+fn site_ends_when_the_last_rank_of_a_host_dies_in_the_native_finalize() {
     let mut fixture = create_fixture([Mpi::OpenMpi; 2]);
     (fixture.prologue, fixture.launcher_options) = ("export FARLINK_NATIVE_CHANNEL=all", "--enable-recovery");
-    let outcome = fixture.run_program("failure_timeout = '1m'", &["native", "kill"]);
+    // The run's timeout is shorter than `failure_timeout`.
+    let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '10m'", &["native", "kill"]);
     let line_counts = ["rank 0 passed", "rank 1 passed"].map(|text| outcome.count_lines(text));
-    assert_eq!(line_counts, [1, 0], "{}", outcome.output);
+    assert_eq!(line_counts, [0, 0], "{}", outcome.output);
+    assert_eq!(outcome.count_lines("rank 1 of site \"ocean\" ended without finalizing"), 1, "{}", outcome.output);
+    // This launcher's status does not reflect its ranks'. The call checks that the site has ended.
+    outcome.get_exit_status("ocean");
 }
 
 #[test]

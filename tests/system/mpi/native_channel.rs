@@ -36,7 +36,9 @@ fn expect_channel_use(outcome: &Outcome) {
 fn check_progress(mpi: Mpi, launcher_options: &'static str) {
     let mut fixture = Fixture::new([mpi; 2], "native_channel.c", &[]);
     (fixture.prologue, fixture.launcher_options) = (CHANNEL_PROLOGUE, launcher_options);
-    expect_channel_use(&fixture.expect_success("", &["progress"]));
+    let outcome = fixture.expect_success("", &["progress"]);
+    expect_channel_use(&outcome);
+    assert!(outcome.count_lines("from buffer to buffer") > 0, "{}", outcome.output);
 }
 
 test_libraries!(messages_complete_whatever_the_peer_does, |mpi| check_progress(mpi, ""));

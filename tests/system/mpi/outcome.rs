@@ -55,3 +55,17 @@ fn wait_for_the_other_ranks_ends_after_the_failure_timeout() {
     let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '3s'", &["endless-checkpoint"]);
     assert_eq!(outcome.get_exit_status("atmosphere"), 1, "{}", outcome.output);
 }
+
+/// The launch should fail as soon as its other rank has ended. Nothing reports the exit of a rank that has finalized.
+#[test]
+fn known_issue_death_at_the_end_of_finalize_behind_a_script_delays_its_launcher() {
+    let mut fixture = Fixture::new([Mpi::Mpich; 2], "late_death.c", &["-rdynamic"]);
+    fixture.prologue = r#""$0" "$@"; touch "$FARLINK_SITE.ended"; exit"#;
+    let outcome = fixture.run_program("failure_timeout = '5s'", &[]);
+    assert_eq!(get_exit_statuses(&outcome), [1, 0], "{}", outcome.output);
+    assert_eq!(outcome.count_lines("has finalized"), 3, "{}", outcome.output);
+    let [end_time, exit_time] = ["ocean.ended", "ocean.exited"]
+        .map(|name| fixture.directory.path().join(name).metadata().unwrap().modified().unwrap());
+    let delay = exit_time.duration_since(end_time).unwrap();
+    assert!(delay.as_secs() >= 5, "the launcher exited {delay:?} after its last rank");
+}

@@ -85,3 +85,8 @@ fn send_that_is_cancelled_after_its_destination_has_finalized_is_a_warning() {
     expect_warning("cancelled", &DESTINATIONS[1..], LONG_LENGTH, 1);
     expect_warning("cancelled", &DESTINATIONS[1..], "8000000", 1);
 }
+
+#[test]
+fn burst_of_sends_that_are_cancelled_at_once_is_a_warning() {
+    expect_warning("cancelled-burst", &DESTINATIONS[2..], LONG_LENGTH, 400);
+}

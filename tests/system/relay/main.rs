@@ -9,7 +9,6 @@ mod idle_traffic;
 #[path = "../common/imitated_run.rs"]
 mod imitated_run;
 mod known_issues_operator;
-mod known_issues_scripts;
 mod labels;
 mod missed_runs;
 mod named_runs;

@@ -143,3 +143,55 @@ fn successful_second_run_of_a_script_does_not_hide_the_crash_of_the_first() {
         assert!(deployment.directory.path().join(name).exists(), "{name} is missing");
     }
 }
+
+/// Kills the rank just after its join, and in a second run once `exec` has certainly polled its lock file.
+fn expect_failure_while_script_runs(script_end: &str) {
+    for kill_delay in [Duration::ZERO, Duration::from_secs(1)] {
+        let deployment = Deployment::new([1, 1], [1, 1]);
+        let _relays = deployment.start_relays();
+        let (mut ocean, _atmosphere) =
+            join_with_script(&deployment, &format!("{RANK_COMMAND} & echo $! > pid; {script_end}"));
+        sleep(kill_delay);
+        kill_process(read_pid(&deployment).unwrap(), Signal::KILL).unwrap();
+        deployment.wait_for_report(
+            "FAILED: rank 0 of site \"ocean\" ended without finalizing (status unknown; its script keeps running)",
+        );
+        assert_eq!(ocean.0.try_wait().unwrap(), None);
+    }
+}
+
+#[test]
+fn exit_of_a_rank_whose_script_keeps_running_fails_the_run() {
+    expect_failure_while_script_runs("wait; sleep 600");
+}
+
+#[test]
+fn exit_of_a_rank_whose_script_does_not_reap_it_fails_the_run() {
+    expect_failure_while_script_runs("exec sleep 600");
+}
+
+/// `script_end` starts a second program, which holds the lock of the rank at once.
+fn expect_failure_of_only_the_first_run(script_end: &str) {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let (_ocean, atmosphere) =
+        join_with_script(&deployment, &format!("{RANK_COMMAND} & echo $! > pid; wait; {script_end}"));
+    kill_process(read_pid(&deployment).unwrap(), Signal::KILL).unwrap();
+    deployment.wait_for_report("ended without finalizing (status unknown; its script keeps running)");
+    drop(atmosphere);
+    let _atmosphere = SiteProcess::start(&deployment, 1, RANK_COMMAND);
+    deployment.wait_for_report("HEALTHY: running, 2 of 2 ranks");
+    sleep(Duration::from_secs(2));
+    deployment.wait_for_report("HEALTHY: running, 2 of 2 ranks");
+}
+
+#[test]
+fn exit_of_a_rank_whose_script_starts_it_again_fails_only_the_first_run() {
+    expect_failure_of_only_the_first_run(&format!("{RANK_COMMAND}; exit"));
+}
+
+/// Bash also executes the last command of `model || model` in its own process.
+#[test]
+fn exit_of_a_rank_whose_script_executes_it_again_fails_only_the_first_run() {
+    expect_failure_of_only_the_first_run(&format!("exec {RANK_COMMAND}"));
+}

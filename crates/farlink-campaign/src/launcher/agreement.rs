@@ -37,20 +37,32 @@ pub(super) struct Preparation {
 impl Launcher {
     /// Handles the result of [`Action::FindRunningAttempts`].
     pub fn handle_running_attempts(&mut self, attempts: &[Attempt]) {
-        let Phase::Preparing(preparation) = &mut self.phase else { return };
+        let preparation = match &mut self.phase {
+            Phase::Preparing(preparation) => preparation,
+            Phase::Attempting(state) => return state.silence.handle_running_attempts(attempts),
+            _ => return,
+        };
         let is_last_running = self.history.get_last_attempt().is_some_and(|attempt| attempts.contains(&attempt));
         // A file system drops the locks of a silent node, which may still return. That doubt ends with the allocation:
         // a model that writes one checkpoint in each would otherwise never progress.
-        preparation.earlier_ranks = Some(if is_last_running || !self.silent_ranks.is_empty() {
+        let site_ranks = self.settings.job.sites[self.settings.site].ranks.clone().into();
+        preparation.earlier_ranks = Some(if is_last_running || self.silent_ranks.overlaps(&site_ranks) {
             EarlierRanks::MayRun
+        } else if !self.silent_ranks.is_empty() {
+            EarlierRanks::MayRunElsewhere
         } else if attempts.is_empty() && self.started_count == 0 {
             EarlierRanks::AllEnded
         } else {
             EarlierRanks::LastEnded
         });
-        self.actions.push_back(match preparation.must_discard {
-            true => Action::DiscardCheckpoints(preparation.attempt),
-            false => Action::ListCheckpoints,
+        let Preparation { attempt, must_discard, .. } = *preparation;
+        if must_discard {
+            self.clear_progress();
+        }
+        self.actions.push_back(if must_discard {
+            Action::DiscardCheckpoints(attempt)
+        } else {
+            Action::ListCheckpoints
         });
     }
 
@@ -66,8 +78,10 @@ impl Launcher {
                     started_count: self.started_count,
                     last_attempt_number: self.history.get_last_attempt().map_or(0, |attempt| attempt.number),
                     last_start_checkpoint: self.history.get_last_attempt().map_or(0, |attempt| attempt.checkpoint),
+                    progress: self.history.progress.clone(),
                     checkpoints: group_checkpoints(site_name, &self.history, &listing),
                     late_writer: self.history.get_late_writer(),
+                    late_attempt_count: self.history.count_late_attempts(),
                     exhausted_checkpoint: exhausted.map(|(checkpoint, count, fault)| {
                         let reason = format!(
                             "--max-repeated-failures ({count}) is reached without a common checkpoint after {checkpoint}"
@@ -169,7 +183,7 @@ impl Launcher {
         let earlier_ranks = earlier_ranks.expect("`handle_running_attempts` has requested the listing");
         self.history.begin_attempt(attempt, listing, newest_checkpoint, earlier_ranks);
         (self.started_count, self.status.is_running) = (self.started_count + 1, true);
-        self.phase = Phase::Attempting(AttemptState::new(now, attempt));
+        self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt)));
         self.actions.push_back(Action::StartAttempt(
             attempt,
             self.history.clone(),

@@ -6,7 +6,10 @@ use farlink_config::{Job, LABEL_VARIABLE, RunLabel, describe_label};
 use farlink_proto::{RunLog, Time};
 
 use super::agreement::Agreement;
+use super::progress::MIN_LISTING_INTERVAL;
+use super::silence::SilenceMonitor;
 use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, Phase};
+use crate::history::Progress;
 use crate::peers::Peer;
 use crate::status::Report;
 use crate::{Attempt, Outcome, OutcomeKind};
@@ -20,14 +23,19 @@ pub const FINAL_KILL_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct AttemptState {
     pub attempt: Attempt,
-    start_time: Time,
+    pub start_time: Time,
+    /// When the next [`Action::ListInterimCheckpoints`] is due. Absent while one is pending.
+    pub next_listing_time: Option<Time>,
     has_joined: bool,
+    /// Whether a relay has reported a settled rank. Without a declared failure, all ranks have then called finalize.
+    has_settled: bool,
     /// Whether a `farlink exec` of any site has reported the attempt's label.
     pub has_submission: bool,
     /// Whether a run with neither a name nor a label has begun during this attempt of a named run.
     has_unnamed_run: bool,
-    /// The first declared failure of the run.
-    run_failure: Option<Outcome>,
+    /// The first declared failure of the run, or the timeout of `silence`.
+    pub run_failure: Option<Outcome>,
+    pub silence: SilenceMonitor,
     /// The outcome if the command fails without a join, once ranks have asked for a run without the attempt's label.
     label_failure: Option<Outcome>,
     /// The first signal or cancellation, after which no attempt follows.
@@ -47,10 +55,13 @@ impl AttemptState {
         Self {
             attempt,
             start_time: now,
+            next_listing_time: Some(now + MIN_LISTING_INTERVAL),
             has_joined: false,
+            has_settled: false,
             has_submission: false,
             has_unnamed_run: false,
             run_failure: None,
+            silence: SilenceMonitor::default(),
             label_failure: None,
             stop_request: None,
             has_deadline_signal: false,
@@ -65,8 +76,14 @@ impl AttemptState {
         self.has_joined && self.fault.is_none() && self.stop_request.is_none()
     }
 
+    /// Returns whether the ranks have joined, and no relay has reported how their run ended.
+    fn lacks_run_outcome(&self) -> bool {
+        self.has_joined && !self.has_settled && self.run_failure.is_none()
+    }
+
     pub fn record_run_log(&mut self, job: &Job, run_log: &RunLog) {
         self.has_joined = true;
+        self.has_settled |= !run_log.settled.is_empty();
         if self.run_failure.is_none() {
             self.run_failure = run_log.failures.first().map(|failure| Outcome::from_failure(job, failure));
         }
@@ -165,15 +182,29 @@ impl Launcher {
     }
 
     pub(super) fn advance_attempt(&mut self, now: Time) {
+        if !self.status.is_running && self.await_silent_ranks(now) {
+            return;
+        }
         let Phase::Attempting(state) = &self.phase else { return };
         match &state.exit {
-            _ if self.status.is_running => self.supervise_command(now),
+            _ if self.status.is_running => {
+                self.check_site_silence(now);
+                self.supervise_command(now);
+                self.request_interim_listing(now);
+            }
             Some((exit, exit_time, sequence)) => {
-                if self.stored_sequence > *sequence || now - *exit_time > CAUSE_TIMEOUT {
-                    self.status.report = Some(self.create_report(now, state, exit));
-                    self.ended_attempt = Some(state.attempt).filter(|_| *exit != CommandExit::Success);
+                // The first relay to answer may not have heard the ranks finalize.
+                let needs_evidence = *exit == CommandExit::Success && state.lacks_run_outcome();
+                if (self.stored_sequence > *sequence && !needs_evidence) || now - *exit_time > CAUSE_TIMEOUT {
+                    let report = self.create_report(now, state, exit);
+                    let has_succeeded = report.has_succeeded;
+                    self.status.report = Some(report);
+                    self.ended_attempt = Some(state.attempt).filter(|_| !has_succeeded);
                     let Phase::Attempting(state) = &mut self.phase else { return };
                     state.exit = None;
+                    if has_succeeded {
+                        self.record_progress(Progress::Success);
+                    }
                 }
             }
             None => self.conclude_attempt(now, state.attempt, state.has_joined),
@@ -233,7 +264,12 @@ impl Launcher {
             |kind, description: &str| Outcome::new(kind, format!("the command of site {site_name:?} {description}"));
         let earlier_fault = state.fault.as_ref().map(|(_, fault)| fault.clone());
         let failure = match exit {
-            CommandExit::Success => None,
+            // A script can lose its launcher's status, as in `mpirun ... | tee log`.
+            CommandExit::Success if state.lacks_run_outcome() => Some(describe_exit(
+                OutcomeKind::LinkFailed,
+                "has exited with 0, but no relay has reported that its ranks finalized",
+            )),
+            CommandExit::Success => state.run_failure.clone(),
             CommandExit::TooFewNodes(description) => {
                 Some(describe_exit(OutcomeKind::TooFewNodes { site }, description))
             }

@@ -2,6 +2,8 @@
 
 mod agreement;
 mod attempt;
+mod progress;
+mod silence;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use farlink_proto::{CampaignRequest, CampaignView, Notice, RankSet, SignalReques
 use self::agreement::{Agreement, Preparation};
 use self::attempt::AttemptState;
 pub use self::attempt::FINAL_KILL_DELAY;
+use crate::history::Progress;
 use crate::outcome::find_silent_ranks;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
@@ -47,6 +50,8 @@ pub struct Settings {
     pub max_attempts: u32,
     /// The most consecutive failed attempts from one checkpoint.
     pub max_repeated_failures: u32,
+    /// Whether the site's program writes checkpoints. Otherwise, each listing has only the initial state.
+    pub has_checkpoints: bool,
     /// Whether the site can carry out [`Action::DiscardCheckpoints`].
     pub can_discard: bool,
     /// The end of the site's allocation.
@@ -73,6 +78,11 @@ pub enum Action {
     /// Save the history durably, then start the command, and call [`Launcher::handle_exit`] once it has ended.
     /// The set has the world ranks that were declared silent in this launcher's last attempt.
     StartAttempt(Attempt, History, RankSet),
+    /// List the checkpoints while the command runs, and call [`Launcher::handle_interim_listing`]. Any later action on
+    /// checkpoints cancels this one.
+    ListInterimCheckpoints,
+    /// Save the history durably.
+    SaveHistory(History),
     /// End the command.
     TerminateAttempt {
         /// Why it must end.
@@ -102,7 +112,7 @@ enum Phase {
     /// The sites have agreed, and the owner lists the checkpoints that the attempt may overwrite.
     Preparing(Preparation),
     /// From the start of the command until the sites' reports decide what follows.
-    Attempting(AttemptState),
+    Attempting(Box<AttemptState>),
     /// The other launchers may still need the outcome. All sites have been linked since `link_time`.
     Lingering {
         stop_time: Time,
@@ -181,7 +191,10 @@ impl Launcher {
         }
         let Phase::Attempting(state) = &mut self.phase else { return };
         let attempt_label = state.attempt.create_label(self.settings.job.run_name.as_ref());
-        if let Some((_, run_log)) = view.run.as_ref().filter(|(label, _)| *label == attempt_label) {
+        let run_log = view.run.as_ref().filter(|(label, _)| *label == attempt_label).map(|(_, run_log)| run_log);
+        let site_ranks = self.settings.job.sites[self.settings.site].ranks.clone().into();
+        state.silence.record_view(now, view, run_log, &site_ranks);
+        if let Some(run_log) = run_log {
             state.record_run_log(&self.settings.job, run_log);
             run_log.failures.iter().for_each(|failure| self.silent_ranks.insert_all(&find_silent_ranks(failure)));
         }
@@ -193,6 +206,9 @@ impl Launcher {
                 state.check_submission_label(now - *age, label.as_ref());
             }
             view.unnamed_run_ages.iter().for_each(|age| state.record_unnamed_run(now - *age));
+        }
+        if run_log.is_some_and(|run_log| !run_log.signals.is_empty()) {
+            self.record_progress(Progress::Signal);
         }
     }
 

@@ -3,7 +3,9 @@
 mod model;
 mod network;
 mod random_faults;
+mod silent_site;
 mod world;
+mod wrong_listings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,6 +70,33 @@ fn restart_begins_within_five_seconds_although_no_other_command_ends_by_itself()
     for process in &world.processes {
         assert!(process.attempts[1].0 - failure_time <= Duration::from_secs(5));
     }
+}
+
+/// A script such as `mpirun ... | tee log` exits with 0 although its ranks have failed.
+#[test]
+fn exit_status_0_after_a_declared_failure_is_no_success() {
+    for (checkpoint_step, expected) in [(5, [0, 0]), (15, [0, 10])] {
+        let mut world = World::start_campaign(1, |_| {});
+        world.kill_during_checkpoint(0, 1, checkpoint_step);
+        world.runs[0].add_failure(Cause::Exited { rank: 1, site: String::new(), status: String::new() });
+        for process in &mut world.processes {
+            process.command.as_mut().unwrap().exit = Some((world.now + Duration::from_secs(1), CommandExit::Success));
+        }
+        world.expect_outcome(Finished, "attempt 2");
+        assert_eq!(world.list_start_checkpoints(), expected);
+    }
+}
+
+/// The ranks have failed while no relay ran, so no run log has that failure.
+#[test]
+fn exit_status_0_without_a_reported_finalize_is_no_success() {
+    let mut world = World::start_campaign(14, |_| {});
+    world.runs[0].has_ended = true;
+    for process in &mut world.processes {
+        process.command.as_mut().unwrap().exit = Some((world.now, CommandExit::Success));
+    }
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 10]);
 }
 
 #[test]
@@ -435,4 +464,24 @@ fn listing_is_repeated_after_a_long_wait_for_another_site() {
     world.submit_site(1);
     world.expect_outcome(Finished, "attempt 1");
     assert_eq!(world.list_start_checkpoints(), [50]);
+}
+
+#[test]
+fn late_writers_of_every_site_do_not_extend_an_attempt_that_a_signal_has_ended() {
+    let mut world = World::new(1, 2);
+    world.submit_all_sites();
+    for site in 0..2 {
+        world.run_until(|world| {
+            world.runs.get(site).is_some_and(|run| run.step >= 5) && world.sites.iter().all(|site| site.disk.len() == 2)
+        });
+        world.pause_rank(site, Time(u64::MAX), true);
+    }
+    world.run_until(|world| world.runs.len() == 3);
+    world.runs[2].run_log.signals.extend((0..2).map(|site| SignalRequest { id: 7, site, number: 12 }));
+    world.expect_outcome(Signaled, "signal 12");
+    // Each site gets a checkpoint 10 from another attempt, which seems to follow that of the signal.
+    world.sites.iter_mut().for_each(|site| site.paused_ranks[0].resume_time = world.now);
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 4");
+    assert_eq!(world.list_start_checkpoints(), [0, 5, 5, 5]);
 }

@@ -64,9 +64,9 @@ impl Network {
         {
             return;
         }
-        for other in (0..self.tables.len()).filter(|other| *other != relay) {
+        for other in (0..self.tables.len()).filter(|other| ![relay, sender].contains(other)) {
             let is_sibling = other / RELAYS_PER_SITE == site;
-            if (is_sibling && sender / RELAYS_PER_SITE != site) || (!is_sibling && sender == relay) {
+            if notice.site == site || (is_sibling && sender / RELAYS_PER_SITE != site) {
                 self.send_message(
                     now,
                     random,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_campaign::{Action, Attempt, CommandExit, History, Launcher, Outcome, OutcomeKind, Settings};
+use farlink_campaign::{Action, Attempt, CommandExit, History, Launcher, Listing, Outcome, OutcomeKind, Settings};
 use farlink_config::Job;
 use farlink_proto::{CampaignRequest, CampaignView, Cause, Time};
 use rand::{Rng, SeedableRng};
@@ -21,11 +21,22 @@ pub struct Site {
     pub disk: Disk,
     pub record: History,
     pub listing_error: Option<String>,
+    /// The greatest checkpoint that the site's listing shows.
+    pub max_listed_checkpoint: u64,
+    /// Since when the relays hear no rank of the site. No run progresses meanwhile.
+    pub silence_time: Option<Time>,
     pub paused_ranks: Vec<PausedRank>,
     /// Whether only SIGKILL ends the site's commands after a failure.
     pub ignores_termination: bool,
     /// Whether the site's launcher passes `FARLINK_LABEL` on.
     pub passes_label: bool,
+}
+
+impl Site {
+    fn list_checkpoints(&self) -> Listing {
+        let listing = self.disk.range(..=self.max_listed_checkpoint).map(|(checkpoint, _)| *checkpoint).collect();
+        self.listing_error.clone().map_or(Ok(listing), Err)
+    }
 }
 
 /// One `farlink launch`.
@@ -68,6 +79,9 @@ impl World {
         let mut job = Job::new("campaign", "unused");
         (job.failure_timeout, job.join_timeout) = (FAILURE_TIMEOUT, Duration::from_mins(5));
         ["ocean", "atmosphere", "ice"][..site_count].iter().for_each(|name| job.add_site(*name, 1));
+        for (index, site) in job.sites.iter_mut().enumerate() {
+            site.relays = index * RELAYS_PER_SITE..(index + 1) * RELAYS_PER_SITE;
+        }
         let job = Arc::new(job);
         let create_site = |site| Site {
             settings: Settings {
@@ -76,6 +90,7 @@ impl World {
                 launcher_id: 0,
                 max_attempts: 20,
                 max_repeated_failures: 3,
+                has_checkpoints: true,
                 can_discard: false,
                 deadline: None,
                 deadline_margin: Duration::from_secs(5),
@@ -86,6 +101,8 @@ impl World {
             disk: [(0, Content::Initial)].into(),
             record: History::default(),
             listing_error: None,
+            max_listed_checkpoint: u64::MAX,
+            silence_time: None,
             paused_ranks: Vec::new(),
             ignores_termination: false,
             passes_label: true,
@@ -197,7 +214,10 @@ impl World {
             (run.attempt.create_label(None), run.run_log.clone())
         });
         let is_linked = |site: &usize| self.network.is_linked(self.now, *site, relay / RELAYS_PER_SITE);
+        let silence_time = self.sites[relay / RELAYS_PER_SITE].silence_time;
         CampaignView {
+            relay,
+            site_silence: run.as_ref().map(|_| silence_time.map_or(Duration::ZERO, |time| self.now - time)),
             notices: self.network.tables[relay].list_notices(self.now),
             linked_sites: (0..self.sites.len()).filter(is_linked).collect(),
             run,
@@ -269,6 +289,9 @@ impl World {
             }
             return;
         }
+        if self.sites.iter().any(|site| site.silence_time.is_some()) {
+            return;
+        }
         if run.run_log.signals.len() >= self.sites.len() {
             run.signal_time.get_or_insert(now);
         }
@@ -278,6 +301,9 @@ impl World {
         let is_new_step = run.step < LAST_STEP;
         (run.step, run.step_time) = (run.step + u64::from(is_new_step), now);
         run.has_ended = run.step == LAST_STEP || run.signal_time.is_some();
+        if run.has_ended {
+            run.run_log.settled = (0..self.sites.len() as u32).into();
+        }
         let (step, has_ended) = (run.step, run.has_ended);
         let failing_site = self.failing_finalize.take_if(|_| has_ended);
         for (site, process) in run.processes.clone().into_iter().enumerate() {
@@ -314,8 +340,7 @@ impl World {
             launcher.handle_exit(now, exit);
         }
         if process.listing_time.take_if(|time| *time <= now).is_some() {
-            launcher
-                .handle_listing(now, site.listing_error.clone().map_or(Ok(site.disk.keys().copied().collect()), Err));
+            launcher.handle_listing(now, site.list_checkpoints());
         }
         while let Some(action) = self.processes[index].launcher.as_mut().and_then(|launcher| launcher.poll_action(now))
         {
@@ -331,6 +356,15 @@ impl World {
     }
 
     fn apply_action(&mut self, index: usize, action: Action) {
+        let Process { site, launcher: Some(launcher), .. } = &mut self.processes[index] else { unreachable!() };
+        // These two draw no random time.
+        match action {
+            Action::ListInterimCheckpoints => {
+                return launcher.handle_interim_listing(self.now, self.sites[*site].list_checkpoints());
+            }
+            Action::SaveHistory(history) => return self.sites[*site].record = history,
+            _ => {}
+        }
         let (end_time, site_count) = (self.draw_time(self.max_script_seconds), self.sites.len());
         let process = &mut self.processes[index];
         let site = &mut self.sites[process.site];
@@ -364,7 +398,7 @@ impl World {
                 let end_time = if site.ignores_termination { self.now + kill_delay } else { end_time };
                 process.command.as_mut().expect("a command runs").schedule_failure(end_time);
             }
-            Action::ReportRestart(_) => {}
+            Action::ReportRestart(_) | Action::ListInterimCheckpoints | Action::SaveHistory(_) => {}
             Action::Exit(outcome) => {
                 let has_finished = |run: &Run| run.step == LAST_STEP && run.success_count == site_count;
                 assert!(outcome.kind != OutcomeKind::Finished || self.runs.iter().any(has_finished), "an early finish");

@@ -3,6 +3,7 @@
 mod chart;
 mod cpu_cost;
 mod html;
+mod phases;
 mod progress;
 mod stage_costs;
 mod summary;

@@ -8,6 +8,7 @@ use farlink_scenario::{ExchangeCost, ExchangeRecord, RelayTimeline, Report};
 use serde::Serialize;
 
 use super::compute_mean;
+use super::phases::Phases;
 
 /// The costs of the first exchange, and the means of the later ones.
 #[derive(Clone, Debug, Serialize)]
@@ -32,6 +33,8 @@ pub struct StageCosts {
     pub emulator: f64,
     /// Present if the ranks compute between posting and waiting.
     pub computation: Option<ComputationCost>,
+    /// Of the slowest of the exchanges.
+    pub phases: Option<Phases>,
 }
 
 /// The time that an exchange takes from computing ranks. The seconds are those of the mean rank.
@@ -87,6 +90,7 @@ impl StageCosts {
             relays: measurements.relays.iter().filter_map(describe_relay).collect(),
             emulator: compute_mean_seconds(&|cost| cost.emulator_cpu) / total_gigabytes,
             computation,
+            phases: Phases::from_slowest_exchange(costs),
         })
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use farlink_scenario::{FaultRecord, LinkKind, Promise, PromiseResult, Report, Scenario};
 
+use super::phases::Phases;
 use super::summary::{LATE_FRACTION_LIMIT, Summary};
 
 /// A longer run lists only its slowest exchanges; the JSON report has all.
@@ -127,6 +128,7 @@ pub fn list_stage_figures(summary: &Summary) -> Vec<Figure> {
                 computation.describe_parts(),
             );
         }
+        figures.extend(part.phases.iter().flat_map(Phases::list_figures));
     }
     figures
 }

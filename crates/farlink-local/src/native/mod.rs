@@ -77,6 +77,8 @@ pub struct PathByteCounts {
     pub shared_memory: u64,
     /// To other hosts, through the front end.
     pub native: u64,
+    /// The part of `native` that went from buffer to buffer.
+    pub direct: u64,
     /// To other hosts, on Farlink's connections.
     pub tcp: u64,
 }
@@ -153,7 +155,7 @@ impl LocalEndpoint {
     /// Counts the connections to ranks that have neither failed nor exited.
     pub fn count_sent_bytes(&self) -> PathByteCounts {
         let state = self.core.lock_state();
-        let mut counts = PathByteCounts { native: state.protocol.get_native_byte_count(), ..Default::default() };
+        let mut counts = state.protocol.get_native_byte_counts();
         for (_, connection) in &state.connections {
             *(if connection.is_tcp() { &mut counts.tcp } else { &mut counts.shared_memory }) +=
                 connection.written_byte_count;

@@ -14,7 +14,7 @@ use crate::inbox::MessageKey;
 use crate::native::input::NativeInput;
 use crate::native::output::{NativeOutput, NumberingWriter};
 use crate::native::packet::{PacketPool, decode_packet, iter_records};
-use crate::native::{DIRECT_TAG_COUNT, DirectTransfer, NativeEvent, NativeOperation, Packet};
+use crate::native::{DIRECT_TAG_COUNT, DirectTransfer, NativeEvent, NativeOperation, Packet, PathByteCounts};
 use crate::outbox::Outbox;
 use crate::record::{Control, RecordWriter, decode_record};
 
@@ -44,7 +44,8 @@ pub(super) struct NativeChannel {
     pub empty_sends: Vec<DirectTransfer>,
     free_tags: Vec<u16>,
     allocated_tag_count: u16,
-    byte_count: u64,
+    packet_byte_count: u64,
+    direct_byte_count: u64,
 }
 
 impl NativeChannel {
@@ -110,8 +111,13 @@ impl Protocol {
         self.replace_front_end();
     }
 
-    pub(crate) fn get_native_byte_count(&self) -> u64 {
-        self.channel.byte_count
+    pub(crate) fn get_native_byte_counts(&self) -> PathByteCounts {
+        let NativeChannel { packet_byte_count, direct_byte_count, .. } = self.channel;
+        PathByteCounts {
+            native: packet_byte_count + direct_byte_count,
+            direct: direct_byte_count,
+            ..Default::default()
+        }
     }
 
     #[inline]
@@ -174,12 +180,12 @@ impl Protocol {
 
     #[inline]
     pub(crate) fn take_packets(&mut self, operations: &mut Vec<NativeOperation>) {
-        let NativeChannel { ready_ranks, pool, byte_count, .. } = &mut self.channel;
+        let NativeChannel { ready_ranks, pool, packet_byte_count, .. } = &mut self.channel;
         for rank in ready_ranks.drain(..) {
             let Some(pair) = self.peers.get_mut(&rank).and_then(|peer| peer.native_pair.as_mut()) else { continue };
             pair.is_ready = false;
             let mut send = |packet: Packet| {
-                *byte_count += packet.get_bytes().len() as u64;
+                *packet_byte_count += packet.get_bytes().len() as u64;
                 operations.push(NativeOperation::SendPacket(rank, packet));
             };
             if pair.output.has_queued_packets() {
@@ -293,7 +299,7 @@ impl Protocol {
             let (key, tag) = self.channel.requested_messages[index];
             match self.peers.get_mut(&key.0).and_then(|peer| peer.outbox.lend_payload(key.1)) {
                 Some((address, length)) => {
-                    self.channel.byte_count += length as u64;
+                    self.channel.direct_byte_count += length as u64;
                     operations.push(NativeOperation::Send(DirectTransfer { key, tag, address, length }));
                 }
                 None => self.send_in_fragments(key, tag),

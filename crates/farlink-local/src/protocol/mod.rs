@@ -145,6 +145,8 @@ pub(super) struct Protocol {
     phase: Phase,
     /// Whether this rank needs the others also after it has settled, until `end_staged_finalize`.
     is_staged: bool,
+    /// Whether this rank has ended its staged finalize, and another may not have. An exit is then still a failure.
+    waits_for_releases: bool,
     /// Whether a staged finalize must not settle yet. It needs the site's network again after its report, so the
     /// exchange that shows that network to work must follow the wait for the other sites.
     waits_for_other_sites: bool,
@@ -203,6 +205,7 @@ impl Protocol {
             next_summary_time: now,
             phase: Phase::Running,
             is_staged: false,
+            waits_for_releases: false,
             waits_for_other_sites: false,
             first_rejection: None,
             store_deadline: None,

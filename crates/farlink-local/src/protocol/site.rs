@@ -12,6 +12,7 @@ use farlink_proto::{Cause, Error, Failure, RankSet};
 
 use super::{Peer, Phase, Protocol, Subscription, check_unmatched_receive};
 use crate::contact_log::ContactLog;
+use crate::membership::FinalizeStage;
 use crate::monitor::{Monitor, MonitorActions};
 use crate::record::{Control, Notice};
 
@@ -84,6 +85,11 @@ impl Protocol {
         }
     }
 
+    /// Reports that a record of `rank` was read from shared memory at `input_time` or later.
+    pub(crate) fn handle_shared_input_time(&mut self, rank: u32, input_time: Instant) {
+        self.iter_monitors().for_each(|monitor| monitor.record_input(rank, input_time));
+    }
+
     /// Reports the arrival time of the last TCP acknowledgment from `rank`. Its kernel sends those during a pause too.
     /// If it `is_accept`, it has opened a connection.
     pub(crate) fn handle_acknowledgment_time(&mut self, rank: u32, time: Instant, is_accept: bool) {
@@ -129,6 +135,11 @@ impl Protocol {
         self.monitor.find_longest_silence(now)
     }
 
+    /// Returns whether connection attempts must be repeated sparingly.
+    pub(crate) fn is_backing_off(&self, now: Instant) -> bool {
+        self.monitor.is_backing_off(now)
+    }
+
     /// Returns whether `handle_timeout` would probe or declare a failure.
     pub(crate) fn is_monitor_due(&self, now: Instant) -> bool {
         now >= self.monitor.get_deadline()
@@ -136,7 +147,12 @@ impl Protocol {
 
     /// Returns whether the other ranks may exit regularly, and this rank needs nothing from them but their last summary.
     pub(crate) fn expects_exits(&self) -> bool {
-        !self.is_staged && self.membership.is_site_settled()
+        !self.delays_finish() && self.membership.is_site_settled()
+    }
+
+    /// Returns whether a staged finalize keeps this rank from finishing, and so every other rank from a regular exit.
+    fn delays_finish(&self) -> bool {
+        self.is_staged || self.waits_for_releases
     }
 
     /// Asks the next rank on the host of `rank` to probe it. Unlike TCP, a Unix socket shows whether it has exited.
@@ -264,7 +280,8 @@ impl Protocol {
 
     pub(super) fn add_notice(&mut self, notice: Notice) {
         // Another rank exits regularly only after this one has finished.
-        let may_be_regular_exit = notice.observer.is_none() && !self.is_staged && !notice.ranks.contains(&self.rank);
+        let may_be_regular_exit =
+            notice.observer.is_none() && !self.delays_finish() && !notice.ranks.contains(&self.rank);
         let ranks = self.membership.add_notice(notice);
         if !may_be_regular_exit && let Phase::Settled { failure: failure @ None } = &mut self.phase {
             *failure = ranks.iter_ranks().next().and_then(|rank| self.membership.find_failure(rank));
@@ -275,6 +292,7 @@ impl Protocol {
 
     /// Applies new notices and summaries to the pending operations, and passes them on.
     pub(super) fn apply_notices(&mut self) {
+        self.finish_if_released();
         let membership = &self.membership;
         if self.has_new_failures {
             self.inbox.discard_messages(|rank| membership.find_failure(rank));
@@ -320,18 +338,31 @@ impl Protocol {
         if is_settled {
             self.phase = Phase::Settled { failure: self.membership.get_first_failure().cloned() };
         }
-        if is_flushed && self.membership.add_own_progress(is_settled, is_settled && !self.is_staged) {
+        let stage = match (is_settled, self.is_staged) {
+            (false, _) => FinalizeStage::Closed,
+            (true, true) => FinalizeStage::Settled,
+            (true, false) => FinalizeStage::Finished,
+        };
+        if is_flushed && self.membership.add_own_progress(stage) {
             self.publish_summary();
         }
         is_settled
     }
 
-    /// Lets the other ranks exit once they have finished too.
+    /// Lets the other ranks exit once all have made this call.
     pub(crate) fn end_staged_finalize(&mut self) {
-        if std::mem::take(&mut self.is_staged)
-            && matches!(self.phase, Phase::Settled { .. })
-            && self.membership.add_own_progress(true, true)
-        {
+        if std::mem::take(&mut self.is_staged) && matches!(self.phase, Phase::Settled { .. }) {
+            self.waits_for_releases = true;
+            self.membership.add_own_progress(FinalizeStage::Released);
+            self.finish_if_released();
+            self.publish_summary();
+        }
+    }
+
+    fn finish_if_released(&mut self) {
+        if self.waits_for_releases && self.membership.is_site_released() {
+            self.waits_for_releases = false;
+            self.membership.add_own_progress(FinalizeStage::Finished);
             self.publish_summary();
         }
     }

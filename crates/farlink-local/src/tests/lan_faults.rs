@@ -233,6 +233,40 @@ fn exchange_of_all_pairs_that_saturates_the_network_is_no_failure() {
     });
 }
 
+/// Returns the number of TCP connection attempts in this network namespace so far.
+fn count_connection_attempts() -> u64 {
+    let text = std::fs::read_to_string("/proc/self/net/snmp").unwrap();
+    let mut rows = text.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    let mut columns = rows.next().unwrap().zip(rows.next().unwrap());
+    columns.find(|(name, _)| *name == "ActiveOpens").unwrap().1.parse().unwrap()
+}
+
+/// The network carries the idle site's probes several times over, but not a handshake for each of them.
+#[test]
+fn site_on_a_slow_network_stops_dialing_after_a_short_cut() {
+    const RANK_COUNT: u32 = 120;
+    run_in_namespace(|| {
+        let mut site = Site::bind_ranks(&Vec::from_iter((0..RANK_COUNT).map(|rank| rank % 8)));
+        site.set_failure_timeout(Duration::from_mins(2));
+        let endpoints = site.start_ranks();
+        let check_ring = || (0..RANK_COUNT).for_each(|rank| assert_delivery(&endpoints, rank, (rank + 1) % RANK_COUNT));
+        check_ring();
+        run_script("tc qdisc add dev lo root tbf rate 5mbit burst 16kb latency 200ms");
+        set_input_rule("drop");
+        thread::sleep(Duration::from_secs(3));
+        set_input_rule("");
+        let mut attempt_counts = Vec::new();
+        let is_idle = (0..25).any(|_| {
+            let start_count = count_connection_attempts();
+            thread::sleep(Duration::from_secs(2));
+            attempt_counts.push(count_connection_attempts() - start_count);
+            attempt_counts.last() < Some(&RANK_COUNT.into())
+        });
+        assert!(is_idle, "connection attempts in each 2 s: {attempt_counts:?}");
+        check_ring();
+    });
+}
+
 /// Starts two hosts of two ranks. Ranks 0 and 2 reach each other at `NETWORK_ADDRESSES[0]`.
 fn start_site_with_separate_pair(failure_timeout: Duration) -> Vec<LocalEndpoint> {
     let mut site = Site::bind_ranks(&[0, 0, 1, 1]);

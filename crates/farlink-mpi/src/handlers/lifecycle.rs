@@ -84,9 +84,11 @@ pub fn finalize_session(call: &Call) -> Result<()> {
         // The site's other ranks may wait in their native finalize until this one ends its MPI session, or exits.
         finalize_in_background(&session.endpoint);
     } else if let (Some(farlink_proto::Error::Failed(cause)), 0) =
-        (allow_signals(|| session.endpoint.finalize()).error, code)
+        (allow_signals(|| session.endpoint.wait_for_finalize()).error, code)
     {
         abort::end_finalized_site(&cause);
+    } else {
+        allow_signals(|| session.endpoint.finalize());
     }
     abort::stop_watching();
     check_code(code).and(result)

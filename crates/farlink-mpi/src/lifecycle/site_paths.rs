@@ -64,5 +64,11 @@ pub fn print_statistics() {
             "rank {} sent within its site: {} bytes by shared memory, {} by the native channel, {} by TCP",
             session.rank, counts.shared_memory, counts.native, counts.tcp
         ));
+        if counts.direct > 0 {
+            print_line(&format!(
+                "rank {} sent {} of its native bytes from buffer to buffer",
+                session.rank, counts.direct
+            ));
+        }
     }
 }

@@ -10,6 +10,11 @@ use super::record::{DatagramHeader, DatagramToken, RecordHeader, RecordKind};
 use crate::ConnectionError;
 use crate::sealed::take_ciphertext;
 
+/// A connection counts as lossy for this many sections after a lost datagram.
+const LOSSY_SECTION_COUNT: u32 = 64;
+/// A longer batch of packets repairs the overflow of a queue, which a copy would prolong.
+const MAX_COPY_LENGTH: usize = 10_000;
+
 /// What must leave in order.
 enum Output {
     /// The datagrams of a section, from an offset on.
@@ -31,6 +36,10 @@ pub(super) struct Outbound {
     first_section_id: u32,
     /// The ciphertext in a full datagram, once one has been sent.
     segment_length: usize,
+    /// The remainder of `LOSSY_SECTION_COUNT`.
+    lossy_section_count: u32,
+    /// Whether the next packets have a record whose loss would delay a section by another round trip.
+    needs_copy: bool,
     pub sent_datagram_count: u64,
     pub lost_datagram_count: u64,
 }
@@ -54,6 +63,7 @@ impl Outbound {
 
     /// Queues a record without a body, ahead of the frames that wait for their datagrams.
     pub fn queue_record(&mut self, record: RecordHeader) {
+        self.needs_copy |= matches!(record.kind, RecordKind::Request | RecordKind::Repair);
         self.stream_chunks.push(Bytes::copy_from_slice(record.as_bytes()));
     }
 
@@ -75,7 +85,16 @@ impl Outbound {
         }
         if *offset == section.len() {
             self.queue.pop_front();
+            self.needs_copy |= self.lossy_section_count > 0;
+            self.lossy_section_count = self.lossy_section_count.saturating_sub(1);
         }
+    }
+
+    /// Returns whether the next batch of QUIC packets, of `length` bytes, should leave twice. The receiver discards a copy.
+    ///
+    /// The last sections of a transfer then need one round trip for their repair, and rarely two or three.
+    pub fn poll_copy(&mut self, length: usize) -> bool {
+        std::mem::take(&mut self.needs_copy) && length <= MAX_COPY_LENGTH
     }
 
     /// Handles a `RecordKind::Request`.
@@ -87,6 +106,7 @@ impl Outbound {
         let bytes = range.slice(offset..offset + length);
         self.queue_record(RecordHeader { kind: RecordKind::Repair, ..request });
         self.stream_chunks.push(bytes);
+        self.lossy_section_count = LOSSY_SECTION_COUNT;
         self.lost_datagram_count += length.div_ceil(self.segment_length.max(1)) as u64;
         Ok(())
     }

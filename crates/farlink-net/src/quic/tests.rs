@@ -125,3 +125,27 @@ fn bytes_behind_a_lost_datagram_count_as_held_until_its_repair() {
     receiver.read_stream(&sender.take_stream_bytes(), usize::MAX).unwrap();
     assert_eq!((receiver.input.held_length, receiver.input.frames.len()), (Some(0), 2));
 }
+
+#[test]
+fn records_of_a_section_are_copied_only_after_a_recent_and_short_loss() {
+    let (mut sender, mut receiver) = (End::default(), End::default());
+    // Returns whether the frame, the request and the repair are copied.
+    let mut transfer_frame = |lost_count| {
+        let mut batch = Vec::new();
+        sender.outbound.queue_frame(create_frame(40_000));
+        (0..2).for_each(|_| sender.outbound.poll_datagrams([0; 8], DATAGRAM_SIZE, 44, &mut batch));
+        batch.chunks(DATAGRAM_SIZE).skip(lost_count).for_each(|datagram| receiver.read_datagram(datagram));
+        [true, false, true].map(|is_forward| {
+            let (source, destination) =
+                if is_forward { (&mut sender, &mut receiver) } else { (&mut receiver, &mut sender) };
+            let bytes = source.take_stream_bytes();
+            destination.read_stream(&bytes, usize::MAX).unwrap();
+            source.outbound.poll_copy(bytes.len())
+        })
+    };
+    assert_eq!(transfer_frame(0), [false, false, false]);
+    assert_eq!(transfer_frame(1), [false, true, true]);
+    assert_eq!(transfer_frame(20), [true, true, false]);
+    let copy_count = (0..100).filter(|_| transfer_frame(0) == [true, false, false]).count();
+    assert_eq!((copy_count, transfer_frame(0)), (64, [false, false, false]));
+}

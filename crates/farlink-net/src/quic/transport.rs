@@ -178,6 +178,9 @@ impl QuicTransport {
             let max_count = self.compute_batch_limit();
             let Some(transmit) = self.connection.poll_transmit(Instant::now(), max_count, buffer) else { break };
             self.send_batch(&buffer[..transmit.size], transmit.segment_size)?;
+            if self.outbound.poll_copy(transmit.size) && self.blocked_batch.is_none() {
+                self.send_batch(&buffer[..transmit.size], transmit.segment_size)?;
+            }
         }
         Ok(())
     }

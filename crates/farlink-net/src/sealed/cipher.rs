@@ -1,98 +1,139 @@
-//! Incremental AES-128-GCM encryption. `aws-lc-rs` encrypts only a contiguous plaintext, and a frame gathers its payload
-//! from several messages.
-#![allow(unsafe_code)]
+//! AES-128-GCM of one payload, by the library that is faster on this processor. Both give the same bytes.
 
-use std::ffi::c_int;
-use std::ptr::{NonNull, null_mut};
+use ::ring::aead as ring;
+use aws_lc_rs::aead as aws_lc;
 
-use aws_lc_sys as ffi;
-
+use super::incremental::IncrementalEncryptor;
 use super::{KEY_LENGTH, TAG_LENGTH};
 
-pub(super) struct Encryptor(NonNull<ffi::EVP_CIPHER_CTX>);
+/// The nonce is constant, because a key encrypts one payload.
+const NONCE: [u8; 12] = [0; 12];
 
-impl Encryptor {
-    pub fn new(key: &[u8; KEY_LENGTH], nonce: &[u8; 12]) -> Self {
-        // SAFETY: the function has no preconditions.
-        let encryptor = Self(NonNull::new(unsafe { ffi::EVP_CIPHER_CTX_new() }).expect("the allocation succeeds"));
-        // SAFETY: the context is valid, and `key` and `nonce` have the lengths that the cipher reads.
-        let status = unsafe {
-            ffi::EVP_EncryptInit_ex(
-                encryptor.0.as_ptr(),
-                ffi::EVP_aes_128_gcm(),
-                null_mut(),
-                key.as_ptr(),
-                nonce.as_ptr(),
-            )
-        };
-        assert_eq!(status, 1, "EVP_EncryptInit_ex has failed");
-        encryptor
+#[derive(Clone, Copy, Debug)]
+pub(super) enum CipherLibrary {
+    AwsLc,
+    Ring,
+}
+
+impl CipherLibrary {
+    /// AWS-LC uses the vector AES instructions only together with AVX-512, which AMD's Zen 3 and Intel's hybrid and
+    /// efficiency cores lack. `ring` uses them with AVX2 (journal/cost-of-each-byte.md).
+    pub fn select_fastest() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        let prefers_ring = is_x86_feature_detected!("vaes")
+            && is_x86_feature_detected!("vpclmulqdq")
+            && !is_x86_feature_detected!("avx512f");
+        #[cfg(not(target_arch = "x86_64"))]
+        let prefers_ring = false;
+        if prefers_ring { Self::Ring } else { Self::AwsLc }
     }
 
-    /// See [`PayloadCipher::encrypt_part`](farlink_proto::PayloadCipher::encrypt_part).
-    pub fn encrypt_part(&mut self, plaintext: Option<&[u8]>, output: &mut [u8]) {
-        assert!(
-            plaintext.is_none_or(|plaintext| plaintext.len() == output.len()),
-            "plaintext and output differ in length"
-        );
-        let (length, mut written_length) = (c_int::try_from(output.len()).expect("output fits a frame"), 0);
-        let output = output.as_mut_ptr();
-        let input = plaintext.map_or(output.cast_const(), <[u8]>::as_ptr);
-        // SAFETY: `input` and `output` have `length` bytes, and are equal or disjoint. GCM writes as many bytes as it reads.
-        let status = unsafe { ffi::EVP_EncryptUpdate(self.0.as_ptr(), output, &mut written_length, input, length) };
-        assert_eq!((status, written_length), (1, length), "EVP_EncryptUpdate has failed");
+    pub fn create_encryptor(self, key: &[u8; KEY_LENGTH]) -> Encryptor {
+        match self {
+            Self::AwsLc => Encryptor::Incremental(IncrementalEncryptor::new(key, &NONCE)),
+            Self::Ring => Encryptor::Deferred(Box::new(create_ring_key(key))),
+        }
     }
 
-    pub fn compute_tag(self) -> [u8; TAG_LENGTH] {
-        let (context, mut tag) = (self.0.as_ptr(), [0; TAG_LENGTH]);
-        // SAFETY: the final step of GCM writes no output, and `tag` has the requested length.
-        let statuses = unsafe {
-            [
-                ffi::EVP_EncryptFinal_ex(context, tag.as_mut_ptr(), &mut 0),
-                ffi::EVP_CIPHER_CTX_ctrl(
-                    context,
-                    ffi::EVP_CTRL_GCM_GET_TAG,
-                    TAG_LENGTH as c_int,
-                    tag.as_mut_ptr().cast(),
-                ),
-            ]
-        };
-        assert_eq!(statuses, [1, 1], "EVP_EncryptFinal_ex or EVP_CIPHER_CTX_ctrl has failed");
-        tag
+    /// Decrypts `payload` in place, and returns whether `tag` authenticates it. If not, its content is unspecified.
+    pub fn decrypt_payload(self, key: &[u8; KEY_LENGTH], tag: &[u8; TAG_LENGTH], payload: &mut [u8]) -> bool {
+        match self {
+            Self::AwsLc => {
+                let key = aws_lc::UnboundKey::new(&aws_lc::AES_128_GCM, key).expect("the key has 128 bits");
+                let (key, nonce) = (aws_lc::LessSafeKey::new(key), aws_lc::Nonce::assume_unique_for_key(NONCE));
+                key.open_in_place_separate_tag(nonce, aws_lc::Aad::empty(), tag, payload).is_ok()
+            }
+            Self::Ring => {
+                let (key, nonce) = (create_ring_key(key), ring::Nonce::assume_unique_for_key(NONCE));
+                key.open_in_place_separate_tag(nonce, ring::Aad::empty(), (*tag).into(), payload, 0..).is_ok()
+            }
+        }
     }
 }
 
-impl Drop for Encryptor {
-    fn drop(&mut self) {
-        // SAFETY: this value owns the context. Freeing it also erases the key schedule.
-        unsafe { ffi::EVP_CIPHER_CTX_free(self.0.as_ptr()) };
+fn create_ring_key(key: &[u8; KEY_LENGTH]) -> ring::LessSafeKey {
+    ring::LessSafeKey::new(ring::UnboundKey::new(&ring::AES_128_GCM, key).expect("the key has 128 bits"))
+}
+
+pub(super) enum Encryptor {
+    Incremental(IncrementalEncryptor),
+    /// `ring` encrypts only a whole payload in place, so the parts are copied first.
+    Deferred(Box<ring::LessSafeKey>),
+}
+
+impl Encryptor {
+    /// See [`PayloadCipher::encrypt_part`](farlink_proto::PayloadCipher::encrypt_part).
+    pub fn encrypt_part(&mut self, plaintext: Option<&[u8]>, output: &mut [u8]) {
+        match self {
+            Self::Incremental(encryptor) => encryptor.encrypt_part(plaintext, output),
+            Self::Deferred(_) => plaintext.into_iter().for_each(|plaintext| output.copy_from_slice(plaintext)),
+        }
+    }
+
+    /// Completes the ciphertext in `output`, which holds all parts, and returns its tag.
+    pub fn finish_payload(self, output: &mut [u8]) -> [u8; TAG_LENGTH] {
+        match self {
+            Self::Incremental(encryptor) => encryptor.compute_tag(),
+            Self::Deferred(key) => {
+                let nonce = ring::Nonce::assume_unique_for_key(NONCE);
+                let tag = key.seal_in_place_separate_tag(nonce, ring::Aad::empty(), output);
+                tag.expect("a payload is within the limit of GCM").as_ref().try_into().expect("the tag has 128 bits")
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-
     use super::*;
+
+    const LIBRARIES: [CipherLibrary; 2] = [CipherLibrary::AwsLc, CipherLibrary::Ring];
+    const KEY: [u8; KEY_LENGTH] = [7; KEY_LENGTH];
+
+    /// Returns a plaintext, and its ciphertext and tag from one call of AWS-LC.
+    fn create_example() -> (Vec<u8>, Vec<u8>, [u8; TAG_LENGTH]) {
+        let plaintext: Vec<u8> = (0..20_001).map(|index| (index % 251) as u8).collect();
+        let mut ciphertext = plaintext.clone();
+        let tag = aws_lc::LessSafeKey::new(aws_lc::UnboundKey::new(&aws_lc::AES_128_GCM, &KEY).unwrap())
+            .seal_in_place_separate_tag(
+                aws_lc::Nonce::assume_unique_for_key(NONCE),
+                aws_lc::Aad::empty(),
+                &mut ciphertext,
+            )
+            .unwrap();
+        (plaintext, ciphertext, tag.as_ref().try_into().unwrap())
+    }
 
     #[test]
     fn parts_of_any_length_give_the_ciphertext_and_tag_of_one_call() {
-        let (key, nonce) = ([7; KEY_LENGTH], [9; 12]);
-        let plaintext: Vec<u8> = (0..20_000).map(|index| (index % 251) as u8).collect();
-        let mut expected = plaintext.clone();
-        let expected_tag = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).unwrap())
-            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut expected)
-            .unwrap();
-        for part_length in (1..1100).chain([4099, plaintext.len()]) {
-            let (mut encryptor, mut actual) = (Encryptor::new(&key, &nonce), plaintext.clone());
-            for (index, (part, output)) in plaintext.chunks(part_length).zip(actual.chunks_mut(part_length)).enumerate()
-            {
-                encryptor.encrypt_part((index % 2 == 0).then_some(part), output);
+        let (plaintext, expected, expected_tag) = create_example();
+        for library in LIBRARIES {
+            for part_length in (1..1100).chain([4099, plaintext.len()]) {
+                let (mut encryptor, mut actual) = (library.create_encryptor(&KEY), plaintext.clone());
+                let parts = plaintext.chunks(part_length).zip(actual.chunks_mut(part_length));
+                for (index, (part, output)) in parts.enumerate() {
+                    let separate_part = (index % 2 == 0).then_some(part);
+                    separate_part.inspect(|_| output.fill(0));
+                    encryptor.encrypt_part(separate_part, output);
+                }
+                let tag = encryptor.finish_payload(&mut actual);
+                assert!(actual == expected && tag == expected_tag, "{library:?} with parts of {part_length} bytes");
             }
-            assert!(
-                actual == expected && encryptor.compute_tag() == expected_tag.as_ref(),
-                "parts of {part_length} bytes"
-            );
+        }
+    }
+
+    #[test]
+    fn each_library_decrypts_only_an_authentic_payload() {
+        let (plaintext, ciphertext, tag) = create_example();
+        for library in LIBRARIES {
+            let mut actual = ciphertext.clone();
+            assert!(library.decrypt_payload(&KEY, &tag, &mut actual) && actual == plaintext, "{library:?}");
+            assert!(!library.decrypt_payload(&KEY, &tag.map(|byte| !byte), &mut ciphertext.clone()), "{library:?}");
+            for index in [0, ciphertext.len() / 2, ciphertext.len() - 1] {
+                let mut damaged = ciphertext.clone();
+                damaged[index] ^= 1;
+                assert!(!library.decrypt_payload(&KEY, &tag, &mut damaged), "{library:?} with byte {index} changed");
+            }
         }
     }
 }

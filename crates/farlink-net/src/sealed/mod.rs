@@ -6,6 +6,7 @@
 
 mod cipher;
 mod detached;
+mod incremental;
 mod pipe;
 mod socket;
 #[cfg(test)]
@@ -14,12 +15,11 @@ mod tests;
 use std::any::Any;
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use farlink_proto::{Ciphertext, Frame, PayloadCipher, PooledBuffer};
 use parking_lot::Mutex;
 
-use self::cipher::Encryptor;
+use self::cipher::{CipherLibrary, Encryptor};
 pub(crate) use self::detached::{attach_ciphertext, read_sealed_length, take_ciphertext};
 use self::pipe::Pipe;
 pub(crate) use self::pipe::close_idle_pipes;
@@ -30,8 +30,6 @@ pub(crate) use self::socket::{SectionSocket, encode_plain_records};
 pub(crate) const MIN_SEALED_LENGTH: usize = 32 << 10;
 const KEY_LENGTH: usize = 16;
 const TAG_LENGTH: usize = 16;
-/// The nonce is constant, because a key encrypts one payload.
-const NONCE: [u8; 12] = [0; 12];
 /// The length of a sealed frame's `payload`: the key, the tag, and the length of the ciphertext.
 const SEAL_LENGTH: usize = KEY_LENGTH + TAG_LENGTH + size_of::<u32>();
 
@@ -72,11 +70,9 @@ impl Ciphertext for StoredCiphertext {
 
     fn open_payload(&self, seal: &[u8]) -> Option<Bytes> {
         let mut buffer = self.storage.lock().take()?.into_buffer(self.length);
-        let (key, tag) = seal.get(..KEY_LENGTH + TAG_LENGTH)?.split_at(KEY_LENGTH);
-        let cipher = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has 128 bits"));
-        let nonce = Nonce::assume_unique_for_key(NONCE);
-        cipher.open_in_place_separate_tag(nonce, Aad::empty(), tag, buffer.as_mut()).ok()?;
-        Some(buffer.into_bytes())
+        let (key, tag) = seal.split_first_chunk()?;
+        let is_authentic = CipherLibrary::select_fastest().decrypt_payload(key, tag.first_chunk()?, buffer.as_mut());
+        is_authentic.then(|| buffer.into_bytes())
     }
 }
 
@@ -95,9 +91,10 @@ impl PayloadCipher for Sealer {
         self.encryptor.encrypt_part(plaintext, output);
     }
 
-    fn finish_payload(self: Box<Self>, ciphertext: PooledBuffer) -> (Bytes, Arc<dyn Ciphertext>) {
+    fn finish_payload(self: Box<Self>, mut ciphertext: PooledBuffer) -> (Bytes, Arc<dyn Ciphertext>) {
         let length = ciphertext.as_ref().len();
-        let seal = [&self.key[..], &self.encryptor.compute_tag(), &encode_length(length)].concat();
+        let seal =
+            [&self.key[..], &self.encryptor.finish_payload(ciphertext.as_mut()), &encode_length(length)].concat();
         (seal.into(), Arc::new(StoredCiphertext { length, storage: Some(Storage::Memory(ciphertext)).into() }))
     }
 }
@@ -107,7 +104,7 @@ pub(crate) fn create_payload_cipher(length: usize) -> Option<Box<dyn PayloadCiph
     (length >= MIN_SEALED_LENGTH).then(|| {
         let mut key = [0; KEY_LENGTH];
         getrandom::fill(&mut key).expect("the kernel's generator has served the TLS handshake");
-        Box::new(Sealer { key, encryptor: Encryptor::new(&key, &NONCE) }) as _
+        Box::new(Sealer { key, encryptor: CipherLibrary::select_fastest().create_encryptor(&key) }) as _
     })
 }
 

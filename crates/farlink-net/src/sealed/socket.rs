@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use farlink_proto::{BIG_PACKET_LENGTH, Frame, MAX_PAYLOAD_LENGTH, PooledBuffer};
+use farlink_proto::{Frame, MAX_PAYLOAD_LENGTH, PooledBuffer};
 use mio::net::TcpStream;
 use rustix::net::{RecvFlags, SendFlags};
 
@@ -25,6 +25,8 @@ const SECTION_TYPE: u8 = 0xf0;
 const HEADER_LENGTH: usize = 5;
 /// The size of a read where a section probably follows. What it gets of that section is copied.
 const SHORT_READ_SIZE: usize = 512;
+/// A ciphertext is copied from its pipe in parts of this length, which stay in an L2 cache of 512 KiB.
+const COPIED_PART_LENGTH: usize = 128 << 10;
 
 /// An arriving ciphertext, which lacks its last `missing_length` bytes.
 struct Section {
@@ -302,8 +304,7 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
             };
             if let Some(pipe) = section.pipe.as_mut().filter(|pipe| section.body.is_empty() && pipe.get_length() > 0) {
                 if self.copies_output {
-                    // One packet at a time, so that the buffer stays in the L2 cache.
-                    let mut buffer = PooledBuffer::allocate(pipe.get_length().min(BIG_PACKET_LENGTH));
+                    let mut buffer = PooledBuffer::allocate(pipe.get_length().min(COPIED_PART_LENGTH));
                     pipe.read_content(buffer.as_mut());
                     section.body = buffer.into_bytes();
                 } else if section.head.is_empty() {
@@ -316,7 +317,9 @@ impl<S: AsFd + AsRawFd> SectionSocket<S> {
             }
             let is_last_part = section.get_piped_length() == 0;
             let slices = [&section.head[..], &section.body, if is_last_part { records } else { &[] }].map(IoSlice::new);
-            let mut size = rustix::net::sendmsg(&*self.socket, &slices, &mut Default::default(), SendFlags::NOSIGNAL)?;
+            // Several parts share one offloaded packet.
+            let flags = if is_last_part { SendFlags::NOSIGNAL } else { SendFlags::NOSIGNAL | SendFlags::MORE };
+            let mut size = rustix::net::sendmsg(&*self.socket, &slices, &mut Default::default(), flags)?;
             for bytes in [&mut section.head, &mut section.body] {
                 let length = size.min(bytes.len());
                 bytes.advance(length);

@@ -46,7 +46,12 @@ fn read_available(mut source: impl Read, bytes: &mut Vec<u8>) -> io::Result<bool
 
 /// Returns the bytes on the wire, and leaves in `frames` what TLS would carry.
 fn send_frames(frames: &mut [Frame]) -> Vec<u8> {
+    send_frames_with_copy(frames, false)
+}
+
+fn send_frames_with_copy(frames: &mut [Frame], copies_output: bool) -> Vec<u8> {
     let ((mut socket, mut peer), mut wire) = (connect_sockets(), Vec::new());
+    socket.copies_output = copies_output;
     for frame in frames {
         socket.queue_section(frame);
         let mut unsent = &RECORD[..];
@@ -118,8 +123,10 @@ proptest! {
         let expected: Vec<_> = lengths.into_iter().map(create_frame).collect();
         let mut frames = expected.clone();
         let wire = send_frames(&mut frames);
-        receive_frames(&mut frames, &wire, write_size, true).unwrap();
-        prop_assert!(send_frames(&mut frames) == wire);
+        for copies_output in [false, true] {
+            receive_frames(&mut frames, &wire, write_size, true).unwrap();
+            prop_assert!(send_frames_with_copy(&mut frames, copies_output) == wire);
+        }
         receive_frames(&mut frames, &wire, write_size, false).unwrap();
         prop_assert!(frames == expected);
     }

@@ -136,10 +136,11 @@ pub trait MatchGate: Send + Sync {
 
 /// Encrypts one payload in consecutive parts, so that the sender needs no copy of its plaintext.
 pub trait PayloadCipher {
-    /// Writes the ciphertext of the next part to `output`. Without `plaintext`, that part is in `output`.
+    /// Fills `output` with the next part, which is encrypted once `finish_payload` returns. Without `plaintext`, that part
+    /// is in `output`.
     fn encrypt_part(&mut self, plaintext: Option<&[u8]>, output: &mut [u8]);
 
-    /// Takes the ciphertext of all parts, and returns the `payload` and the `ciphertext` of a sealed [`Frame`](crate::Frame).
+    /// Takes the output of all parts, and returns the `payload` and the `ciphertext` of a sealed [`Frame`](crate::Frame).
     fn finish_payload(self: Box<Self>, ciphertext: PooledBuffer) -> (Bytes, Arc<dyn Ciphertext>);
 }
 

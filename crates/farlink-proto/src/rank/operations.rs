@@ -13,6 +13,9 @@ use super::timers::Timer;
 use super::{EncodingJob, MessageBudgets, RankEngine};
 use crate::{Cause, Envelope, Failure, INITIAL_SEQUENCE, Pattern, RankSet, Time, UnreceivedMessages};
 
+/// A burst is long from this many incomplete operations on. Their caller then gains nothing from sends that complete at once.
+const MIN_LONG_BURST_COUNT: u64 = 2048;
+
 impl RankEngine {
     /// Returns the next output for the front end.
     pub fn poll_event(&mut self) -> Option<RankEvent> {
@@ -54,6 +57,14 @@ impl RankEngine {
         }
         self.batch_output(now);
         operation
+    }
+
+    /// Runs `post`, which posts `count` operations of a burst. In a long one, a send is not copied before its transmission.
+    pub fn post_burst(&mut self, count: usize, post: impl FnOnce(&mut Self)) {
+        self.pairs.resources.is_in_long_burst =
+            self.meter.incomplete_operation_count + count as u64 >= MIN_LONG_BURST_COUNT;
+        post(self);
+        self.pairs.resources.is_in_long_burst = false;
     }
 
     /// Makes the driver call [`Engine::handle_timeout`](crate::Engine::handle_timeout) at `deadline` or earlier.

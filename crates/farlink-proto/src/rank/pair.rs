@@ -506,4 +506,16 @@ mod tests {
         let frame = frame.into_frame(&mut resources);
         assert!((1..frame.metadata.len()).contains(&frame.payload.len()), "{frame:?}");
     }
+
+    #[test]
+    fn only_an_inline_send_of_a_long_burst_is_copied_before_its_transmission() {
+        for (is_in_long_burst, is_inline, completion_count) in [(false, false, 1), (true, true, 1), (true, false, 0)] {
+            let (mut pair, mut resources) = create_pair();
+            resources.is_in_long_burst = is_in_long_burst;
+            let (layout, mode, buffer) = (Layout::BYTES, SendMode::Standard, Box::new(vec![0; 4096]));
+            let request = SendRequest { destination: 2, context: 0, tag: 0, layout, mode, buffer };
+            pair.outbound.add_message(Time(0), &mut resources, NewSend::Posted(OperationId(1), request), is_inline);
+            assert_eq!(resources.events.len(), completion_count);
+        }
+    }
 }

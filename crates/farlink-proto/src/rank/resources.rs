@@ -30,6 +30,8 @@ pub(crate) struct PairResources {
     pub uncopied_sends: BTreeSet<(u32, u64)>,
     /// The use of the base `send_buffer` when a copy last failed to fit.
     pub failed_copy_bytes: u64,
+    /// Whether the sends that are being posted belong to a long burst, which counts as a backlog of every pair.
+    pub is_in_long_burst: bool,
     /// Whether the rank posts no further send.
     pub is_finalizing: bool,
     /// Indexed by site, like `site_progress`.
@@ -60,6 +62,7 @@ impl PairResources {
             outstanding_send_count: 0,
             uncopied_sends: BTreeSet::new(),
             failed_copy_bytes: 0,
+            is_in_long_burst: false,
             is_finalizing: false,
             control_windows: (0..job.sites.len()).map(|site| ControlWindow::new(job, rank, site)).collect(),
             site_progress: vec![SiteProgress::default(); job.sites.len()],

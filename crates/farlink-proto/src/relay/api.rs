@@ -148,6 +148,13 @@ pub enum OperatorRequest {
         /// A description, such as `exit status 3`.
         status: String,
     },
+    /// Like `ReportExit`, for a process whose script keeps running. It names the run, because the script may start another.
+    ReportExitBehindScript {
+        /// The run that the process has joined.
+        run_id: u64,
+        /// World rank.
+        rank: u32,
+    },
     /// Reports that a supervised process has ended after a failure, and asks for [`RelayStatus::site_end`].
     AwaitSiteEnd {
         /// The last run that the process has joined.

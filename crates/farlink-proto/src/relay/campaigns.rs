@@ -55,19 +55,21 @@ impl RelayEngine {
         if let Some(run_id) = ended_label.and_then(|label| self.find_labelled_run(&label)) {
             self.declare_site_ended(now, run_id);
         }
-        let run = label.and_then(|label| {
-            let run_id = self.find_labelled_run(&label)?;
-            self.request_signals(run_id, &signals);
-            Some((label, self.slot.membership.runs.get_run(run_id)?.run_log.clone()))
-        });
+        let run_id = label.as_ref().and_then(|label| self.find_labelled_run(label));
+        run_id.into_iter().for_each(|run_id| self.request_signals(run_id, &signals));
         let unnamed_run_ages = self.list_unnamed_run_ages(now);
+        let run = run_id.and_then(|run_id| self.slot.membership.runs.get_run(run_id));
+        let site_ranks = self.context.job.sites[self.context.site].ranks.clone();
+        let heard_time = run.and_then(|run| run.heard_times.as_ref()?.find_latest_time(site_ranks));
         let linked = self.links.iter().filter(|link| link.iter_heard_peers().next().is_some());
         let submissions =
             self.slot.membership.launches.list_reports(now).into_iter().filter_map(|report| report.latest);
         CampaignView {
+            relay: self.context.relay,
             notices: self.slot.notices.list_notices(now),
             linked_sites: linked.map(|link| link.get_site()).collect(),
-            run,
+            run: label.zip(run.map(|run| run.run_log.clone())),
+            site_silence: heard_time.map(|time| now - time),
             run_labels: self.list_run_labels(now),
             unnamed_run_ages,
             submission_labels: submissions.map(|submission| (submission.age, submission.label)).collect(),
@@ -118,17 +120,17 @@ impl RelayEngine {
         }
     }
 
-    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author. The author's relay
-    /// passes a notice to its peers, and each peer to its siblings.
+    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author. Each relay of the
+    /// author's site passes a new notice to all neighbors, because the author may reach only relays without a link. Each of
+    /// their peers passes it to its siblings.
     pub(crate) fn handle_notice(&mut self, now: Time, sender: usize, notice: &Notice) {
         let job = self.context.job.clone();
         if notice.site >= job.sites.len() || !self.slot.notices.store_notice(now, notice) {
             return;
         }
-        // The author's relay omits its siblings: they would take the author's own request for a repetition.
-        let is_recipient = |relay: &usize| match job.relays[*relay].site == self.context.site {
-            true => job.relays[sender].site != self.context.site,
-            false => sender == self.context.relay,
+        let is_own_site = |relay: usize| job.relays[relay].site == self.context.site;
+        let is_recipient = |relay: &usize| {
+            *relay != sender && (notice.site == self.context.site || (is_own_site(*relay) && !is_own_site(sender)))
         };
         for relay in Vec::from_iter(self.list_neighbors(now).into_iter().filter(is_recipient)) {
             self.send_route_message(relay, RouteMessage::Notice(job.get_named_run(), Box::new(notice.clone())));

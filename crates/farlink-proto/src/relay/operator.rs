@@ -233,6 +233,15 @@ impl RelayEngine {
                 self.report_exit(now, rank, supervisor, status);
                 return self.describe_relay(now);
             }
+            OperatorRequest::ReportExitBehindScript { run_id, rank } => {
+                // The rank does not join `SiteEnd::exited_ranks`: the other supervisors still wait for its script.
+                if self.context.job.sites[self.context.site].ranks.contains(&rank)
+                    && self.slot.membership.runs.get_run(run_id).is_some()
+                {
+                    self.declare_exit(now, run_id, rank, "status unknown; its script keeps running".to_owned());
+                }
+                return self.describe_relay(now);
+            }
         }
         self.publish_launch_change(now);
         self.describe_job(now, true)
@@ -257,11 +266,16 @@ impl RelayEngine {
                 None => self.report_unjoined_exit(now, rank, status),
             };
         };
+        self.declare_exit(now, run_id, rank, status);
+        self.slot.membership.runs.record_exit(run_id, rank);
+    }
+
+    /// Declares the exit of `rank` a failure of `run_id`, unless that rank has finalized.
+    fn declare_exit(&mut self, now: Time, run_id: u64, rank: u32, status: String) {
         if !self.slot.membership.runs.get_run(run_id).is_some_and(|run| run.run_log.confirmed.contains(rank)) {
             let cause = Cause::Exited { rank, site: self.context.job.sites[self.context.site].name.clone(), status };
             self.slot.membership.runs.add_failure(now, &mut self.context, run_id, rank.into(), cause);
         }
-        self.slot.membership.runs.record_exit(run_id, rank);
     }
 
     /// Tells the leaders that may have committed to a run with the process `identity` that it has ended.

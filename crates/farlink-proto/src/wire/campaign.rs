@@ -36,12 +36,17 @@ pub struct CampaignRequest {
 /// The answer to a [`CampaignRequest`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CampaignView {
+    /// The index of the answering relay into `Job::relays`.
+    pub relay: usize,
     /// The notices of all sites, each with the time since its arrival.
     pub notices: Vec<(Duration, Notice)>,
     /// The other sites of which the relay hears a relay.
     pub linked_sites: Vec<usize>,
     /// The request's label and the log of that run, if its ranks have joined.
     pub run: Option<(RunLabel, RunLog)>,
+    /// The time since any relay has heard a rank of this site in that run, according to the reports that this relay has.
+    /// Absent if it has none: a restarted relay may not know that the ranks have finalized.
+    pub site_silence: Option<Duration>,
     /// The age and the label of each run of which the relay has had a rank.
     pub run_labels: Vec<(Duration, Option<RunLabel>)>,
     /// For a request with a run name: the age of each run that has neither a name nor a label.

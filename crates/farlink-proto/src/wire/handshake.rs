@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ConnectError, Frame, Lane, Launch, OperatorRequest, Refusal, RelayStatus};
 
 /// Every version keeps the frame header, the first field of `Hello` and the first variant of `Refusal`.
-pub(crate) const PROTOCOL_VERSION: u32 = 7;
+pub(crate) const PROTOCOL_VERSION: u32 = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {

@@ -2,6 +2,9 @@
 //!
 //! The system allocator returns blocks of this size to the kernel, so each new one would cost a page fault for every
 //! 4 KiB. The pool belongs to the process, because buffers are released on other threads than they are filled on.
+//!
+//! The buffer that a thread has released last is probably in its core's cache. So only that thread reuses it
+//! (journal/cost-of-each-byte.md).
 
 use std::collections::VecDeque;
 
@@ -14,6 +17,8 @@ use super::frame::MAX_PAYLOAD_LENGTH;
 const MIN_POOLED_LENGTH: usize = 16 << 10;
 const CLASS_COUNT: usize = 1 + (MAX_PAYLOAD_LENGTH / MIN_POOLED_LENGTH).ilog2() as usize;
 const DEFAULT_IDLE_BYTES: usize = 16 << 20;
+/// Only this many of the latest idle buffers of a class can be bound to a thread, which limits each search.
+const RECENT_BUFFER_COUNT: usize = 16;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
@@ -23,9 +28,23 @@ fn find_class(length: usize) -> Option<usize> {
     is_pooled.then(|| (length.next_power_of_two() / MIN_POOLED_LENGTH).ilog2() as usize)
 }
 
+/// Returns a number that no other running thread has. `ThreadId` would allocate a handle on a thread of the program.
+fn get_thread_key() -> usize {
+    thread_local!(static MARKER: u8 = const { 0 });
+    MARKER.with(|marker| std::ptr::from_ref(marker).addr())
+}
+
+struct IdleBuffer {
+    /// The pool's `release_count` at its release.
+    release_index: u64,
+    /// The thread that has released it, unless that has released another one of its class since.
+    thread_key: Option<usize>,
+    storage: Vec<u8>,
+}
+
 struct Pool {
-    /// The idle buffers of each class, with the `release_count` at their release. The last may still be in a cache.
-    classes: [VecDeque<(u64, Vec<u8>)>; CLASS_COUNT],
+    /// The idle buffers of each class, in the order of their release.
+    classes: [VecDeque<IdleBuffer>; CLASS_COUNT],
     idle_bytes: usize,
     idle_limit: usize,
     /// The largest reservations of the previous and the current period, which raise `idle_limit`.
@@ -44,26 +63,41 @@ impl Pool {
         }
     }
 
-    fn take_buffer(&mut self, class: usize) -> Option<Vec<u8>> {
-        let (_, storage) = self.classes[class].pop_back()?;
+    fn find_recent_buffer(&self, class: usize, thread_key: Option<usize>) -> Option<usize> {
+        let mut recent_buffers = self.classes[class].iter().enumerate().rev().take(RECENT_BUFFER_COUNT);
+        recent_buffers.find(|(_, buffer)| buffer.thread_key == thread_key).map(|(index, _)| index)
+    }
+
+    /// Returns the thread's own buffer, or else the latest one that is not bound to another thread.
+    fn take_buffer(&mut self, class: usize, thread_key: usize) -> Option<Vec<u8>> {
+        let index = (self.find_recent_buffer(class, Some(thread_key)))
+            .or_else(|| self.find_recent_buffer(class, None))
+            .or_else(|| self.classes[class].len().checked_sub(RECENT_BUFFER_COUNT + 1))?;
+        let storage = self.classes[class].remove(index)?.storage;
         self.idle_bytes -= storage.len();
         Some(storage)
     }
 
     /// Returns the buffers that exceed the limit, which have been idle longest. The caller frees them without the lock.
-    fn release_buffer(&mut self, class: usize, storage: Vec<u8>) -> Vec<Vec<u8>> {
+    fn release_buffer(&mut self, class: usize, thread_key: usize, storage: Vec<u8>) -> Vec<Vec<u8>> {
         self.release_count += 1;
         self.idle_bytes += storage.len();
-        self.classes[class].push_back((self.release_count, storage));
+        if let Some(index) = self.find_recent_buffer(class, Some(thread_key)) {
+            self.classes[class][index].thread_key = None;
+        }
+        let (release_index, thread_key) = (self.release_count, Some(thread_key));
+        self.classes[class].push_back(IdleBuffer { release_index, thread_key, storage });
         self.remove_excess()
     }
 
     fn remove_excess(&mut self) -> Vec<Vec<u8>> {
         let mut excess = Vec::new();
         while self.idle_bytes > self.idle_limit.max(self.reserved_bytes[0]).max(self.reserved_bytes[1])
-            && let Some(oldest) =
-                self.classes.iter_mut().min_by_key(|class| class.front().map_or(u64::MAX, |entry| entry.0))
-            && let Some((_, storage)) = oldest.pop_front()
+            && let Some(oldest) = self
+                .classes
+                .iter_mut()
+                .min_by_key(|class| class.front().map_or(u64::MAX, |buffer| buffer.release_index))
+            && let Some(IdleBuffer { storage, .. }) = oldest.pop_front()
         {
             self.idle_bytes -= storage.len();
             excess.push(storage);
@@ -83,7 +117,7 @@ impl PooledBuffer {
     /// Returns a buffer of `length` bytes.
     pub fn allocate(length: usize) -> Self {
         let Some(class) = find_class(length) else { return Self { storage: vec![0; length], length } };
-        let recycled = POOL.lock().take_buffer(class);
+        let recycled = POOL.lock().take_buffer(class, get_thread_key());
         Self { storage: recycled.unwrap_or_else(|| vec![0; MIN_POOLED_LENGTH << class]), length }
     }
 
@@ -149,7 +183,7 @@ impl AsMut<[u8]> for PooledBuffer {
 impl Drop for PooledBuffer {
     fn drop(&mut self) {
         if let Some(class) = find_class(self.storage.len()) {
-            let excess = POOL.lock().release_buffer(class, std::mem::take(&mut self.storage));
+            let excess = POOL.lock().release_buffer(class, get_thread_key(), std::mem::take(&mut self.storage));
             drop(excess);
         }
     }
@@ -164,9 +198,29 @@ mod tests {
         let mut pool = Pool::new();
         for class in [CLASS_COUNT - 1, 0] {
             let length = MIN_POOLED_LENGTH << class;
-            (0..2 * DEFAULT_IDLE_BYTES / length).for_each(|_| drop(pool.release_buffer(class, vec![0; length])));
+            (0..2 * DEFAULT_IDLE_BYTES / length).for_each(|_| drop(pool.release_buffer(class, 0, vec![0; length])));
             assert_eq!((pool.idle_bytes, pool.classes[class].len()), (DEFAULT_IDLE_BYTES, DEFAULT_IDLE_BYTES / length));
         }
-        assert_eq!(pool.take_buffer(CLASS_COUNT - 1), None);
+        assert_eq!(pool.take_buffer(CLASS_COUNT - 1, 0), None);
+    }
+
+    #[test]
+    fn only_its_thread_reuses_the_buffer_that_it_has_released_last() {
+        let mut pool = Pool::new();
+        for (thread_key, value) in [(1, 10), (1, 11), (2, 20), (3, 30)] {
+            pool.release_buffer(0, thread_key, vec![value]);
+        }
+        let values = [2, 2, 2, 1, 3].map(|thread_key| pool.take_buffer(0, thread_key).map(|storage| storage[0]));
+        assert_eq!((values, pool.idle_bytes), ([Some(20), Some(10), None, Some(11), Some(30)], 0));
+    }
+
+    #[test]
+    fn buffers_of_ended_threads_do_not_accumulate() {
+        let mut pool = Pool::new();
+        for thread_key in 0..1000 {
+            let storage = pool.take_buffer(0, thread_key).unwrap_or_else(|| vec![0]);
+            pool.release_buffer(0, thread_key, storage);
+        }
+        assert_eq!(pool.classes[0].len(), RECENT_BUFFER_COUNT + 1);
     }
 }

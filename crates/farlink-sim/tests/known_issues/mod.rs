@@ -103,6 +103,40 @@ fn known_issue_drop_to_64_kbps_delays_finalize() {
     expect_violation_within(8 * SEED_COUNT, DROP_TO_64_KBPS, Promise::ErrorsNeverHangs, &symptoms);
 }
 
+/// Correct: finalize ends within `failure_timeout` + 3 s after the fault. One seed in nine is a fraction of a second later.
+#[test]
+fn known_issue_carrier_loss_of_almost_a_short_timeout_delays_finalize() {
+    let text = r#"failure_timeout = "1s 81ms"
+        join_timeout = "15s"
+        compression = false
+        expect = "either"
+        site = [
+            { name = "ocean", ranks = 5, relays = 1, ranks_per_node = 4 },
+            { name = "atmosphere", ranks = 1, relays = 1, start_delay = "1s 883ms" },
+        ]
+        link = { rate = "20 Mbps", round_trip = "100ms", queue = "20ms" }
+        operations = { messages = 3, duration = "277ms", max_length = "256 KiB", pairs = 1, tags = 1, communicators = 1, burst = 0.0, wildcard = 0.0, probe = 0.0, synchronous = 0.0, unbuffered = 0.0, late_receive = 0.0, fields = false, collectives = 0 }
+        fault = [{ action = "carrier_loss", node = 0, at = "561ms", duration = "1s 78ms" }]"#;
+    expect_violation_within(100, text, Promise::ErrorsNeverHangs, &["finalize", "expected it to complete by"]);
+}
+
+/// Correct: each suspension is shorter than `failure_timeout`, and only delays. One seed in 100 has the error.
+#[test]
+fn known_issue_suspensions_with_the_shortest_gaps_add_up_with_relay_subsets() {
+    let text = r#"failure_timeout = "1s 522ms"
+        join_timeout = "16s 522ms"
+        relay_memory = "16 MiB"
+        compression = false
+        attachment = "subset"
+        max_status_range_count = 1
+        expect = "either"
+        site = [{ name = "ocean", ranks = 5, relays = 3, ranks_per_node = 1 }, { name = "atmosphere", ranks = 1, relays = 1 }]
+        link = { rate = "100 Mbps", round_trip = "10ms", queue = "20ms", mtu = 1500, max_rate = "100 Mbps" }
+        operations = { messages = 20, duration = "3s 137ms", max_length = "2 MiB", pairs = 8, tags = 8, communicators = 1, burst = 0.0, wildcard = 0.0, probe = 0.0, synchronous = 0.0, unbuffered = 0.0, late_receive = 0.0, fields = false, collectives = 0 }
+        fault = [{ action = "suspend", node = 1, at = "85ms", duration = "1s 28ms", repeat = 4, period = "1s 600ms" }]"#;
+    expect_violation_within(1000, text, Promise::NoSpuriousErrors, &["no relay heard rank 1"]);
+}
+
 /// The simulator reports a hang once no new byte was sent and no operation has ended for 2 `failure_timeout` + 20 s.
 #[test]
 fn every_operation_completes_after_a_drop_to_64_kbps() {
@@ -198,6 +232,24 @@ fn known_issue_carrier_losses_at_the_interval_of_arp_requests_add_up() {
     expect_violation(text, Promise::NoSpuriousErrors, &["for longer than failure_timeout"]);
 }
 
+/// Ranks reconnect up to 0.25 s into each gap of 561 ms, and every probe of the remainder can lose a packet.
+///
+/// Correct: outages 0.5 s and six round trips apart only delay, at up to 20% loss. One seed in nine has the error.
+#[test]
+fn known_issue_outages_add_up_if_loss_drops_every_probe_of_their_gap() {
+    let text = r#"failure_timeout = "3s"
+        expect = "either"
+        attachment = "shared"
+        site = [{ name = "ocean", ranks = 1, relays = 1 }, { name = "atmosphere", ranks = 4, ranks_per_node = 1, relays = 1 }]
+        link = { rate = "20 Mbps", round_trip = "10ms" }
+        operations = { messages = 20, duration = "70s", max_length = "64 B" }
+        fault = [
+            { action = "loss", probability = 0.2, at = "1s", duration = "72s" },
+            { action = "kill", gateway = "atmosphere", at = "1s", duration = "2990ms", repeat = 20, period = "3551ms" },
+        ]"#;
+    expect_violation(text, Promise::NoSpuriousErrors, &["no relay heard", "for longer than failure_timeout"]);
+}
+
 /// Correct: slow gateways only delay. About one seed in three has the error.
 #[test]
 fn known_issue_slow_gateways_with_short_queues_end_a_job_of_four_sites() {
@@ -234,7 +286,7 @@ fn known_issue_competing_traffic_on_a_slow_link_gives_neither_progress_nor_an_er
 
 /// The rate probes of the first seconds cause resends too, so only those from the stop on count.
 ///
-/// Correct: a relay that gets SIGTERM drains without a resend. Two seeds in ten have some.
+/// Correct: a relay that gets SIGTERM drains and returns without a resend. Two seeds in ten have some.
 #[test]
 fn known_issue_drain_causes_resends_with_relay_subsets() {
     let text = r#"failure_timeout = "10s"

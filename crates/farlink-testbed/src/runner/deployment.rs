@@ -70,7 +70,7 @@ impl<'a> Deployment<'a> {
 
     /// Each relay gets its own copy, because under the proxy it dials its peers through addresses of its own.
     fn write_job_files(&self) -> io::Result<()> {
-        fs::write(self.get_job_path(), self.job.to_toml())?;
+        fs::write(self.get_job_path(), format_job_file(&self.job))?;
         for (index, relay) in self.job.relays.iter().enumerate() {
             let mut job = self.job.clone();
             for (peer_index, peer) in job.relays.iter_mut().enumerate().filter(|(_, peer)| peer.site != relay.site) {
@@ -78,7 +78,7 @@ impl<'a> Deployment<'a> {
                 peer.wan_address =
                     self.network.create_route(Host::Gateway(index), Host::Gateway(peer_index), address)?.into();
             }
-            fs::write(self.get_relay_path(index, "toml"), job.to_toml())?;
+            fs::write(self.get_relay_path(index, "toml"), format_job_file(&job))?;
         }
         Ok(())
     }
@@ -132,6 +132,11 @@ impl<'a> Deployment<'a> {
         // On the gateway itself, no network fault blocks the request, which would delay every other fault.
         self.network.run_on_host(Host::Gateway(relay), send_request).ok()
     }
+}
+
+/// Omits the default of `bulk_transport`, a value that the earlier releases of `RunOptions::executable` refuse.
+fn format_job_file(job: &Job) -> String {
+    job.to_toml().replace("bulk_transport = \"auto\"\n", "")
 }
 
 fn get_wan_address(network: &Network, relay: usize) -> SocketAddr {

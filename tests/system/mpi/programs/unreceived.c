@@ -1,7 +1,7 @@
 /* Usage: unreceived MODE DESTINATION LENGTH. Rank 0 sends messages with the tag 5, of which one is never received. */
 #include "check.h"
 
-enum { TAG = 5 };
+enum { TAG = 5, BURST_COUNT = 400 };
 
 static char message[8 << 20], attached_buffer[2 * sizeof message + 2 * MPI_BSEND_OVERHEAD];
 static int destination, length;
@@ -30,6 +30,11 @@ int main(int argument_count, char **arguments) {
         MPI_Wait(&request, MPI_STATUS_IGNORE);
     } else if (rank == 0 && strcmp(mode, "cancelled") == 0) {
         request = start_send();
+    } else if (rank == 0 && strcmp(mode, "cancelled-burst") == 0) {
+        /* The last send has not reached the engine when it is cancelled. */
+        MPI_Request requests[BURST_COUNT];
+        for (int index = 0; index < BURST_COUNT; index++) requests[index] = start_send();
+        for (int index = BURST_COUNT - 1; index >= 0; index--) cancel_send(requests[index]);
     } else if (rank == 0 && strcmp(mode, "other-cancelled") == 0) {
         /* The destination receives the cancelled message, and not the second one. */
         MPI_Request first = start_send(), second = start_send();

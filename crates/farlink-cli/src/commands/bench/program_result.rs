@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use farlink_scenario::workload::{MessageKind, Plan};
-use farlink_scenario::{ExchangeCost, ExchangeRecord, LatencySample, Measurements, Promise, Report, Scenario};
+use farlink_scenario::{
+    ExchangeCost, ExchangeRecord, LatencySample, Measurements, Promise, RankPhases, Report, Scenario,
+};
 use serde::Deserialize;
 
 use crate::report::{Latencies, counters};
@@ -39,10 +41,13 @@ struct RankCost {
     posting_ns: i64,
     preemption_ns: i64,
     waiting_ns: i64,
+    last_post_ns: u64,
+    completion_ns: u64,
+    payload_bytes: u64,
 }
 
 impl Exchange {
-    /// Leaves the emulator's time at zero.
+    /// Leaves `emulator_cpu` and `processor_ticks` at zero.
     fn create_cost(&self, scenario: &Scenario) -> ExchangeCost {
         let sum_times = |ranks: &[RankCost], get_time: fn(&RankCost) -> i64| {
             Duration::from_nanos(ranks.iter().map(get_time).sum::<i64>().max(0) as u64)
@@ -52,6 +57,11 @@ impl Exchange {
             sum_times(ranks, |rank| rank.mpi_call_cpu_ns + rank.library_thread_cpu_ns)
         };
         let compute_mean = |get_time| sum_times(&self.ranks, get_time) / self.ranks.len() as u32;
+        let create_phases = |rank: &RankCost| RankPhases {
+            last_post: Duration::from_nanos(rank.last_post_ns),
+            completion: Duration::from_nanos(rank.completion_ns),
+            payload_bytes: rank.payload_bytes,
+        };
         ExchangeCost {
             site_rank_cpu: scenario.list_site_ranks().into_iter().map(sum_site_cpu).collect(),
             emulator_cpu: Duration::ZERO,
@@ -60,6 +70,8 @@ impl Exchange {
             posting: compute_mean(|rank| rank.posting_ns),
             preemption: compute_mean(|rank| rank.preemption_ns),
             waiting: compute_mean(|rank| rank.waiting_ns),
+            rank_phases: self.ranks.iter().map(create_phases).collect(),
+            processor_ticks: Default::default(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Which ranks this process starts, according to `-n` or the launcher's environment variables.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use farlink_config::{ConfigError, Site};
 
@@ -16,6 +17,17 @@ const LAUNCHER_VARIABLES: [(&str, Option<&str>); 6] = [
     ("SLURM_PROCID", Some("SLURM_STEP_NUM_TASKS")),
     ("PMIX_RANK", None),
 ];
+
+/// The time that Intel MPI's `mpiexec` gets to answer its proxy's report of an abort.
+const HYDRA_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// After a kill by Intel MPI's Hydra, keeps the proxy running, which waits for the end of this process's output. If
+/// `mpiexec` answers a proxy that has exited, it gets SIGPIPE, and that replaces the code of an abort.
+pub fn delay_proxy_exit() {
+    if std::env::var_os("I_MPI_HYDRA_UUID").is_some() {
+        std::thread::sleep(HYDRA_ANSWER_TIMEOUT);
+    }
+}
 
 pub struct Launch {
     /// Indexes within the site.

@@ -8,6 +8,7 @@ pub mod library;
 #[allow(unsafe_code)]
 mod orphans;
 mod outcome;
+mod script_watch;
 #[allow(unsafe_code)]
 mod signals;
 mod submission;
@@ -38,6 +39,7 @@ use tempfile::TempPath;
 use self::exit_report::{ExitReporter, PendingStart};
 use self::launch_report::LaunchIdentity;
 use self::outcome::LaunchOutcome;
+use self::script_watch::ScriptWatch;
 use self::supervisor::Supervisor;
 use super::attempt_lock::acquire_attempt_lock;
 use super::run_name::RunArgument;
@@ -135,7 +137,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         OsString::from_iter(["verify_asan_link_order=0:".into(), env::var_os("ASAN_OPTIONS").unwrap_or_default()]);
 
     let mut outcome = LaunchOutcome::new(&library_path, supervisor_id, job.sites[site].ranks.start)?;
-    let (mut join_markers, mut lock_files) = (BTreeMap::new(), Vec::new());
+    let (mut join_markers, mut lock_files, mut script_watch) = (BTreeMap::new(), Vec::new(), ScriptWatch::new());
     let attempt = identity.label.as_ref().and_then(Attempt::parse_label).map(|(attempt, _)| attempt);
     let attempt_lock = attempt.map(|attempt| acquire_attempt_lock(&job.secret_file, site, attempt)).transpose();
     let attempt_lock = attempt_lock.with_context(|| {
@@ -162,12 +164,14 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
         command.envs(attempt.iter().flat_map(Attempt::list_variables));
         command.env(LAUNCH_TIME_VARIABLE, start_time.0.to_string());
         command.env("ASAN_OPTIONS", &sanitizer_options);
-        lock_files.push(TempPath::try_from_path(get_lock_path(marker.path()))?);
-        fs::File::create(get_lock_path(marker.path()))?;
+        let lock_path = get_lock_path(marker.path());
+        lock_files.push(TempPath::try_from_path(&lock_path)?);
+        fs::File::create(&lock_path)?;
         join_markers.insert(world_rank, marker.into_temp_path());
         if rank != launch.ranks.start {
             command.stdin(Stdio::null());
         }
+        script_watch.add_child(world_rank, lock_path);
         if let Err(error) = supervisor.spawn_rank(world_rank, &mut command) {
             let is_exhausted = matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::OutOfMemory);
             let limits = FiniteLimits(if is_exhausted { THREAD_LIMITS } else { &[] });
@@ -189,6 +193,7 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
             (orphans::kill_orphaned_rank(lock_path) && is_in_job).then_some(*rank)
         });
         reporter.report_killed_ranks(&Vec::from_iter(killed_ranks), supervisor_id);
+        launcher::delay_proxy_exit();
     };
     supervisor
         .signals
@@ -203,7 +208,12 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
 
     thread::scope(|scope| {
         let (mut fatal_signal, mut has_reported_preload) = (None, false);
-        while let Some((rank, pid, status)) = supervisor.wait_for_exit()? {
+        let report_exit =
+            |rank, run_id| reporter.send_report(scope, rank, &OperatorRequest::ReportExitBehindScript { run_id, rank });
+        while let Some((rank, pid, status)) =
+            supervisor.wait_for_exit(|| script_watch.poll_ranks(|rank| outcome.read_record(rank).ok(), report_exit))?
+        {
+            script_watch.remove_child(rank);
             let stage = read_join_marker(&join_markers[&rank]);
             let is_early = stage != JoinStage::Joining;
             let is_outside_job = is_early && status.code().is_some();

@@ -34,9 +34,18 @@ fn find_holder(lock: libc::flock) -> Option<Pid> {
     (lock.l_pid > 0).then(|| Pid::from_raw(lock.l_pid))
 }
 
+fn query_lock_file(lock_path: &Path) -> Option<libc::flock> {
+    query_lock(&open(lock_path, OFlags::WRONLY, Mode::empty()).ok()?)
+}
+
 /// Returns the holder of the lock file `lock_path`.
 pub fn find_rank_process(lock_path: &Path) -> Option<Pid> {
-    query_lock(&open(lock_path, OFlags::WRONLY, Mode::empty()).ok()?).and_then(find_holder)
+    query_lock_file(lock_path).and_then(find_holder)
+}
+
+/// Returns whether it is certain that the lock file `lock_path` has no holder.
+pub fn is_unlocked(lock_path: &Path) -> bool {
+    query_lock_file(lock_path).is_some_and(|lock| lock.l_type == libc::F_UNLCK as libc::c_short)
 }
 
 /// Returns the holder of the lock file `lock_path`, and keeps any later one from joining.

@@ -54,9 +54,14 @@ impl LaunchOutcome {
         self.program_code.is_some()
     }
 
+    /// Reads the record of the world rank `rank`.
+    pub fn read_record(&self, rank: u32) -> io::Result<RunRecord> {
+        RunRecord::read_record(self.records.as_file(), rank - self.first_rank)
+    }
+
     /// Adds the exit of the world rank `rank`. If it `is_outside_job`, its last program has not begun a join.
     pub fn add_exit(&mut self, rank: u32, status: ExitStatus, is_outside_job: bool) -> io::Result<()> {
-        let record = RunRecord::read_record(self.records.as_file(), rank - self.first_rank)?;
+        let record = self.read_record(rank)?;
         let code = status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8;
         let failed_rank = FailedRank { rank, code, record };
         if code != 0 || is_outside_job {

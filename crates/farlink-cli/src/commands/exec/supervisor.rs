@@ -97,7 +97,11 @@ impl Supervisor {
     }
 
     /// Blocks until a child ends and returns its world rank, process id and status, or `None` if no child is left.
-    pub fn wait_for_exit(&mut self) -> io::Result<Option<(u32, u32, ExitStatus)>> {
+    /// Meanwhile it calls `run_timer`, which returns the time until it is due again.
+    pub fn wait_for_exit(
+        &mut self,
+        mut run_timer: impl FnMut() -> Option<Duration>,
+    ) -> io::Result<Option<(u32, u32, ExitStatus)>> {
         while !self.children.is_empty() {
             for index in 0..self.children.len() {
                 if let Some(status) = self.children[index].1.try_wait()? {
@@ -105,7 +109,8 @@ impl Supervisor {
                     return Ok(Some((world_rank, child.id(), status)));
                 }
             }
-            if let Some(information) = take_signal(&create_signal_set(None), self.signals.compute_timeout()) {
+            let timeout = run_timer().into_iter().chain(self.signals.compute_timeout()).min();
+            if let Some(information) = take_signal(&create_signal_set(None), timeout) {
                 self.handle_signal(&information)?;
             }
             while let Some(delivery) = self.signals.take_delivery() {

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use farlink_campaign::{Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Outcome, Settings};
+use farlink_campaign::{
+    Action, Attempt, CommandExit, FORWARDED_LABEL_VARIABLE, History, Launcher, Listing, Outcome, Settings,
+};
 use farlink_config::{Job, LABEL_VARIABLE, RUN_VARIABLE, Secret};
 use farlink_net::read_clock;
 use farlink_proto::{RankSet, Time};
@@ -36,6 +38,7 @@ const TEMPORARY_FAILURE_CODE: i32 = 75;
 enum CheckpointStep {
     Discard,
     List,
+    InterimList,
 }
 
 pub struct Driver<'a> {
@@ -104,6 +107,10 @@ impl<'a> Driver<'a> {
                     }
                     Action::StartAttempt(attempt, history, silent_ranks) => {
                         self.start_attempt(attempt, history, &silent_ranks)
+                    }
+                    Action::ListInterimCheckpoints => self.start_checkpoint_step(CheckpointStep::InterimList, None),
+                    Action::SaveHistory(history) => {
+                        self.record.save_history(history).unwrap_or_else(|error| tracing::warn!("{error:#}"))
                     }
                     Action::TerminateAttempt { reason, kill_delay } => {
                         tracing::warn!("ending the command: {}", escape_controls(&reason.message));
@@ -184,11 +191,11 @@ impl<'a> Driver<'a> {
 
     fn start_checkpoint_step(&mut self, step: CheckpointStep, attempt: Option<Attempt>) {
         if let Some(error) = self.record_error.clone() {
-            return self.report_listing_error(error);
+            return self.report_listing(step, Err(error));
         }
         let script = self.arguments.discard_checkpoints.as_ref().filter(|_| step == CheckpointStep::Discard);
         let mut command = self.create_command("/bin/sh", attempt);
-        command.arg("-c").arg(script.unwrap_or(&self.arguments.list_checkpoints));
+        command.arg("-c").arg(script.or(self.arguments.list_checkpoints.as_ref()).unwrap_or(&"echo 0".into()));
         match CheckpointCommand::spawn_command(command) {
             Ok(command) => self.checkpoint_command = Some((step, command)),
             Err(error) => self.report_step_error(step, &error),
@@ -200,23 +207,25 @@ impl<'a> Driver<'a> {
         match command.poll_output() {
             Ok(None) => self.checkpoint_command = Some((step, command)),
             Ok(Some(_)) if step == CheckpointStep::Discard => self.start_checkpoint_step(CheckpointStep::List, None),
-            Ok(Some(output)) => match parse_listing(&output) {
-                Ok(listing) => self.launcher.handle_listing(read_clock(), Ok(listing)),
-                Err(error) => self.report_listing_error(error),
-            },
+            Ok(Some(output)) => self.report_listing(step, parse_listing(&output)),
             Err(error) => self.report_step_error(step, &error),
         }
     }
 
     fn report_step_error(&mut self, step: CheckpointStep, error: &anyhow::Error) {
         let option = if step == CheckpointStep::Discard { "--discard-checkpoints" } else { "--list-checkpoints" };
-        self.report_listing_error(format!("{option} has failed: {error:#}"));
+        self.report_listing(step, Err(format!("{option} has failed: {error:#}")));
     }
 
-    /// The log has `error` at once, although the launch stops only when the other sites know it too.
-    fn report_listing_error(&mut self, error: String) {
-        tracing::error!("{}", escape_controls(&error));
-        self.launcher.handle_listing(read_clock(), Err(error));
+    /// The log has an error at once, although the launch stops only when the other sites know it too.
+    fn report_listing(&mut self, step: CheckpointStep, listing: Listing) {
+        if let Err(error) = &listing {
+            tracing::error!("{}", escape_controls(error));
+        }
+        match step {
+            CheckpointStep::InterimList => self.launcher.handle_interim_listing(read_clock(), listing),
+            CheckpointStep::Discard | CheckpointStep::List => self.launcher.handle_listing(read_clock(), listing),
+        }
     }
 
     fn start_attempt(&mut self, attempt: Attempt, history: History, silent_ranks: &RankSet) {
@@ -225,6 +234,9 @@ impl<'a> Driver<'a> {
                 "no site has a campaign record such as {:?}, so a new campaign adopts the listed checkpoints as matching",
                 self.record.get_path()
             );
+        }
+        if attempt.number > 1 && attempt.checkpoint == 0 && self.arguments.list_checkpoints.is_some() {
+            tracing::warn!("the sites list no usable common checkpoint, so the campaign returns to the initial state");
         }
         tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
         if history.has_late_writer() {

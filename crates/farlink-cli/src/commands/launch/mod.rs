@@ -59,9 +59,9 @@ pub struct Arguments {
     site: String,
     #[command(flatten)]
     run: RunArgument,
-    /// A shell command that prints one number a line for each complete checkpoint; 0 is the initial state
-    #[arg(long, value_name = "COMMAND", default_value = "echo 0")]
-    list_checkpoints: OsString,
+    /// A shell command that prints one number a line for each complete checkpoint; 0 is the initial state [default: echo 0]
+    #[arg(long, value_name = "COMMAND")]
+    list_checkpoints: Option<OsString>,
     /// A shell command that removes all checkpoints after FARLINK_CHECKPOINT, also incomplete ones, before an attempt
     // Off by default, because only the user knows the files. Without it, the number of a checkpoint that a failed attempt
     // has left at one site is never used again. See `journal/campaigns.md`.
@@ -128,6 +128,7 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
         launcher_id: start_milliseconds << 22 | rand::random_range(0..1 << 22),
         max_attempts: arguments.max_attempts,
         max_repeated_failures: arguments.max_repeated_failures,
+        has_checkpoints: arguments.list_checkpoints.is_some(),
         can_discard: arguments.discard_checkpoints.is_some(),
         deadline: find_time_left(arguments.deadline).map(|time_left| farlink_net::read_clock() + time_left),
         deadline_margin: arguments.deadline_margin,

@@ -73,12 +73,17 @@ fn add_freed_request(request: Arc<OwnRequest>) {
 
 pub fn cancel_request(call: &Call, handle: Slot<Request>) -> Result<()> {
     let Some(request) = find_own_request(handle.read()?) else { return call.forward_natively() };
-    if let State::Active(operation) = &mut *request.state.lock() {
-        operation.request_cancellation();
-    }
+    progress::flush_posts();
+    let long_send = match &mut *request.state.lock() {
+        State::Active(operation) => {
+            operation.request_cancellation();
+            operation.find_long_send()
+        }
+        State::Complete(_) => request.long_send.lock().take(),
+        State::Inactive => None,
+    };
     PendingSet::get_set().remove_handle(request.handle);
-    let long_send = request.long_send.lock().take();
-    if let Some(LongSend { destination, sequence }) = long_send.filter(|_| !request.is_inactive()) {
+    if let Some(LongSend { destination, sequence }) = long_send {
         get_session().endpoint.post_checked_send(farlink_proto::create_cancellation(destination, sequence))?;
     }
     Ok(())

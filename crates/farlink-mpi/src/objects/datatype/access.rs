@@ -2,17 +2,18 @@
 #![allow(unsafe_code)]
 
 use std::io::Error;
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The smallest page size of any platform.
 const PAGE_SHIFT: u32 = 12;
-/// From this size on, the 1.3 µs of the system calls are negligible beside the transfer, and `free` may have unmapped the
+/// From this size on, the system call is negligible beside the transfer, and `free` may have unmapped the
 /// page of an earlier buffer.
 const UNCACHED_SIZE: u64 = 1 << 20;
 const PAGES_PER_ENTRY: usize = 32;
-/// The entries cover 1 GiB of addresses, because an exchange of small fields starts each on another page.
-const ENTRY_COUNT: usize = 8192;
+/// The entries cover 8 GiB of addresses, because each field of an exchange starts on another page.
+const ENTRY_COUNT: usize = 1 << 16;
 
 /// A direct-mapped set of the pages that were readable. An entry has a tag in its high half, and a bit for each page.
 static READABLE_PAGES: [AtomicU64; ENTRY_COUNT] = [const { AtomicU64::new(0) }; ENTRY_COUNT];
@@ -31,8 +32,13 @@ pub fn is_readable(address: usize, size: u64) -> bool {
     is_readable
 }
 
-/// `process_vm_readv` also fails for a driver's readable mapping, so a futex operation, which reads as the program
-/// does, confirms the fault. Alone, it would make Valgrind report every uninitialized receive buffer.
+/// Valgrind preloads its core library under this name.
+static IS_UNDER_VALGRIND: LazyLock<bool> = LazyLock::new(|| {
+    std::env::var_os("LD_PRELOAD").is_some_and(|libraries| libraries.to_string_lossy().contains("vgpreload_core"))
+});
+
+/// A futex operation reads as the program does. Valgrind would report it for every uninitialized receive buffer, so there it
+/// only confirms a fault of `process_vm_readv`, which is slower and also fails for a driver's readable mapping.
 #[cold]
 fn has_fault(address: usize) -> bool {
     let is_fault = |result: i64| result < 0 && Error::last_os_error().raw_os_error() == Some(libc::EFAULT);
@@ -41,7 +47,7 @@ fn has_fault(address: usize) -> bool {
     let remote = libc::iovec { iov_base: address as *mut _, iov_len: 1 };
     // SAFETY: the kernel checks `address`, and writes only `byte`. The futex operation wakes and moves no thread.
     unsafe {
-        is_fault(libc::process_vm_readv(libc::getpid(), &local, 1, &remote, 1, 0) as i64)
+        (!*IS_UNDER_VALGRIND || is_fault(libc::process_vm_readv(libc::getpid(), &local, 1, &remote, 1, 0) as i64))
             && is_fault(libc::syscall(
                 libc::SYS_futex,
                 word,

@@ -260,6 +260,10 @@ impl ReceiveBuffer for Buffer {
         self.stream_range(offset, source);
     }
 
+    fn find_memory(&self, length: u64) -> Option<usize> {
+        self.find_contiguous_address().filter(|_| length <= self.get_size())
+    }
+
     fn share_buffer(&self) -> Option<Box<dyn ReceiveBuffer>> {
         self.find_contiguous_address().map(|_| Box::new(self.clone()) as _)
     }

@@ -51,7 +51,7 @@ pub trait Operation: Send {
     /// Asks the operation to complete early, as cancelled. Only receives can.
     fn request_cancellation(&mut self) {}
 
-    /// Returns the message of a send above `MAX_UNRECEIVED_LENGTH`.
+    /// Returns the message of a send above `MAX_UNRECEIVED_LENGTH`, once the send has left the post queue.
     fn find_long_send(&self) -> Option<LongSend> {
         None
     }
@@ -119,7 +119,7 @@ pub struct OwnRequest {
     pub kind: Kind,
     pub handle: Request,
     pub state: Mutex<State>,
-    /// That of the latest operation. A poll for another request may end the operation before the program cancels it.
+    /// That of the last completed operation. A poll for another request may end the operation before the program cancels it.
     pub long_send: Mutex<Option<LongSend>>,
 }
 
@@ -132,9 +132,6 @@ impl OwnRequest {
         let (needs_polling, has_deferred_store) = (operation.needs_polling(), operation.has_deferred_store());
         if let Some(waker) = PendingSet::get_set().insert_handle(self.handle) {
             operation.set_waker(waker);
-        }
-        if let Some(long_send) = operation.find_long_send() {
-            *self.long_send.lock() = Some(long_send);
         }
         *self.state.lock() = State::Active(operation);
         if needs_polling {
@@ -152,6 +149,9 @@ impl OwnRequest {
     fn poll_locked_state(&self, mut state: MutexGuard<State>) -> bool {
         let State::Active(operation) = &mut *state else { return false };
         let Some(completion) = operation.poll_completion() else { return true };
+        if let Some(long_send) = operation.find_long_send() {
+            *self.long_send.lock() = Some(long_send);
+        }
         // The waker may not have run yet.
         PendingSet::get_set().remove_handle(self.handle);
         // Dropping the operation may run a delete callback of the program, so that follows the unlock.

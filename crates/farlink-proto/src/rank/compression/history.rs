@@ -20,8 +20,8 @@ const MIN_MESSAGE_LENGTH: u64 = 4 << 10;
 const SAMPLE_LENGTH: u64 = 2 << 10;
 const MAX_SAMPLE_COUNT: u64 = 8;
 const BYTES_PER_SAMPLE: u64 = 64 << 10;
-/// After this many consecutive messages of noise, only one in this many small messages is sampled. The interval
-/// then grows with their number.
+/// After this many consecutive messages of noise, only one in this many is sampled fully. The interval then grows with
+/// their number. Of the others, a small one has no sample, and a long one only a central one unless that is no noise.
 const NOISE_SAMPLING_INTERVAL: u64 = 16;
 const MAX_NOISE_SAMPLING_INTERVAL: u64 = 128;
 /// Data that its neighboring values do not predict to this fraction of its size is noise.
@@ -99,8 +99,7 @@ impl History {
         let noise_count = self.consecutive_noise_count;
         self.consecutive_noise_count += 1;
         let interval = (noise_count / NOISE_SAMPLING_INTERVAL).next_power_of_two();
-        let is_sampled = length > SMALL_MESSAGE_LENGTH
-            || noise_count < NOISE_SAMPLING_INTERVAL
+        let is_fully_sampled = noise_count < NOISE_SAMPLING_INTERVAL
             || noise_count.is_multiple_of(interval.clamp(NOISE_SAMPLING_INTERVAL, MAX_NOISE_SAMPLING_INTERVAL));
         let sample_count = (length / BYTES_PER_SAMPLE).clamp(1, MAX_SAMPLE_COUNT);
         let estimate_sample = |index: u64| {
@@ -110,7 +109,9 @@ impl History {
             request.buffer.read_sample(offset, sample);
             estimate_size_fraction(ChunkFormat { layout, offset, byte_order: resources.byte_order }, sample, &[])
         };
-        if !is_sampled
+        let is_center_noise =
+            || length <= SMALL_MESSAGE_LENGTH || estimate_sample(sample_count / 2) > MAX_SPATIAL_FRACTION;
+        if (!is_fully_sampled && is_center_noise())
             || (0..sample_count).map(estimate_sample).sum::<f32>() > MAX_SPATIAL_FRACTION * sample_count as f32
         {
             return None;

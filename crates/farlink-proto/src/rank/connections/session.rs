@@ -78,6 +78,10 @@ pub(super) struct RelaySession {
     /// Indexed by lane.
     dialers: [Dialer; 2],
     dial_interval: Duration,
+    /// Multiplies that interval for a control connection that bypasses the forwarder, or has none.
+    dial_backoff: u32,
+    /// The arrival of the last status. It outlives the connections.
+    pub status_time: Time,
     /// The relay process whose clock `clock` estimates. Both outlive the connections.
     incarnation: Option<u64>,
     clock: PeerClock,
@@ -108,6 +112,8 @@ impl RelaySession {
             relay_index,
             dialers: [Lane::Control, Lane::Bulk].map(|lane| Dialer::new(relay, Network::Lan, lane)),
             dial_interval: DIAL_INTERVAL.mul_f64(0.8 + (seed % 400) as f64 / 1000.0),
+            dial_backoff: 1,
+            status_time: Time(0),
             incarnation: None,
             clock: PeerClock::default(),
             status: None,
@@ -126,6 +132,15 @@ impl RelaySession {
 
     pub fn get_dialer(&mut self, lane: Lane) -> &mut Dialer {
         &mut self.dialers[lane as usize]
+    }
+
+    /// Lengthens the mean interval between attempts to about `interval`, or restores it.
+    pub fn set_dial_backoff(&mut self, now: Time, interval: Option<Duration>) {
+        let factor = interval.map_or(1, |interval| (interval.div_duration_f64(DIAL_INTERVAL) as u32).max(1));
+        if std::mem::replace(&mut self.dial_backoff, factor) > factor {
+            let next_time = &mut self.dialers[Lane::Control as usize].next_attempt_time;
+            *next_time = (now + self.dial_interval).min(*next_time);
+        }
     }
 
     pub fn get_connection(&self, lane: Lane) -> Option<ConnectionId> {
@@ -213,6 +228,7 @@ impl RelaySession {
     /// Completes the status with the declared failures of the earlier ones.
     pub fn store_status(&mut self, now: Time, mut status: Box<Status>, own_run_log: &RunLog) -> StatusChange {
         self.clock.observe_timestamp(now, &status.timestamp);
+        self.status_time = now;
         let mut previous = self.status.take();
         if let Some(previous) = previous.as_mut().filter(|previous| previous.run_id == status.run_id) {
             previous.run_log.failures.truncate(status.first_failure_index);
@@ -291,8 +307,9 @@ impl RelaySession {
         let (relay_index, interval) = (self.relay_index, self.dial_interval);
         let timeouts = self.get_silence_timeouts(is_recovering);
         let [control, bulk] = &mut self.dialers;
+        let control_interval = if control.uses_forwarder { interval } else { interval * self.dial_backoff };
         let control_time =
-            control.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Control }, interval);
+            control.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Control }, control_interval);
         let bulk_time = control
             .established
             .and_then(|_| bulk.run_timers(now, table, ConnectionRole { relay_index, lane: Lane::Bulk }, interval));

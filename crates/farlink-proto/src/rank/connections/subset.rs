@@ -1,5 +1,6 @@
 //! Which relays a rank of a large site connects to.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::session::SUSPICION_TIMEOUT;
@@ -22,6 +23,11 @@ const FAILURE_COUNT_PERIOD: Duration = Duration::from_secs(8);
 const MAX_FAILURE_COUNT: u32 = 16;
 /// A further relay is released when it has not been needed for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(5);
+/// A rank that uses more relays than this backs off its attempts at all but `SUBSET_LENGTH` of them.
+const MAX_EAGER_RELAY_COUNT: usize = 4;
+/// The interval of those attempts is this for each relay in use, up to a part of `failure_timeout`.
+const BACKOFF_PER_RELAY: Duration = Duration::from_millis(500);
+const BACKOFF_DIVISOR: u32 = 16;
 
 /// When a relay was added to the subset, and when it was last needed.
 #[derive(Clone, Copy, Default)]
@@ -123,12 +129,87 @@ impl RelayConnections {
                 self.losses.push(Loss { relay_index: index, is_closed: false, may_have_lost_frames: false });
             }
         }
+        self.update_dial_backoffs(now);
+    }
+
+    /// Bounds the rate of connection attempts, which would otherwise keep an overloaded node's ranks without an answer.
+    /// Each relay's first attempt is not delayed. The relays that answered last keep their rate, and so use a gap between
+    /// two outages. All of them do in the second half of `failure_timeout`.
+    fn update_dial_backoffs(&mut self, now: Time) {
+        let Identity { job, rank, .. } = &self.identity;
+        let selected_count = self.sessions.iter().filter(|session| session.selection.is_some()).count();
+        let is_failure_near = self.run_id.is_some() && now - self.status_time >= job.failure_timeout / 2;
+        if selected_count <= MAX_EAGER_RELAY_COUNT || is_recovery_urgent(job) || is_failure_near {
+            return self.sessions.iter_mut().for_each(|session| session.set_dial_backoff(now, None));
+        }
+        let interval = (BACKOFF_PER_RELAY * selected_count as u32).min(job.failure_timeout / BACKOFF_DIVISOR);
+        let ranks = &self.identity.get_own_site().ranks;
+        let mut indexes =
+            Vec::from_iter(iter_relay_order((rank - ranks.start) as usize, ranks.len(), self.sessions.len()));
+        indexes.retain(|index| self.sessions[*index].selection.is_some());
+        indexes.sort_by_key(|index| Reverse(self.sessions[*index].status_time));
+        for (position, index) in (0..).zip(indexes) {
+            self.sessions[index].set_dial_backoff(now, (position >= SUBSET_LENGTH).then_some(interval));
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use farlink_config::Job;
+
     use super::*;
+    use crate::Action;
+    use crate::rank::api::RankOptions;
+
+    /// Returns the second and the relay of each attempt of a rank that gets no answer for a `failure_timeout` of 120 s.
+    fn collect_unanswered_attempts() -> Vec<(u64, usize)> {
+        let mut job = Job { failure_timeout: Duration::from_mins(2), ..Job::new("test", "unused") };
+        job.add_site("ocean", 15_360);
+        for index in 0..16 {
+            job.add_relay(format!("ocean-{index}"), "192.0.2.1:1".parse().unwrap(), "192.0.2.1:2".parse().unwrap());
+        }
+        let mut connections = RelayConnections::new(Identity::new(Arc::new(job), 200), &RankOptions::for_test(200));
+        connections.begin_run(1);
+        let (mut timers, mut attempts) = (Timers::default(), Vec::new());
+        for elapsed in (0..12_000).map(|step| step * Duration::from_millis(10)) {
+            let needs = JoinNeeds { stalled_period_count: 0, failure_count: 0, added_relay_count: 0 };
+            connections.select_relays(Time(0) + elapsed, None, needs, &mut timers);
+            connections.run_timer(Time(0) + elapsed, &mut timers);
+            while let Some(action) = connections.poll_action() {
+                if let Action::Connect { relay, .. } = action {
+                    attempts.push((elapsed.as_secs(), relay));
+                }
+            }
+        }
+        attempts
+    }
+
+    #[test]
+    fn rank_without_any_answer_dials_all_relays_sparingly_until_half_of_the_timeout() {
+        let attempts = collect_unanswered_attempts();
+        let count_attempts = |seconds: std::ops::Range<u64>, relay| {
+            attempts.iter().filter(|attempt| seconds.contains(&attempt.0) && attempt.1 == relay).count()
+        };
+        assert!((0..16).all(|relay| count_attempts(0..3, relay) > 0 && count_attempts(100..120, relay) > 60));
+        let mut early_counts = Vec::from_iter((0..16).map(|relay| count_attempts(0..60, relay)));
+        early_counts.sort_unstable();
+        assert!(early_counts[13] <= 16 && early_counts[14] > 180, "{early_counts:?}");
+    }
+
+    /// Every relay should get an attempt in each 0.5 s, because it may be the only reachable one between two cuts.
+    #[test]
+    fn known_issue_backoff_makes_no_attempt_in_a_gap_between_two_cuts() {
+        let attempts = collect_unanswered_attempts();
+        let find_longest_interval = |relay| {
+            let seconds = Vec::from_iter(attempts.iter().filter(|attempt| attempt.1 == relay).map(|attempt| attempt.0));
+            seconds.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+        };
+        let intervals = Vec::from_iter((0..16).map(find_longest_interval));
+        assert_eq!(intervals.iter().filter(|seconds| **seconds > 5).count(), 14, "intervals in seconds: {intervals:?}");
+    }
 
     #[test]
     fn every_rank_can_use_every_relay() {

@@ -83,8 +83,10 @@ impl FailureDetector {
     /// It takes effect with the next [`record_rank_times`](Self::record_rank_times).
     pub fn record_contact(&mut self, site: usize, (contact_time, isolation_time): (Option<Time>, Option<Time>)) {
         let contact = &mut self.contacts[site];
-        contact.contact_time = contact.contact_time.max(contact_time.unwrap_or_default());
-        contact.isolation_time = contact.isolation_time.max(isolation_time.unwrap_or_default());
+        // Otherwise optimized code may compare the undefined value of a `None`, which Valgrind reports.
+        let times = std::hint::black_box([contact_time, isolation_time].map(Option::unwrap_or_default));
+        contact.contact_time = contact.contact_time.max(times[0]);
+        contact.isolation_time = contact.isolation_time.max(times[1]);
     }
 
     /// The ranges of `heard_times` are ascending and not empty.

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use crate::sorted_ranges::{find_overlaps, insert_range};
+
 /// Ascending ranges, none empty and no two adjacent. Nearly every set has at most one, and then allocates nothing.
 #[derive(Clone, Default)]
 pub(crate) struct ByteRanges(SmallVec<[Range<u64>; 1]>);
@@ -22,18 +24,13 @@ impl ByteRanges {
         self.0.is_empty()
     }
 
-    fn find_overlaps(&self, range: &Range<u64>) -> Range<usize> {
-        let start = self.0.partition_point(|own| own.end <= range.start);
-        start..if range.is_empty() { start } else { self.0.partition_point(|own| own.start < range.end) }
-    }
-
     pub fn overlaps_range(&self, range: &Range<u64>) -> bool {
-        !self.find_overlaps(range).is_empty()
+        !find_overlaps(&self.0, range).is_empty()
     }
 
     /// Iterates over the parts of `range` that are in the set.
     pub fn iter_overlaps(&self, range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        self.0[self.find_overlaps(range)].iter().map(|own| own.start.max(range.start)..own.end.min(range.end))
+        self.0[find_overlaps(&self.0, range)].iter().map(|own| own.start.max(range.start)..own.end.min(range.end))
     }
 
     /// Returns the longest range around `offset` that is outside the set, or `None` if the set has `offset`.
@@ -44,12 +41,7 @@ impl ByteRanges {
     }
 
     pub fn insert_range(&mut self, range: Range<u64>) {
-        if !range.is_empty() {
-            let indexes = self.find_overlaps(&(range.start.saturating_sub(1)..range.end.saturating_add(1)));
-            let index = indexes.start;
-            let merged = self.0.drain(indexes).fold(range, |all, own| all.start.min(own.start)..all.end.max(own.end));
-            self.0.insert(index, merged);
-        }
+        insert_range(&mut self.0, range);
     }
 
     #[inline]
@@ -62,7 +54,7 @@ impl ByteRanges {
     }
 
     fn remove_overlaps(&mut self, range: &Range<u64>) {
-        let indexes = self.find_overlaps(range);
+        let indexes = find_overlaps(&self.0, range);
         if !indexes.is_empty() {
             let (index, start, end) = (indexes.start, self.0[indexes.start].start, self.0[indexes.end - 1].end);
             self.0.drain(indexes);

@@ -52,7 +52,9 @@ pub(super) struct Measurement {
     /// The least round trip that was measured, or 0.
     pub base_round_trip_time: Duration,
     pub queue_delay: Duration,
+    /// In bytes per second, of all relays of this site and of this one.
     pub delivery_rate: f64,
+    pub own_rate: f64,
 }
 
 pub(super) struct LinkEstimate {

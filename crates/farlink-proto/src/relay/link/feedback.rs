@@ -14,6 +14,8 @@ use crate::wire::hop::PeerHeartbeat;
 const SETTLING_DURATION: Duration = Duration::from_millis(700);
 /// A stream without progress for more rounds is in TCP's backoff. A lower rate would not release its bytes.
 const MAX_PROGRESS_ROUND_COUNT: u32 = 4;
+/// For this many rounds after an outage, the feedback describes the outage instead of the link.
+const RESUMPTION_ROUND_COUNT: u32 = 2;
 /// A peer's last bulk bytes and its last heartbeat count for this long.
 const MAX_INPUT_AGE: Duration = Duration::from_millis(30);
 
@@ -57,12 +59,17 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
         queue_delay: queue_delay.saturating_sub(context.get_scheduling_delay()),
         link_queue_delay: link_queue_delay.unwrap_or(queue_delay).saturating_sub(context.get_scheduling_delay()),
         round_duration,
+        has_long_round_trip: estimate.has_long_round_trip(),
         window: estimate.get_measurement_window(),
         own_rate,
         unconfirmed_bytes: moving_bytes.saturating_sub(held_bytes).saturating_sub(4 * estimate.get_chunk_length()),
         site_rate,
         sibling_rates: serving_siblings.map(|(index, _)| sum_rate(index)).collect(),
         sibling_capacity: siblings().flatten().map(|(_, source)| source.capacity).max().unwrap_or(0) as f64,
+        is_after_outage: peers
+            .iter()
+            .filter_map(Peer::get_live_since)
+            .all(|since| now - since < RESUMPTION_ROUND_COUNT * round_duration),
     };
     let settled_peers =
         live_peers().filter(|peer| peer.get_live_since().is_some_and(|since| now - since > SETTLING_DURATION));
@@ -74,6 +81,7 @@ pub(super) fn update_estimate(now: Time, context: &Context, estimate: &mut LinkE
             .unwrap_or_default(),
         queue_delay: feedback.queue_delay,
         delivery_rate: site_rate,
+        own_rate,
     };
     estimate.handle_feedback(now, &feedback, measurement, context.budget.compute_window(true));
     if estimate.is_transferring(now) && !estimate.is_slow() {

@@ -18,6 +18,7 @@ mod reporting;
 mod route_test;
 mod sender;
 mod sizing;
+mod source_windows;
 mod state;
 mod status;
 mod transport;
@@ -33,6 +34,7 @@ pub(crate) use self::peer::{PathCost, Peer};
 pub(crate) use self::reporting::LocalState;
 use self::reporting::Reporter;
 use self::sender::BulkSender;
+use self::source_windows::SourceWindows;
 pub use self::state::{LinkReason, LinkState};
 use self::state::{Observation, StateMachine};
 use self::transport::LinkTransport;
@@ -93,6 +95,7 @@ pub(crate) struct SiteLink {
     peer_overflow_time: Option<Time>,
     dials: DialSchedule,
     limit_meter: LimitMeter,
+    source_windows: SourceWindows,
     successor_probes: SuccessorProbes,
 }
 
@@ -112,6 +115,7 @@ impl SiteLink {
             peer_overflow_time: None,
             dials: DialSchedule::new(context),
             limit_meter: LimitMeter::default(),
+            source_windows: SourceWindows::default(),
             successor_probes: SuccessorProbes::default(),
         }
     }
@@ -498,7 +502,9 @@ impl SiteLink {
     pub fn send_messages(&mut self, now: Time, context: &mut Context, local: LocalState, has_reports: bool) {
         let (estimate, control, stream_counts) =
             (&self.estimate, &mut self.control, self.transport.get_stream_counts());
-        Reporter { now, context, local, estimate, control, stream_counts }.send_messages(&mut self.peers, has_reports);
+        let (site, source_windows) = (self.site, &mut self.source_windows);
+        Reporter { now, context, site, local, estimate, control, source_windows, stream_counts }
+            .send_messages(&mut self.peers, has_reports);
     }
 
     pub fn discount_pause(&mut self, now: Time, context: &mut Context, duration: Duration, is_long: bool) {

@@ -7,6 +7,7 @@ use super::estimate::{LinkEstimate, MIN_SLOW_HEARTBEAT_INTERVAL};
 use super::feedback::measure_link_queue;
 use super::peer::Peer;
 use super::sizing::compute_inbound_window;
+use super::source_windows::{MAX_EQUAL_SOURCE_COUNT, SourceWindows, count_serving_sources};
 use crate::Time;
 use crate::relay::context::Context;
 use crate::relay::run::slot::SlotList;
@@ -24,6 +25,12 @@ pub(crate) struct LocalState<'a> {
     pub delivery_state: DeliveryState,
     /// The bytes that this relay's ranks have not read.
     pub delivery_bytes: u64,
+}
+
+impl LocalState<'_> {
+    fn has_relay_subsets(&self, site: usize) -> bool {
+        self.slots.iter_slots().any(|slot| slot.job.has_relay_subsets(site))
+    }
 }
 
 /// Returns what this relay tells a site about its relays, the `peers`. Those that serve divide its `max_rate`.
@@ -48,9 +55,11 @@ fn describe_sources(now: Time, peers: &[Peer]) -> Vec<SourceReport> {
 pub(super) struct Reporter<'a> {
     pub now: Time,
     pub context: &'a mut Context,
+    pub site: usize,
     pub local: LocalState<'a>,
     pub estimate: &'a LinkEstimate,
     pub control: &'a mut ControlLane,
+    pub source_windows: &'a mut SourceWindows,
     pub stream_counts: StreamCounts,
 }
 
@@ -59,7 +68,7 @@ impl Reporter<'_> {
     pub fn send_messages(&mut self, peers: &mut [Peer], has_reports: bool) {
         let (now, estimate) = (self.now, self.estimate);
         let (link_period, link_interval) = (estimate.get_heartbeat_period(), estimate.get_heartbeat_interval(now));
-        let (mut sources, mut window) = (Vec::new(), 0);
+        let (mut sources, mut windows) = (Vec::new(), Vec::new());
         for index in 0..peers.len() {
             let peer = &mut peers[index];
             if !peer.get_connections().is_connected() {
@@ -72,12 +81,12 @@ impl Reporter<'_> {
                 peer.schedule.record_heartbeat(now, interval);
                 if sources.is_empty() {
                     sources = describe_sources(now, peers);
-                    window = compute_inbound_window(self.context, estimate, peers, self.local.delivery_bytes);
+                    windows = self.compute_windows(peers, &sources);
                 }
                 let link_queue_delay = measure_link_queue(now, peers, index);
                 self.send_heartbeat(
                     &mut peers[index],
-                    (&sources, window),
+                    (&sources, windows[index]),
                     link_queue_delay,
                     period.max(interval / 2),
                     needs_report,
@@ -88,6 +97,19 @@ impl Reporter<'_> {
             }
             self.context.timers.schedule_timer(Timer::Links, peers[index].schedule.get_due_time(interval));
         }
+    }
+
+    /// Returns the window of each of the `peers`, which `sources` describe.
+    fn compute_windows(&mut self, peers: &[Peer], sources: &[SourceReport]) -> Vec<u64> {
+        let window = compute_inbound_window(self.context, self.estimate, peers, self.local.delivery_bytes);
+        let round_duration = self.estimate.get_round_duration();
+        // Without subsets every rank sends through all relays of its site, which therefore need equal windows.
+        if peers.len() > MAX_EQUAL_SOURCE_COUNT && self.local.has_relay_subsets(self.site) {
+            self.source_windows.record_counts(self.now, sources, round_duration);
+        } else {
+            *self.source_windows = SourceWindows::default();
+        }
+        self.source_windows.divide_window(window, sources, round_duration)
     }
 
     /// With `is_complete`, the heartbeat has the counts of all streams, in case an earlier one was lost.
@@ -102,8 +124,8 @@ impl Reporter<'_> {
         let Self { now, estimate, local, .. } = *self;
         let stream_counts = peer.get_streams_mut().list_read_counts(self.context, is_complete);
         let session = peer.get_session();
-        let source_count = sources.iter().filter(|source| source.is_serving).count().max(1) as u64;
-        let has_subsets = local.slots.iter_slots().any(|slot| slot.job.has_relay_subsets(self.context.site));
+        let source_count = count_serving_sources(sources);
+        let has_subsets = local.has_relay_subsets(self.context.site);
         let heartbeat = PeerHeartbeat {
             timestamp: session.create_timestamp(&self.context.clock),
             echo_time: session.get_echo(),
@@ -119,7 +141,7 @@ impl Reporter<'_> {
             is_complete,
             held_bytes: peer.get_streams().get_held_bytes(),
             bulk_input_age_microseconds: session.get_bulk_input_time().map(|time| (now - time).as_micros() as u64),
-            window: window / source_count,
+            window,
             delivery_bytes: if has_subsets { local.delivery_bytes / source_count } else { 0 },
             requested_streams: self.stream_counts,
             heartbeat_period: period,

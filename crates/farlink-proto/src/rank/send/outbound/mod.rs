@@ -279,7 +279,7 @@ impl Outbound {
 
     /// Queues the data of the message `sequence`, and copies the data if that completes its send.
     fn start_message(&mut self, resources: &mut PairResources, sequence: u64) {
-        let is_backlogged = self.backlog > MAX_COPYING_BACKLOG;
+        let is_backlogged = self.backlog > MAX_COPYING_BACKLOG || resources.is_in_long_burst;
         self.update_message(resources, sequence, |message, resources| {
             if !message.is_inline {
                 message.unsent = message.unacknowledged.clone();

@@ -68,10 +68,10 @@ impl StableDelayFilter {
     }
 }
 
-/// Derives rates from a peer's byte counters, in the peer's clock.
+/// Derives rates from the byte counters of a receiving relay, in that relay's clock.
 #[derive(Default)]
-pub(super) struct DeliveryFilter {
-    /// The count of each relay of this site.
+pub(in crate::relay::link) struct DeliveryFilter {
+    /// The count of each relay of the sending site.
     samples: VecDeque<(Time, Vec<u64>)>,
 }
 

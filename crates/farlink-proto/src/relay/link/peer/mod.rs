@@ -19,6 +19,7 @@ use std::time::Duration;
 use self::connections::PeerConnections;
 use self::dialers::{DialPlan, RELAXED_INTERVAL};
 pub(super) use self::heartbeat::HeartbeatSchedule;
+pub(super) use self::measure::DeliveryFilter;
 pub(crate) use self::session::Session;
 pub(super) use self::stream_policy::StreamPolicy;
 use self::streams::{Confirmation, Streams};

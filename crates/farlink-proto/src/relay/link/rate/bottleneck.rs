@@ -28,6 +28,8 @@ const PLATEAU_FACTOR: f64 = 1.1;
 /// The first increase of the gain after a measurement, and the factor by which each further one is larger.
 const INITIAL_STEP: f64 = 0.002;
 const STEP_FACTOR: f64 = 1.15;
+/// That factor on a link with a long round trip, whose steps would otherwise need three times as long to find a capacity.
+const LONG_ROUND_STEP_FACTOR: f64 = STEP_FACTOR * STEP_FACTOR * STEP_FACTOR;
 /// The steps double once the capacity has grown by this factor since the measurement.
 const MIN_GROWTH_FACTOR: f64 = 1.03;
 /// A queue is drained over this many rounds. Below one, the delay of the feedback would cause oscillation.
@@ -59,6 +61,7 @@ pub(super) struct Sample {
     pub delivery_rate: f64,
     pub window: Duration,
     pub round_duration: Duration,
+    pub has_long_round_trip: bool,
     /// Whether frames have waited in this round or the one before.
     pub is_backlogged: bool,
     /// Whether the streams hold far more bytes than the path.
@@ -99,10 +102,10 @@ impl Estimate {
         self.capacity > MIN_GROWTH_FACTOR * self.measured_capacity
     }
 
-    fn raise_gain(&mut self) {
+    fn raise_gain(&mut self, step_factor: f64) {
         let return_gain = (MIN_GAIN * self.former_capacity / self.capacity).midpoint(MIN_GAIN);
         self.gain = (self.gain + self.step).min(MAX_GAIN).max(return_gain.min(MAX_CAUTIOUS_GAIN));
-        self.step = (self.step * if self.has_grown() { 2.0 } else { STEP_FACTOR }).min(MAX_GAIN);
+        self.step = (self.step * if self.has_grown() { 2.0 } else { step_factor }).min(MAX_GAIN);
     }
 }
 
@@ -122,6 +125,7 @@ struct Queue {
 pub(super) struct Bottleneck {
     estimate: Estimate,
     drain_factor: f64,
+    step_factor: f64,
     /// The part of the delay that is no queue.
     jitter: Duration,
     queue: Option<Queue>,
@@ -134,7 +138,14 @@ impl Bottleneck {
     pub fn new(rate: f64) -> Self {
         let capacity = (rate / MAX_LOW_RATE_GAIN).min(MIN_QUICK_CAPACITY.next_down()).max(rate / MAX_GAIN);
         let estimate = Estimate { capacity, gain: MAX_GAIN, step: MAX_GAIN, ..Estimate::default() };
-        Self { estimate, drain_factor: 1.0, jitter: Duration::ZERO, queue: None, history: [0.0; HISTORY_LENGTH] }
+        Self {
+            estimate,
+            drain_factor: 1.0,
+            step_factor: STEP_FACTOR,
+            jitter: Duration::ZERO,
+            queue: None,
+            history: [0.0; HISTORY_LENGTH],
+        }
     }
 
     pub fn get_capacity(&self) -> f64 {
@@ -196,6 +207,7 @@ impl Bottleneck {
 
     /// Returns whether `sample` shows the queue of loss-based flows.
     pub fn handle_sample(&mut self, now: Time, sample: Sample) -> bool {
+        self.step_factor = if sample.has_long_round_trip { LONG_ROUND_STEP_FACTOR } else { STEP_FACTOR };
         let delay = sample.delay.saturating_sub(self.jitter);
         self.drain_factor =
             (1.0 - delay.div_duration_f64(sample.round_duration) / DRAIN_ROUND_COUNT).max(MIN_DRAIN_FACTOR);
@@ -313,7 +325,7 @@ impl Bottleneck {
         }
         self.estimate.former_capacity = self.estimate.former_capacity.max(self.estimate.capacity);
         if is_limiting && self.queue.is_none() {
-            self.estimate.raise_gain();
+            self.estimate.raise_gain(self.step_factor);
         }
         if self.history[0] < PLATEAU_FACTOR * self.history[2] {
             self.estimate.gain = self.estimate.gain.min(MAX_CAUTIOUS_GAIN);

@@ -83,6 +83,8 @@ pub struct FastController {
     overflow_time: Time,
     /// Whether the streams are retransmitting what that overflow has dropped.
     is_repairing: bool,
+    /// Whether an outage has just ended. A delay then still lowers the rate, but nothing lowers the measured capacity.
+    is_resuming: bool,
     /// `Bottleneck::get_episode_count` of the link at the start of the warm-up.
     warm_up_count: u32,
     rate_limit: f64,
@@ -113,6 +115,7 @@ impl FastController {
             backed_up_round_count: 0,
             overflow_time: Time(0),
             is_repairing: false,
+            is_resuming: false,
             warm_up_count: 0,
             rate_limit: f64::INFINITY,
             site_rate: 0.0,
@@ -182,7 +185,7 @@ impl FastController {
     pub fn handle_overflow(&mut self, now: Time) {
         let is_competing =
             self.competition.get_rate().is_some() || self.competition.is_least_share(self.link.get_capacity());
-        if !self.has_recent_overflow(now) && !is_competing {
+        if !self.has_recent_overflow(now) && !is_competing && !self.is_resuming {
             (self.overflow_time, self.is_repairing, self.is_measured) = (now, true, true);
             self.link.handle_overflow(OVERFLOW_FACTOR);
         }
@@ -218,7 +221,8 @@ impl FastController {
             delivery_rate: feedback.site_rate,
             window: feedback.window,
             round_duration: feedback.round_duration,
-            is_backlogged: self.round.is_backlogged || self.was_backlogged,
+            has_long_round_trip: feedback.has_long_round_trip,
+            is_backlogged: (self.round.is_backlogged || self.was_backlogged) && !self.is_resuming,
             is_backed_up: feedback.unconfirmed_bytes as f64 > MAX_UNCONFIRMED_ROUND_COUNT * path_bytes,
             is_delivered: expected_rates.contains(&feedback.own_rate),
             is_least_share: self.competition.is_least_share(self.link.get_capacity()),
@@ -289,6 +293,7 @@ impl RateControl for FastController {
         (self.serving_count, self.rate_limit) = (feedback.count_serving_relays(), rate_limit);
         (self.site_rate, self.round_duration) = (feedback.site_rate, feedback.round_duration);
         self.is_repairing &= now - self.overflow_time < REPAIR_ROUND_COUNT * feedback.round_duration;
+        self.is_resuming = feedback.is_after_outage && self.is_measured;
         // A relay that has just started joins siblings that fill the link.
         if !self.is_measured && feedback.sibling_capacity > 2.0 * self.link.get_base_rate() {
             self.link.set_capacity(feedback.sibling_capacity);
@@ -303,6 +308,10 @@ impl RateControl for FastController {
         self.gateway.handle_sample(now, gateway_sample);
         self.is_measured |= !self.link.is_in_startup();
 
+        if self.is_resuming {
+            self.round = Round { start_time: now, ..Round::default() };
+            return;
+        }
         let round = &mut self.round;
         round.sample_count += 1.0;
         round.own_rate += feedback.own_rate;

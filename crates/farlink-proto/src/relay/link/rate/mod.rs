@@ -48,6 +48,7 @@ pub(super) struct Feedback {
     pub queue_delay: Duration,
     pub link_queue_delay: Duration,
     pub round_duration: Duration,
+    pub has_long_round_trip: bool,
     /// The period over which the delivery rates are averaged.
     pub window: Duration,
     /// The delivery rates of this relay, of all relays of this site, and of each other one that serves.
@@ -58,6 +59,8 @@ pub(super) struct Feedback {
     pub unconfirmed_bytes: u64,
     /// The highest capacity estimate of the other relays of this site, or 0.
     pub sibling_capacity: f64,
+    /// Whether all peers have just been silent. Retransmitted heartbeats then show the outage as a queue and a low rate.
+    pub is_after_outage: bool,
 }
 
 impl Feedback {

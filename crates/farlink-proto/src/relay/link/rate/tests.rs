@@ -166,3 +166,26 @@ fn relays_that_use_their_share_divide_what_a_sibling_leaves() {
     assert_eq!([compute_share(0.33, [0.33, 0.0]), compute_share(0.45, [0.45, 0.1])], [50.0, 45.0]);
     assert_eq!([compute_share(0.0, [0.5; 2]), compute_share(0.1, [0.45; 2])], [3.0, 13.0]);
 }
+
+#[test]
+fn heartbeats_that_an_outage_has_delayed_do_not_lower_the_capacity() {
+    let mut fixture = Fixture::create_settled();
+    fixture.feedback.is_after_outage = true;
+    fixture.run_rounds(2, 0.2 * CAPACITY, 90);
+    fixture.controller.handle_overflow(fixture.now);
+    assert!(fixture.get_rate() < 0.5 * CAPACITY, "the delay may be a queue");
+    fixture.feedback.is_after_outage = false;
+    fixture.run_rounds(1, 0.5 * CAPACITY, 0);
+    fixture.assert_rate_is_below_capacity(0.97);
+}
+
+#[test]
+fn probing_needs_fewer_rounds_on_a_long_round_trip() {
+    let [short_rate, long_rate] = [false, true].map(|has_long_round_trip| {
+        let mut fixture = Fixture::create_settled();
+        fixture.feedback.has_long_round_trip = has_long_round_trip;
+        fixture.run_rounds(8, CAPACITY, 0);
+        fixture.get_rate()
+    });
+    assert!(short_rate < 1.03 * CAPACITY && long_rate > 1.05 * CAPACITY, "{short_rate}, {long_rate}");
+}

@@ -61,6 +61,10 @@ const MAX_TRANSIT_ROUND_COUNT: f64 = 1.5;
 const MIN_BUSY_FRACTION: f64 = 0.7;
 /// Processors that are too slow cause the same, so TCP itself must also hold back bytes on this fraction of its streams.
 const MIN_BLOCKED_FRACTION: f64 = 0.3;
+/// No limit of each flow applies if one stream has lately delivered this multiple of the mean rate of all.
+const UNLIMITED_RATE_FACTOR: f64 = 2.0;
+/// The peak rate of one stream shrinks by this factor in each `SAMPLE_INTERVAL`, which halves it in about 6 s.
+const PEAK_RATE_DECAY: f64 = 0.99;
 /// Below this many bytes per second, the handshakes of further streams would displace payload.
 const MIN_GROWTH_RATE: f64 = 3e5;
 /// The limit of a chunk on TCP streams with small windows. A longer one takes three round trips from a new window.
@@ -97,6 +101,8 @@ pub(super) struct LinkTransport {
     comparison: Comparison,
     /// The newest sample of any TCP stream.
     tcp_sample: Option<TcpSample>,
+    /// The highest recent delivery rate of one TCP stream, in bytes per second.
+    peak_stream_rate: f64,
     update_time: Time,
     sample_time: Time,
     /// When the link last had a queue of `MIN_OVERFLOW_DELAY` or delayed heartbeats, and when it was last idle.
@@ -127,6 +133,7 @@ impl LinkTransport {
             loss_hold_count: 0,
             comparison: Comparison::default(),
             tcp_sample: None,
+            peak_stream_rate: 0.0,
             update_time: Time(0),
             sample_time: Time(0),
             congestion_time: Time(0),
@@ -149,6 +156,15 @@ impl LinkTransport {
 
     pub fn record_tcp_sample(&mut self, sample: Option<TcpSample>) {
         self.tcp_sample = sample.or(self.tcp_sample);
+        self.peak_stream_rate = self.peak_stream_rate.max(sample.map_or(0.0, |sample| sample.delivery_rate as f64));
+    }
+
+    /// Returns whether this relay's `stream_count` streams could deliver far more than `delivery_rate`. A shortage then comes
+    /// from stalled processors, which shrink BBR's estimates and the receive windows. Under loss, one stream's rate proves nothing.
+    fn has_spare_streams(&self, stream_count: usize, delivery_rate: f64) -> bool {
+        !self.uses_udp
+            && self.loss_hold_count == 0
+            && self.peak_stream_rate * stream_count as f64 > UNLIMITED_RATE_FACTOR * delivery_rate
     }
 
     fn get_congestion_control(&self) -> Option<CongestionControl> {
@@ -202,6 +218,8 @@ impl LinkTransport {
         let is_short = !is_congested
             && matches!(self.policy, StreamPolicy::Tcp | StreamPolicy::Udp)
             && is_fast
+            && !self
+                .has_spare_streams(open_count * iter_live_peers(peers).count(), estimate.get_measurement().own_rate)
             && has_shortage(context, estimate, peers, self.uses_udp);
         let count = if self.uses_udp { &mut self.udp_count } else { &mut self.tcp_count };
         count.record_shortage(
@@ -275,6 +293,7 @@ impl LinkTransport {
     /// Ends a sampling period, and requests the samples of the next one.
     fn sample_streams(&mut self, now: Time, context: &mut Context, estimate: &mut LinkEstimate, peers: &mut [Peer]) {
         self.sample_time = now;
+        self.peak_stream_rate *= PEAK_RATE_DECAY;
         let peer_counts = Vec::from_iter(peers.iter_mut().map(|peer| peer.get_streams_mut().request_samples(context)));
         let counts = peers.iter().zip(peer_counts.iter().copied()).map(|(peer, counts)| {
             // The packets toward a silent peer are lost in an outage.
@@ -286,7 +305,9 @@ impl LinkTransport {
         let is_full = now - self.full_time < QUEUE_HOLD_DURATION;
         let report_delay = 2 * (estimate.get_round_duration() + SAMPLE_INTERVAL);
         let is_overflow = self.loss.detect_overflow(now, &peer_counts, report_delay, is_full) && has_short_queue;
-        if is_overflow {
+        // An outage loses all packets at any rate.
+        let is_heard = peers.iter().any(|peer| peer.get_session().has_recent_echo(now, estimate.get_round_duration()));
+        if is_overflow && is_heard {
             estimate.get_controller_mut().handle_overflow(now);
         }
         // Without a queue, a high loss may be random.

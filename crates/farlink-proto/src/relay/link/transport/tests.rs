@@ -22,6 +22,7 @@ fn bytes_that_tcp_does_not_hold_back_are_no_shortage() {
                 has_window_scaling: true,
                 has_unsent_bytes,
                 buffer_wait,
+                delivery_rate: 0,
                 congestion_control: CongestionControl::LossBased,
             });
             streams.record_sample(connection, TransportSample { sent_packet_count: 0, lost_packet_count: 0, tcp });
@@ -40,4 +41,27 @@ fn slow_start_doubles_no_streams() {
         }
         assert_eq!(count.has_doubled(), expected);
     }
+}
+
+#[test]
+fn one_fast_stream_shows_spare_streams_until_it_is_old_or_packets_are_lost() {
+    let mut context = Context::create_example();
+    let (mut estimate, mut transport) = (LinkEstimate::new(&context, 1), LinkTransport::new(&context, 1));
+    assert!(!transport.has_spare_streams(100, 1e9));
+    for delivery_rate in [40_000_000, 10_000_000] {
+        transport.record_tcp_sample(Some(TcpSample {
+            congestion_window: 2_000_000,
+            has_window_scaling: true,
+            has_unsent_bytes: true,
+            buffer_wait: Duration::ZERO,
+            delivery_rate,
+            congestion_control: CongestionControl::Bbr,
+        }));
+    }
+    assert_eq!([25, 100].map(|stream_count| transport.has_spare_streams(stream_count, 1e9)), [false, true]);
+    transport.loss_hold_count = 1;
+    assert!(!transport.has_spare_streams(100, 1e9));
+    transport.loss_hold_count = 0;
+    (0..70).for_each(|_| transport.sample_streams(Time(0), &mut context, &mut estimate, &mut []));
+    assert!(!transport.has_spare_streams(100, 1e9));
 }

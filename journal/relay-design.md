@@ -13,7 +13,7 @@ PACX-MPI, MetaMPICH, GridMPI and MPWide also use gateways. The end-to-end checks
 
 ## Choices within the design
 
-[architecture.md](architecture.md) describes each choice and its purpose. This is what it costs.
+[architecture.md](../docs/architecture.md) describes each choice and its purpose. This is what it costs.
 
 | Choice | Cost |
 | --- | --- |
@@ -28,7 +28,7 @@ PACX-MPI, MetaMPICH, GridMPI and MPWide also use gateways. The end-to-end checks
 | The destination relay converts byte order, so equal sites never do | The CRC must cover a canonical form |
 | Ranks compress, because they have the processors | Memory for earlier messages at both ends |
 | QUIC where TCP is limited | More relay CPU, a second firewall rule, and the rate controller must react to loss |
-| TLS on each hop, with [the key of each long payload](../journal/end-to-end-encryption.md) | Gateways are trusted |
+| TLS on each hop, with [the key of each long payload](end-to-end-encryption.md) | Gateways are trusted |
 | Link failures follow from probes alone | A slow link must leave most of its capacity free for them |
 | Padded probes are rare enough for 64 kbps | A payload stall is reported after twice the timeout |
 | A long `failure_timeout`, so that an outage costs only time | A silent death is reported late |

@@ -1,0 +1,129 @@
+//! Listings that omit complete checkpoints, and the cases that look alike.
+
+use std::time::Duration;
+
+use farlink_campaign::OutcomeKind::*;
+use farlink_proto::SignalRequest;
+
+use crate::SITE_COUNT;
+use crate::world::World;
+
+impl World {
+    /// Every launch must stop with `evidence` and change no disk, also a new one. With correct listings, the campaign must
+    /// then finish from `checkpoint`.
+    #[track_caller]
+    fn expect_stop_for_wrong_listing(&mut self, evidence: &str, checkpoint: u64) {
+        self.expect_outcome(NoCheckpoint, evidence);
+        self.submit_all_sites();
+        self.expect_outcome(NoCheckpoint, evidence);
+        self.sites.iter_mut().for_each(|site| site.max_listed_checkpoint = u64::MAX);
+        self.submit_all_sites();
+        self.expect_outcome(Finished, "attempt 2");
+        assert_eq!(self.list_start_checkpoints(), [0, checkpoint]);
+    }
+
+    /// The listings of `sites` have only the initial state from now on, and every site discards.
+    fn hide_checkpoints(&mut self, sites: std::ops::Range<usize>) {
+        self.sites.iter_mut().for_each(|site| site.settings.can_discard = true);
+        self.sites[sites].iter_mut().for_each(|site| site.max_listed_checkpoint = 0);
+    }
+}
+
+#[test]
+fn listing_that_loses_its_only_checkpoint_stops_every_site() {
+    for sites in [1..2, 0..SITE_COUNT] {
+        let mut world = World::start_campaign(9, |_| {});
+        world.network.cut_ends[0] = world.now + Duration::from_secs(4);
+        world.run_until(|world| world.now >= world.network.cut_ends[0] - Duration::from_secs(1));
+        world.hide_checkpoints(sites);
+        world.kill_ranks(1);
+        world.expect_stop_for_wrong_listing("has listed a checkpoint during the last attempt", 5);
+    }
+}
+
+#[test]
+fn listing_that_never_had_a_checkpoint_stops_every_site_beside_two() {
+    let mut world = World::start_campaign(14, |world| world.hide_checkpoints(1..2));
+    world.kill_ranks(1);
+    world.expect_stop_for_wrong_listing("lack all 2 checkpoints of another site", 10);
+}
+
+#[test]
+fn listing_without_the_checkpoint_of_a_signal_stops_every_site() {
+    for sites in [1..2, 0..SITE_COUNT] {
+        let mut world = World::start_campaign(1, |world| world.hide_checkpoints(sites));
+        world.runs[0].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
+        world.expect_outcome(Signaled, "signal 12");
+        world.submit_all_sites();
+        world.expect_stop_for_wrong_listing("after the signal for a checkpoint", 2);
+    }
+}
+
+#[test]
+fn listing_without_the_checkpoint_of_a_finished_attempt_stops_every_site() {
+    let mut world = World::start_campaign(1, |world| world.hide_checkpoints(1..2));
+    world.runs[0].step = crate::model::LAST_STEP - 1;
+    world.expect_outcome(Finished, "attempt 1");
+    world.submit_all_sites();
+    world.expect_stop_for_wrong_listing("has completed an attempt that wrote a checkpoint", crate::model::LAST_STEP);
+}
+
+#[test]
+fn outdated_listing_stops_every_site_beside_three_later_checkpoints() {
+    let mut world = World::start_campaign(24, |world| world.sites[1].max_listed_checkpoint = 5);
+    world.kill_ranks(1);
+    world.expect_outcome(NoCheckpoint, "is 5, although a site has written 3 checkpoints after it");
+}
+
+#[test]
+fn kill_during_the_first_checkpoint_restarts_from_the_initial_state() {
+    let mut world = World::start_campaign(1, |_| {});
+    world.kill_during_checkpoint(0, 0, 5);
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 0]);
+}
+
+#[test]
+fn kill_during_the_first_checkpoint_and_that_of_a_signal_leads_to_the_initial_state() {
+    let mut world = World::start_campaign(5, |_| {});
+    world.processes[0].command.as_mut().unwrap().pending_checkpoint = None;
+    world.processes[1].command.as_mut().unwrap().pending_checkpoint = Some((5, world.now));
+    world.runs[0].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
+    world.kill_during_checkpoint(0, 0, 6);
+    world.expect_outcome(Signaled, "signal 12");
+    assert_eq!((world.sites[0].disk.len(), world.sites[1].disk.len()), (1, 3));
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 2");
+}
+
+#[test]
+fn program_without_checkpoints_starts_again_after_a_signal() {
+    let mut world = World::start_campaign(1, |world| {
+        world.hide_checkpoints(0..SITE_COUNT);
+        world.sites.iter_mut().for_each(|site| site.settings.has_checkpoints = false);
+    });
+    world.runs[0].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
+    world.expect_outcome(Signaled, "signal 12");
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 2");
+}
+
+/// Every site should stop. The launchers observe the same as after a kill during the first checkpoint.
+#[test]
+fn known_issue_listing_that_never_had_the_only_checkpoint_restarts_from_the_initial_state() {
+    let mut world = World::start_campaign(9, |world| world.hide_checkpoints(1..2));
+    assert!(world.sites.iter().all(|site| site.disk.contains_key(&5)));
+    world.kill_ranks(1);
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 0]);
+}
+
+/// The sites should restart from the initial state, because every listing is correct.
+#[test]
+fn known_issue_late_second_checkpoint_beside_a_site_without_one_stops_the_campaign() {
+    let mut world = World::start_campaign(5, |_| {});
+    world.processes[0].command.as_mut().unwrap().pending_checkpoint = None;
+    world.run_until(|world| world.sites[1].disk.contains_key(&5));
+    world.pause_rank(1, world.now, true);
+    world.expect_outcome(NoCheckpoint, "lack all 2 checkpoints of another site");
+}

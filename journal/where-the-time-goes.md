@@ -1,0 +1,103 @@
+# Where the time goes
+
+## On one machine, before choosing what to speed up
+
+`farlink bench --case kilometer --exchanges 3` has the main job's full data: 30 GB out and 13 GB back in 256,000 messages, at 100 Gbps and 45 ms.
+One machine holds only 24 + 24 MPI ranks with that data, and 4 + 4 relays. This one is a 32-core EPYC (Zen 4) virtual machine, at commit `be13269d`.
+
+**The limit is 2.45 s**: 30 GB with packet headers at 100 Gbps, plus 22.5 ms. The processors alone would need 1.2 s: 43 GB at the roofline's 0.72 s/GB for
+two ranks and two relays, plus 0.19 for the delay line, on 32 cores.
+
+The table has the slowest later exchange of three runs. The first run had no timestamps of phases yet. A rank stands for a machine.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Time (s), and ÷ the limit | 5.30, 2.2 | 15.65, 6.4 | 9.92, 4.1 |
+| Posted: 50%, 90%, all ranks (s) | | 0.67, 0.85, 0.88 | 0.59, 0.78, 1.19 |
+| Completed: 50%, 90%, all (s) | | 13.62, 15.60, 15.65 | 7.95, 9.80, 9.92 |
+| Control message: median, p99 (ms) | 37, 727 | 179, 1,973 | 171, 1,602 |
+| Processors until the 90%: user, kernel, disk, idle, withheld by the hypervisor (%) | | 12, 28, 0, 10, 50 | 17, 35, 0, 10, 38 |
+| Processor time of all stages (s/GB) | 3.10 | 4.50 | 3.71 |
+| The last rank's payload ÷ the mean | | 1.4 | 1.5 |
+
+The machine was busy, and the long tail is about 1%. So the work is to spend less on each byte, two thirds of it in the kernel, and not to coordinate differently.
+The control p99 is as long as the phase of posting, so that phase must become shorter.
+
+## On one machine, after the changes
+
+The same case and limit, on a 32-core EPYC (Zen 3) that ran nothing else. It is not the machine above, so *before* is one run of `kilometer-faults` on this kind, at commit `6c76e3f8`,
+which already had some of the changes. The others are [three runs](final-measurements.md) at `76d0ae7f`. Each column is the slowest later exchange; the control latency and the processor time cover more exchanges.
+
+| | Before | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| Time (s), and ÷ the limit | 7.23, 3.0 | 7.79, 3.2 | 6.19, 2.5 | 5.68, 2.3 |
+| Posted: 50%, 90%, all ranks (s) | 0.17, 0.32, 0.58 | 0.03, 0.11, 0.19 | 0.03, 0.05, 0.10 | 0.03, 0.05, 0.21 |
+| Completed: 50%, 90%, all (s) | 5.84, 6.95, 7.23 | 6.65, 7.75, 7.79 | 5.24, 6.05, 6.19 | 4.75, 5.54, 5.68 |
+| Control message: median, p99 (ms) | 53, 601 | 50, 151 | 40, 109 | 40, 112 |
+| Processors until the 90%: user, kernel, disk, idle, withheld (%) | 41, 52, 0, 7, 0 | 26, 43, 0, 13, 17 | 35, 50, 0, 10, 5 | 38, 55, 0, 7, 0 |
+| Processor time of all stages (s/GB) | 4.28 | 3.92 | 3.70 | 3.57 |
+| The last rank's payload ÷ the mean | 2.0 | 2.0 | 2.0 | 2.0 |
+
+The long tail is at most 2.5%, and the last rank has twice the mean work. No run came within twice the limit.
+
+**The machine's processors stand in the way.** In run 3 they were 93% busy, three fifths of that in the kernel. Each GB took 1.09 s at the sender, 1.00 at the receiver, 1.07 at its two relays
+and 0.41 in the delay line, so 43 GB keep 32 cores busy for 4.8 s. Twice the limit, at the same share of busy time, needs 3.1 s/GB. [The cost of each byte](cost-of-each-byte.md) has the profile and the attempts.
+
+## At full size, on 244 machines
+
+**1,920 + 15,360 MPI processes** ran `exchange.c`: 30 GB out and 13 GB back in 264,204 messages, and 4,000 control messages, at 45 ms. Every byte was verified.
+The ranks and the data have the target's size, and the machines do not: 60 + 120 compute machines and 32 + 32 gateways, each with 4 cores, and **49 Gbps instead of 100**.
+[The method](target-size.md#the-method-with-mpi) has the details. The code is commit `312301ad` with the first form of "Give busy source relays half of the idle ones' windows".
+
+**The limit is 4.9 s**: 30 GB at the rate of bare TCP along the same three hops, plus 22.5 ms. That rate was 49.4 and 49.0 Gbps just before the two runs, with the return traffic beside it.
+It omits TCP's first two seconds, and has no tail. At 100 Gbps the limit would be 2.45 s.
+
+Times are in seconds. A triple says when 50%, 90% and all of the 180 compute machines had finished, each with its last rank.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Join, from the launch to the return of `MPI_Init` | 48.7, 49.0, 49.6 | 18.1, 18.3, 18.8 |
+| … of which the launch and MPICH's exchange of addresses | 7.9 | 7.1 |
+| `MPI_Comm_dup` of the world, from the last join | 4.9, 5.1, 5.8 | 5.1, 5.3, 5.7 |
+| Finalize, from the first call | 7.1, 8.9, and one rank ended by the harness at 9.8 | 9.5, 9.6, 11.5 |
+
+| Run, exchange | Time, and ÷ the limit | Posted | Completed | Control: median, p99 (ms) | The last ones |
+| --- | --- | --- | --- | --- | --- |
+| 1, 1 | 14.66, 3.0 | 0.02, 0.04, 0.26 | 6.20, 9.55, 14.66 | 57, 355 | A machine with 43% withheld, and a gateway with 42% |
+| 1, 2 | 10.21, 2.1 | 0.01, 0.01, 0.09 | 5.84, 7.52, 10.21 | 55, 293 | Ranks with 210 MB; the tail's two busiest gateways had 24% and 39% withheld |
+| 1, 3 | 8.37, 1.7 | 0.01, 0.01, 0.08 | 5.59, 7.05, 8.37 | 54, 220 | A rank with 201 MB, on a machine with 59% withheld |
+| 2, 1 | 13.64, 2.8 | 0.02, 0.04, 5.07 | 5.63, 7.59, 13.64 | 52, 444 | A rank with 236 MB, on a machine with 42% withheld, which also posted last |
+| 2, 2 | 8.22, 1.7 | 0.01, 0.02, 0.14 | 5.13, 6.78, 8.22 | 50, 261 | A rank with 305 MB, on a machine with 33% withheld |
+| 2, 3 | 13.48, 2.8 | 0.01, 0.02, 0.08 | 5.60, 10.16, 13.48 | 52, 300 | The machine of exchange 1, with 62% withheld, and another with 68% |
+
+The mean rank with bulk data sends and receives 17 MB. *Withheld* is the time that the hypervisor took from a machine's processors.
+
+| Processors until the 90% (%), range of the six exchanges | Computing | Kernel, with sending | Disk | Waiting | Withheld |
+| --- | --- | --- | --- | --- | --- |
+| Compute machines | 5–10 | 14–19 | 0 | 63–69 | 7–12 |
+| Gateways | 7–9 | 29–38 | 0 | 42–56 | 7–15 |
+| Gateways under bare TCP | 4 | 40–41 | 0 | 40–42 | 13–16 |
+
+These are the sums of `/proc/stat`, sampled five times a second. In a `perf` profile of six gateways in exchange 2 of run 2, the relay's threads had 9 to 10% of the processors, and the
+network's tunnel with its virtual device over 20%.
+
+**The compute machines waited for the gateways, and those for their tunnels.** In the first five seconds of run 1's exchanges, the median gateway forwarded 1.9 to 2.0 Gbps, and under bare TCP the mean one 2.2.
+So half of the machines finish within 1.0 to 1.3 × the limit. **The long tail is 16 to 44% of the exchange**, and for most of it the network carries a few Gbps or less.
+The last ones mostly had more work and a slower machine at once: 12 to 18 times the mean payload in five exchanges, and a third or more withheld in five.
+
+### Beyond the main job
+
+| Traffic, on the same machines | Time (s) | Completed: 50%, 90% (s) | What bent |
+| --- | --- | --- | --- |
+| Zipf over 15,360 pairs; the busiest has 2.9 GB | 14.57 | 4.85, 6.96 | That pair averaged 1.8 Gbps, through its 2 of the 32 relays, and ended at 13.3 s. The last had 0.7 GB and 52% withheld |
+| 718,088 messages of up to 15 KiB, 4 GB and 1.7 GB; the limit is 0.68 s | 1.98, 1.39 | 1.06, 1.59; 1.00, 1.10 | The rate reaches 45 Gbps only after 0.5 s |
+| The main job on a link of 16 Gbps, 16 + 16 gateways; the floor is 15.02 s | 15.55, 18.31 | 15.44, 15.46; 16.27, 16.31 | In the second, one pair ended 2 s after all others, with little time withheld. The cause was not isolated |
+
+### What stands in the way
+
+- **The machines' network.** A gateway's tunnel forwards 2.2 to 3.3 Gbps with 4 cores, and 2.5 with 8, of which 76% were idle. A job has at most 64 relays, so these machines cannot reach 100 Gbps.
+- **The tail.** The busiest pairs are left for the end, where a slow machine delays them alone. Grants in proportion to the backlog would end them earlier; that was not tried.
+  Before the change of the windows, with 1,920 + 7,680 ranks and a limit of 5.6 s, one pair of 192 MB on machines with little time withheld was last in three exchanges of 10.6 to 11.6 s, at 0.5 Gbps in an idle network.
+  The runs above differ from that one in their size too, so they do not measure the change.
+- **A starved machine** costs more than its lost time: see [the faults](target-size.md#faults-with-mpi).
+- **Join and finalize**, at 32 ranks a core: see [the runs](target-size.md#runs-with-mpi).
