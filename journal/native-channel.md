@@ -20,7 +20,6 @@ Before the channel, 8 bytes took 9 µs against 0.53, 1 MiB took 52 times the nat
 | Choice | Rejected without building | Reason |
 | --- | --- | --- |
 | Messages and their credit are numbered records, which take packets or TCP. Probes and notices stay on TCP, without numbers | One byte stream over both | Each probe would pull all earlier payload onto TCP, and native answers would hide a cut. The record layer is also sans-IO, so the simulation runs it |
-| Eight wildcard receives for all peers | Named receives for each busy peer | Memory and polling are independent of the peers, and a pair needs no setup. The numbers restore the order |
 | The receiver starts its native receive, and then requests the payload | The sender starts its native send with the envelope | That saves a round trip, but if the receiver is blocked natively the send must complete by TCP while the library still owns the program's buffer |
 | A sender that cannot call the library sends fragments, and later an empty message for the native receive | Offers only from a rank that is blocked on that request | Every Wait and Test function would have to promise not to return. An empty message writes nothing, so the buffer may return to the program before it |
 | The sender reports unacknowledged records and its need. The receiver decides, from its tracked calls | Repeat on TCP after 2 ms | Every halo to a rank that computes would be sent twice |
@@ -29,9 +28,11 @@ Before the channel, 8 bytes took 9 µs against 0.53, 1 MiB took 52 times the nat
 Collectives use only packets. Their buffers return to the program when any member fails, while the transfer between two healthy ranks
 would continue, and their background thread cannot complete a native request.
 
-When a peer fails, a direct transfer stays pending in the library. The program gets its error after 100 ms of polling, in which the library
-writes what it still holds. Finalize completes every native operation: a synchronous empty message to each peer, a non-blocking barrier,
-and then one message of the rank to itself for each wildcard receive.
+Three first choices were wrong, and have been replaced. The measurements below precede that.
+
+- Eight wildcard receives served all peers, so that memory and polling did not depend on their number. [Some libraries miss messages for them](bug-native-channel-wildcard-receives.md).
+- A pair needed no setup. [A first send can block](bug-first-native-send-blocks.md).
+- After a peer's failure, the program got its buffer back after 100 ms of polling. [The library could write it later](bug-direct-transfer-after-failure.md).
 
 ## Measurements
 

@@ -58,7 +58,8 @@ pub use self::direct::DirectMiss;
 use self::directory::Directory;
 use self::inbox::{MessageKey, Receive};
 pub use self::native::{
-    Activity, DIRECT_TAG_COUNT, DirectTransfer, MAX_PACKET_SIZE, NativeEvent, NativeOperation, Packet, PathByteCounts,
+    Activity, DIRECT_TAG_COUNT, DirectTransfer, MAX_NATIVE_PEER_COUNT, MAX_PACKET_SIZE, MIN_DIRECT_LENGTH, NativeEvent,
+    NativeOperation, Packet, PairingStep, PathByteCounts,
 };
 use self::progress::{ProgressThread, WAKER_TOKEN};
 use self::protocol::Protocol;
@@ -90,6 +91,7 @@ struct PathCore {
     has_requests: AtomicBool,
     /// Whether the front end of the native channel may have work. It changes under the lock.
     has_native_work: AtomicBool,
+    has_pairing_work: AtomicBool,
     /// The number of times that it has looked for a packet.
     native_poll_count: AtomicU64,
     waker: Waker,
@@ -131,6 +133,7 @@ impl PathCore {
     #[inline]
     fn publish_native_work(&self, state: &State) {
         self.has_native_work.store(state.protocol.has_native_work(), Ordering::Relaxed);
+        self.has_pairing_work.store(state.protocol.has_pairing_work(), Ordering::Relaxed);
     }
 
     #[cold]
@@ -174,6 +177,7 @@ impl LocalEndpoint {
             contender_count: AtomicUsize::new(0),
             has_requests: AtomicBool::new(false),
             has_native_work: AtomicBool::new(false),
+            has_pairing_work: AtomicBool::new(false),
             native_poll_count: AtomicU64::new(0),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             notifier,

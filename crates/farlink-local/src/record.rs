@@ -186,6 +186,18 @@ pub(crate) enum ChannelControl {
         end_index: u64,
     },
     Resume,
+    Pairing(PairingControl),
+}
+
+/// A step toward the first packets of a pair.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum PairingControl {
+    /// The sender stays in the library until it has an `Acceptance` and a packet, or a `Refusal`.
+    Invitation,
+    /// Asks for a `Refusal`, unless the invitation has been accepted.
+    Withdrawal,
+    Acceptance,
+    Refusal,
 }
 
 /// How a rank depends on the delivery of its records.

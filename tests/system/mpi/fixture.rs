@@ -120,6 +120,7 @@ pub fn run_tool(command: &mut Command) -> String {
 pub struct Fixture {
     pub directory: TempDir,
     pub link_rate: &'static str,
+    pub rank_counts: [usize; 2],
     pub timeout: &'static str,
     /// Further keys of each site in the scenario.
     pub site_keys: &'static str,
@@ -156,6 +157,7 @@ impl Fixture {
         Self {
             directory,
             link_rate: "1 Gbps",
+            rank_counts: [2, 2],
             timeout: "3m",
             site_keys: "",
             launcher_options: "",
@@ -169,17 +171,26 @@ impl Fixture {
     #[track_caller]
     pub fn expect_success(&self, scenario_head: &str, arguments: &[&str]) -> Outcome {
         let outcome = self.run_program(scenario_head, arguments);
-        assert!(outcome.report.check.has_passed() && outcome.count_lines(" passed") == 4, "{}", outcome.output);
+        let rank_count: usize = self.rank_counts.iter().sum();
+        assert!(
+            outcome.report.check.has_passed() && outcome.count_lines(" passed") == rank_count,
+            "{}",
+            outcome.output
+        );
         outcome
     }
 
     /// `scenario_head` has the scenario's top-level keys and faults.
     pub fn run_program(&self, scenario_head: &str, arguments: &[&str]) -> Outcome {
         let mut scenario = format!("{scenario_head}\n[link]\nrate = '{}'\nround_trip = '4ms'\n", self.link_rate);
-        for (site, implementation) in SITES.iter().zip(self.implementations) {
-            scenario += &format!("[[site]]\nname = '{site}'\nranks = 2\n{}\n", self.site_keys);
-            let launcher =
-                format!("{} {} -np 2 {}", implementation.get_launcher(), self.launcher_options, self.wrapper);
+        for ((site, implementation), rank_count) in SITES.iter().zip(self.implementations).zip(self.rank_counts) {
+            scenario += &format!("[[site]]\nname = '{site}'\nranks = {rank_count}\n{}\n", self.site_keys);
+            let launcher = format!(
+                "{} {} -np {rank_count} {}",
+                implementation.get_launcher(),
+                self.launcher_options,
+                self.wrapper
+            );
             let script = format!(
                 "{launcher} \"$@\"\nstatus=$?\ntouch {site}.exited\necho \"{site} exited with $status\"\nexit $status\n"
             );

@@ -1,12 +1,24 @@
-//! Messages between the hosts of a site. The native library's shared memory stands for the interconnect.
+//! Messages between the hosts of a site. The native library's shared memory, or its network transport on one machine, stands
+//! for the interconnect.
 
 use crate::RETURNED_REFUSALS;
+use crate::failures::ABORT_SIGNAL_PROLOGUE;
 use crate::fixture::{Fixture, Mpi, Outcome};
 use crate::site_messages::{OFI_OPTIONS, UCX_OPTIONS};
 
 /// Makes each rank a host, without a namespace.
 const CHANNEL_PROLOGUE: &str = "export FARLINK_NATIVE_CHANNEL=all FARLINK_LOCAL_STATISTICS=1";
 const OWN_HOST_WRAPPER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/site_paths/own_host.sh");
+const TCP_OPTIONS: &str = "--mca pml ob1 --mca btl self,tcp --mca btl_tcp_if_include lo";
+const UCX_TCP_OPTIONS: &str =
+    "--mca pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any -x UCX_TLS=self,tcp -x UCX_NET_DEVICES=lo";
+/// `MPIR_CVAR_NOLOCAL` makes MPICH use its network module within a host.
+const HYDRA_UCX_TCP_OPTIONS: &str = "-genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS self,tcp -genv UCX_NET_DEVICES lo";
+/// Also natively, UCX's TCP makes the finalize of MPICH 4.0 hang, and the initialization of MVAPICH fail.
+const HYDRA_UCX_OPTIONS: &str = "-genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS self,posix";
+const HYDRA_OFI_OPTIONS: &str =
+    "-genv MPIR_CVAR_NOLOCAL 1 -genv MPIR_CVAR_CH4_NETMOD ofi -genv FI_PROVIDER tcp -genv FI_TCP_IFACE lo";
+const INTEL_OFI_OPTIONS: &str = "-genv I_MPI_FABRICS ofi -genv FI_PROVIDER tcp -genv FI_TCP_IFACE lo";
 /// The payload that each rank sends in the first exchanges of `native_channel.c`.
 const HALO_BYTE_COUNT: u64 = 6 * (5 << 20);
 
@@ -33,19 +45,71 @@ fn expect_channel_use(outcome: &Outcome) {
     assert_eq!(outcome.count_lines("UCX  WARN"), 0, "{}", outcome.output);
 }
 
-fn check_progress(mpi: Mpi, launcher_options: &'static str) {
-    let mut fixture = Fixture::new([mpi; 2], "native_channel.c", &[]);
+fn create_channel_fixture(mpi: Mpi, launcher_options: &'static str, source: &str) -> Fixture {
+    let mut fixture = Fixture::new([mpi; 2], source, &[]);
     (fixture.prologue, fixture.launcher_options) = (CHANNEL_PROLOGUE, launcher_options);
-    let outcome = fixture.expect_success("", &["progress"]);
+    fixture
+}
+
+fn check_progress(mpi: Mpi, launcher_options: &'static str) {
+    let outcome = create_channel_fixture(mpi, launcher_options, "native_channel.c").expect_success("", &["progress"]);
     expect_channel_use(&outcome);
-    assert!(outcome.count_lines("from buffer to buffer") > 0, "{}", outcome.output);
+    assert_eq!(outcome.count_lines("from buffer to buffer"), 4, "{}", outcome.output);
 }
 
 test_libraries!(messages_complete_whatever_the_peer_does, |mpi| check_progress(mpi, ""));
 
+/// Defines a module of tests, each of which calls a function with a library and the launcher options of a network transport.
+macro_rules! test_network_transports {
+    ($name:ident, $function:expr) => {
+        mod $name {
+            use super::*;
+
+            const RUN_TEST: fn(Mpi, &'static str) = $function;
+            test_network_transports!(@ under_open_mpi_with_tcp, OpenMpi, TCP_OPTIONS);
+            test_network_transports!(@ under_open_mpi_with_ofi, OpenMpi, OFI_OPTIONS);
+            test_network_transports!(@ under_open_mpi_with_ucx, OpenMpi, UCX_TCP_OPTIONS);
+            test_network_transports!(@ under_mpich_with_ucx, Mpich, HYDRA_UCX_OPTIONS);
+            test_network_transports!(@ extra under_extra_open_mpi_5_with_tcp, OpenMpi5, TCP_OPTIONS);
+            test_network_transports!(@ extra under_extra_mpich_5_with_ucx, Mpich5, HYDRA_UCX_TCP_OPTIONS);
+            test_network_transports!(@ extra under_extra_mpich_5_with_ofi, Mpich5, HYDRA_OFI_OPTIONS);
+            test_network_transports!(@ extra under_extra_mvapich_with_ucx, Mvapich, HYDRA_UCX_OPTIONS);
+            test_network_transports!(@ extra under_extra_intel_with_ofi, Intel, INTEL_OFI_OPTIONS);
+        }
+    };
+    (@ extra $test:ident, $variant:ident, $options:expr) => {
+        test_network_transports!(@ $test, $variant, $options, #[ignore = "needs tests/mpi_libraries/install"]);
+    };
+    (@ $test:ident, $variant:ident, $options:expr $(, #[$attribute:meta])?) => {
+        #[test]
+        $(#[$attribute])?
+        fn $test() {
+            RUN_TEST(Mpi::$variant, $options);
+        }
+    };
+}
+
+test_network_transports!(messages_complete_on_a_network, check_progress);
+
+test_network_transports!(first_message_of_a_pair_needs_no_call_of_its_sender, |mpi, launcher_options| {
+    let mut fixture = create_channel_fixture(mpi, launcher_options, "first_messages.c");
+    fixture.rank_counts = [6, 2];
+    fixture.expect_success("", &[]);
+});
+
+test_network_transports!(random_traffic_arrives_in_order, |mpi, launcher_options| {
+    let fixture = create_channel_fixture(mpi, launcher_options, "random_traffic.c");
+    let outcome = fixture.expect_success("", &["1", "100"]);
+    assert!(list_byte_counts(&outcome).iter().all(|[_, native, _]| *native > 0), "{}", outcome.output);
+});
+
 #[test]
-fn messages_complete_under_open_mpi_with_ofi() {
-    check_progress(Mpi::OpenMpi, OFI_OPTIONS);
+fn random_traffic_arrives_in_order_within_small_budgets() {
+    for (seed, prologue) in [("2", ""), ("3", CHANNEL_PROLOGUE)] {
+        let mut fixture = Fixture::new([Mpi::OpenMpi, Mpi::Mpich], "random_traffic.c", &[]);
+        fixture.prologue = prologue;
+        fixture.expect_success("send_buffer = '1 MiB'\nreceive_buffer = '1 MiB'", &[seed, "100"]);
+    }
 }
 
 #[test]
@@ -101,9 +165,42 @@ fn invalid_setting_is_refused() {
 }
 
 #[test]
-fn receive_from_a_dead_sender_fails_although_its_native_receive_is_pending() {
+fn receive_from_a_dead_sender_fails() {
     let mut fixture = Fixture::new([Mpi::OpenMpi; 2], "native_channel.c", &[]);
     (fixture.prologue, fixture.launcher_options) = (CHANNEL_PROLOGUE, "--enable-recovery");
     let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '20s'", &["kill"]);
     assert!(fixture.directory.path().join("checkpoint-0").exists(), "{}", outcome.output);
+}
+
+#[test]
+fn library_gets_no_buffer_that_an_error_would_return() {
+    let outcome = create_channel_fixture(Mpi::OpenMpi, "", "native_channel.c").expect_success("", &["returned_errors"]);
+    expect_channel_use(&outcome);
+    assert_eq!(outcome.count_lines("from buffer to buffer"), 0, "{}", outcome.output);
+}
+
+/// Returns the outcome, and whether rank 0 has found its buffer unchanged after its receive had returned.
+fn interrupt_transfer(mpi: Mpi, launcher_options: &'static str, fault: &str, handler: &str) -> (Outcome, bool) {
+    let mut fixture = create_channel_fixture(mpi, launcher_options, "native_channel.c");
+    fixture.prologue = format!("{ABORT_SIGNAL_PROLOGUE}\n{CHANNEL_PROLOGUE}").leak();
+    let outcome = fixture.run_program("expect = 'fails'\nfailure_timeout = '5s'", &["interrupt", fault, handler]);
+    assert!(fixture.directory.path().join("interrupted").exists(), "{}", outcome.output);
+    (outcome, fixture.directory.path().join("checkpoint-0").exists())
+}
+
+#[test]
+fn sender_that_resumes_after_its_exclusion_cannot_write_a_returned_buffer() {
+    let (outcome, is_buffer_unchanged) = interrupt_transfer(Mpi::OpenMpi, TCP_OPTIONS, "pause", "early_handler");
+    assert!(is_buffer_unchanged, "{}", outcome.output);
+}
+
+/// On a busy machine TCP may take the message, and the receive then succeeds.
+#[test]
+fn direct_receive_returns_no_error_although_the_handler_has_changed() {
+    for (mpi, launcher_options, fault) in
+        [(Mpi::OpenMpi, TCP_OPTIONS, "pause"), (Mpi::Mpich, "-genv UCX_TLS self,posix -disable-auto-cleanup", "kill")]
+    {
+        let (outcome, _) = interrupt_transfer(mpi, launcher_options, fault, "late_handler");
+        assert_eq!(outcome.count_lines("the receive has returned an error"), 0, "{}", outcome.output);
+    }
 }

@@ -21,6 +21,11 @@ use super::state::State;
 /// The number of tags of direct messages. A receiver gives each tag to one message at a time.
 pub const DIRECT_TAG_COUNT: u16 = 30_000;
 
+/// For a shorter message, two copies cost less than the round trip of the request.
+pub const MIN_DIRECT_LENGTH: u64 = 16 << 10;
+/// The most peers with which a rank exchanges packets. Each costs receive buffers, and time in every poll.
+pub const MAX_NATIVE_PEER_COUNT: usize = 256;
+
 /// Why an application that does not poll the channel may still depend on its input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Activity {
@@ -50,6 +55,8 @@ pub struct DirectTransfer {
 
 /// What the front end must start.
 pub enum NativeOperation {
+    /// Keeps receives posted for the packets of a world rank. It precedes the other operations with that rank.
+    AddPeer(u32),
     /// Sends a packet to a world rank.
     SendPacket(u32, Packet),
     /// Sends a payload. [`NativeEvent::Sent`] reports its end.
@@ -68,6 +75,19 @@ pub enum NativeEvent<'a> {
     Received(DirectTransfer, usize),
     /// No packet has arrived.
     Idle,
+    /// A wait of the application has reached this step.
+    Pairing(PairingStep),
+}
+
+/// How a wait connects pairs. From `Start` to `End`, the front end must poll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PairingStep {
+    /// Invites peers, and accepts their invitations.
+    Start,
+    /// The wait should end: withdraws the invitations that have no answer.
+    Withdraw,
+    /// Like `Withdraw`, for a wait that ends after a timeout although [`LocalEndpoint::has_pending_pairing`] is true.
+    End,
 }
 
 /// The bytes that a rank has sent to the ranks of its site, headers included.
@@ -101,6 +121,17 @@ impl LocalEndpoint {
     #[inline]
     pub fn has_native_work(&self) -> bool {
         self.core.has_native_work.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether [`PairingStep::Start`] has an effect.
+    #[inline]
+    pub fn has_pairing_work(&self) -> bool {
+        self.core.has_pairing_work.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a peer depends on this rank's polls for the first native message of their pair.
+    pub fn has_pending_pairing(&self) -> bool {
+        self.core.lock_state().protocol.has_pending_pairing()
     }
 
     /// Records that the front end has looked for a packet. Concurrent calls may count as one.

@@ -51,6 +51,11 @@ impl NativeOutput {
         self.queued_count > 0
     }
 
+    #[inline]
+    pub(crate) fn get_end_index(&self) -> u64 {
+        self.end_index
+    }
+
     /// Returns whether `repeat_records` has work.
     #[inline]
     pub(crate) fn has_tcp_output(&self) -> bool {
@@ -126,7 +131,7 @@ pub(crate) struct NumberingWriter<'a, W> {
     pub output: &'a mut NativeOutput,
     pub pool: &'a mut PacketPool,
     pub tcp: &'a mut W,
-    /// Whether this rank's front end is expected to take packets soon.
+    /// Whether the pair is connected, and this rank's front end is expected to take packets soon.
     pub has_front_end: bool,
 }
 

@@ -42,6 +42,12 @@ impl Packet {
         &self.buffer[..self.size]
     }
 
+    /// Returns whether the pair still keeps the packet. Otherwise its records have been delivered, or it has none.
+    #[inline]
+    pub fn is_retained(&self) -> bool {
+        Arc::strong_count(&self.buffer) > 1
+    }
+
     #[inline]
     pub(crate) fn has_room(&self, record_length: usize) -> bool {
         self.size + PREFIX_SIZE + record_length <= MAX_BATCH_SIZE

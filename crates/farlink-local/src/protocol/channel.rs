@@ -9,17 +9,17 @@ use std::io;
 use farlink_proto::{Envelope, Pattern, SendRequest};
 
 use super::fallback::{Fallback, PairTimer};
+use super::pairing::{Pairing, PairingStage};
 use super::{Peer, Protocol};
 use crate::inbox::MessageKey;
 use crate::native::input::NativeInput;
 use crate::native::output::{NativeOutput, NumberingWriter};
 use crate::native::packet::{PacketPool, decode_packet, iter_records};
-use crate::native::{DIRECT_TAG_COUNT, DirectTransfer, NativeEvent, NativeOperation, Packet, PathByteCounts};
+use crate::native::{
+    DIRECT_TAG_COUNT, DirectTransfer, MIN_DIRECT_LENGTH, NativeEvent, NativeOperation, Packet, PathByteCounts,
+};
 use crate::outbox::Outbox;
 use crate::record::{Control, RecordWriter, decode_record};
-
-/// For a shorter message, two copies cost less than the round trip of the request.
-pub(super) const MIN_DIRECT_LENGTH: u64 = 16 << 10;
 
 /// The numbered records of one peer.
 #[derive(Default)]
@@ -27,12 +27,24 @@ pub(super) struct NativePair {
     pub output: NativeOutput,
     pub input: NativeInput,
     pub timer: PairTimer,
+    pub stage: PairingStage,
+    /// The value of `count_records` up to which the peer is not invited again.
+    pub retry_record_count: u64,
     is_ready: bool,
+    /// Whether the peer waits for this rank's first packet.
+    needs_packet: bool,
+}
+
+impl NativePair {
+    pub(super) fn count_records(&self) -> u64 {
+        self.output.get_end_index() + self.input.get_next_index()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct NativeChannel {
     pub is_open: bool,
+    pub pairing: Pairing,
     pub fallback: Fallback,
     pub pool: PacketPool,
     /// The peers that may have queued packets, or need an acknowledgment.
@@ -68,12 +80,15 @@ impl NativeChannel {
         tcp: &mut W,
         write: impl FnOnce(&mut Outbox, &mut NumberingWriter<W>) -> bool,
     ) -> bool {
-        let (pair, has_front_end) = (peer.native_pair.get_or_insert_default(), self.has_front_end());
+        let pair = peer.native_pair.get_or_insert_default();
+        let has_front_end = self.has_front_end() && pair.stage == PairingStage::Connected;
         let writer = &mut NumberingWriter { output: &mut pair.output, pool: &mut self.pool, tcp, has_front_end };
         let has_written = write(&mut peer.outbox, writer);
         if pair.output.has_queued_packets() {
             self.mark_ready(rank, pair);
             self.fallback.watch_pair(rank, &mut pair.timer);
+        } else if has_written {
+            self.pairing.update_candidate(rank, pair);
         }
         has_written
     }
@@ -122,7 +137,7 @@ impl Protocol {
 
     #[inline]
     pub(crate) fn expects_tcp_messages(&self) -> bool {
-        !self.channel.is_open || self.channel.fallback.is_active()
+        !self.channel.is_open || self.channel.fallback.is_active() || self.channel.pairing.is_pending()
     }
 
     /// Returns whether an exchange without an event, or with [`NativeEvent::Idle`], has an effect.
@@ -130,14 +145,16 @@ impl Protocol {
     pub(crate) fn has_native_work(&self) -> bool {
         let channel = &self.channel;
         channel.is_open
-            && (channel.has_urgent_work() || !channel.empty_sends.is_empty() || channel.fallback.is_active())
+            && (channel.has_urgent_work()
+                || !(channel.empty_sends.is_empty() && channel.pairing.accepted_ranks.is_empty())
+                || channel.fallback.is_active())
     }
 
     #[inline]
     pub(super) fn is_direct(&self, send: &SendRequest, length: u64) -> bool {
         self.channel.is_open
             && (MIN_DIRECT_LENGTH..=i32::MAX as u64).contains(&length)
-            && self.is_on_other_host(send.destination)
+            && self.find_pairing_stage(send.destination) == Some(PairingStage::Connected)
             && send.buffer.can_lend_memory()
     }
 
@@ -167,8 +184,10 @@ impl Protocol {
                 }
             }
             Some(NativeEvent::Idle) => self.resume_peers(),
+            Some(NativeEvent::Pairing(step)) => self.run_pairing_step(step),
             None => {}
         }
+        self.take_accepted_ranks(operations);
         self.start_direct_transfers(operations);
         if self.inbox.has_postponed_messages() && self.has_blocking_send() {
             // The sender may be in a blocking send too.
@@ -188,9 +207,10 @@ impl Protocol {
                 *packet_byte_count += packet.get_bytes().len() as u64;
                 operations.push(NativeOperation::SendPacket(rank, packet));
             };
+            let needs_packet = std::mem::take(&mut pair.needs_packet);
             if pair.output.has_queued_packets() {
                 pair.output.take_packets(self.rank, pair.input.acknowledge_records(), send);
-            } else if pair.input.needs_acknowledgment() {
+            } else if needs_packet || pair.input.needs_acknowledgment() {
                 let mut packet = pool.allocate_packet(0);
                 packet.write_header(self.rank, 0, pair.input.acknowledge_records());
                 send(packet);
@@ -220,7 +240,7 @@ impl Protocol {
 
     /// Requests the payload of a direct message that has matched.
     pub(super) fn request_direct_payload(&mut self, key: MessageKey) {
-        match self.channel.has_front_end() {
+        match self.channel.has_front_end() && self.find_pairing_stage(key.0) == Some(PairingStage::Connected) {
             true => self.channel.matched_messages.push(key),
             false => self.schedule_peer(key.0).outbox.push_control(Control::Request { sequence: key.1 }),
         }
@@ -246,6 +266,13 @@ impl Protocol {
         self.get_peer(rank).native_pair.get_or_insert_default()
     }
 
+    /// Makes `take_packets` return a packet for `rank`, which has not failed, also if there is no record.
+    pub(super) fn request_empty_packet(&mut self, rank: u32) {
+        let pair = self.peers.get_mut(&rank).and_then(|peer| peer.native_pair.as_mut()).expect("the pair exists");
+        pair.needs_packet = true;
+        self.channel.mark_ready(rank, pair);
+    }
+
     /// Processes the early packets of `source` that no record precedes any longer.
     #[inline]
     pub(super) fn handle_due_packets(&mut self, source: u32) -> io::Result<()> {
@@ -261,6 +288,9 @@ impl Protocol {
         let source = packet.source;
         if self.membership.has_failed(source) {
             return Ok(());
+        }
+        if self.get_native_pair(source).stage != PairingStage::Connected {
+            self.connect_pair(source);
         }
         self.handle_delivery(source, packet.acknowledged_end);
         if !packet.records.is_empty()

@@ -141,6 +141,7 @@ impl Protocol {
                 output.is_paused = true;
                 output.request_repetition();
             }
+            ChannelControl::Pairing(control) => self.handle_pairing_control(source, control),
             ChannelControl::Resume => {
                 self.schedule_peer(source).native_pair.get_or_insert_default().output.is_paused = false
             }
@@ -168,7 +169,7 @@ impl Protocol {
         self.peers.get(&rank).is_some_and(|peer| peer.outbox.count_sends() > 0)
     }
 
-    fn push_channel_control(&mut self, rank: u32, control: ChannelControl) {
+    pub(super) fn push_channel_control(&mut self, rank: u32, control: ChannelControl) {
         self.schedule_peer(rank).outbox.push_control(Control::Channel(control));
     }
 

@@ -4,6 +4,7 @@ mod budgets;
 mod channel;
 mod fallback;
 pub(crate) mod inspection;
+mod pairing;
 mod push_credit;
 mod site;
 
@@ -277,7 +278,7 @@ impl Protocol {
         if !peer.numbers_records(&self.channel) {
             return peer.outbox.write_directly(envelope, writer, fill);
         }
-        envelope.length < channel::MIN_DIRECT_LENGTH
+        envelope.length < crate::native::MIN_DIRECT_LENGTH
             && self.channel.write_numbered_records((destination, peer), writer, |outbox, writer| {
                 outbox.write_directly(envelope, writer, fill)
             })

@@ -1,14 +1,14 @@
 //! Models the front end of the native channel: an application that polls only at times, and a library that delays and
 //! reorders. A buffer's address is the index of its operation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::program::Program;
-use crate::native::{Activity, DirectTransfer, NativeEvent, NativeOperation, Packet};
+use crate::native::{Activity, DirectTransfer, NativeEvent, NativeOperation, Packet, PairingStep};
 use crate::protocol::Protocol;
 
 /// The duration of a phase in milliseconds, and the activity of an application that does not poll in it.
@@ -47,7 +47,8 @@ impl NativeScenario {
 }
 
 enum Arrival {
-    Packet(Packet),
+    /// With its source.
+    Packet(usize, Packet),
     Sent(DirectTransfer),
     Received(DirectTransfer, Vec<u8>),
 }
@@ -58,6 +59,8 @@ pub(super) struct NativeLibrary {
     arrival_count: u64,
     /// The posted receives, by their rank, their source and their tag.
     receives: BTreeMap<(usize, usize, u16), DirectTransfer>,
+    /// The ranks, each with a peer for whose packets it has receives.
+    peers: BTreeSet<(usize, usize)>,
     random: ChaCha8Rng,
     max_delay: u64,
 }
@@ -68,6 +71,7 @@ impl NativeLibrary {
             arrivals: scenario.phases.iter().map(|_| BTreeMap::new()).collect(),
             arrival_count: 0,
             receives: BTreeMap::new(),
+            peers: BTreeSet::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             max_delay: scenario.max_delay,
         }
@@ -80,10 +84,16 @@ impl NativeLibrary {
     /// Passes what has arrived by `now` to the protocol of `rank`.
     pub(super) fn poll_arrivals(&mut self, rank: usize, protocol: &mut Protocol, program: &mut Program, now: u64) {
         let mut operations = Vec::new();
-        while let Some(entry) = self.arrivals[rank].first_entry().filter(|entry| entry.key().0 <= now) {
-            let arrival = entry.remove();
+        protocol.begin_native_exchange(None, &mut operations).unwrap();
+        self.start_operations(rank, std::mem::take(&mut operations), program, now);
+        let is_matched = |arrival: &Arrival| match arrival {
+            Arrival::Packet(source, _) => self.peers.contains(&(rank, *source)),
+            _ => true,
+        };
+        let arrivals = self.arrivals[rank].extract_if(..=(now, u64::MAX), |_, arrival| is_matched(arrival));
+        for (_, arrival) in Vec::from_iter(arrivals) {
             let event = match &arrival {
-                Arrival::Packet(packet) => NativeEvent::Packet(packet.get_bytes()),
+                Arrival::Packet(_, packet) => NativeEvent::Packet(packet.get_bytes()),
                 Arrival::Sent(transfer) => NativeEvent::Sent(*transfer),
                 Arrival::Received(transfer, payload) => {
                     self.receives.remove(&(rank, transfer.key.0 as usize, transfer.tag));
@@ -95,7 +105,9 @@ impl NativeLibrary {
             };
             protocol.begin_native_exchange(Some(event), &mut operations).unwrap();
         }
-        protocol.begin_native_exchange(Some(NativeEvent::Idle), &mut operations).unwrap();
+        for event in [NativeEvent::Idle, NativeEvent::Pairing(PairingStep::Start)] {
+            protocol.begin_native_exchange(Some(event), &mut operations).unwrap();
+        }
         self.start_operations(rank, operations, program, now);
     }
 
@@ -108,8 +120,10 @@ impl NativeLibrary {
     ) {
         for operation in operations {
             match operation {
+                NativeOperation::AddPeer(peer) => assert!(self.peers.insert((rank, peer as usize))),
                 NativeOperation::SendPacket(destination, packet) => {
-                    self.add_arrival(destination as usize, Arrival::Packet(packet), now)
+                    assert!(self.peers.contains(&(rank, destination as usize)), "the pair has not been accepted");
+                    self.add_arrival(destination as usize, Arrival::Packet(rank, packet), now)
                 }
                 NativeOperation::Receive(transfer) => {
                     let previous = self.receives.insert((rank, transfer.key.0 as usize, transfer.tag), transfer);

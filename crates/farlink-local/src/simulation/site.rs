@@ -12,7 +12,7 @@ use super::network::{LATENCY, Network, StreamWriter};
 use super::program::Program;
 use super::scenario::{ERROR_MARGIN, Effect, Scenario};
 use super::wide_area::find_relayed_error;
-use crate::native::Activity;
+use crate::native::{Activity, NativeEvent, PairingStep};
 use crate::protocol::Protocol;
 use crate::record::{Record, decode_record};
 
@@ -228,7 +228,9 @@ impl<'a> Site<'a> {
             [self.network.find_arrival_time(rank, peer), ends[peer].dial_time, ends[peer].abort.map(|abort| abort.time)]
         });
         let arrival_time = self.library.as_ref().and_then(|library| library.find_arrival_time(rank));
-        let native_time = if self.ranks[rank].protocol.has_native_work() { Some(self.now) } else { arrival_time };
+        let protocol = &self.ranks[rank].protocol;
+        let has_native_work = protocol.has_native_work() || protocol.has_pairing_work();
+        let native_time = if has_native_work { Some(self.now) } else { arrival_time };
         let native_time = native_time
             .filter(|_| self.ranks[rank].is_listening())
             .map(|time| if activity.is_none() && has_joined { time } else { time.max(phase_end) });
@@ -246,7 +248,8 @@ impl<'a> Site<'a> {
         if is_polling {
             self.library.as_mut().unwrap().poll_arrivals(rank, protocol, program, self.now);
         }
-        protocol.begin_native_exchange(None, &mut operations).unwrap();
+        let event = (!is_polling).then_some(NativeEvent::Pairing(PairingStep::End));
+        protocol.begin_native_exchange(event, &mut operations).unwrap();
         self.write_output(rank);
         let (Rank { protocol, program, .. }, library) = (&mut self.ranks[rank], self.library.as_mut().unwrap());
         protocol.take_packets(&mut operations);

@@ -58,10 +58,6 @@ impl Status {
         status.get()
     }
 
-    pub fn get_source(&self) -> i32 {
-        self.0[Self::get_source_index()]
-    }
-
     pub fn get_error(&self) -> i32 {
         self.0[Self::get_source_index() + 2]
     }

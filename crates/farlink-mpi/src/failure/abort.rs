@@ -83,6 +83,10 @@ pub fn record_error_handler() {
     HANDLES_ERRORS.store(true, Ordering::Relaxed);
 }
 
+pub fn has_error_handler() -> bool {
+    HANDLES_ERRORS.load(Ordering::Relaxed)
+}
+
 pub fn print_line(text: &str) {
     let prefix =
         find_session().map(|session| format!("site {:?}: ", session.endpoint.get_job().sites[session.site].name));

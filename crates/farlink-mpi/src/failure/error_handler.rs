@@ -107,6 +107,19 @@ pub fn get_error_code(function: &str, error: &Error) -> i32 {
     code.inspect(|code| texts.push((*code, text))).unwrap_or(class)
 }
 
+fn has_fatal_handler(comm: Comm) -> bool {
+    let is_fatal = |fatal: &FatalHandler| {
+        peek_handler(comm).map(|handler| handler == fatal.handler || handler == get_abi().errors_are_fatal)
+    };
+    FATAL_HANDLER.get().is_none_or(|fatal| is_fatal(fatal).unwrap_or(true))
+}
+
+/// Returns whether the program would continue after an error on `comm`.
+#[inline]
+pub fn can_return_error(comm: Comm) -> bool {
+    abort::has_error_handler() && !has_fatal_handler(comm)
+}
+
 /// Invokes the error handler of `comm` or of the default target unless that has happened, and returns the error code.
 pub fn raise_error(function: &str, comm: Option<Comm>, error: Error) -> i32 {
     // The native library may have finalized, so this case must not call it.
@@ -114,10 +127,7 @@ pub fn raise_error(function: &str, comm: Option<Comm>, error: Error) -> i32 {
         return code;
     }
     let comm = comm.unwrap_or_else(get_default_target);
-    let is_fatal = |fatal: &FatalHandler| {
-        peek_handler(comm).map(|handler| handler == fatal.handler || handler == get_abi().errors_are_fatal)
-    };
-    if FATAL_HANDLER.get().is_none_or(|fatal| is_fatal(fatal).unwrap_or(true)) {
+    if has_fatal_handler(comm) {
         abort::abort_with_error(function, &error);
     }
     let code = get_error_code(function, &error);

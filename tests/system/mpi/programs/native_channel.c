@@ -60,6 +60,58 @@ static void exchange_by_blocking_sends(int length) {
     free_buffer(input, length, peer + 1);
 }
 
+/* Each rank waits for the other, so the pair gets connected, and a delay of either moves only a few messages to TCP. */
+static void run_ping_pong(int length) {
+    char *bytes = create_buffer(length, 1);
+    for (int index = 0; index < 400; index++) {
+        if (index % 2 == rank % 2) MPI_Ssend(bytes, length, MPI_BYTE, peer, 0, MPI_COMM_WORLD);
+        else MPI_Recv(bytes, length, MPI_BYTE, peer, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
+    free_buffer(bytes, length, 1);
+}
+
+/* The library gets many more packets than it has receives for. */
+static void send_to_sleeping_rank(void) {
+    if (rank % 2) usleep(50000);
+    for (int index = 0; index < 300; index++) {
+        int value = rank % 2 ? -1 : index;
+        if (rank % 2) MPI_Recv(&value, 1, MPI_INT, peer, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        else MPI_Send(&value, 1, MPI_INT, peer, 0, MPI_COMM_WORLD);
+        CHECK(value == index);
+    }
+}
+
+/* Rank 1 gets `signal_number` in the middle of a message. If it has stopped, it continues after rank 0's receive has ended.
+ * With `is_handler_late`, errors are fatal when the operations start. */
+static void interrupt_transfer(int signal_number, int is_handler_late) {
+    int length = LENGTHS[LENGTH_COUNT - 1], flag = 0, process_id = getpid();
+    char *bytes = create_buffer(length, rank);
+    MPI_Request request;
+    signal(SIGUSR1, SIG_IGN);
+    MPI_Bcast(&process_id, 1, MPI_INT, 1, MPI_COMM_WORLD);
+    if (!is_handler_late) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1) {
+        MPI_Issend(bytes, length, MPI_BYTE, 0, 0, MPI_COMM_WORLD, &request);
+        while (access("posted", F_OK)) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+        for (double end_time = MPI_Wtime() + 0.1; MPI_Wtime() < end_time;) MPI_Test(&request, &flag, MPI_STATUS_IGNORE);
+        close(creat("interrupted", 0600));
+        raise(signal_number);
+    } else if (rank == 0) {
+        MPI_Probe(1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        MPI_Irecv(bytes, length, MPI_BYTE, 1, 0, MPI_COMM_WORLD, &request);
+        MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+        close(creat("posted", 0600));
+        while (access("interrupted", F_OK)) usleep(1000);
+        usleep(100000);
+        int code = MPI_Wait(&request, MPI_STATUS_IGNORE);
+        fprintf(stderr, "the receive has returned %s\n", code == MPI_SUCCESS ? "its message" : "an error");
+        memset(bytes, 0, length);
+        kill(process_id, SIGCONT);
+    }
+    for (double end_time = MPI_Wtime() + 1; MPI_Wtime() < end_time;) MPI_Iprobe(MPI_ANY_SOURCE, 0, site, &flag, MPI_STATUS_IGNORE);
+    if (rank == 0) free_buffer(bytes, length, 0), write_checkpoint();
+}
+
 /* Rank 1 dies after rank 0 has requested its payload. */
 static void lose_sender(void) {
     int length = LENGTHS[LENGTH_COUNT - 1];
@@ -79,6 +131,8 @@ int main(int count, char **arguments) {
     start_test(MPI_THREAD_SINGLE);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &site);
     peer = rank ^ 1;
+    if (!strcmp(arguments[1], "returned_errors")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    run_ping_pong(LENGTHS[2]);
     for (int round = 0; round < 6; round++) exchange_halos(round, round / 2 * 10000);
     if (!strcmp(arguments[1], "progress")) {
         for (int index = 0; index < LENGTH_COUNT; index++) {
@@ -86,6 +140,10 @@ int main(int count, char **arguments) {
             complete_beside_native_call(LENGTHS[index], 1);
             exchange_by_blocking_sends(LENGTHS[index]);
         }
+        send_to_sleeping_rank();
+    } else if (!strcmp(arguments[1], "interrupt")) {
+        interrupt_transfer(strcmp(arguments[2], "pause") ? SIGKILL : SIGSTOP, !strcmp(arguments[3], "late_handler"));
+        return MPI_Finalize();
     } else if (!strcmp(arguments[1], "cut")) {
         /* The cut outlasts the sockets, and the barrier makes a message depend on them. */
         if (rank == 0) CHECK(system("unset LD_PRELOAD; ip link set lan down && (sleep 3; ip link set lan up) > /dev/null 2>&1 & sleep 0.1") == 0);

@@ -27,6 +27,8 @@ pub struct Buffer {
     types: TypeSet,
     /// Whether a stored `LOGICAL` gets this rank's `.true.`. That of a site-local message keeps its bits.
     converts_logicals: bool,
+    /// Whether the native library may access the memory for a direct transfer.
+    pub is_lendable: bool,
 }
 
 impl Buffer {
@@ -51,6 +53,7 @@ impl Buffer {
             layout: Layout::BYTES,
             types: TypeSet::default(),
             converts_logicals: true,
+            is_lendable: false,
         }
     }
 
@@ -80,7 +83,14 @@ impl Buffer {
         // A type without a layout is refused in jobs that need one.
         let layout = map.layout.as_ref().ok().filter(|layout| layout.get_size() > 0);
         let layout = layout.map_or(Layout::BYTES, |layout| layout.get_period().clone());
-        Self { address, shape, layout, types: map.types.repeat(count as u64), converts_logicals: true }
+        Self {
+            address,
+            shape,
+            layout,
+            types: map.types.repeat(count as u64),
+            converts_logicals: true,
+            is_lendable: false,
+        }
     }
 
     /// Declares that the stored values come from the world rank `source`.
@@ -224,7 +234,7 @@ impl SendBuffer for Buffer {
     }
 
     fn lend_memory(&self) -> Option<usize> {
-        self.find_contiguous_address()
+        self.is_lendable.then(|| self.find_contiguous_address())?
     }
 }
 
@@ -261,7 +271,7 @@ impl ReceiveBuffer for Buffer {
     }
 
     fn find_memory(&self, length: u64) -> Option<usize> {
-        self.find_contiguous_address().filter(|_| length <= self.get_size())
+        self.lend_memory().filter(|_| length <= self.get_size())
     }
 
     fn share_buffer(&self) -> Option<Box<dyn ReceiveBuffer>> {

@@ -4,6 +4,7 @@ use std::sync::{Arc, Once};
 use std::task::Waker;
 
 use farlink_codec::Layout;
+use farlink_local::MIN_DIRECT_LENGTH;
 use farlink_proto::{
     Envelope, Pattern, ReceiveBuffer, ReceiveRequest, SendBuffer, SendHeader, SendMode, SendRequest,
     describe_truncation,
@@ -14,19 +15,33 @@ use super::source::Source;
 use super::{BUFFERED, SYNCHRONOUS, create_pattern};
 use crate::abi::error::{Error, Result};
 use crate::abi::{ErrorClass, Status};
+use crate::failure::abort::abort_with_error;
+use crate::failure::error_handler::can_return_error;
 use crate::objects::communicator::Spanning;
 use crate::objects::copy_budget::CopyBudget;
 use crate::objects::datatype::Buffer;
 use crate::state::session::get_session;
-use crate::transfer::progress::native_channel::drain_after_failure;
+use crate::transfer::progress::native_channel::{has_channel, is_buffer_lent};
 use crate::transfer::progress::{try_receive, wait_until};
 use crate::transfer::request::{Completion, LongSend, Operation};
 
-/// Converts the error of an operation, whose buffer then returns to the program.
+/// Lets the native channel pass `buffer` to the library, unless an error would return it to the program: nothing ends the
+/// library's access to it if the peer fails. See `journal/bug-direct-transfer-after-failure.md`.
+#[inline]
+fn update_lending(buffer: &mut Buffer, communicator: &Spanning) {
+    buffer.is_lendable =
+        buffer.get_size() >= MIN_DIRECT_LENGTH && has_channel() && !can_return_error(communicator.get_error_target());
+}
+
+/// Converts the error of an operation, whose buffer then returns to the program. If the library has its `lent_address`, the
+/// error handler of the operation's start applies, which is fatal.
 #[cold]
-fn convert_error(error: farlink_proto::Error) -> Error {
-    drain_after_failure();
-    error.into()
+fn convert_error(error: farlink_proto::Error, lent_address: Option<usize>) -> Error {
+    let error = error.into();
+    if matches!(error, Error::Failed(_)) && lent_address.is_some_and(is_buffer_lent) {
+        abort_with_error("an MPI call", &error);
+    }
+    error
 }
 
 pub struct Send {
@@ -38,13 +53,14 @@ pub struct Send {
     source: Option<Source>,
     /// Present for a buffered send. It is a standard one until its copy fits an attached buffer.
     budget: Option<Arc<CopyBudget>>,
+    lendable_address: Option<usize>,
 }
 
 impl Send {
     /// Sends to the world rank `destination`.
     pub fn post_send(
         mode: usize,
-        buffer: Buffer,
+        mut buffer: Buffer,
         destination: u32,
         tag: i32,
         communicator: &Spanning,
@@ -67,6 +83,8 @@ impl Send {
                 return Ok(Box::new(Completion::from(Ok(()))));
             }
         }
+        update_lending(&mut buffer, communicator);
+        let lendable_address = buffer.lend_memory();
         let (source, buffer): (_, Box<dyn SendBuffer>) = if is_blocking && !is_buffered && copy.is_none() {
             (None, Box::new(buffer))
         } else {
@@ -79,7 +97,7 @@ impl Send {
         }
         let request =
             session.endpoint.post_checked_send(SendRequest { destination, context, tag, layout, mode, buffer })?;
-        Ok(Box::new(Self { request, mode, destination, source, budget }))
+        Ok(Box::new(Self { request, mode, destination, source, budget, lendable_address }))
     }
 }
 
@@ -96,7 +114,7 @@ impl Operation for Send {
         let result = match completion.result {
             // The receiver counts the message, and fails finalize if it is long, unless the program still cancels it.
             Err(farlink_proto::Error::PeerFinalized { .. }) if self.mode != SendMode::Synchronous => Ok(()),
-            result => result.map(drop).map_err(convert_error),
+            result => result.map(drop).map_err(|error| convert_error(error, self.lendable_address)),
         };
         Some(result.into())
     }
@@ -157,10 +175,11 @@ impl Receive {
     }
 
     pub(super) fn start_request(
-        buffer: Buffer,
+        mut buffer: Buffer,
         communicator: &Spanning,
         post: impl FnOnce(Box<dyn ReceiveBuffer>) -> Request,
     ) -> Self {
+        update_lending(&mut buffer, communicator);
         // The sender's chunks may end inside a value of the receiver's type, so conversion needs the whole message.
         let request =
             post(if get_session().converts_messages() { Box::new(Vec::new()) } else { Box::new(buffer.clone()) });
@@ -203,7 +222,7 @@ impl Operation for Receive {
                 self.stall = Some(error.into());
                 return self.is_cancelled.then(create_cancelled);
             }
-            Err(error) => return Some(Err(convert_error(error)).into()),
+            Err(error) => return Some(Err(convert_error(error, self.buffer.lend_memory())).into()),
         };
         if let Ok(bytes) = completion.buffer.downcast::<Vec<u8>>() {
             self.buffer.begin_message(&envelope);

@@ -2,6 +2,7 @@
 
 pub mod native_channel;
 mod native_library;
+mod packet_transport;
 mod schedule;
 mod spin;
 mod timer_role;
@@ -15,7 +16,7 @@ use farlink_net::read_clock;
 use farlink_proto::{Envelope, Pattern, Time};
 use farlink_runtime::Notifier;
 
-use self::native_channel::{flush_channel, poll_channel};
+use self::native_channel::{Pairing, flush_channel, poll_channel};
 use self::native_library::advance_library;
 pub use self::native_library::run_without_yield;
 use self::schedule::Schedule;
@@ -126,6 +127,24 @@ fn sleep_once<T>(now: Time, wakeup: &Wakeup, role: &mut TimerRole, mut poll: imp
 }
 
 fn run_wait<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeup: Wakeup) -> T {
+    let mut pairing = Pairing::default();
+    let poll = || {
+        pairing.start_pairing();
+        poll()
+    };
+    let value = run_wait_loop(has_native_part, poll, wakeup);
+    if let Some(mut is_complete) = pairing.create_end_condition() {
+        wait_for_pairing(&mut is_complete);
+    }
+    value
+}
+
+#[cold]
+fn wait_for_pairing(is_complete: &mut dyn FnMut() -> bool) {
+    run_wait_loop(true, || is_complete().then_some(()), Wakeup::AnyEvent);
+}
+
+fn run_wait_loop<T>(has_native_part: bool, mut poll: impl FnMut() -> Option<T>, wakeup: Wakeup) -> T {
     let mut poll = || {
         background::poll_requests();
         let value = poll().inspect(|_| background::poll_preceding_requests());

@@ -1,7 +1,7 @@
 //! Carries the local path's packets and direct messages between hosts, in the site's own MPI. See `journal/native-channel.md`.
 //!
 //! It uses only non-blocking sends and receives of bytes on the private communicator, inside the program's calls. It never
-//! probes or cancels, and holds no lock of the endpoint during a native call.
+//! cancels or uses a wildcard, and holds no lock of the endpoint during a native call.
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
@@ -9,39 +9,33 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use farlink_local::{
-    Activity, DIRECT_TAG_COUNT, DirectTransfer, LocalEndpoint, MAX_PACKET_SIZE, NativeEvent, NativeOperation, Packet,
+    Activity, DIRECT_TAG_COUNT, DirectTransfer, LocalEndpoint, NativeEvent, NativeOperation, PairingStep,
 };
 use farlink_proto::{Envelope, Pattern};
 use parking_lot::Mutex;
 
+use super::packet_transport::{FATAL_ERRORS, PACKET_TAG, PacketTransport, start_receive, start_send, test_completion};
 use super::{SCHEDULE, run_without_yield};
-use crate::abi::native::{Variable, declare_functions, test_request};
+use crate::abi::native::{Variable, declare_functions};
 use crate::abi::{Address, Comm, Datatype, Request, Status, get_abi};
 use crate::state::session::get_session;
 
 declare_functions! {
-    fn start_send = Isend(address: Address, count: i32, datatype: Datatype, rank: i32, tag: i32, comm: Comm) -> (request: Request);
-    fn start_synchronous_send = Issend(address: Address, count: i32, datatype: Datatype, rank: i32, tag: i32, comm: Comm) -> (request: Request);
-    fn start_receive = Irecv(address: Address, count: i32, datatype: Datatype, rank: i32, tag: i32, comm: Comm) -> (request: Request);
-    fn start_barrier = Ibarrier(comm: Comm) -> (request: Request);
     fn get_count = Get_count(status: &mut Variable<Status>, datatype: Datatype) -> (count: i32);
 }
 
-/// No other message of the private communicator has this tag or a larger one.
-const PACKET_TAG: i32 = 16;
 const FIRST_DIRECT_TAG: i32 = PACKET_TAG + 1;
 const _: () = assert!(FIRST_DIRECT_TAG + DIRECT_TAG_COUNT as i32 <= 32767, "the least `MPI_TAG_UB`");
-/// The number of posted receives for packets, which all peers share.
-const RECEIVE_COUNT: usize = 8;
-/// A poll tests the oldest receive. One in this many tests all, because the oldest may wait for a sender that computes.
-const POLLS_PER_FULL_TEST: u32 = 16;
 /// The number of times that `try_receive_packet` polls, which takes a few microseconds.
 const SPIN_COUNT: usize = 128;
 /// The most direct transfers that one poll tests.
 const TRANSFERS_PER_POLL: usize = 8;
-/// The time in which the native library handles what a failed rank has left in its queues.
-const FAILURE_DRAIN_DURATION: Duration = Duration::from_millis(100);
-const FATAL_ERRORS: &str = "errors of the private communicator are fatal";
+/// The time that a peer gets to accept an invitation, also if the inviting wait could end earlier.
+const INVITATION_DURATION: Duration = Duration::from_millis(1);
+/// The longest time by which a paused peer, a cut or a failing library prolongs a wait that has started a pairing.
+const PAIRING_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that the library gets in finalize to complete the sends and receives of packets, which no program needs then.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 static CHANNEL: OnceLock<Mutex<Option<Channel>>> = OnceLock::new();
 
@@ -50,27 +44,10 @@ struct Channel {
     comm: Comm,
     /// The world rank of the native rank 0.
     first_rank: u32,
-    /// In the order of posting.
-    receives: VecDeque<(Request, Box<[u8]>)>,
-    /// The buffers to post at the next poll, when that delays no answer.
-    free_buffers: Vec<Box<[u8]>>,
-    sends: VecDeque<(Request, Packet)>,
+    packets: PacketTransport,
     /// Each with whether it is a receive.
     transfers: VecDeque<(Request, DirectTransfer, bool)>,
     operations: Vec<NativeOperation>,
-    /// Whether each native rank has been sent a packet.
-    is_destination: Vec<bool>,
-    poll_count: u32,
-    /// The ranks whose failure `drain_after_failure` has handled.
-    drained_ranks: Vec<u32>,
-}
-
-/// Returns the status of `request` if it has completed, which frees it.
-#[inline]
-fn test_completion(request: Request) -> Option<Variable<Status>> {
-    let (mut flag, mut status) = (Variable::create_zeroed(), Variable::create_zeroed());
-    test_request(&mut Variable::new(request), &mut flag, &mut status).expect(FATAL_ERRORS);
-    (flag.get() != 0).then_some(status)
 }
 
 impl Channel {
@@ -87,59 +64,25 @@ impl Channel {
         for operation in self.operations.drain(..) {
             SCHEDULE.record_use();
             let (transfer, is_receive) = match operation {
-                NativeOperation::SendPacket(destination, packet) => {
-                    let (bytes, rank) = (packet.get_bytes(), destination - first_rank);
-                    let request = start_send(
-                        Address::from_reference(bytes),
-                        bytes.len() as i32,
-                        byte,
-                        rank as i32,
-                        PACKET_TAG,
-                        comm,
-                    );
-                    self.sends.push_back((request.expect(FATAL_ERRORS), packet));
-                    self.is_destination[rank as usize] = true;
+                NativeOperation::AddPeer(rank) => {
+                    self.packets.add_peer(rank - first_rank);
+                    continue;
+                }
+                NativeOperation::SendPacket(rank, packet) => {
+                    self.packets.send_packet(rank - first_rank, packet);
                     continue;
                 }
                 NativeOperation::Send(transfer) => (transfer, false),
                 NativeOperation::Receive(transfer) => (transfer, true),
             };
             // SAFETY: the buffer is valid until its request completes. That follows the transfer, unless an empty message
-            // replaces the payload, or the peer fails: see `drain_after_failure`.
+            // replaces the payload, or the peer fails: see `is_buffer_lent`.
             let address = unsafe { Address::from_word(transfer.address) };
             let (rank, tag) = ((transfer.key.0 - first_rank) as i32, FIRST_DIRECT_TAG + i32::from(transfer.tag));
             let start = if is_receive { start_receive } else { start_send };
             let request = start(address, transfer.length as i32, byte, rank, tag, comm).expect(FATAL_ERRORS);
             self.transfers.push_back((request, transfer, is_receive));
         }
-    }
-
-    /// Frees the completed sends of packets, up to an incomplete one, which the next call tests last.
-    #[inline]
-    fn free_sends(&mut self) {
-        while let Some(send) = self.sends.pop_front() {
-            if test_completion(send.0).is_none() {
-                return self.sends.push_back(send);
-            }
-        }
-    }
-
-    #[inline]
-    fn post_receives(&mut self) {
-        for mut buffer in self.free_buffers.drain(..) {
-            let (address, abi) = (Address::from_mutable(&mut *buffer), get_abi());
-            let request = start_receive(address, buffer.len() as i32, abi.byte, abi.any_source, PACKET_TAG, self.comm);
-            self.receives.push_back((request.expect(FATAL_ERRORS), buffer));
-        }
-    }
-
-    /// Returns the buffer of a completed receive among the `count` oldest.
-    #[inline]
-    fn take_packet(&mut self, count: usize) -> Option<(Box<[u8]>, Variable<Status>)> {
-        let receives = self.receives.iter().take(count);
-        let (index, status) =
-            receives.enumerate().find_map(|(index, entry)| Some((index, test_completion(entry.0)?)))?;
-        self.receives.remove(index).map(|(_, buffer)| (buffer, status))
     }
 
     /// Returns whether a transfer has completed.
@@ -187,25 +130,20 @@ impl Channel {
         &mut self,
         exchange: impl FnOnce(&LocalEndpoint, &[u8], &mut Vec<NativeOperation>) -> T,
     ) -> Option<T> {
-        self.post_receives();
-        self.free_sends();
         self.local.record_native_poll();
-        self.poll_count = self.poll_count.wrapping_add(1);
-        let (buffer, _) =
-            self.take_packet(if self.poll_count.is_multiple_of(POLLS_PER_FULL_TEST) { RECEIVE_COUNT } else { 1 })?;
+        let (index, buffer) = self.packets.poll_packet()?;
         let result = exchange(self.local, &buffer, &mut self.operations);
         self.start_operations();
-        self.free_buffers.push(buffer);
+        self.packets.release_buffer(index, buffer);
         Some(result)
     }
 
     /// Advances the operations once the site has settled. The packets are duplicates, or concern no operation.
     fn discard_packets(&mut self) {
-        self.post_receives();
-        self.free_sends();
         self.transfers.retain(|transfer| test_completion(transfer.0).is_none());
-        let packet = self.take_packet(RECEIVE_COUNT);
-        self.free_buffers.extend(packet.map(|(buffer, _)| buffer));
+        if let Some((index, buffer)) = self.packets.poll_packet() {
+            self.packets.release_buffer(index, buffer);
+        }
     }
 }
 
@@ -218,20 +156,14 @@ fn try_with_channel<T>(action: impl FnOnce(&mut Channel) -> T) -> Option<T> {
 /// Every rank of the site must call this, or none.
 pub fn open_channel(get_activity: fn() -> Activity) {
     let session = get_session();
-    let mut channel = Channel {
+    let channel = Channel {
         local: session.endpoint.get_local(),
         comm: session.private_world,
         first_rank: session.site_ranks.start,
-        receives: VecDeque::new(),
-        free_buffers: (0..RECEIVE_COUNT).map(|_| vec![0; MAX_PACKET_SIZE].into()).collect(),
-        sends: VecDeque::new(),
+        packets: PacketTransport::new(session.private_world, session.site_ranks.len()),
         transfers: VecDeque::new(),
         operations: Vec::new(),
-        is_destination: vec![false; session.site_ranks.len()],
-        poll_count: 0,
-        drained_ranks: Vec::new(),
     };
-    channel.post_receives();
     channel.local.open_native_channel(get_activity);
     CHANNEL.get_or_init(|| Mutex::new(Some(channel)));
 }
@@ -247,7 +179,7 @@ pub fn flush_channel() {
     if has_channel() && get_session().endpoint.get_local().has_native_work() {
         try_with_channel(|channel| {
             channel.exchange_work(None);
-            run_without_yield(|| channel.free_sends());
+            run_without_yield(|| channel.packets.free_sends());
         });
     }
 }
@@ -263,7 +195,8 @@ pub fn poll_channel() -> Option<bool> {
 pub fn try_receive_packet(pattern: &Pattern, capacity: u64, mut write: impl FnMut(&[u8])) -> Option<Envelope> {
     try_with_channel(|channel| {
         // Other ranks may wait for the direct transfers.
-        let spin_count = if channel.transfers.is_empty() { SPIN_COUNT } else { 0 };
+        let is_expected = pattern.source.is_some_and(|source| channel.packets.has_peer(source - channel.first_rank));
+        let spin_count = if is_expected && channel.transfers.is_empty() { SPIN_COUNT } else { 0 };
         (0..spin_count).find_map(|_| {
             channel.poll_packet(|local, packet, operations| {
                 local.try_receive_packet(packet, (pattern, capacity), &mut write, operations)
@@ -272,27 +205,57 @@ pub fn try_receive_packet(pattern: &Pattern, capacity: u64, mut write: impl FnMu
     })?
 }
 
-/// Call this before the program learns that an operation has failed, and may free its buffer. A direct transfer with a
-/// failed rank never completes, but the library may still hold some of its data.
-#[cold]
-pub fn drain_after_failure() {
-    let is_failed = |channel: &Channel, rank: &u32| {
-        !channel.drained_ranks.contains(rank) && channel.local.check_group(&(*rank).into()).is_err()
-    };
-    let Some(mut guard) = CHANNEL.get().and_then(|channel| channel.try_lock_for(2 * FAILURE_DRAIN_DURATION)) else {
-        return;
-    };
-    let Some(channel) = &mut *guard else { return };
-    let ranks =
-        Vec::from_iter(channel.transfers.iter().map(|entry| entry.1.key.0).filter(|rank| is_failed(channel, rank)));
-    let deadline = Instant::now() + FAILURE_DRAIN_DURATION;
-    while !ranks.is_empty() && Instant::now() < deadline {
-        channel.poll_operations();
-    }
-    channel.drained_ranks.extend(ranks);
+/// The part of one wait in connecting pairs. A peer's first native send may block unless that wait lasts until it has arrived.
+#[derive(Default)]
+pub struct Pairing {
+    /// The time of the last `PairingStep::Start`, and the number of peers before the first.
+    start: Option<(Instant, usize)>,
 }
 
-/// Completes every native operation of the channel, once the site has settled. If the site has lost a rank, they stay pending.
+impl Pairing {
+    /// Invites peers and accepts their invitations, if there are any.
+    #[inline]
+    pub fn start_pairing(&mut self) {
+        if has_channel() && get_session().endpoint.get_local().has_pairing_work() {
+            try_with_channel(|channel| {
+                let peer_count = self.start.map_or(channel.packets.count_peers(), |start| start.1);
+                channel.exchange_work(Some(NativeEvent::Pairing(PairingStep::Start)));
+                self.start = Some((Instant::now(), peer_count));
+            });
+        }
+    }
+
+    /// Returns `None` if the wait may end. Otherwise it must continue until the returned function returns true.
+    #[inline]
+    pub fn create_end_condition(self) -> Option<impl FnMut() -> bool> {
+        let ((start_time, peer_count), end_time) = (self.start?, Instant::now());
+        let is_complete = move |channel: &mut Channel| {
+            if end_time.elapsed() >= PAIRING_TIMEOUT {
+                channel.exchange_work(Some(NativeEvent::Pairing(PairingStep::End)));
+                return true;
+            }
+            if start_time.elapsed() >= INVITATION_DURATION {
+                channel.exchange_work(Some(NativeEvent::Pairing(PairingStep::Withdraw)));
+            }
+            !channel.local.has_pending_pairing() && !channel.packets.has_sends_from_index(peer_count)
+        };
+        // Another thread may keep the channel, which then serves the peers.
+        Some(move || try_with_channel(is_complete).unwrap_or_else(|| end_time.elapsed() >= 2 * PAIRING_TIMEOUT))
+    }
+}
+
+/// Returns whether a direct transfer may still access the buffer at `address`. One with a failed rank never completes.
+#[cold]
+pub fn is_buffer_lent(address: usize) -> bool {
+    let is_lent = |channel: &Channel| channel.transfers.iter().any(|entry| entry.1.address == address);
+    // A thread that keeps the channel is blocked in the library.
+    CHANNEL.get().is_some_and(|channel| {
+        channel.try_lock_for(CLOSE_TIMEOUT).is_none_or(|channel| channel.as_ref().is_some_and(is_lent))
+    })
+}
+
+/// Completes every native operation of the channel, once the site has settled. They stay pending if the site has lost a rank,
+/// or after `CLOSE_TIMEOUT`.
 pub fn close_channel() {
     // It stays allocated for the sake of pending operations.
     let Some(channel) =
@@ -300,8 +263,7 @@ pub fn close_channel() {
     else {
         return;
     };
-    let (session, local, byte, comm) = (get_session(), channel.local, get_abi().byte, channel.comm);
-    let site = session.site_ranks.clone().into();
+    let (local, site) = (channel.local, get_session().site_ranks.clone().into());
     if local.check_group(&site).is_err() {
         return;
     }
@@ -318,35 +280,10 @@ pub fn close_channel() {
     }
     local.close_native_channel(&mut channel.operations);
     channel.start_operations();
-    // An empty synchronous message completes only after the earlier packets to its destination have matched.
-    let send_marker = |rank: usize| {
-        start_synchronous_send(Address::NULL, 0, byte, rank as i32, PACKET_TAG, comm).expect(FATAL_ERRORS)
-    };
-    let destinations = (0..channel.is_destination.len()).filter(|rank| channel.is_destination[*rank]);
-    let (mut markers, mut barrier) = (Vec::from_iter(destinations.map(send_marker)), None);
-    let is_site_drained = wait_unless_failed(&mut || {
+    channel.packets.send_end_markers();
+    let deadline = Instant::now() + CLOSE_TIMEOUT;
+    wait_unless_failed(&mut || {
         channel.discard_packets();
-        while markers.pop_if(|marker| test_completion(*marker).is_some()).is_some() {}
-        markers.is_empty()
-            && channel.sends.is_empty()
-            && channel.transfers.is_empty()
-            && test_completion(*barrier.get_or_insert_with(|| start_barrier(comm).expect(FATAL_ERRORS))).is_some()
+        (channel.packets.is_drained() && channel.transfers.is_empty()) || Instant::now() >= deadline
     });
-    if is_site_drained {
-        // Some receives may have matched already. Those that are posted again get the remaining empty messages.
-        let own_rank = (session.rank - channel.first_rank) as i32;
-        let send_empty = |_| start_send(Address::NULL, 0, byte, own_rank, PACKET_TAG, comm).expect(FATAL_ERRORS);
-        channel.post_receives();
-        markers.extend((0..RECEIVE_COUNT).map(send_empty));
-        wait_unless_failed(&mut || {
-            if let Some((buffer, status)) = channel.take_packet(RECEIVE_COUNT)
-                && status.get().get_source() != own_rank
-            {
-                channel.free_buffers.push(buffer);
-                channel.post_receives();
-            }
-            markers.retain(|marker| test_completion(*marker).is_none());
-            markers.is_empty() && channel.receives.is_empty()
-        });
-    }
 }
