@@ -176,6 +176,9 @@ Bugs:
 - [After a revoke, a firewall's resets looked like an exit](bug-resets-after-a-revoke.md)
 - [A host that returned from a cut excluded a healthy rank](bug-returning-host-excludes-others.md)
 - [An exchange that saturated a LAN ended a healthy job](bug-saturated-lan-unreachable.md)
+- [Under MPICH 5 and MVAPICH, a site of several hosts leaked its payload and never left `MPI_Finalize`](bug-native-channel-wildcard-receives.md)
+- [Under libfabric, a receive lasted as long as its sender computed](bug-first-native-send-blocks.md)
+- [The native library could write a buffer whose receive had returned an error](bug-direct-transfer-after-failure.md)
 - [The failure of one of two networks between nodes ended the job](bug-second-network-not-dialed.md)
 - [Messages over shared memory do not end a rank's silence](bug-shared-memory-input-ends-no-silence.md)
 - [A slow or lossy LAN gave a false verdict while payload flowed](bug-slow-lan-unreachable.md)
