@@ -441,19 +441,32 @@ fn survivors_return_from_a_constructor_that_a_death_fails_at_only_some() {
     expect_survivors(&["dup", "split"], "after");
 }
 
+/// Returns 1 if rank 2 was stranded in the native creation, and 0 if it got an error. Every other survivor gets one.
+#[track_caller]
+fn count_stranded_ranks(fixture: &Fixture, constructor: &str, time: &str) -> usize {
+    let outcome = fixture.run_program(LONG_TIMEOUT, &[constructor, time]);
+    let stranded_count = outcome.count_lines("rank 2: cannot return from the creation");
+    let report_count =
+        outcome.count_lines("site \"atmosphere\": rank 3 of site \"atmosphere\" ended without finalizing");
+    assert!(stranded_count <= 1 && report_count == 1, "{}", outcome.output);
+    assert_eq!(count_checkpoints(fixture), 3 - stranded_count, "{constructor}: {}", outcome.output);
+    stranded_count
+}
+
 #[test]
 fn death_inside_the_native_creation_ends_only_its_site() {
     let fixture = create_recovery_fixture("constructors.c");
     for constructor in ["dup", "split", "intercommunicator"] {
-        let outcome = fixture.run_program(LONG_TIMEOUT, &[constructor, "native"]);
-        assert_eq!(outcome.count_lines("rank 2: cannot return from the creation"), 1, "{}", outcome.output);
-        assert_eq!(
-            outcome.count_lines("site \"atmosphere\": rank 3 of site \"atmosphere\" ended without finalizing"),
-            1,
-            "{}",
-            outcome.output
-        );
-        assert_eq!(count_checkpoints(&fixture), 2, "{constructor}: {}", outcome.output);
+        assert_eq!(count_stranded_ranks(&fixture, constructor, "native"), 1, "{constructor}");
+    }
+}
+
+/// The death races with the peer's exit from the site's vote, so the peer either gets an error or is stranded.
+#[test]
+fn death_during_the_vote_on_a_creation_ends_only_its_site() {
+    let fixture = create_recovery_fixture("constructors.c");
+    for constructor in ["dup", "split", "intercommunicator"] {
+        count_stranded_ranks(&fixture, constructor, "vote");
     }
 }
 

@@ -6,13 +6,13 @@
 
 #include "check.h"
 
-static int dies_in_native_call, is_peer_of_death;
+static int dies_in_native_call, is_peer_of_death, waits_for_peer;
 
 /* Open MPI calls this in each blocking creation. */
 int ompi_comm_nextcid(void *a, void *b, void *c, void *d, void *e, intptr_t f, intptr_t g) {
     /* A peer that learns of the death before it enters this call would return an error instead. */
     if (is_peer_of_death) fclose(fopen("peer-entered", "w"));
-    while (dies_in_native_call && unlink("peer-entered") != 0) usleep(1000);
+    while (dies_in_native_call && waits_for_peer && unlink("peer-entered") != 0) usleep(1000);
     if (dies_in_native_call) raise(SIGKILL);
     return ((__typeof__(ompi_comm_nextcid) *)dlsym(RTLD_NEXT, "ompi_comm_nextcid"))(a, b, c, d, e, f, g);
 }
@@ -28,8 +28,9 @@ int main(int argument_count, char **arguments) {
     MPI_Barrier(MPI_COMM_WORLD);
     int is_killed = rank == size - 1, is_first_site = rank < size / 2;
     if (strcmp(time, "before") == 0 && is_killed) usleep(300000), raise(SIGKILL);
-    dies_in_native_call = strcmp(time, "native") == 0 && is_killed;
-    is_peer_of_death = strcmp(time, "native") == 0 && rank == size - 2;
+    waits_for_peer = strcmp(time, "native") == 0;
+    dies_in_native_call = (waits_for_peer || strcmp(time, "vote") == 0) && is_killed;
+    is_peer_of_death = waits_for_peer && rank == size - 2;
     /* Rank 1 contributes and pauses. It then knows of the death, but rank 0 has already completed the agreement. */
     if (strcmp(time, "after") == 0 && rank == 1) signal(SIGALRM, pause_rank), ualarm(200000, 0);
     if (strcmp(time, "after") == 0 && rank != 1) usleep(500000);
