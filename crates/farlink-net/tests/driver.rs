@@ -512,4 +512,49 @@ mod quic {
         socket.set_nonblocking(true).unwrap();
         assert_eq!(socket.recv(&mut [0; 1500]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
     }
+
+    /// Returns a socket whose handshake with the server at `address` has begun, and will never end.
+    fn begin_handshake(address: SocketAddr) -> UdpSocket {
+        let (socket, mut initial) = (UdpSocket::bind("127.0.0.1:0").unwrap(), vec![0; 1 << 16]);
+        socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+        let _client = start_udp_client(socket.local_addr().unwrap(), 2);
+        let length = socket.recv(&mut initial).unwrap();
+        socket.connect(address).unwrap();
+        socket.send(&initial[..length]).unwrap();
+        while socket.recv_from(&mut initial).unwrap().1 != address {}
+        socket
+    }
+
+    /// Returns the size of the receive buffer of this process's socket that is connected to `peer`.
+    fn find_receive_buffer_size(peer: SocketAddr) -> usize {
+        let output = std::process::Command::new("ss").args(["-Hunm", "dst", &peer.to_string()]).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.split(',').find_map(|field| field.strip_prefix("rb")?.parse().ok()).expect(&text)
+    }
+
+    #[test]
+    fn only_an_authenticated_peer_gets_a_large_receive_buffer() {
+        let (server, address) = start_udp_server("127.0.0.1:0");
+        let socket = begin_handshake(address);
+        assert_eq!(find_receive_buffer_size(socket.local_addr().unwrap()), 32 << 10);
+        drop(socket);
+        let client = start_udp_client(address, 1);
+        [&server, &client]
+            .into_iter()
+            .for_each(|driver| wait_for_engine(driver, |engine| engine.established.len() == 1));
+        assert!(find_receive_buffer_size(address) > 32 << 10);
+    }
+
+    #[test]
+    fn flood_of_datagrams_ends_a_handshake_before_its_timeout() {
+        let (server, address) = start_udp_server("127.0.0.1:0");
+        for (index, datagram) in (0..).zip([&[0x40; 1200][..], &[]]) {
+            let (start_time, socket) = (Instant::now(), begin_handshake(address));
+            wait_until(|| {
+                (0..10).for_each(|_| _ = socket.send(datagram).unwrap());
+                server.get_accept_statistics().failed_handshakes > index
+            });
+            assert!(start_time.elapsed() < Duration::from_secs(10));
+        }
+    }
 }

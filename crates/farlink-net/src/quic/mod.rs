@@ -39,6 +39,8 @@ const MIN_DATAGRAM_SIZE: u16 = 1200;
 const MAX_DATAGRAM_SIZE: u16 = 9188;
 /// The kernel caps this at `net.core.rmem_max` and `wmem_max`. The receive buffer absorbs a worker's scheduling delays.
 const SOCKET_BUFFER_SIZE: usize = 2 << 20;
+/// The receive buffer until the peer is authenticated. It holds one flight of the handshake.
+const HANDSHAKE_BUFFER_SIZE: usize = 16 << 10;
 /// Firewalls forget an idle UDP flow after as little as 30 s.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// It never blocks: the relay engine bounds the unconfirmed bytes of all connections together.
@@ -93,7 +95,10 @@ impl Initial {
         };
         let (handle, connection) = endpoint.accept(incoming, now, &mut response, None).map_err(|error| error.cause)?;
         endpoint.set_server_config(None);
-        Ok(QuicTransport::new(socket, endpoint, handle, connection)?)
+        let mut transport = QuicTransport::new(socket, endpoint, handle, connection)?;
+        // The listener has read the datagram, so only the timer can cause the event that sends the answer.
+        transport.arm_timer(now)?;
+        Ok(transport)
     }
 }
 
@@ -118,8 +123,8 @@ fn bind_shared_port(address: SocketAddr) -> io::Result<Socket> {
 /// Connects `socket`, and returns the settings for its route.
 fn connect_socket(socket: &Socket, peer: SocketAddr) -> io::Result<Arc<TransportConfig>> {
     socket.connect(&peer.into())?;
-    let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE);
-    let _ = socket.set_send_buffer_size(SOCKET_BUFFER_SIZE);
+    socket.set_recv_buffer_size(HANDSHAKE_BUFFER_SIZE)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
     let route_payload_size = match peer.ip() {
         IpAddr::V4(_) => sockopt::ip_mtu(socket).map(|mtu| mtu.saturating_sub(28)),
         IpAddr::V6(_) => sockopt::ipv6_mtu(socket).map(|mtu| mtu.saturating_sub(48)),

@@ -24,6 +24,8 @@ use crate::stream::{Input, Scratch};
 
 /// One call reads until it has this many bytes, and then acknowledges them together.
 const READ_SIZE: usize = 256 << 10;
+/// A handshake fails beyond this many datagrams, which exceeds the retransmissions of 10 s several times.
+const MAX_HANDSHAKE_DATAGRAM_COUNT: usize = 64;
 /// Segmentation offload takes at most one IP packet's worth.
 const MAX_BATCH_SIZE: usize = 65_000;
 /// A full socket is polled, because a UDP socket would report that it is writable after every datagram.
@@ -51,6 +53,8 @@ pub(crate) struct QuicTransport {
     /// A batch of datagrams that the socket has not accepted yet, and their size.
     blocked_batch: Option<(Vec<u8>, Option<usize>)>,
     has_event: bool,
+    /// The datagrams that have been passed to QUIC.
+    packet_count: usize,
 }
 
 impl QuicTransport {
@@ -75,6 +79,7 @@ impl QuicTransport {
             outbound: Outbound::default(),
             blocked_batch: None,
             has_event: true,
+            packet_count: 0,
         })
     }
 
@@ -87,6 +92,8 @@ impl QuicTransport {
                 result => result?,
             };
             remaining_size = remaining_size.saturating_sub(metadata.len.max(super::MIN_DATAGRAM_SIZE.into()));
+            // An empty datagram counts too.
+            self.packet_count += usize::from(metadata.len == 0);
             for datagram in scratch.input[..metadata.len].chunks(metadata.stride.max(1)) {
                 if let Ok((header, bytes)) = DatagramHeader::ref_from_prefix(datagram)
                     && Some(header.token) == self.token
@@ -94,6 +101,7 @@ impl QuicTransport {
                     self.inbound.handle_datagram(header, bytes);
                     continue;
                 }
+                self.packet_count += 1;
                 let (now, packet) = (Instant::now(), BytesMut::from(datagram));
                 let event = self.endpoint.handle(now, metadata.addr, None, None, packet, &mut scratch.datagrams);
                 if let Some(DatagramEvent::ConnectionEvent(_, event)) = event {
@@ -128,6 +136,7 @@ impl QuicTransport {
         while let Some(event) = self.connection.poll() {
             match event {
                 quinn_proto::Event::Connected => {
+                    socket2::SockRef::from(&self.socket).set_recv_buffer_size(super::SOCKET_BUFFER_SIZE)?;
                     let mut token = DatagramToken::default();
                     let session = self.connection.crypto_session();
                     session.export_keying_material(&mut token, b"farlink sections", &[]).expect("the token is short");
@@ -210,14 +219,18 @@ impl QuicTransport {
         let retry_time = self.blocked_batch.as_ref().map(|_| Instant::now() + RETRY_INTERVAL);
         let deadline = [self.connection.poll_timeout(), retry_time].into_iter().flatten().min();
         if let Some(deadline) = deadline.filter(|deadline| self.timer_deadline.is_none_or(|armed| *deadline < armed)) {
-            self.timer_deadline = Some(deadline);
-            // A zero value would disarm the timer. Arming resets the expiration count, so the timer is never read.
-            let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
-            let setting =
-                Itimerspec { it_value: delay.try_into().map_err(io::Error::other)?, it_interval: Timespec::default() };
-            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
-                .map_err(io::Error::from)?;
+            self.arm_timer(deadline)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn arm_timer(&mut self, deadline: Instant) -> io::Result<()> {
+        self.timer_deadline = Some(deadline);
+        // A zero value would disarm the timer. Arming resets the expiration count, so the timer is never read.
+        let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let setting =
+            Itimerspec { it_value: delay.try_into().map_err(io::Error::other)?, it_interval: Timespec::default() };
+        rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
         Ok(())
     }
 }
@@ -282,6 +295,10 @@ impl Transport for QuicTransport {
             self.connection.handle_timeout(now);
         }
         self.handle_events()?;
+        if !self.is_authenticated() && self.packet_count > MAX_HANDSHAKE_DATAGRAM_COUNT {
+            let message = format!("QUIC handshake exceeds {MAX_HANDSHAKE_DATAGRAM_COUNT} datagrams");
+            return Err(ConnectionError::Protocol(message));
+        }
         self.flush_output(scratch)
     }
 
