@@ -30,6 +30,9 @@ pub(crate) trait Transport: Send {
     /// Discards the transport's own estimate of the rate, if it has one.
     fn restart_congestion_control(&mut self) {}
 
+    /// Carries out `Action::ReleaseOutput`.
+    fn release_output(&mut self, _length: u64) {}
+
     /// Leaves the payload of arriving frames encrypted, if the transport can.
     fn keep_ciphertext(&mut self) {}
 

@@ -56,6 +56,7 @@ pub(crate) enum Command {
     Wake(ConnectionId),
     RestartCongestionControl(ConnectionId),
     SampleTransport(ConnectionId),
+    ReleaseOutput(ConnectionId, u64),
     Close(ConnectionId),
     /// Continue a task that this worker has interrupted.
     ResumeTask(Task),
@@ -136,6 +137,9 @@ impl<E: Engine> State<E> {
                 self.send_command(connection, Command::RestartCongestionControl(connection))
             }
             Action::SampleTransport(connection) => self.send_command(connection, Command::SampleTransport(connection)),
+            Action::ReleaseOutput(connection, length) => {
+                self.send_command(connection, Command::ReleaseOutput(connection, length))
+            }
             Action::Close(connection) => {
                 self.send_command(connection, Command::Close(connection));
                 self.assignment.remove_connection(connection);

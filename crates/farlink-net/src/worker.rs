@@ -266,6 +266,9 @@ impl<E: Engine + Send + 'static> Worker<E> {
                     self.access_state(|state, now| state.engine.handle_transport_sample(now, id, sample));
                 }
             }
+            Command::ReleaseOutput(id, length) => {
+                self.update_connection(id, move |connection| connection.transport.release_output(length))
+            }
             Command::Close(id) => {
                 if let Some(mut connection) = self.remove_connection(id) {
                     connection.transport.reset_on_close();

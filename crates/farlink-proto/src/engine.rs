@@ -103,6 +103,8 @@ pub enum Action {
     RestartCongestionControl(ConnectionId),
     /// Call `handle_transport_sample` for an established wide-area connection. A driver may ignore this.
     SampleTransport(ConnectionId),
+    /// Free what a QUIC connection keeps for the repair of its first frames, of this total length. The peer has read them.
+    ReleaseOutput(ConnectionId, u64),
     /// Reset the connection or abandon the attempt, discarding unsent bytes. No `handle_closed` is expected.
     Close(ConnectionId),
 }

@@ -275,7 +275,7 @@ impl<E: Engine> Process<E> {
                     debug!("{:.4?} {:?} {socket:?} probes relay {relay}", environment.now, self.host);
                     self.add_connection(connection, socket, None);
                 }
-                Action::RestartCongestionControl(_) => {}
+                Action::RestartCongestionControl(_) | Action::ReleaseOutput(..) => {}
                 Action::SampleTransport(id) => {
                     let socket = self.connections.get(&id).map(|connection| connection.socket);
                     if let Some(sample) =

@@ -31,9 +31,11 @@ pub(super) struct Outbound {
     queue: VecDeque<Output>,
     /// Bytes for the stream, which follow no unsent datagram.
     pub stream_chunks: Vec<Bytes>,
-    /// The sections that the peer has not released, from `first_section_id` on.
-    sections: VecDeque<Bytes>,
+    /// The sections that the peer has not released, from `first_section_id` on, each with the `frame_bytes` after its frame.
+    sections: VecDeque<(Bytes, u64)>,
     first_section_id: u32,
+    /// The total length of all frames.
+    frame_bytes: u64,
     /// The ciphertext in a full datagram, once one has been sent.
     segment_length: usize,
     /// The remainder of `LOSSY_SECTION_COUNT`.
@@ -50,9 +52,10 @@ impl Outbound {
     }
 
     pub fn queue_frame(&mut self, mut frame: Frame) {
+        self.frame_bytes += frame.get_length() as u64;
         if let Some(section) = take_ciphertext(&mut frame) {
             let section_id = self.first_section_id.wrapping_add(self.sections.len() as u32);
-            self.sections.push_back(section.clone());
+            self.sections.push_back((section.clone(), self.frame_bytes));
             self.queue.push_back(Output::Datagrams { section_id, section, offset: 0 });
         }
         let record = RecordHeader::new(RecordKind::Frame, 0, 0, frame.get_length());
@@ -101,7 +104,7 @@ impl Outbound {
     pub fn repair_range(&mut self, request: RecordHeader) -> Result<(), ConnectionError> {
         let (offset, length) = (request.offset.get() as usize, request.length.get() as usize);
         let section = self.sections.get(request.section_id.get().wrapping_sub(self.first_section_id) as usize);
-        let range = section.filter(|section| length > 0 && offset + length <= section.len());
+        let range = section.map(|entry| &entry.0).filter(|section| length > 0 && offset + length <= section.len());
         let range = range.ok_or_else(|| ConnectionError::Protocol("a request names no range of a section".into()))?;
         let bytes = range.slice(offset..offset + length);
         self.queue_record(RecordHeader { kind: RecordKind::Repair, ..request });
@@ -113,12 +116,23 @@ impl Outbound {
 
     /// Handles a `RecordKind::Release`.
     pub fn release_sections(&mut self, end_id: u32) -> Result<(), ConnectionError> {
-        let count = end_id.wrapping_sub(self.first_section_id) as usize;
+        // `release_frames` may have been earlier.
+        let count = end_id.wrapping_sub(self.first_section_id).cast_signed().max(0) as usize;
         if count > self.sections.len() {
             return Err(ConnectionError::Protocol(format!("section {end_id} is released before it was sent")));
         }
-        self.sections.drain(..count);
-        self.first_section_id = end_id;
+        self.remove_sections(count);
         Ok(())
+    }
+
+    /// Frees the sections of the first frames, of `length` bytes in total. The engine then reuses their part of its window, while
+    /// the peer's `RecordKind::Release` may be lost, or wait behind the peer's own payload.
+    pub fn release_frames(&mut self, length: u64) {
+        self.remove_sections(self.sections.partition_point(|entry| entry.1 <= length));
+    }
+
+    fn remove_sections(&mut self, count: usize) {
+        self.sections.drain(..count);
+        self.first_section_id = self.first_section_id.wrapping_add(count as u32);
     }
 }

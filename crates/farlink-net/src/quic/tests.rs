@@ -149,3 +149,22 @@ fn records_of_a_section_are_copied_only_after_a_recent_and_short_loss() {
     let copy_count = (0..100).filter(|_| transfer_frame(0) == [true, false, false]).count();
     assert_eq!((copy_count, transfer_frame(0)), (64, [false, false, false]));
 }
+
+#[test]
+fn confirmed_section_is_freed_before_its_release_arrives() {
+    let (mut sender, mut receiver, mut batch) = (End::default(), End::default(), Vec::new());
+    (0..3).for_each(|_| sender.outbound.queue_frame(create_frame(40_000)));
+    (0..4).for_each(|_| {
+        batch.clear();
+        sender.outbound.poll_datagrams([0; 8], DATAGRAM_SIZE, 44, &mut batch);
+        batch.chunks(DATAGRAM_SIZE).for_each(|datagram| receiver.read_datagram(datagram));
+    });
+    receiver.read_stream(&sender.take_stream_bytes(), usize::MAX).unwrap();
+    sender.outbound.release_frames(receiver.input.byte_count as u64 - 1);
+    let list_kept_sections = |sender: &mut End| {
+        [0, 1, 2].map(|id| sender.outbound.repair_range(RecordHeader::new(RecordKind::Request, id, 0, 1)).is_ok())
+    };
+    assert_eq!(list_kept_sections(&mut sender), [false, false, true]);
+    sender.read_stream(&receiver.take_stream_bytes(), usize::MAX).unwrap();
+    assert_eq!(list_kept_sections(&mut sender), [false; 3]);
+}

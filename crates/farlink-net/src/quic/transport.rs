@@ -250,6 +250,10 @@ impl Transport for QuicTransport {
         self.has_event = true;
     }
 
+    fn release_output(&mut self, length: u64) {
+        self.outbound.release_frames(length);
+    }
+
     fn keep_ciphertext(&mut self) {
         self.inbound.keeps_ciphertext = true;
     }

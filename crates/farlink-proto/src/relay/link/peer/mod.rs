@@ -427,6 +427,7 @@ impl Peer {
         }
         self.has_fast_path = estimate.estimate_capacity() > MIN_FAST_PATH_CAPACITY;
         let mut confirmation = self.connections.streams.confirm_bytes(now, &heartbeat);
+        confirmation.releases.drain(..).for_each(|action| context.table.push_action(action));
         self.has_padding_stall &= confirmation.progress_length < SMALL_SEGMENT_SIZE.into();
         self.is_unverified &= confirmation.stream_length < estimate.get_chunk_length().min(MIN_CHUNK_LENGTH);
         self.session.observe_timestamp(&context.clock, &heartbeat.timestamp);

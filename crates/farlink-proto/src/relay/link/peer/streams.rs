@@ -84,6 +84,8 @@ pub(in crate::relay::link) struct Confirmation {
     pub finished_writes: Vec<(Time, u64)>,
     /// Streams that the peer has closed, and whose reset was lost.
     pub half_open: Vec<ConnectionId>,
+    /// An [`Action::ReleaseOutput`] for each QUIC stream with newly confirmed frames.
+    pub releases: Vec<Action>,
 }
 
 /// The bytes that the peer had not read at the start of a period, and the bytes that were confirmed in it.
@@ -293,6 +295,9 @@ impl Streams {
                 }
                 let released_bytes = stream.unconfirmed.confirm_frames(count);
                 self.unconfirmed_bytes -= released_bytes;
+                if released_bytes > 0 && stream.uses_udp() {
+                    confirmation.releases.push(Action::ReleaseOutput(*connection, count - INITIAL_BYTE_COUNT));
+                }
                 if released_bytes > 0 && stream.unconfirmed.get_bytes() == 0 {
                     confirmation.finished_writes.push(stream.last_write);
                 }
@@ -357,6 +362,22 @@ mod tests {
             assert_eq!(streams.list_stalled_streams(Time(0) + 2 * second, second), []);
             assert_eq!(streams.check_backlog(Time(0) + 2 * second, second), is_blocked);
         }
+    }
+
+    #[test]
+    fn confirmation_releases_the_output_of_a_quic_stream() {
+        let (mut context, mut streams) = (Context::create_example(), Streams::default());
+        let frame = create_padding(100_000);
+        let length = frame.get_length() as u64;
+        let [_, quic_connection] = [6, 7].map(|stream_id| {
+            let connection = context.table.add_connection(Role::Answered);
+            streams.add_stream(Time(0), connection, stream_id, false);
+            streams.send_frame(Time(0), &mut context, connection, frame.clone(), None);
+            connection
+        });
+        let stream_counts = vec![(6, INITIAL_BYTE_COUNT + length), (7, INITIAL_BYTE_COUNT + length)];
+        let confirmation = streams.confirm_bytes(Time(0), &PeerHeartbeat { stream_counts, ..Default::default() });
+        assert_eq!(confirmation.releases, [Action::ReleaseOutput(quic_connection, length)]);
     }
 
     #[test]
