@@ -36,6 +36,8 @@ pub(crate) struct Budget {
     pub control: u64,
     /// For each other site: the memory of routed control frames that wait for the rate limit.
     pub control_lane: u64,
+    /// Replaces `wide_area_window` while either direction of the link uses QUIC.
+    udp_window: u64,
     link_count: u64,
 }
 
@@ -73,6 +75,7 @@ impl Budget {
         let (unit, link_count) = (self.memory / 32, self.link_count);
         self.grants = 4 * unit / link_count;
         self.wide_area_window = 10 * unit / link_count;
+        self.udp_window = 8 * unit / link_count;
         self.transferable = 2 * unit / link_count;
         (self.delivery, self.inbound) = (11 * unit, 14 * unit);
         (self.control, self.control_lane) = (unit, unit / link_count);
@@ -84,6 +87,10 @@ impl Budget {
 
     pub fn compute_window(&self, has_long_round_trip: bool) -> u64 {
         self.wide_area_window + u64::from(has_long_round_trip) * self.transferable
+    }
+
+    pub fn get_udp_window(&self) -> u64 {
+        self.udp_window
     }
 
     /// Returns the memory that routed control frames may use on one connection, while they use `charged_memory` on all.

@@ -72,6 +72,8 @@ pub(super) struct LinkEstimate {
     unreported_count: usize,
     segment_size: Option<u32>,
     max_chunk_length: u64,
+    /// Whether either direction has lately carried a transfer over QUIC.
+    has_udp_traffic: bool,
     probe_round_trip_time: Duration,
     activity_time: Time,
 }
@@ -90,6 +92,7 @@ impl LinkEstimate {
             unreported_count: 0,
             segment_size: None,
             max_chunk_length: MAX_PAYLOAD_LENGTH as u64,
+            has_udp_traffic: false,
             probe_round_trip_time: Duration::ZERO,
             activity_time: Time(0),
         }
@@ -156,6 +159,14 @@ impl LinkEstimate {
 
     pub fn is_transferring(&self, now: Time) -> bool {
         now - self.activity_time < self.get_round_duration()
+    }
+
+    pub fn has_udp_traffic(&self) -> bool {
+        self.has_udp_traffic
+    }
+
+    pub fn set_udp_traffic(&mut self, has_udp_traffic: bool) {
+        self.has_udp_traffic = has_udp_traffic;
     }
 
     pub fn is_slow(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::sizing::compute_window;
 use super::{Peer, SiteLink};
 use crate::Time;
 use crate::relay::api::RelayEvent;
@@ -105,7 +106,7 @@ impl SiteLink {
         };
         let is_busy = context.get_scheduling_delay() > BUSY_SCHEDULING_DELAY;
         let limits = [
-            (RateLimit::RelayMemory, is_full(context.budget.compute_window(estimate.has_long_round_trip()))),
+            (RateLimit::RelayMemory, is_full(compute_window(context, estimate))),
             (
                 RateLimit::Receivers,
                 heartbeats().any(|heartbeat| heartbeat.delivery_state != DeliveryState::Prompt)

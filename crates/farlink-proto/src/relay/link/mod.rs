@@ -312,6 +312,9 @@ impl SiteLink {
         let index = self.find_peer_index(role.relay);
         self.peers[index].record_input(now, id, role.lane, byte_count);
         if role.lane == Lane::Bulk && byte_count > MAX_IDLE_INPUT_LENGTH {
+            if self.peers[index].get_streams().is_udp_stream(id) {
+                self.transport.record_udp_input(now);
+            }
             self.estimate.record_activity(now);
             self.schedule_heartbeat(now, context, index);
         }

@@ -101,7 +101,7 @@ impl Reporter<'_> {
 
     /// Returns the window of each of the `peers`, which `sources` describe.
     fn compute_windows(&mut self, peers: &[Peer], sources: &[SourceReport]) -> Vec<u64> {
-        let window = compute_inbound_window(self.context, self.estimate, peers, self.local.delivery_bytes);
+        let window = compute_inbound_window(self.context, self.estimate, self.local.delivery_bytes);
         let round_duration = self.estimate.get_round_duration();
         // Without subsets every rank sends through all relays of its site, which therefore need equal windows.
         if peers.len() > MAX_EQUAL_SOURCE_COUNT && self.local.has_relay_subsets(self.site) {

@@ -7,6 +7,7 @@ use super::estimate::{LinkEstimate, MIN_CHUNK_LENGTH};
 use super::pacer::Pacer;
 use super::padding::PaddingSchedule;
 use super::peer::{PathCost, Peer};
+use super::sizing::compute_window;
 use crate::relay::context::Context;
 use crate::relay::timers::Timer;
 use crate::wire::hop::{PeerMessage, encode_padding};
@@ -216,7 +217,7 @@ fn select_stream(
     };
     let least_cost = peers.iter().enumerate().filter_map(compute_cost).min().ok_or(Blockage::NoRoute)?;
     let unconfirmed_bytes: u64 = peers.iter().map(|peer| peer.get_streams().get_unconfirmed_bytes()).sum();
-    if unconfirmed_bytes >= estimate.get_window().min(context.budget.compute_window(estimate.has_long_round_trip())) {
+    if unconfirmed_bytes >= estimate.get_window().min(compute_window(context, estimate)) {
         return Err(Blockage::NoStream);
     }
     let candidates =

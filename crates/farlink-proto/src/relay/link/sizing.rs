@@ -1,27 +1,32 @@
 //! What a link needs of its relay's memory.
 
+use super::SiteLink;
 use super::estimate::LinkEstimate;
-use super::{Peer, SiteLink};
 use crate::relay::context::Context;
 
-/// The fraction of the outbound window that unconfirmed QUIC frames may fill without lowering the inbound limit.
-const FREE_UDP_FRACTION: f64 = 0.5;
+/// The kernel charges up to this multiple of a datagram's length to its socket.
+const DATAGRAM_MEMORY_FACTOR: u64 = 2;
 
-/// Returns the bytes that all `peers` together may have unconfirmed toward this relay, whose ranks have not read
-/// `delivery_bytes`.
+/// Returns the bytes that may be unconfirmed in either direction.
 ///
 /// The budget counts on a TCP stream's bytes being either in the sender's socket or in the receiver's. A QUIC sender keeps
 /// them until the receiving process has read them, so both windows of a relay can be full at once.
-pub(super) fn compute_inbound_window(
-    context: &Context,
-    estimate: &LinkEstimate,
-    peers: &[Peer],
-    delivery_bytes: u64,
-) -> u64 {
-    let window = context.budget.compute_window(estimate.has_long_round_trip());
-    let udp_bytes: u64 = peers.iter().map(|peer| peer.get_streams().sum_udp_bytes()).sum();
-    let excess_bytes = udp_bytes.min(window).saturating_sub((FREE_UDP_FRACTION * window as f64) as u64);
-    window.min(context.budget.compute_inbound_limit(delivery_bytes).saturating_sub(excess_bytes))
+pub(super) fn compute_window(context: &Context, estimate: &LinkEstimate) -> u64 {
+    match estimate.has_udp_traffic() {
+        true => context.budget.get_udp_window(),
+        false => context.budget.compute_window(estimate.has_long_round_trip()),
+    }
+}
+
+/// Returns the bytes that all peers together may have unconfirmed toward this relay, whose ranks have not read
+/// `delivery_bytes`.
+pub(super) fn compute_inbound_window(context: &Context, estimate: &LinkEstimate, delivery_bytes: u64) -> u64 {
+    let mut window = compute_window(context, estimate);
+    if estimate.has_udp_traffic() {
+        let link_count = context.job.sites.len() as u64 - 1;
+        window = window.saturating_sub(delivery_bytes / link_count / DATAGRAM_MEMORY_FACTOR);
+    }
+    window.min(context.budget.compute_inbound_limit(delivery_bytes))
 }
 
 impl SiteLink {
@@ -45,24 +50,17 @@ impl SiteLink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Time;
-    use crate::relay::context::Role;
-    use crate::relay::link::sender::create_padding;
 
     #[test]
     fn full_quic_windows_leave_room_for_the_grants_and_the_process() {
-        let mut context = Context::create_example();
-        let (estimate, mut peers) = (LinkEstimate::new(&context, 1), [Peer::new(2)]);
-        let (window, connection) = (context.budget.compute_window(false), context.table.add_connection(Role::Answered));
-        assert_eq!(compute_inbound_window(&context, &estimate, &peers, 0), window);
-        let (streams, frame) = (peers[0].get_streams_mut(), create_padding(1 << 18));
-        streams.add_stream(Time(0), connection, 1, false);
-        while streams.get_unconfirmed_bytes() < window {
-            streams.send_frame(Time(0), &mut context, connection, frame.clone(), None);
-        }
-        for delivery_bytes in [0, window / 2] {
-            let inbound_bytes = delivery_bytes + compute_inbound_window(&context, &estimate, &peers, delivery_bytes);
-            assert!(window + inbound_bytes <= context.budget.get_memory() * 5 / 8, "{inbound_bytes}");
+        let context = Context::create_example();
+        let (mut estimate, memory) = (LinkEstimate::new(&context, 1), context.budget.get_memory());
+        assert_eq!(compute_inbound_window(&context, &estimate, 0), context.budget.compute_window(false));
+        estimate.set_udp_traffic(true);
+        for delivery_bytes in [0, memory / 8, memory / 4, context.budget.delivery] {
+            let socket_bytes = 2 * compute_inbound_window(&context, &estimate, delivery_bytes);
+            let sum = compute_window(&context, &estimate) + delivery_bytes + socket_bytes;
+            assert!(socket_bytes > 0 && sum <= memory * 3 / 4, "{delivery_bytes}: {sum}");
         }
     }
 }

@@ -197,10 +197,8 @@ impl Streams {
         }
     }
 
-    /// Returns the unconfirmed bytes of the QUIC streams.
-    pub fn sum_udp_bytes(&self) -> u64 {
-        let streams = self.streams.values().take_while(|_| self.udp_count > 0);
-        streams.filter(|stream| stream.uses_udp()).map(Stream::get_unconfirmed_bytes).sum()
+    pub fn is_udp_stream(&self, connection: ConnectionId) -> bool {
+        self.udp_count > 0 && self.streams.get(&connection).is_some_and(Stream::uses_udp)
     }
 
     pub fn has_payload(&self) -> bool {

@@ -32,6 +32,10 @@ use crate::{BIG_PACKET_LENGTH, CongestionControl, MAX_PAYLOAD_LENGTH, TcpSample,
 
 /// The most QUIC streams between two relays.
 pub const MAX_UDP_STREAM_COUNT: usize = 64;
+/// A relay has at most one QUIC stream for this much of its memory. Each takes about a tenth of it, and a partial frame.
+const UDP_STREAM_MEMORY: u64 = 1 << 20;
+/// The windows stay those of QUIC for this long after its last payload has arrived, which outlasts a relay's delay.
+const UDP_INPUT_HOLD_DURATION: Duration = Duration::from_secs(1);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(45);
 /// Busy streams are sampled at this interval.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
@@ -86,6 +90,12 @@ pub fn compute_max_tcp_stream_count(job: &Job, site: usize, other_site: usize) -
     (512 / relay_count.max(1)).clamp(64, 256)
 }
 
+fn compute_max_udp_stream_count(job: &Job, site: usize, other_site: usize) -> usize {
+    let peer_count = job.sites[site].relays.len().max(job.sites[other_site].relays.len()) * (job.sites.len() - 1);
+    let stream_count = (job.get_base_relay_memory() / UDP_STREAM_MEMORY) as usize;
+    (stream_count / peer_count.max(1)).clamp(MIN_STREAM_COUNT, MAX_UDP_STREAM_COUNT)
+}
+
 pub(super) struct LinkTransport {
     site: usize,
     tcp_count: StreamCount,
@@ -110,6 +120,7 @@ pub(super) struct LinkTransport {
     idle_time: Time,
     /// When the link last had a queue of `MIN_FULL_DELAY`.
     full_time: Time,
+    udp_input_time: Option<Time>,
     slow_start: SlowStart,
 }
 
@@ -119,7 +130,7 @@ impl LinkTransport {
         Self {
             site,
             tcp_count: StreamCount::new(compute_max_tcp_stream_count(&context.job, context.site, site)),
-            udp_count: StreamCount::new(MAX_UDP_STREAM_COUNT),
+            udp_count: StreamCount::new(compute_max_udp_stream_count(&context.job, context.site, site)),
             needs_udp_streams: setting == BulkTransport::Udp,
             needs_udp_control: false,
             uses_udp: setting == BulkTransport::Udp,
@@ -139,6 +150,7 @@ impl LinkTransport {
             congestion_time: Time(0),
             idle_time: Time(0),
             full_time: Time(0),
+            udp_input_time: None,
             slow_start: SlowStart::default(),
         }
     }
@@ -152,6 +164,10 @@ impl LinkTransport {
     pub fn get_stream_counts(&self) -> StreamCounts {
         let udp = if self.needs_udp_streams { self.udp_count.get_count() } else { 0 };
         StreamCounts { tcp: self.tcp_count.get_count(), udp, needs_udp_control: self.needs_udp_control }
+    }
+
+    pub fn record_udp_input(&mut self, now: Time) {
+        self.udp_input_time = Some(now);
     }
 
     pub fn record_tcp_sample(&mut self, sample: Option<TcpSample>) {
@@ -285,6 +301,8 @@ impl LinkTransport {
             _ => StreamPolicy::Tcp,
         };
         self.policy = policy;
+        let has_udp_input = self.udp_input_time.is_some_and(|time| now - time < UDP_INPUT_HOLD_DURATION);
+        estimate.set_udp_traffic(self.uses_udp || has_udp_input);
         peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
         estimate.set_max_chunk_length(self.compute_max_chunk_length(context, estimate, policy));
         self.uses_udp != old_choice.0
