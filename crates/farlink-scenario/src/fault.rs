@@ -123,6 +123,8 @@ pub enum LinkEffect {
     ForgetConnections,
     /// Every UDP packet is dropped.
     DropUdp,
+    /// Each UDP packet is dropped with this probability.
+    UdpLoss(f64),
     /// A firewall removes the window scale option from each SYN, which limits a new TCP connection to 64 KiB in flight.
     RemoveWindowScaling,
     /// Each TCP or UDP flow loses the packets that exceed this rate.

@@ -194,6 +194,11 @@ impl FaultEntry {
             Action::ForgetConnections => {
                 keys.take_link_faults("forget connections on", LinkEffect::ForgetConnections)?
             }
+            Action::DropUdp if keys.entry.probability.is_some() => {
+                let probability = keys.take_probability()?;
+                let prefix = format!("{:.2}% loss of UDP on", probability * 100.0);
+                keys.take_link_faults(&prefix, LinkEffect::UdpLoss(probability))?
+            }
             Action::DropUdp => keys.take_link_faults("drop UDP on", LinkEffect::DropUdp)?,
             Action::RemoveWindowScaling => {
                 keys.take_link_faults("remove window scaling on", LinkEffect::RemoveWindowScaling)?

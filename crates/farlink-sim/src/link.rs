@@ -46,6 +46,7 @@ struct Path {
 #[derive(Clone, Copy, Default)]
 pub struct Middlebox {
     pub drops_udp: bool,
+    pub udp_loss: f64,
     pub removes_window_scaling: bool,
     /// In bits per second.
     pub flow_rate: Option<u64>,
@@ -169,6 +170,7 @@ impl Links {
                 LinkEffect::CompetingTraffic(rate) => competing_rate += rate.get_bits_per_second(),
                 LinkEffect::DropLargePackets(size) => path.max_packet_size = path.max_packet_size.min(size),
                 LinkEffect::DropUdp => path.middlebox.drops_udp = true,
+                LinkEffect::UdpLoss(probability) => path.middlebox.udp_loss = path.middlebox.udp_loss.max(probability),
                 LinkEffect::RemoveWindowScaling => path.middlebox.removes_window_scaling = true,
                 LinkEffect::PoliceFlows(rate) => {
                     path.middlebox.flow_rate =
@@ -243,9 +245,9 @@ impl Links {
         if is_blocked || is_queue_full || packet_size > path.max_packet_size as usize {
             return total_loss;
         }
-        let mut count_losses = |count, limit| {
-            (0..count).filter(|_| path.loss > 0.0 && self.random.random_bool(path.loss)).take(limit).count()
-        };
+        let loss = if uses_udp { path.loss.max(path.middlebox.udp_loss) } else { path.loss };
+        let mut count_losses =
+            |count, limit| (0..count).filter(|_| loss > 0.0 && self.random.random_bool(loss)).take(limit).count();
         let (mut lost_packet_count, mut repair_count) = (0, 0);
         let mut missing_count = count_losses(packet_count, if uses_udp { packet_count } else { 1 });
         while uses_udp && (1..packet_count).contains(&missing_count) {

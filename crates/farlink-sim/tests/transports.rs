@@ -148,6 +148,38 @@ fn link_falls_back_to_tcp_when_udp_stops_passing() {
     });
 }
 
+/// Returns the time of the exchanges from the fourth on, in a run of about 40 s.
+fn sum_later_exchanges(seed: u64, settings: &str, link: &str, fault: &str) -> f64 {
+    let text = format!(
+        r#"{settings}
+        site = [{{ name = "a", ranks = 2, start_delay = "5s" }}, {{ name = "b", ranks = 2, start_delay = "5s" }}]
+        link = {{ rate = "200 Mbps", mtu = 1500, {link} }}
+        workload = {{ exchanges = 24, bytes = "40 MB", pairs = 4, control_messages = 0, idle = "1s" }}
+        fault = [{{ action = "drop_udp", {fault} }}]"#
+    );
+    list_floor_ratios(&simulate_text(seed, &text))[3..].iter().sum()
+}
+
+#[test]
+fn link_that_loses_only_udp_packets_keeps_near_the_better_transport() {
+    let links = [("", "loss = 0.002"), ("slow_start_after_idle = true", "")];
+    let faults = [0.1, 0.4, 0.8].map(|probability| {
+        ["from_launch = true", "exchange = 3, progress = 0.3"]
+            .map(|start| format!("probability = {probability}, {start}"))
+    });
+    let cases = Vec::from_iter(links.iter().flat_map(|link| faults.iter().flatten().map(move |fault| (link, fault))));
+    run_seeds(cases.len() as u64, |seed| {
+        let ((settings, link), fault) = cases[seed as usize % cases.len()];
+        let [auto_sum, tcp_sum] = ["auto", "tcp"]
+            .map(|name| sum_later_exchanges(seed, &format!("{settings}\nbulk_transport = '{name}'"), link, fault));
+        println!("{settings} {link} {fault}: {auto_sum:.1} and {tcp_sum:.1}");
+        assert!(
+            auto_sum < 1.25 * tcp_sum,
+            "{settings} {link} {fault}: {auto_sum:.1} floors, and {tcp_sum:.1} over TCP"
+        );
+    });
+}
+
 #[test]
 fn link_returns_to_udp_when_it_passes_again() {
     let text = include_str!("../../../scenarios/transport-change.toml");

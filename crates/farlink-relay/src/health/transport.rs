@@ -40,6 +40,7 @@ fn describe_transport(status: &TransportStatus) -> String {
         TransportReason::SlowStart => "with UDP during its slow start after an idle period",
         TransportReason::TcpLimited => "because TCP is limited",
         TransportReason::UdpSlower => "because UDP has delivered less",
+        TransportReason::TcpTrial => "to compare it with UDP",
         TransportReason::UdpBlocked => "because UDP does not pass",
     };
     let protocol = if status.uses_udp { "UDP" } else { "TCP" };

@@ -185,7 +185,9 @@ fn classify_fault(record: &FaultRecord, scenario: &Scenario, relay_sites: &[usiz
                 _ if !is_forward && !scope.contains_path(relay_sites, path[1], path[0]) => Effect::None,
                 LinkEffect::Cut => Effect::CertainOutage,
                 LinkEffect::ForgetConnections => Effect::PossibleOutage,
-                LinkEffect::DropUdp if scenario.bulk_transport == BulkTransport::Udp => Effect::PossibleStall,
+                LinkEffect::DropUdp | LinkEffect::UdpLoss(_) if scenario.bulk_transport == BulkTransport::Udp => {
+                    Effect::PossibleStall
+                }
                 LinkEffect::Loss(probability) if probability > MAX_TOLERATED_PROBABILITY => Effect::PossibleOutage,
                 LinkEffect::DropLargePackets(size) if size < SMALL_PACKET_BYTES => Effect::PossibleOutage,
                 LinkEffect::DropLargePackets(size) if size < SMALL_SEGMENT_PACKET_BYTES.min(scenario.link.mtu) => {

@@ -38,8 +38,10 @@ pub struct LinkSettings {
     pub is_cut: bool,
     /// IP packets above this size are dropped without an ICMP error.
     pub max_packet_size: Option<usize>,
-    /// Whether every UDP packet is dropped. Only the packet emulator applies this setting and the next two.
+    /// Whether every UDP packet is dropped. Only the packet emulator applies this setting and the next three.
     pub drops_udp: bool,
+    /// The probability with which a UDP packet is dropped.
+    pub udp_loss: f64,
     /// Whether each SYN loses its window scale option.
     pub removes_window_scaling: bool,
     /// Each flow loses the packets that exceed this many bits per second.
@@ -58,6 +60,7 @@ impl Default for LinkSettings {
             is_cut: false,
             max_packet_size: None,
             drops_udp: false,
+            udp_loss: 0.0,
             removes_window_scaling: false,
             flow_rate: None,
         }
@@ -153,7 +156,8 @@ impl Bottleneck {
         let is_policed = self.settings.flow_rate.is_some_and(|rate| {
             !self.policers.entry(packet.get_flow()).or_default().admit_bytes(now - self.start_time, size, rate)
         });
-        if is_policed || (self.settings.drops_udp && packet.is_udp()) {
+        let (drops_udp, udp_loss) = (self.settings.drops_udp, self.settings.udp_loss);
+        if is_policed || (packet.is_udp() && (drops_udp || (udp_loss > 0.0 && self.random.random_bool(udp_loss)))) {
             self.statistics.lost_packets += 1;
             return None;
         }

@@ -74,8 +74,9 @@ impl<'a> Links<'a> {
             return network.set_lan_faults(host, is_active(LanEffect::Cut), is_active(LanEffect::CarrierLoss));
         }
         let Fault::Link { scope, effect } = step.fault else { return Ok(()) };
-        let is_middlebox = matches!(effect, LinkEffect::RemoveWindowScaling | LinkEffect::PoliceFlows(_))
-            || (effect == LinkEffect::DropUdp && network.get_backend() == Backend::DelayLine);
+        let is_middlebox =
+            matches!(effect, LinkEffect::RemoveWindowScaling | LinkEffect::PoliceFlows(_) | LinkEffect::UdpLoss(_))
+                || (effect == LinkEffect::DropUdp && network.get_backend() == Backend::DelayLine);
         if is_middlebox && network.get_backend() != Backend::Emulator {
             let actions = "`drop_udp`, `remove_window_scaling` and `police_flows`";
             return Err(io::Error::other(format!("the actions {actions} need the packet emulator")));
@@ -157,6 +158,7 @@ fn add_effect(mut settings: LinkSettings, effect: LinkEffect) -> LinkSettings {
             settings.max_packet_size = Some(settings.max_packet_size.unwrap_or(usize::MAX).min(size as usize));
         }
         LinkEffect::DropUdp => settings.drops_udp = true,
+        LinkEffect::UdpLoss(probability) => settings.udp_loss = settings.udp_loss.max(probability),
         LinkEffect::RemoveWindowScaling => settings.removes_window_scaling = true,
         LinkEffect::PoliceFlows(rate) => {
             settings.flow_rate = Some(settings.flow_rate.unwrap_or(u64::MAX).min(rate.get_bits_per_second()));

@@ -109,6 +109,8 @@ pub(super) struct LinkTransport {
     loss: LossFilter,
     loss_hold_count: u32,
     comparison: Comparison,
+    /// The highest capacity since the link was last slow or silent.
+    peak_capacity: f64,
     /// The newest sample of any TCP stream.
     tcp_sample: Option<TcpSample>,
     /// The highest recent delivery rate of one TCP stream, in bytes per second.
@@ -143,6 +145,7 @@ impl LinkTransport {
             loss: LossFilter::default(),
             loss_hold_count: 0,
             comparison: Comparison::default(),
+            peak_capacity: 0.0,
             tcp_sample: None,
             peak_stream_rate: 0.0,
             update_time: Time(0),
@@ -265,16 +268,14 @@ impl LinkTransport {
         if now - self.sample_time >= SAMPLE_INTERVAL && !estimate.is_slow() {
             self.sample_streams(now, context, estimate, peers);
         }
-        let (round_duration, rate) = (estimate.get_round_duration(), estimate.get_measurement().delivery_rate);
+        let round_duration = estimate.get_round_duration();
         if !estimate.is_transferring(now) {
             self.idle_time = now;
         }
         let long_backlog = LONG_BACKLOG_ROUND_COUNT * round_duration.as_secs_f64() * estimate.estimate_capacity();
         let backlog = sum_backlog();
         let has_long_backlog = backlog > MAX_SHORT_BACKLOG.min(long_backlog as u64);
-        if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
-            self.comparison.add_sample(now, self.uses_udp, rate);
-        }
+        self.compare_protocols(now, estimate, peers, has_long_backlog);
 
         self.needs_udp_control = self.loss_hold_count > 0 && estimate.estimate_capacity() > MIN_UDP_CONTROL_CAPACITY;
         let old_choice = (self.uses_udp, self.reason);
@@ -306,6 +307,25 @@ impl LinkTransport {
         peers.iter_mut().for_each(|peer| peer.get_streams_mut().set_policy(policy));
         estimate.set_max_chunk_length(self.compute_max_chunk_length(context, estimate, policy));
         self.uses_udp != old_choice.0
+    }
+
+    /// Records what the present protocol delivers.
+    fn compare_protocols(&mut self, now: Time, estimate: &LinkEstimate, peers: &[Peer], has_long_backlog: bool) {
+        let (round_duration, capacity) = (estimate.get_round_duration(), estimate.estimate_capacity());
+        // An outage says nothing about a protocol.
+        if !peers.iter().any(|peer| peer.get_session().has_recent_echo(now, STEADY_ROUND_COUNT * round_duration)) {
+            self.peak_capacity = 0.0;
+        } else if estimate.is_slow() || !estimate.has_usual_heartbeats() {
+            let peak_capacity = std::mem::take(&mut self.peak_capacity);
+            if self.policy != StreamPolicy::Tcp && peak_capacity > 0.0 {
+                self.comparison.record_collapse(now, peak_capacity, capacity);
+            }
+        } else {
+            self.peak_capacity = self.peak_capacity.max(capacity);
+            if has_long_backlog && now - self.idle_time > STEADY_ROUND_COUNT * round_duration {
+                self.comparison.add_sample(now, self.uses_udp, estimate.get_measurement().delivery_rate);
+            }
+        }
     }
 
     /// Ends a sampling period, and requests the samples of the next one.
@@ -348,8 +368,9 @@ impl LinkTransport {
             () if !has_udp_stream && iter_live_peers(peers).any(|peer| peer.is_udp_blocked(now)) => {
                 TransportReason::UdpBlocked
             }
-            () if !is_limited => TransportReason::SlowStart,
             () if self.comparison.is_udp_slower(now) => TransportReason::UdpSlower,
+            () if self.comparison.has_tcp_trial(now) => TransportReason::TcpTrial,
+            () if !is_limited => TransportReason::SlowStart,
             () => TransportReason::TcpLimited,
         };
         self.uses_udp = self.reason == TransportReason::TcpLimited;

@@ -40,6 +40,8 @@ pub enum TransportReason {
     TcpLimited,
     /// QUIC has delivered less than TCP.
     UdpSlower,
+    /// TCP is being measured, because QUIC may deliver less.
+    TcpTrial,
     /// QUIC is needed, and no stream connects.
     UdpBlocked,
 }
