@@ -279,8 +279,11 @@ impl SiteLink {
 
     pub fn record_transport_sample(&mut self, id: ConnectionId, relay: usize, sample: TransportSample) {
         let index = self.find_peer_index(relay);
-        self.peers[index].get_streams_mut().record_sample(id, sample);
+        let counts = self.peers[index].get_streams_mut().record_sample(id, sample);
         self.transport.record_tcp_sample(sample.tcp);
+        if sample.tcp.is_none() {
+            self.transport.record_udp_packets(counts);
+        }
     }
 
     pub fn record_held_input(&mut self, id: ConnectionId, relay: usize, held_bytes: u64) {

@@ -150,10 +150,12 @@ impl Streams {
         std::mem::take(&mut self.packet_counts)
     }
 
-    pub fn record_sample(&mut self, connection: ConnectionId, sample: TransportSample) {
-        if let Some(stream) = self.streams.get_mut(&connection) {
-            self.packet_counts = self.packet_counts.add_counts(stream.samples.add_sample(sample));
-        }
+    /// Returns the packets that `sample` adds.
+    pub fn record_sample(&mut self, connection: ConnectionId, sample: TransportSample) -> PacketCounts {
+        let counts =
+            self.streams.get_mut(&connection).map(|stream| stream.samples.add_sample(sample)).unwrap_or_default();
+        self.packet_counts = self.packet_counts.add_counts(counts);
+        counts
     }
 
     /// Applies idle periods to the windows of the TCP streams, and returns their sum.

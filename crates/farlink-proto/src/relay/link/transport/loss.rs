@@ -18,6 +18,10 @@ const MIN_EXCESS_LOSS_COUNT: u64 = 8;
 /// The fraction beside a queue. TCP's windows keep the loss of a shallow one low, and it would otherwise last and look random.
 const MIN_QUEUE_EXCESS_LOSS: f64 = 0.002;
 
+/// QUIC's loss is heavy if it exceeds this fraction in that many periods with traffic. An overflow ends sooner.
+const MIN_HEAVY_LOSS: f64 = 0.2;
+const HEAVY_PERIOD_COUNT: u32 = 4;
+
 /// The packets of one sampling period.
 #[derive(Clone, Copy, Default)]
 pub(in crate::relay::link) struct PacketCounts {
@@ -32,6 +36,30 @@ impl PacketCounts {
 
     fn compute_loss(self) -> f64 {
         (self.lost as f64 / self.sent.max(1) as f64).min(1.0)
+    }
+}
+
+/// Finds a lasting and heavy loss of QUIC's packets, as behind a firewall that limits UDP.
+#[derive(Default)]
+pub(super) struct UdpLoss {
+    counts: PacketCounts,
+    heavy_period_count: u32,
+}
+
+impl UdpLoss {
+    pub fn add_packets(&mut self, counts: PacketCounts) {
+        self.counts = self.counts.add_counts(counts);
+    }
+
+    /// Returns the loss of this period, if it completes a series with a heavy one. A total loss stalls the streams instead.
+    pub fn finish_period(&mut self) -> Option<f64> {
+        let counts = std::mem::take(&mut self.counts);
+        if counts.sent < MIN_PACKET_COUNT || counts.lost >= counts.sent {
+            return None;
+        }
+        let loss = counts.compute_loss();
+        self.heavy_period_count = if loss > MIN_HEAVY_LOSS { self.heavy_period_count + 1 } else { 0 };
+        (self.heavy_period_count > 0 && self.heavy_period_count.is_multiple_of(HEAVY_PERIOD_COUNT)).then_some(loss)
     }
 }
 

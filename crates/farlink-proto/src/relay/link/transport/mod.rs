@@ -17,8 +17,8 @@ use std::time::Duration;
 use farlink_config::{BulkTransport, Job};
 
 use self::comparison::Comparison;
-use self::loss::LossFilter;
 pub(super) use self::loss::PacketCounts;
+use self::loss::{LossFilter, UdpLoss};
 use self::slow_start::{SlowStart, Transfer};
 pub use self::status::{StreamLimit, TransportReason, TransportStatus};
 pub(super) use self::stream_count::MIN_STREAM_COUNT;
@@ -107,6 +107,7 @@ pub(super) struct LinkTransport {
     reason: TransportReason,
     policy: StreamPolicy,
     loss: LossFilter,
+    udp_loss: UdpLoss,
     loss_hold_count: u32,
     comparison: Comparison,
     /// The highest capacity since the link was last slow or silent.
@@ -143,6 +144,7 @@ impl LinkTransport {
             },
             policy: StreamPolicy::default(),
             loss: LossFilter::default(),
+            udp_loss: UdpLoss::default(),
             loss_hold_count: 0,
             comparison: Comparison::default(),
             peak_capacity: 0.0,
@@ -167,6 +169,10 @@ impl LinkTransport {
     pub fn get_stream_counts(&self) -> StreamCounts {
         let udp = if self.needs_udp_streams { self.udp_count.get_count() } else { 0 };
         StreamCounts { tcp: self.tcp_count.get_count(), udp, needs_udp_control: self.needs_udp_control }
+    }
+
+    pub fn record_udp_packets(&mut self, counts: PacketCounts) {
+        self.udp_loss.add_packets(counts);
     }
 
     pub fn record_udp_input(&mut self, now: Time) {
@@ -347,6 +353,11 @@ impl LinkTransport {
         let is_heard = peers.iter().any(|peer| peer.get_session().has_recent_echo(now, estimate.get_round_duration()));
         if is_overflow && is_heard {
             estimate.get_controller_mut().handle_overflow(now);
+        }
+        if let Some(loss) = self.udp_loss.finish_period().filter(|_| is_heard && self.policy != StreamPolicy::Tcp) {
+            // The repairs take the link's time, and the round trips that they add limit the window's use as much again.
+            let rate = estimate.estimate_capacity() * (1.0 - loss).powi(2);
+            self.comparison.record_collapse(now, self.peak_capacity, rate);
         }
         // Without a queue, a high loss may be random.
         if has_short_queue && !(is_overflow && is_full) && self.loss.add_period(counts) {
