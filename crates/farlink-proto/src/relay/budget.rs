@@ -11,6 +11,8 @@ const BASE_BYTES_IN_FLIGHT: u64 = 60_000_000;
 /// Each further byte in flight adds this many to the memory, and so 2.5 to each window: heartbeats confirm a byte after
 /// more than a round trip, and a lost packet holds back its stream for another.
 const GROWTH_FACTOR: u64 = 8;
+/// Each QUIC window leaves this much for the connections and the heap's fragmentation, which a small memory does not cover.
+const UDP_OVERHEAD_BYTES: u64 = 4 << 20;
 /// The memory shrinks with this time constant, so that a dip of the rate drops no frame that was already on its way.
 const DECAY_TIME: Duration = Duration::from_secs(10);
 
@@ -75,7 +77,7 @@ impl Budget {
         let (unit, link_count) = (self.memory / 32, self.link_count);
         self.grants = 4 * unit / link_count;
         self.wide_area_window = 10 * unit / link_count;
-        self.udp_window = 8 * unit / link_count;
+        self.udp_window = (8 * unit).saturating_sub(UDP_OVERHEAD_BYTES).max(4 * unit) / link_count;
         self.transferable = 2 * unit / link_count;
         (self.delivery, self.inbound) = (11 * unit, 14 * unit);
         (self.control, self.control_lane) = (unit, unit / link_count);
