@@ -62,6 +62,13 @@ The failure was the test's: its script overwrote descriptor 9, which was Hydra's
 
 The resend counts stay asserted on real processes as well as in virtual time, because only they show that a real relay drains before it exits.
 
+## Timed stages wait for the others
+
+The schedule above kept every core busy: builds at idle priority and seed campaigns at nice 19 filled what the tests left. CI then failed three times in five, each time on a timeout
+that passes on a free machine. A low priority does not protect a test from a neighbor on the same physical core, or from a hypervisor that withholds time from a fully busy guest. That explanation fits, but was not isolated.
+
+The builds, the lints and the simulations, which have no real timeouts, now run first and together. The other stages start after them, with their shares of the cores as before. No test, limit or seed changed.
+
 ## What failed
 
 - **Concurrent stages with a `kernel.pid_max` of 32,768.** The second whole run took 12 minutes 52 s, and failed. In one second, SIGTERM ended the differential stage, a test of another

@@ -144,7 +144,7 @@ datagrams, which start with a token of 62 secret bits; the frame and each repair
 | Posing as a relay, rank or operator | Both ends prove an Ed25519 key derived from the secret with HKDF-SHA-256. There are no certificates, so nothing expires or depends on the wall clock |
 | Scanning a relay's ports | Before authentication a relay sends only its TLS handshake, which has a public key and no name or version. `status` and `drain` need the secret |
 | Faking a failed start | An `exec` with another secret says so in plaintext on the LAN port, which anyone there can imitate. Between runs, `status` and `farlink_start_failed` then report a failed start. No rank is affected |
-| Idle or malformed connections | Each listener holds at most 256 handshakes, each for at most 8 KiB of input (one record of 32 KiB for a probe) and 10 s (1 s while it is full). Established connections are unaffected, and logs are rate-limited |
+| Idle or malformed connections | Each listener holds at most 256 handshakes, each for at most 8 KiB of input (one record of 32 KiB for a probe, and 64 datagrams for QUIC) and 10 s (1 s while it is full). Established connections are unaffected, and logs are rate-limited |
 | Joining a site's local path | Both processes prove an HMAC keyed with the secret, which covers the acceptor's address and so excludes a proxy. Shared memory is an unnamed `memfd` that is passed only after that proof |
 | Using or posing as a node's [forwarder](../docs/scale.md) | Both ends of its Unix socket refuse a process of another user |
 | Replacing the preloaded MPI library | `farlink exec` [extracts it](../docs/commands.md#the-programs-process) only to a directory that no other user can modify: each directory above it belongs to the user or to root. A user namespace hides the owners that it does not map, so they count as root |
