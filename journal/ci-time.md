@@ -64,7 +64,7 @@ The resend counts stay asserted on real processes as well as in virtual time, be
 
 ## Timed stages wait for the others
 
-The schedule above kept every core busy: builds at idle priority and seed campaigns at nice 19 filled what the tests left. CI then failed three times in five, each time on a timeout
+The schedule above kept every core busy: builds at idle priority and seed campaigns at nice 19 filled what the tests left. CI then failed several times, each time in a test
 that passes on a free machine. A low priority does not protect a test from a neighbor on the same physical core, or from a hypervisor that withholds time from a fully busy guest. That explanation fits, but was not isolated.
 
 The builds, the lints and the simulations, which have no real timeouts, now run first and together. The other stages start after them, with their shares of the cores as before. No test, limit or seed changed.
