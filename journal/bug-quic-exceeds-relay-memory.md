@@ -26,8 +26,9 @@ rule that coupled them. A relay has at most one QUIC stream for each MiB.
 | Before | 287 | 99 |
 | Confirmations free sections | 228, 277, 237, 240 | 56, 69, 63, 68 |
 | And fixed windows of a quarter, and fewer streams | 205, 218, 178 | 67, 63, 54 |
+| And 4 MiB less (without the logging) | 186, 159, 196 | 50, 50, 50 |
 
-The 4 MiB followed from the last row: chunks below 128 KiB come from the heap, which kept 8 MiB free at that peak.
+The 4 MiB followed from the third row: chunks below 128 KiB come from the heap, which kept 8 MiB free at that peak.
 
 **Rejected.** *Counting unreleased sections against the window* needs no new action. But if the releases are lost while heartbeats pass, the window closes with nothing unconfirmed, so no stall timer would run.
 *A controller on the measured memory* would cover every overhead, but reacts a window too late, which is cause 3 again. *Smaller socket buffers* would turn each scheduling delay into loss.
