@@ -34,7 +34,7 @@ The record is written once, before the command starts, and attributes every late
 A new campaign needs no option: it is the absence of every site's record. An `--adopt` option would stay in a job script, and disable the check in all later allocations.
 One missing or outdated record is detected, because another site then has a checkpoint of an attempt that the record lacks. The loss of all records is only logged.
 
-A listing that wrongly prints only 0, as with an unmounted file system, would have made the other site discard a week. So the discard command never runs below a checkpoint that was supplied or started from.
+A listing that wrongly prints only 0, as with an unmounted file system, would have made the other site discard a week. The first defenses against that, described here and below, have been replaced by [three rules](checkpoint-rules.md).
 
 ## Signals
 
@@ -106,7 +106,7 @@ They did not notice a leftover checkpoint that keeps its old origin, which matte
   An option to permit that was rejected, like `--adopt`.
 - **No site passed the label on.** The ranks joined without one, ignored the checkpoint, and the campaign ended as finished. Open MPI was the likely cause, so the label is also
   exported with the prefix `OMPI_`, which `mpirun` forwards. For other causes, relays list the labels of their runs, and an unlabelled one that begins during an attempt stops every site.
-  Requiring a join for success was rejected: a restarted relay forgets a short run.
+  Requiring a join for success was rejected, because a restarted relay forgets a short run. [That was wrong](bug-finished-without-evidence.md).
   If only one site lacks the label, no run forms, so relays also list the labels of submissions. Those explain a failed join and cancel nothing, because a submission may be unrelated.
 - **A launch that reached only a relay without a link** heard the other sites through that relay's sibling, but was never heard, so its campaign could not start, restart or finish, although the ranks had a route.
   Relays now pass their own site's notices to their siblings too. Each relay still sends a notice once to each peer. A site without any link already ended with status 5 after `join_timeout`.
@@ -119,7 +119,6 @@ and both sites reported `finished`. `launch` had read the run's declared failure
 also made a correct listing look wrong. A command that exits with 0 after a declared failure has now failed. The three reproductions restart, and end with the uninterrupted checksum.
 A second test found the same after all relays had been down for longer than `failure_timeout`, since no run log then has the failure. So a success also needs a relay's report of a settled rank.
 If all relays restart just after a finalize, before `launch` has asked them, the last segment is needlessly repeated.
-A failure before the join leaves no declared failure, so the script's status is still the only evidence of that.
 
 ## A wrong listing beside the first checkpoints
 
@@ -157,4 +156,4 @@ and a wrong claim would combine checkpoints without an error. So no option turns
 
 ## Why a leftover checkpoint is not used
 
-`launch` cannot see whether the next attempt has overwritten a leftover checkpoint, so it never uses that number. The discard command does not run if it would remove more than two checkpoints, as after a wrong listing at another site.
+`launch` cannot see whether the next attempt has overwritten a leftover checkpoint, so it never uses that number.

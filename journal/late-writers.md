@@ -20,9 +20,9 @@ Only the last was built. The others were rejected by argument.
 ## The rule
 
 A survivor gets no more messages, so it reaches at most one checkpoint after the newest that any site has listed. Its number is unknown. The next attempt's first checkpoint is no bound
-by itself: after a signal it can be 33, while the survivor writes 40. So a checkpoint is safe once some site lists two of its attempt that are beyond that newest one, and not beyond itself.
-A site with survivors of its own needs one more for each attempt that has left any, because their files seem to be from the last attempt. Any site's listing counts, so the rule needs no listing during a run,
-and no longer retention unless every site has survivors of two attempts.
+by itself: after a signal it can be 33, while the survivor writes 40. So a checkpoint is safe once all sites have two of its attempt that are beyond that newest one, and not beyond itself.
+If every site has survivors, it needs one more for each attempt that has left any, because their files seem to be from the last attempt.
+At first, two at any one site sufficed, which [fails with unequal intervals](bug-late-writer-beside-a-shorter-interval.md).
 
 Two kinds of evidence show a survivor. A declared silence covers a node whose locks the file system has dropped. A lock covers an attempt that ended for another reason, and a later launch.
 The lock is on the secret file, because `exec` knows that path without a further variable, and needs no write access. The signal observers do not hold it, since they outlive a killed rank.
@@ -42,5 +42,5 @@ With that count, one seed stopped for good: a site that had missed an attempt's 
 ## The rule of `launch`
 
 A rank on a paused or cut-off node gets no SIGKILL, and may write one more checkpoint over that of a later attempt. So after a rank was silent, or if a process of
-the last attempt still exists, `launch` warns, and no restart uses the first checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks, as does a new
-launch that finds no such process. It finds them by a lock on the `secret_file`, which each rank and its children inherit.
+the last attempt still exists, `launch` warns, and no restart uses the first common checkpoint after the newest one of any site. The second one ends that rule, or a later one if every site has such ranks, as does a new
+launch that finds no such process. So does [a successful attempt](bug-discard-after-a-silent-rank.md), for the checkpoints that it wrote while no such process existed. `launch` finds them by a lock on the `secret_file`, which each rank and its children inherit.

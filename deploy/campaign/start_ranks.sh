@@ -8,19 +8,35 @@ state_directory=nodes-$SLURM_JOB_ID
 mkdir -p "$state_directory"
 used=$state_directory/used silent=$state_directory/silent allocated=$state_directory/allocated
 
+# Repeats a query for 10 minutes while Slurm's controller does not answer.
+query_slurm() {
+  for _ in $(seq 120); do "$@" && return; sleep 5; done
+  return 1
+}
+
+# Prints those of the nodes on standard input that cannot start a step within 10 s.
+list_dead_nodes() {
+  xargs --no-run-if-empty --max-procs 32 --max-args 1 sh -c \
+    'timeout --signal KILL 10 srun --mpi none --nodelist "$0" --nodes 1 --ntasks 1 true < /dev/null || echo "$0"'
+}
+
+# Other steps keep their processors: that of watch_batch_host.sh, and one that includes a dead node.
+export SLURM_OVERLAP=1
 # The last attempt had equal blocks of ranks on the nodes of $used.
 for rank in $FARLINK_SILENT_RANKS; do sed -n "$((rank * node_count / rank_count + 1))p" "$used"; done >> "$silent"
-sinfo --noheader --Node --dead --format %N >> "$silent"
-scontrol show hostnames "$(squeue --noheader --jobs "$SLURM_JOB_ID" --format %N)" > "$allocated"
+query_slurm sinfo --noheader --Node --dead --format %N >> "$silent"
+node_list=$(query_slurm squeue --noheader --jobs "$SLURM_JOB_ID" --format %N)
+scontrol show hostnames "${node_list:?squeue does not list this job}" > "$allocated"
+# The ranks of a node that has crashed may have been declared as ended, and not as silent.
+if [ -e "$used" ]; then
+  dead_nodes=$(grep -xFf "$allocated" "$used" | grep -vxFf "$silent" | list_dead_nodes)
+  [ -z "$dead_nodes" ] || echo "$dead_nodes" >> "$silent"
+fi
 # A node that has been silent is used only if no spare is left, and if it answers again. Status 75 means too few nodes.
 { grep -vxFf "$silent" "$allocated" || true; grep -xFf "$silent" "$allocated" || true; } | head -n "$node_count" > "$used.new"
 [ "$(wc -l < "$used.new")" -eq "$node_count" ] || exit 75
-for node in $(grep -xFf "$silent" "$used.new"); do
-  timeout --signal KILL 10 srun --overlap --mpi none --nodelist "$node" --nodes 1 --ntasks 1 true || exit 75
-done
+[ -z "$(grep -xFf "$silent" "$used.new" | list_dead_nodes)" ] || exit 75
 grep -xFf "$used.new" "$allocated" > "$used"
 
-# A step that includes a dead node keeps the processors of all its nodes.
-if grep -qxFf "$silent" "$allocated"; then export SLURM_OVERLAP=1; fi
 # Add the --mpi option that the site's MPI needs.
-exec srun --nodelist "$(paste -sd , "$used")" --nodes "$node_count" --ntasks "$rank_count" --distribution block farlink exec -- "$@"
+exec srun --export ALL --nodelist "$(paste -sd , "$used")" --nodes "$node_count" --ntasks "$rank_count" --distribution block farlink exec -- "$@"

@@ -151,3 +151,35 @@ test_slurm_campaign_silent_node() {
   pause_node_of_ocean
   wait_for_output '"outcome":"too_few_nodes","exit_status":76,.*"attempt":3,' cat ../atmosphere.log
 }
+
+# The node's daemon and the processes that it has started are killed, and Slurm gives it up.
+test_slurm_campaign_lost_batch_host() {
+  mpi=mpich process_interface=pmi2 extra_node_count=4
+  prepare_campaign 2 1
+  sed -i 's/^#SBATCH --nodes=.*/& --exclude=localhost/' ocean.sbatch
+  sed -i 's/--nodes=2/--nodes=1 --nodelist=localhost/' atmosphere.sbatch
+  start_relays
+  submit_campaign
+  wait_for_attempt 1
+  wait_for_output watch_batch_host squeue --steps --jobs "${job_ids[ocean]}" --format %j
+  local node pids
+  node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
+  mapfile -t pids < <(grep -lsz "^SLURMD_NODENAME=$node\$" /proc/[0-9]*/environ | cut -d / -f 3)
+  mapfile -t -O ${#pids[@]} pids < <(pgrep --full "^slurmstepd: \[${job_ids[ocean]}.batch")
+  kill -STOP "${pids[@]}" "$(< "../slurmd-$node.pid")" || true
+  kill -KILL "${pids[@]}" "$(< "../slurmd-$node.pid")" || true
+  touch finish
+  scontrol update "NodeName=$node" State=DOWN Reason=test
+  wait_for_state ocean CANCELLED
+  expect_native_checksum
+}
+
+test_slurm_campaign_cancellation() {
+  prepare_campaign 1 1
+  start_relays
+  SQUEUE_PARTITION=other submit_campaign
+  wait_for_attempt 1
+  scancel "${job_ids[ocean]}"
+  wait_for_output '"outcome":"cancelled"' cat ../ocean.log
+  wait_for_output '"outcome":"other_site_failed"' cat ../atmosphere.log
+}

@@ -1,17 +1,15 @@
 //! A site's durable record of which attempt wrote which checkpoint.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use farlink_config::{RunLabel, RunName};
 use serde::{Deserialize, Serialize};
 
 use crate::late_writer::LateWriter;
+use crate::selection::Selection;
 
 /// A copy of `FARLINK_LABEL`. Open MPI's `mpirun` exports only variables with this prefix to other nodes by default.
 pub const FORWARDED_LABEL_VARIABLE: &str = "OMPI_FARLINK_LABEL";
-/// A site is at most this many checkpoints ahead of another, unless the listing of that one is wrong.
-pub(crate) const MAX_DISCARDED_COUNT: usize = 2;
 
 /// One start of every site's command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,34 +67,53 @@ pub(crate) enum Origin {
     Ambiguous,
 }
 
-/// An event of an attempt from the initial state. It shows which checkpoints a site must have, whatever its listing says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Progress {
-    /// The ranks have got a signal, which requests a checkpoint that may closely follow a regular one.
-    Signal,
-    /// The command has succeeded, so the site has every checkpoint that the attempt has written at another site.
-    Success,
-    /// A listing during the attempt has had one of its checkpoints.
-    ListedCheckpoint,
+impl From<Attempt> for Origin {
+    fn from(Attempt { number, id, .. }: Attempt) -> Self {
+        Self::Attempt { number, id }
+    }
 }
 
-/// The origins of a site's checkpoints. The default value is that of a new campaign.
+/// What is known of a site's last attempt without a listing. It shows which checkpoints the site must have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    /// The ranks have got a signal, which requests a checkpoint that may closely follow a regular one.
+    pub has_signal: bool,
+    /// The command has succeeded, so the site has the last checkpoint that the attempt has written at any site.
+    pub has_succeeded: bool,
+    /// After a success: the attempt wrote its checkpoints after this one when no late writer held a lock at the site.
+    pub unlocked_checkpoint: Option<u64>,
+}
+
+/// The checkpoints that a site has listed, with their origins. The default value is that of a new campaign.
 ///
 /// It is saved before each attempt, and the origins need no update after it: an attempt writes only checkpoints after its own, so each
-/// such checkpoint without an entry is from `last_attempt`.
+/// such checkpoint without an entry is from `last_attempt`. A field with its default value is not saved if records without
+/// it exist, because their checksums must still match.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     last_attempt: Option<Attempt>,
-    /// The greatest checkpoint that the user has supplied, or from which an attempt has started.
+    /// The checkpoint of `last_attempt`. In a record of release be13269d it can be greater, and the user may then have
+    /// supplied the ambiguous checkpoints up to it.
     protected_checkpoint: u64,
     origins: BTreeMap<u64, Origin>,
     /// The late writers that no attempt has passed, and the attempts that may have left one at this site.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "is_default")]
     late_writer: Option<(LateWriter, Vec<Attempt>)>,
-    /// Empty unless `last_attempt` has started from the initial state.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub(crate) progress: BTreeSet<Progress>,
+    /// The id of the first attempt that has had this field.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) campaign_id: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) evidence: Evidence,
+    /// Whether `origins` has a listing from after the end of every process that could write a checkpoint.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) is_sealed: bool,
+    /// The consecutive launches that have asked for a successor since an attempt started from a newer checkpoint.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) resubmission_count: u32,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// What is known of the ranks of [`History::iter_recent_attempts`].
@@ -136,46 +153,68 @@ impl History {
         self.late_writer.as_ref().map_or(0, |(_, attempts)| attempts.len())
     }
 
+    /// Returns the checkpoint of the last attempt, or 0.
+    pub(crate) fn get_start_checkpoint(&self) -> u64 {
+        self.last_attempt.map_or(0, |attempt| attempt.checkpoint)
+    }
+
+    /// Iterates over the recorded checkpoints, in ascending order.
+    pub(crate) fn iter_checkpoints(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.origins.keys().copied()
+    }
+
     pub(crate) fn find_origin(&self, checkpoint: u64) -> Origin {
         let writer = self.last_attempt.filter(|attempt| checkpoint > attempt.checkpoint);
-        let default = writer.map_or(Origin::Supplied, |Attempt { number, id, .. }| Origin::Attempt { number, id });
-        self.origins.get(&checkpoint).copied().unwrap_or(default)
+        self.origins.get(&checkpoint).copied().unwrap_or(writer.map_or(Origin::Supplied, Origin::from))
     }
 
-    /// Returns the checkpoint up to which none of `listing` may be discarded. A wrong listing of one site must not
-    /// cost the other sites their data.
-    pub(crate) fn find_protected_checkpoint(&self, listing: &BTreeSet<u64>) -> u64 {
-        let supplied = listing.iter().rfind(|checkpoint| self.find_origin(**checkpoint) == Origin::Supplied);
-        let usable = listing.iter().filter(|checkpoint| self.find_origin(**checkpoint) != Origin::Ambiguous);
-        let retained = usable.rev().nth(MAX_DISCARDED_COUNT);
-        supplied.into_iter().chain(retained).copied().fold(self.protected_checkpoint, u64::max)
+    /// A checkpoint that appears after the seal keeps the origin of the last attempt, because it may only be listed late.
+    pub(crate) fn may_be_supplied(&self, checkpoint: u64) -> bool {
+        match self.find_origin(checkpoint) {
+            Origin::Supplied => true,
+            Origin::Attempt { .. } => self.is_sealed && !self.origins.contains_key(&checkpoint),
+            Origin::Ambiguous => self.get_start_checkpoint() < checkpoint && checkpoint <= self.protected_checkpoint,
+        }
     }
 
-    /// Records that `attempt` starts while the site has the checkpoints of `listing`. No site has offered one after
-    /// `newest_checkpoint` that an attempt has written.
+    /// Adds the checkpoints of the last attempt in `listing`.
+    pub(crate) fn record_listing(&mut self, listing: &BTreeSet<u64>) {
+        let Some(attempt) = self.last_attempt.filter(|_| !self.is_sealed) else { return };
+        for checkpoint in listing.iter().filter(|checkpoint| **checkpoint > attempt.checkpoint) {
+            self.origins.entry(*checkpoint).or_insert(attempt.into());
+        }
+    }
+
+    /// Records that `attempt` starts while the site may have the `checkpoints`, and no others after that of `attempt`.
     pub(crate) fn begin_attempt(
         &mut self,
         attempt: Attempt,
-        listing: &BTreeSet<u64>,
-        newest_checkpoint: u64,
+        selection: &Selection,
+        checkpoints: &BTreeSet<u64>,
         earlier_ranks: EarlierRanks,
     ) {
-        self.protected_checkpoint = self.find_protected_checkpoint(listing).max(attempt.checkpoint);
-        let listed = BTreeSet::from_iter(listing.iter().map(|checkpoint| (*checkpoint, self.find_origin(*checkpoint))));
-        let sites = [(&listed, self.count_late_attempts())];
-        let is_ambiguous = |entry: (u64, Origin)| match entry.0.cmp(&attempt.checkpoint) {
-            Ordering::Greater => true,
-            Ordering::Equal => false,
-            Ordering::Less => self.get_late_writer().is_some_and(|writer| writer.may_write(entry, &sites)),
-        };
-        let listed_origins = Vec::from_iter(
-            listed.iter().map(|&entry| if is_ambiguous(entry) { (entry.0, Origin::Ambiguous) } else { entry }),
-        );
-        self.update_late_writer(attempt, newest_checkpoint, earlier_ranks);
         // An earlier checkpoint that is no longer listed may return from an archive.
-        self.origins.retain(|checkpoint, _| *checkpoint <= attempt.checkpoint);
-        self.origins.extend(listed_origins);
-        (self.last_attempt, self.progress) = (Some(attempt), BTreeSet::new());
+        let earlier = self.iter_checkpoints().filter(|checkpoint| *checkpoint <= attempt.checkpoint);
+        let find_entry = |checkpoint| {
+            let is_usable = checkpoint <= attempt.checkpoint && !selection.unusable_checkpoints.contains(&checkpoint);
+            (checkpoint, if is_usable { self.find_origin(checkpoint) } else { Origin::Ambiguous })
+        };
+        let origins = earlier.chain(checkpoints.iter().copied()).map(find_entry).collect();
+        self.update_late_writer(attempt, selection.newest_checkpoint, earlier_ranks);
+        *self = Self {
+            last_attempt: Some(attempt),
+            protected_checkpoint: attempt.checkpoint,
+            origins,
+            late_writer: self.late_writer.take(),
+            campaign_id: selection.campaign_id.or(Some(attempt.id)),
+            evidence: Evidence::default(),
+            is_sealed: false,
+            resubmission_count: if attempt.checkpoint == self.get_start_checkpoint() {
+                self.resubmission_count
+            } else {
+                0
+            },
+        };
     }
 
     fn update_late_writer(&mut self, attempt: Attempt, newest_checkpoint: u64, earlier_ranks: EarlierRanks) {

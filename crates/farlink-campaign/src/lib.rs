@@ -16,8 +16,11 @@ mod launcher;
 mod offer;
 mod outcome;
 mod peers;
+mod selection;
 mod status;
 
 pub use history::{Attempt, FORWARDED_LABEL_VARIABLE, History};
-pub use launcher::{Action, CommandExit, DEADLINE_SIGNAL_ID, FINAL_KILL_DELAY, Launcher, Listing, Settings};
+pub use launcher::{
+    Action, CommandExit, DEADLINE_SIGNAL_ID, FINAL_KILL_DELAY, Launcher, Listing, OBSERVED_SIGNAL_ID, Settings,
+};
 pub use outcome::{Outcome, OutcomeKind};

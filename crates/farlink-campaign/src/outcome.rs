@@ -85,6 +85,18 @@ impl Outcome {
         matches!(self.kind, OutcomeKind::SiteFailed { .. } | OutcomeKind::LinkFailed)
     }
 
+    /// Returns whether the campaign continues in new allocations.
+    pub fn requests_successor(&self) -> bool {
+        matches!(self.kind, OutcomeKind::Deadline | OutcomeKind::TooFewNodes { .. })
+    }
+
+    /// Of several causes of an attempt's end, the one with the least value counts: what needs the user, then what needs
+    /// new allocations, then what permits a restart.
+    pub(crate) fn compute_precedence(&self) -> (bool, bool, bool) {
+        let is_cancelled = matches!(self.kind, OutcomeKind::Cancelled { .. });
+        (self.permits_restart(), self.requests_successor(), !is_cancelled)
+    }
+
     /// Returns this outcome with `reason` before its description.
     pub(crate) fn add_reason(&self, reason: &str) -> Self {
         Self::new(self.kind, format!("{reason}; the last failure: {}", self.message))

@@ -37,7 +37,7 @@ pub use diagnostic::print_diagnostic;
 pub use environment::{RankEnvironment, parse_variable};
 pub use error::{ConfigError, parse_toml, read_text};
 pub use job::{Attachment, BulkTransport, Job, Link, Relay, Site, UnsupportedCalls};
-pub use job_file::parse_signal;
+pub use job_file::{is_stop_signal, parse_signal};
 pub use label::{LABEL_VARIABLE, RunLabel, describe_label};
 pub use named_run::{NamedRun, RUN_VARIABLE, RunName};
 pub use secret::Secret;

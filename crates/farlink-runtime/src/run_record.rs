@@ -8,6 +8,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::{env, io};
 
 use farlink_config::preload::JOIN_MARKER_VARIABLE;
@@ -15,6 +16,11 @@ use serde::{Deserialize, Serialize};
 
 /// The bytes that the file reserves for each rank. A record of zeros is the default one.
 const RECORD_LENGTH: usize = 16;
+
+/// The last stop signal that a handler of this process has got, or 0.
+static HANDLED_SIGNAL: AtomicU8 = AtomicU8::new(0);
+/// Whether this process has raised a signal of the run log, which `farlink launch` reads itself.
+pub(crate) static HAS_REQUESTED_SIGNAL: AtomicBool = AtomicBool::new(false);
 
 /// How far a rank has come in its latest run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +45,18 @@ pub struct RunRecord {
     pub run_id: Option<u64>,
     /// Whether an earlier run ended without `RunStage::Finalized`.
     pub has_earlier_failure: bool,
+    /// The number of a stop signal that a program has handled although no relay has requested one, or 0.
+    pub handled_signal: u8,
 }
 
 impl RunRecord {
+    /// Notes for this process's next record that a handler of the program gets `signal`. It is async-signal-safe.
+    pub fn note_signal(signal: i32) {
+        if farlink_config::is_stop_signal(signal) && !HAS_REQUESTED_SIGNAL.load(Ordering::SeqCst) {
+            HANDLED_SIGNAL.store(signal as u8, Ordering::SeqCst);
+        }
+    }
+
     /// Returns whether the latest run, and every earlier one that the rank had joined, has finalized without a failure.
     pub fn has_succeeded(&self) -> bool {
         self.stage == RunStage::Finalized && !self.has_earlier_failure
@@ -57,7 +72,7 @@ impl RunRecord {
 
     fn write_record(&self, file: &File, rank: u32) -> io::Result<()> {
         let mut bytes = [0; RECORD_LENGTH];
-        postcard::to_slice(self, &mut bytes).expect("a record has at most 13 bytes");
+        postcard::to_slice(self, &mut bytes).expect("a record has at most 14 bytes");
         file.write_all_at(&bytes, get_offset(rank))
     }
 }
@@ -99,6 +114,7 @@ impl RunRecorder {
     }
 
     pub(crate) fn record_stage(&self, run_id: u64, stage: RunStage) -> io::Result<()> {
-        RunRecord { stage, run_id: Some(run_id), ..self.record }.write_record(&self.file, self.rank)
+        let handled_signal = HANDLED_SIGNAL.load(Ordering::SeqCst).max(self.record.handled_signal);
+        RunRecord { stage, run_id: Some(run_id), handled_signal, ..self.record }.write_record(&self.file, self.rank)
     }
 }

@@ -6,6 +6,8 @@ script=$(realpath "$0")
 examples=${script%/tests/*}/deploy/campaign
 # shellcheck source=../deployment/output.sh
 source "${script%/*}/../deployment/output.sh"
+# shellcheck source=lineage.sh
+source "${script%/*}/lineage.sh"
 
 declare -A launch_pids
 
@@ -31,7 +33,10 @@ run_case() {
 exec mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 \
   --mca orte_tmpdir_base "$PWD/session-$$" -n 2 "$@"
 END
-  chmod +x run_ranks
+  # A launch finishes only after ranks have joined and finalized.
+  printf '#!/bin/sh\nexec ./run_ranks farlink exec -- ./lineage_model 0 1 >&2\n' > finalize_ranks
+  chmod +x run_ranks finalize_ranks
+  mpicc.openmpi -O1 -o lineage_model "${script%/*}/lineage_model.c"
   local relay
   for relay in ocean-1 ocean-2 atmosphere-1; do cp job.toml $relay.toml; done
   # ocean-1 and atmosphere-1 dial each other at an address without a listener.
@@ -87,11 +92,11 @@ start_model() {
 }
 
 new_campaign_adopts_the_greatest_common_checkpoint() {
-  local command=(sh -c 'printf "%s" "$FARLINK_ATTEMPT $FARLINK_CHECKPOINT $FARLINK_LABEL" | tee "$FARLINK_SITE.variables"')
-  start_launch ocean --list-checkpoints 'seq 0 20 60' --deadline 3h -- "${command[@]}"
+  local command=(sh -c 'printf "%s" "$FARLINK_ATTEMPT $FARLINK_CHECKPOINT $FARLINK_LABEL" | tee "$FARLINK_SITE.variables"; ./finalize_ranks')
+  start_launch ocean --list-checkpoints 'seq 0 20 40' --deadline 3h -- "${command[@]}"
   wait_for_output 'job of relay ocean-2 ends in (2h|1h 5).*may run for (3h|2h 5)' cat ocean.log
   wait_for_output 'waiting for the `farlink launch` of site atmosphere' cat ocean.log
-  start_launch atmosphere --list-checkpoints 'echo 0000000040; echo 50' --deadline 1h -- "${command[@]}"
+  start_launch atmosphere --list-checkpoints 'echo 0000000040; echo 30' --deadline 1h -- "${command[@]}"
   expect_outcome ocean 0 '"outcome":"finished".*"early_relays":\["ocean-1","ocean-2"\]'
   expect_outcome atmosphere 0 '"attempts":\[\{"attempt":1,"checkpoint":40,.*"early_relays":\[\]'
   wait_for_output '^1 40 attempt-1-checkpoint-40-[0-9a-f]{16}$' cat ocean.variables
@@ -111,7 +116,7 @@ echo 0; printf 'restart\033[2J'|line 2 of its output is .*restart..u\{1b\}
 yes 1|more than 16777216 bytes
 echo 20; echo 40|ocean.. has 0; site ..atmosphere.. has 40, 20
 END
-  start_launch ocean -- true
+  start_launch ocean -- ./finalize_ranks
   start_launch atmosphere --discard-checkpoints 'exit 9' -- touch started
   expect_outcomes 6 '--discard-checkpoints has failed.*exit status: 9'
   [[ ! -e started ]]
@@ -123,7 +128,7 @@ wrong_listing_beside_the_first_checkpoints_stops_every_site() {
   cat > model <<'END'
 #!/bin/sh
 for checkpoint in $1; do touch "$FARLINK_SITE/$checkpoint"; done
-[ "$FARLINK_SITE" = atmosphere ] || exit 0
+[ "$FARLINK_SITE" = atmosphere ] || exec sleep 1000
 until [ -e "ocean/${1##* }" ] && eval "$2"; do sleep 0.1; done
 mv atmosphere unmounted
 exit 1
@@ -139,17 +144,17 @@ END
     start_launches "${options[@]}" -- true
     expect_outcomes 6 "$expected"
     mv unmounted atmosphere
-    start_launches --list-checkpoints 'ls "$FARLINK_SITE"' -- true
+    start_launches --list-checkpoints 'ls "$FARLINK_SITE"' -- ./finalize_ranks
     expect_outcomes 0 "\"attempt\":2,\"checkpoint\":${checkpoints##* },"
     rm -r atmosphere
   done <<'END'
-10 20|true|lack all 2 checkpoints
-10|grep -q listed_checkpoint *.atmosphere.campaign|site ..atmosphere.. has listed a checkpoint
+10 20|true|site ..atmosphere.. .*(lack all 2 checkpoints|no longer lists checkpoint [12]0)
+10|grep -q '"10":' *.atmosphere.campaign|site ..atmosphere.. no longer lists checkpoint 10
 END
 }
 
 missing_or_damaged_record_stops_every_site() {
-  local arguments=(--list-checkpoints 'echo 0; [ ! -e "$FARLINK_SITE" ] || echo 20' -- sh -c 'touch "$FARLINK_SITE"') record
+  local arguments=(--list-checkpoints 'echo 0; [ ! -e "$FARLINK_SITE" ] || echo 20' -- sh -c 'touch "$FARLINK_SITE"; ./finalize_ranks') record
   start_launches "${arguments[@]}"
   expect_outcomes 0 '"checkpoint":0'
   record=$(echo ./*.ocean.campaign)
@@ -279,13 +284,13 @@ killed_launch_ends_its_ranks_and_its_successor_continues() {
   wait_for_output 'attempt 2 starts from checkpoint [1-9]' cat atmosphere.log
 }
 
-# The ocean's ranks stop with open connections, and `timeout` keeps them out of the command's process group. As under Slurm, the launcher fails
+# The ocean's ranks stop with open connections, and `setsid` keeps them out of the command's session. As under Slurm, the launcher fails
 # long before failure_timeout, and the other ranks are killed with their `farlink exec`, so no failure is declared.
 unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
   cp "$examples"/*.sh .
   mpicc.openmpi -O1 -o coupled_model "$examples/coupled_model.c"
   start_launches --list-checkpoints ./list_checkpoints.sh --discard-checkpoints ./discard_checkpoints.sh -- sh -c \
-    'timeout 1h ./run_ranks farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2 & echo $! > "$FARLINK_SITE.pid"; wait $!'
+    'setsid ./run_ranks farlink exec -- ./coupled_model "$FARLINK_SITE" 1000000000 >&2 & echo $! > "$FARLINK_SITE.pid"; wait $!'
   wait_for_output '^ocean has written checkpoint' cat ocean.log
   local node_pids other_pids
   mapfile -t node_pids < <(list_process_tree "$(< ocean.pid)")
@@ -299,7 +304,7 @@ unreachable_node_neither_delays_nor_disturbs_the_next_attempt() {
   expect_outcomes 7 '"attempt":2,[^{]*$'
 }
 
-# The model has no defense of its own. In attempt 1, a process of the ocean leaves the command's process group. It replaces
+# The model has no defense of its own. In attempt 1, a process of the ocean leaves the command's session. It replaces
 # checkpoint 20 of attempt 2, which then fails. Attempt 3 passes that checkpoint, and leaves no process.
 checkpoint_of_a_late_writer_is_not_used() {
   mkdir ocean atmosphere
@@ -310,7 +315,7 @@ cd "$FARLINK_SITE"
 write_checkpoint() { echo "$FARLINK_ATTEMPT" > "$1"; }
 case $FARLINK_SITE-$FARLINK_ATTEMPT-$FARLINK_RANK in
   *-1) exit ;;
-  ocean-1-0) write_checkpoint 10; set -m; { read -r < ../resume; write_checkpoint 20; echo > ../resumed; } & ;;
+  ocean-1-0) write_checkpoint 10; setsid --fork sh -c 'read -r _ < ../resume; echo 1 > 20; echo > ../resumed' ;;
   *-1-0) write_checkpoint 10 ;;
   ocean-2-0) write_checkpoint 20; echo > ../resume; read -r < ../resumed ;;
   *-2-0) write_checkpoint 20 ;;
@@ -320,7 +325,7 @@ END
   chmod +x model
   start_launches --grace-period 1m --list-checkpoints 'echo 0; ls "$FARLINK_SITE"' \
     --discard-checkpoints 'rm -f "$FARLINK_SITE/$((FARLINK_CHECKPOINT + 10))"' -- sh -c \
-    '[ "$FARLINK_ATTEMPT" = 4 ] || farlink exec -n 2 -- ./model'
+    '[ "$FARLINK_ATTEMPT" != 4 ] || exec ./finalize_ranks; farlink exec -n 2 -- ./model'
   expect_outcomes 0 '"attempt":2,"checkpoint":10,.*"attempt":3,"checkpoint":10,.*"attempt":4,"checkpoint":30,'
   wait_for_output '^2$' grep -c 'may still write a checkpoint' ocean.log
   expect_status 1 grep 'may still write a checkpoint' atmosphere.log
@@ -353,8 +358,8 @@ label_missing_at_one_site_stops_every_site() {
 # SIGKILL would come 10 s after SIGTERM if no attempt followed. `timeout` starts another process group, as mpirun does.
 command_that_ignores_sigterm_is_killed_before_a_restart() {
   start_launch ocean --grace-period 100ms -- sh -c \
-    '[ "$FARLINK_ATTEMPT" = 2 ] || { trap "sleep 8; touch survived" TERM; timeout 1h sh -c "touch started; exec tail -f /dev/null" & wait; }'
-  start_launch atmosphere -- sh -c 'until [ -e started ]; do sleep 0.1; done; [ "$FARLINK_ATTEMPT" = 2 ]'
+    '[ "$FARLINK_ATTEMPT" != 2 ] || exec ./finalize_ranks; { trap "sleep 8; touch survived" TERM; timeout 1h sh -c "touch started; exec tail -f /dev/null" & wait; }'
+  start_launch atmosphere -- sh -c 'until [ -e started ]; do sleep 0.1; done; [ "$FARLINK_ATTEMPT" = 2 ] && ./finalize_ranks'
   expect_outcomes 0 '"attempt":2,'
   [[ ! -e survived ]]
   wait_for_output '^0$' pgrep --count --runstates R,S,D -x tail
@@ -426,8 +431,8 @@ join_timeout_ends_a_launch_whose_only_relay_is_without_a_link() {
 notices_pass_through_a_sibling_of_a_relay_without_a_link() {
   sed -i -e '1i join_timeout = "30s"' -e '/^join_timeout/d' job.toml
   sed 's/127.0.0.3:7400/127.0.0.4:7400/' job.toml > ocean.toml
-  start_launch ocean --config ocean.toml -- true
-  start_launch atmosphere -- true
+  start_launch ocean --config ocean.toml -- env FARLINK_CONFIG=job.toml ./finalize_ranks
+  start_launch atmosphere -- ./finalize_ranks
   expect_outcomes 0 '"outcome":"finished"'
   wait_for_output 'cannot reach relay ocean-2' cat ocean.log
 }

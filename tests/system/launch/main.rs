@@ -27,5 +27,17 @@ test_cases!(
     lost_link_is_named,
     join_timeout_ends_a_launch_whose_only_relay_is_without_a_link,
     notices_pass_through_a_sibling_of_a_relay_without_a_link,
-    bad_usage_is_refused
+    bad_usage_is_refused,
+    partial_files_and_unequal_intervals_never_mix_attempts,
+    late_writer_beside_a_shorter_interval_is_not_read,
+    short_and_failed_listings_destroy_nothing,
+    rollback_and_supplied_checkpoints_need_every_site,
+    sites_of_two_campaigns_are_not_coupled,
+    last_checkpoint_after_a_silent_rank_is_kept,
+    signal_by_any_route_is_no_finish,
+    command_without_a_join_is_no_finish,
+    rank_that_ends_before_its_join_starts_another_attempt,
+    abort_after_the_deadline_signal_ends_the_campaign,
+    chain_of_allocations_without_progress_ends,
+    ranks_in_another_process_group_end_with_their_launch
 );

@@ -5,14 +5,13 @@ use std::time::Duration;
 use farlink_config::{Job, LABEL_VARIABLE, RunLabel, describe_label};
 use farlink_proto::{RunLog, Time};
 
-use super::agreement::Agreement;
-use super::progress::MIN_LISTING_INTERVAL;
+use super::agreement::{Agreement, MAX_LISTING_TIMEOUT, MIN_LISTING_TIMEOUT};
+use super::listings::MIN_LISTING_INTERVAL;
 use super::silence::SilenceMonitor;
-use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, Phase};
-use crate::history::Progress;
-use crate::peers::Peer;
+use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, OBSERVED_SIGNAL_ID, Phase};
+use crate::peers::{Peer, SILENCE_THRESHOLD};
 use crate::status::Report;
-use crate::{Attempt, Outcome, OutcomeKind};
+use crate::{Attempt, History, Outcome, OutcomeKind};
 
 /// After the command's exit, the longest wait for a relay's answer, whose run log has the cause.
 const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,12 +19,19 @@ const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTART_KILL_DELAY: Duration = Duration::from_millis(500);
 /// The same if no attempt follows. A site's launcher may need it to end its ranks on other nodes.
 pub const FINAL_KILL_DELAY: Duration = Duration::from_secs(10);
+/// The delay after an attempt whose ranks have not joined, as during an outage of the file system or the batch system.
+const FIRST_BACKOFF: Duration = Duration::from_secs(5);
+/// Each further failure from the same checkpoint multiplies that delay by this, up to the maximum.
+const BACKOFF_FACTOR: u32 = 4;
+const MAX_BACKOFF: Duration = Duration::from_mins(5);
 
 pub(super) struct AttemptState {
     pub attempt: Attempt,
     pub start_time: Time,
     /// When the next [`Action::ListInterimCheckpoints`] is due. Absent while one is pending.
     pub next_listing_time: Option<Time>,
+    /// The newest checkpoint of the first listing before which no earlier attempt held a lock at this site.
+    pub unlocked_checkpoint: Option<u64>,
     has_joined: bool,
     /// Whether a relay has reported a settled rank. Without a declared failure, all ranks have then called finalize.
     has_settled: bool,
@@ -35,6 +41,8 @@ pub(super) struct AttemptState {
     has_unnamed_run: bool,
     /// The first declared failure of the run, or the timeout of `silence`.
     pub run_failure: Option<Outcome>,
+    /// The end of a rank of this site before its join. The site's launcher may keep the others waiting for that rank.
+    early_exit: Option<Outcome>,
     pub silence: SilenceMonitor,
     /// The outcome if the command fails without a join, once ranks have asked for a run without the attempt's label.
     label_failure: Option<Outcome>,
@@ -42,33 +50,42 @@ pub(super) struct AttemptState {
     stop_request: Option<Outcome>,
     /// Whether the run log has the signal before a deadline.
     has_deadline_signal: bool,
+    /// The outcome in place of a success, after a rank has got a signal that no relay has requested.
+    observed_signal: Option<Outcome>,
     /// Why the attempt cannot succeed, and since when the running command has had that fault.
     fault: Option<(Time, Outcome)>,
     cancellation: Option<Outcome>,
     is_terminated: bool,
-    /// The command's exit with its time, and the sequence number of the last notice before it, until the report.
-    exit: Option<(CommandExit, Time, u64)>,
+    /// The command's exit, and the sequence number of the last notice before it, until the report.
+    exit: Option<(CommandExit, u64)>,
+    /// When the command ended, if it has.
+    exit_time: Time,
 }
 
 impl AttemptState {
-    pub fn new(now: Time, attempt: Attempt) -> Self {
+    /// `is_locked` is whether an earlier attempt still holds a lock at this site.
+    pub fn new(now: Time, attempt: Attempt, is_locked: bool) -> Self {
         Self {
             attempt,
             start_time: now,
             next_listing_time: Some(now + MIN_LISTING_INTERVAL),
+            unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
             has_joined: false,
             has_settled: false,
             has_submission: false,
             has_unnamed_run: false,
             run_failure: None,
+            early_exit: None,
             silence: SilenceMonitor::default(),
             label_failure: None,
             stop_request: None,
             has_deadline_signal: false,
+            observed_signal: None,
             fault: None,
             cancellation: None,
             is_terminated: false,
             exit: None,
+            exit_time: now,
         }
     }
 
@@ -76,20 +93,41 @@ impl AttemptState {
         self.has_joined && self.fault.is_none() && self.stop_request.is_none()
     }
 
-    /// Returns whether the ranks have joined, and no relay has reported how their run ended.
+    /// Returns whether no relay has reported how the attempt's run ended.
     fn lacks_run_outcome(&self) -> bool {
-        self.has_joined && !self.has_settled && self.run_failure.is_none()
+        !self.has_settled && self.run_failure.is_none()
+    }
+
+    /// Returns whether the relays have passed on a signal for a checkpoint.
+    pub fn has_signal(&self) -> bool {
+        self.has_deadline_signal || self.stop_request.as_ref().is_some_and(|stop| stop.kind == OutcomeKind::Signaled)
+    }
+
+    /// `early_exit` has the attempt's label, and describes a rank of `site` that has ended before its join.
+    pub fn record_early_exit(&mut self, site: usize, early_exit: Option<&(RunLabel, String)>) {
+        let outcome = early_exit.map(|(_, message)| Outcome::new(OutcomeKind::SiteFailed { site }, message.clone()));
+        self.early_exit = self.early_exit.take().or(outcome);
     }
 
     pub fn record_run_log(&mut self, job: &Job, run_log: &RunLog) {
         self.has_joined = true;
         self.has_settled |= !run_log.settled.is_empty();
         if self.run_failure.is_none() {
-            self.run_failure = run_log.failures.first().map(|failure| Outcome::from_failure(job, failure));
+            let failure = run_log.failures.first().map(|failure| Outcome::from_failure(job, failure));
+            // A program's handler of SIGTERM may abort.
+            self.run_failure = failure.map(|failure| match failure.kind {
+                OutcomeKind::Aborted { site } if self.is_terminated => {
+                    Outcome { kind: OutcomeKind::SiteFailed { site }, ..failure }
+                }
+                _ => failure,
+            });
         }
         for signal in &run_log.signals {
             if signal.id == DEADLINE_SIGNAL_ID {
                 self.has_deadline_signal = true;
+            } else if signal.id == OBSERVED_SIGNAL_ID {
+                let message = format!("ranks have got signal {}, so they may have ended early", signal.number);
+                self.observed_signal = Some(Outcome::new(OutcomeKind::Signaled, message));
             } else if self.stop_request.is_none() {
                 let message = format!("`farlink signal` has sent signal {} to the ranks", signal.number);
                 self.stop_request = Some(Outcome::new(OutcomeKind::Signaled, message));
@@ -161,7 +199,11 @@ impl Launcher {
     pub fn handle_exit(&mut self, now: Time, exit: CommandExit) {
         let sequence = self.get_sequence();
         if let Phase::Attempting(state) = &mut self.phase {
-            (state.exit, self.status.is_running, self.wait_start_time) = (Some((exit, now, sequence)), false, now);
+            (state.exit, state.exit_time, self.status.is_running) = (Some((exit, sequence)), now, false);
+            if state.has_joined {
+                self.wait_start_time = now;
+            }
+            self.listing_timeout = (now - state.start_time).clamp(MIN_LISTING_TIMEOUT, MAX_LISTING_TIMEOUT);
         }
     }
 
@@ -192,10 +234,10 @@ impl Launcher {
                 self.supervise_command(now);
                 self.request_interim_listing(now);
             }
-            Some((exit, exit_time, sequence)) => {
+            Some((exit, sequence)) => {
                 // The first relay to answer may not have heard the ranks finalize.
                 let needs_evidence = *exit == CommandExit::Success && state.lacks_run_outcome();
-                if (self.stored_sequence > *sequence && !needs_evidence) || now - *exit_time > CAUSE_TIMEOUT {
+                if (self.stored_sequence > *sequence && !needs_evidence) || now - state.exit_time > CAUSE_TIMEOUT {
                     let report = self.create_report(now, state, exit);
                     let has_succeeded = report.has_succeeded;
                     self.status.report = Some(report);
@@ -203,11 +245,14 @@ impl Launcher {
                     let Phase::Attempting(state) = &mut self.phase else { return };
                     state.exit = None;
                     if has_succeeded {
-                        self.record_progress(Progress::Success);
+                        let unlocked_checkpoint = state.unlocked_checkpoint;
+                        self.update_history(|History { evidence, .. }| {
+                            (evidence.has_succeeded, evidence.unlocked_checkpoint) = (true, unlocked_checkpoint);
+                        });
                     }
                 }
             }
-            None => self.conclude_attempt(now, state.attempt, state.has_joined),
+            None => self.conclude_attempt(now, state.attempt, state.has_joined, state.exit_time),
         }
     }
 
@@ -215,12 +260,15 @@ impl Launcher {
     fn supervise_command(&mut self, now: Time) {
         let Phase::Attempting(state) = &self.phase else { return };
         let find_fault = |peer| self.find_member_fault(now, peer, state.attempt, state.has_joined, true);
-        let fault = state.run_failure.clone().or_else(|| self.iter_members().find_map(find_fault));
+        let fault = state.run_failure.clone().or(state.early_exit.clone());
+        let fault = fault.or_else(|| self.iter_members().find_map(find_fault));
+        // Before the join, no rank notices that another site is lost.
+        let timeout = self.find_timeout(now).filter(|_| !state.has_joined);
         let deadline_stop = self.is_deadline_near(now).then(|| self.describe_deadline());
         let is_overdue = self.find_deadline().is_some_and(|deadline| now >= deadline);
         let grace_period = self.compute_grace_period();
         let Phase::Attempting(state) = &mut self.phase else { return };
-        state.fault = state.fault.take().or(fault.map(|fault| (now, fault)));
+        state.fault = state.fault.take().or(fault.or(timeout).map(|fault| (now, fault)));
         state.stop_request = state.stop_request.take().or(deadline_stop.clone());
         let expired_fault = state.fault.clone().filter(|(time, _)| now - *time >= grace_period);
         let reason = state.cancellation.clone().or(expired_fault.map(|(_, fault)| fault));
@@ -265,11 +313,17 @@ impl Launcher {
         let earlier_fault = state.fault.as_ref().map(|(_, fault)| fault.clone());
         let failure = match exit {
             // A script can lose its launcher's status, as in `mpirun ... | tee log`.
+            CommandExit::Success if state.lacks_run_outcome() && !state.has_joined => {
+                let description = "has exited with 0, but no relay has reported that its ranks joined. It must start them with \
+                                   `farlink exec`, and pass on their status";
+                let failure = state.label_failure.clone().or(state.early_exit.clone());
+                failure.or(Some(describe_exit(OutcomeKind::SiteFailed { site }, description)))
+            }
             CommandExit::Success if state.lacks_run_outcome() => Some(describe_exit(
                 OutcomeKind::LinkFailed,
                 "has exited with 0, but no relay has reported that its ranks finalized",
             )),
-            CommandExit::Success => state.run_failure.clone(),
+            CommandExit::Success => state.run_failure.clone().or(state.early_exit.clone()),
             CommandExit::TooFewNodes(description) => {
                 Some(describe_exit(OutcomeKind::TooFewNodes { site }, description))
             }
@@ -288,18 +342,36 @@ impl Launcher {
                 })
             }
         };
-        let stop_request = state.stop_request.clone().or(state.has_deadline_signal.then(|| self.describe_deadline()));
-        let fault = stop_request.or_else(|| state.find_lost_name_failure());
-        Report { attempt_id: state.attempt.id, has_succeeded: failure.is_none(), fault: fault.or(failure) }
+        let has_succeeded = failure.is_none();
+        let faults = [
+            state.cancellation.clone(),
+            state.find_lost_name_failure(),
+            failure,
+            state.stop_request.clone(),
+            state.has_deadline_signal.then(|| self.describe_deadline()),
+        ];
+        let fault = faults.into_iter().flatten().min_by_key(Outcome::compute_precedence);
+        Report { attempt_id: state.attempt.id, has_succeeded, fault: fault.or(state.observed_signal.clone()) }
     }
 
     /// Decides from the reports on `attempt` whether to stop, to restart or to wait.
-    fn conclude_attempt(&mut self, now: Time, attempt: Attempt, has_joined: bool) {
+    fn conclude_attempt(&mut self, now: Time, attempt: Attempt, has_joined: bool, exit_time: Time) {
         let own_fault = self.status.report.as_ref().and_then(|report| report.fault.clone());
         let member_faults =
             self.iter_members().flat_map(|peer| self.find_member_fault(now, peer, attempt, has_joined, false));
-        let fault = own_fault.into_iter().chain(member_faults).min_by_key(Outcome::permits_restart);
+        let fault = own_fault.into_iter().chain(member_faults).min_by_key(Outcome::compute_precedence);
+        let is_overdue = self.settings.deadline.is_some_and(|deadline| now >= deadline);
+        let is_awaited = |peer: &Peer| {
+            let silence = now - peer.heard_time.max(self.wait_start_time);
+            peer.status.takes_part(attempt.id)
+                && peer.status.find_report(attempt.id).is_none()
+                && silence < SILENCE_THRESHOLD
+        };
         let outcome = match fault {
+            // An abort or a cancellation at another site must keep every site from submitting a successor.
+            Some(Outcome { kind: OutcomeKind::Deadline, .. }) if !is_overdue && self.iter_members().any(is_awaited) => {
+                None
+            }
             Some(fault) if !fault.permits_restart() => Some(fault),
             Some(fault) if self.started_count >= self.settings.max_attempts => {
                 Some(fault.add_reason(&format!("--max-attempts ({}) is reached", self.settings.max_attempts)))
@@ -309,7 +381,10 @@ impl Launcher {
                     self.repeated_failures.take().filter(|(checkpoint, ..)| attempt.checkpoint <= *checkpoint);
                 let count = earlier.map_or(0, |(_, count, _)| count) + 1;
                 self.repeated_failures = Some((attempt.checkpoint, count, fault.clone()));
-                self.phase = Phase::Agreeing(Agreement::default());
+                let backoff = FIRST_BACKOFF.saturating_mul(BACKOFF_FACTOR.saturating_pow(count - 1)).min(MAX_BACKOFF);
+                let is_delayed = !has_joined && count < self.settings.max_repeated_failures;
+                let resume_time = if is_delayed { now + backoff } else { now };
+                self.phase = Phase::Agreeing(Agreement::after_attempt(exit_time, resume_time));
                 self.actions.push_back(Action::ReportRestart(fault));
                 None
             }),
@@ -319,7 +394,6 @@ impl Launcher {
             }
             // Another site may yet report success, so only the deadline itself ends this wait.
             None => {
-                let is_overdue = self.settings.deadline.is_some_and(|deadline| now >= deadline);
                 let deadline_stop = is_overdue.then(|| self.describe_deadline());
                 self.find_shared_stop().or(deadline_stop).or_else(|| self.find_timeout(now))
             }

@@ -2,7 +2,7 @@
 
 mod agreement;
 mod attempt;
-mod progress;
+mod listings;
 mod silence;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -12,10 +12,10 @@ use std::time::Duration;
 use farlink_config::{Job, format_duration};
 use farlink_proto::{CampaignRequest, CampaignView, Notice, RankSet, SignalRequest, Time};
 
-use self::agreement::{Agreement, Preparation};
+use self::agreement::{Agreement, MIN_LISTING_TIMEOUT, Preparation};
 use self::attempt::AttemptState;
 pub use self::attempt::FINAL_KILL_DELAY;
-use crate::history::Progress;
+use self::listings::LastListings;
 use crate::outcome::find_silent_ranks;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
@@ -23,6 +23,8 @@ use crate::{Attempt, History, Outcome, OutcomeKind};
 
 /// The `SignalRequest::id` of the signal before a deadline. Every site requests that signal, and each rank gets it once.
 pub const DEADLINE_SIGNAL_ID: u64 = 0;
+/// The `SignalRequest::id` of a signal that has reached a rank by another route. It names no site, so no rank raises it.
+pub const OBSERVED_SIGNAL_ID: u64 = u64::MAX;
 /// A notice is repeated at this interval.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same while the ranks of all sites run, so that no launcher waits for another.
@@ -33,6 +35,8 @@ const LINK_THRESHOLD: Duration = Duration::from_secs(3);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// What an outage that the ranks survive may last beyond `failure_timeout`, with the time for a notice after it.
 const OUTAGE_SLACK: Duration = Duration::from_secs(5);
+/// The error of a deadline, from its rounding and from the clock of the batch system.
+const DEADLINE_TOLERANCE: Duration = Duration::from_secs(2);
 
 /// A site's complete checkpoints, or why they are unknown.
 pub type Listing = Result<BTreeSet<u64>, String>;
@@ -78,9 +82,9 @@ pub enum Action {
     /// Save the history durably, then start the command, and call [`Launcher::handle_exit`] once it has ended.
     /// The set has the world ranks that were declared silent in this launcher's last attempt.
     StartAttempt(Attempt, History, RankSet),
-    /// List the checkpoints while the command runs, and call [`Launcher::handle_interim_listing`]. Any later action on
-    /// checkpoints cancels this one.
-    ListInterimCheckpoints,
+    /// Test whether any of these attempts may still have a process at the site, then list the checkpoints, and call
+    /// [`Launcher::handle_interim_listing`]. The command may be running. Any later action on checkpoints cancels this one.
+    ListInterimCheckpoints(Vec<Attempt>),
     /// Save the history durably.
     SaveHistory(History),
     /// End the command.
@@ -92,6 +96,8 @@ pub enum Action {
     },
     /// Tell the user that the attempt has failed, and that the sites try to agree on another.
     ReportRestart(Outcome),
+    /// Tell the user which checkpoints the next attempt gives up.
+    ReportWarning(String),
     /// Exit. No command of an attempt is running.
     Exit(Outcome),
 }
@@ -141,6 +147,10 @@ pub struct Launcher {
     silent_ranks: RankSet,
     /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
+    /// How long the next agreement repeats a listing that may be wrong.
+    listing_timeout: Duration,
+    /// Present until the listings at the end of the launch are complete.
+    last_listings: Option<LastListings>,
     /// The last notice, its status and when it was made.
     publication: Option<(Notice, Status, Time)>,
     /// The greatest sequence number of this launcher's notices that a relay has returned.
@@ -167,6 +177,8 @@ impl Launcher {
             ended_attempt: None,
             silent_ranks: RankSet::default(),
             repeated_failures: None,
+            listing_timeout: MIN_LISTING_TIMEOUT,
+            last_listings: None,
             publication: None,
             stored_sequence: 0,
             link_times: vec![None; settings.job.sites.len()],
@@ -198,6 +210,10 @@ impl Launcher {
             state.record_run_log(&self.settings.job, run_log);
             run_log.failures.iter().for_each(|failure| self.silent_ranks.insert_all(&find_silent_ranks(failure)));
         }
+        state.record_early_exit(
+            self.settings.site,
+            view.early_exit.as_ref().filter(|(label, _)| *label == attempt_label),
+        );
         state.has_submission |= view.submission_labels.iter().any(|(_, label)| label.as_ref() == Some(&attempt_label));
         // An answer that has waited during a pause of this process makes an earlier run seem recent.
         if now - self.poll_time <= NOTICE_INTERVAL {
@@ -207,8 +223,8 @@ impl Launcher {
             }
             view.unnamed_run_ages.iter().for_each(|age| state.record_unnamed_run(now - *age));
         }
-        if run_log.is_some_and(|run_log| !run_log.signals.is_empty()) {
-            self.record_progress(Progress::Signal);
+        if self.settings.has_checkpoints && !self.history.evidence.has_signal && state.has_signal() {
+            self.update_history(|history| history.evidence.has_signal = true);
         }
     }
 
@@ -219,13 +235,26 @@ impl Launcher {
         if let Phase::Lingering { stop_time, .. } = &mut self.phase {
             *stop_time = Time(0);
         }
-        self.cancel_launch(now, Outcome::new(OutcomeKind::Cancelled { site: self.settings.site }, message));
+        // The batch system sends the same signal at the end of the allocation.
+        let outcome = match self.settings.deadline.is_some_and(|deadline| now + DEADLINE_TOLERANCE >= deadline) {
+            true => self.describe_deadline(),
+            false => Outcome::new(OutcomeKind::Cancelled { site: self.settings.site }, message),
+        };
+        self.cancel_launch(now, outcome);
     }
 
     /// Ends the launch, at every site, because this site's allocation has lost too many nodes, as `description` says.
     pub fn handle_node_shortage(&mut self, now: Time, description: &str) {
         let message = format!("the allocation of site {:?} {description}", self.get_site_name(self.settings.site));
         self.cancel_launch(now, Outcome::new(OutcomeKind::TooFewNodes { site: self.settings.site }, message));
+    }
+
+    /// Ends the allocation at `deadline`, unless it ends earlier. The other sites keep the earliest one that they have read.
+    pub fn shorten_allocation(&mut self, deadline: Time) {
+        if self.settings.deadline.is_none_or(|earlier| deadline + DEADLINE_TOLERANCE < earlier) {
+            self.settings.deadline = Some(deadline);
+            self.publication.iter_mut().for_each(|(.., time)| *time = Time(0));
+        }
     }
 
     fn cancel_launch(&mut self, now: Time, outcome: Outcome) {
@@ -245,9 +274,7 @@ impl Launcher {
         if self.actions.is_empty() {
             match self.phase {
                 Phase::Agreeing(_) => self.advance_agreement(now),
-                Phase::Preparing(_) => {
-                    self.find_stop_reason(now).into_iter().for_each(|end| self.stop_launch(now, end))
-                }
+                Phase::Preparing(_) => self.advance_preparation(now),
                 Phase::Attempting(_) => self.advance_attempt(now),
                 Phase::Lingering { stop_time, link_time } => self.advance_linger(now, stop_time, link_time),
                 Phase::Exited => {}
@@ -319,6 +346,25 @@ impl Launcher {
         self.peers.iter_selected(&self.member_ids)
     }
 
+    /// Returns whether a rank of this site was declared silent in this launcher's last attempt.
+    fn has_silent_rank(&self) -> bool {
+        self.silent_ranks.overlaps(&self.settings.job.sites[self.settings.site].ranks.clone().into())
+    }
+
+    /// Returns the outcome if this launch has started no attempt, and too many before it have asked for a successor.
+    fn find_stalled_chain(&self) -> Option<Outcome> {
+        let (site, count) = (self.settings.site, self.history.resubmission_count);
+        (self.started_count == 0 && count >= self.settings.max_repeated_failures).then(|| {
+            let message = format!(
+                "--max-repeated-failures is reached: {count} launches of site {:?} have ended for a deadline or too few nodes, \
+                 and no attempt has started after checkpoint {}. An allocation must last for --deadline-margin and a checkpoint",
+                self.get_site_name(site),
+                self.history.get_start_checkpoint()
+            );
+            Outcome::new(OutcomeKind::SiteFailed { site }, message)
+        })
+    }
+
     fn is_linked(&self, now: Time, site: usize) -> bool {
         self.link_times[site].is_some_and(|time| now - time < LINK_THRESHOLD)
     }
@@ -369,14 +415,22 @@ impl Launcher {
     }
 
     fn stop_launch(&mut self, now: Time, outcome: Outcome) {
+        let outcome = self.find_stalled_chain().filter(|_| outcome.requests_successor()).unwrap_or(outcome);
         if outcome.kind == OutcomeKind::Duplicate {
             self.member_ids.clear();
+        } else {
+            // The progress of a program whose checkpoints are not listed is unknown.
+            let is_counted = outcome.requests_successor() && (self.settings.has_checkpoints || !self.has_joined());
+            let count = if is_counted { self.history.resubmission_count + 1 } else { 0 };
+            self.update_history(|history| history.resubmission_count = count);
+            self.schedule_last_listings(now, &outcome);
         }
         (self.status.offer, self.status.stop) = (None, Some((outcome, self.member_ids.clone())));
         self.phase = Phase::Lingering { stop_time: now, link_time: now };
     }
 
     fn advance_linger(&mut self, now: Time, stop_time: Time, link_time: Time) {
+        self.request_last_listing(now);
         let is_linked = (0..self.link_times.len()).all(|site| self.is_linked(now, site));
         let link_time = if is_linked { link_time.max(self.wait_start_time) } else { now };
         self.phase = Phase::Lingering { stop_time, link_time };
@@ -391,7 +445,8 @@ impl Launcher {
         let knows_stop = |peer: &Peer| {
             peer.status.stop.is_some() || peer.status.known_launchers.contains(&(self.settings.launcher_id, true))
         };
-        if (is_stored && self.iter_members().all(knows_stop))
+        let is_listed = self.last_listings.is_none() || now - stop_time > LINGER_TIMEOUT;
+        if (is_stored && is_listed && self.iter_members().all(knows_stop))
             || now - stop_time > timeout
             // The notice has reached the other sites' relays, and the last notice of a launcher that has exited was lost.
             || now - link_time > LINGER_TIMEOUT + LINK_THRESHOLD

@@ -1,5 +1,7 @@
 //! Campaigns in virtual time. The tests of this file have one scripted cause each.
 
+mod chains;
+mod lineage;
 mod model;
 mod network;
 mod random_faults;
@@ -193,16 +195,16 @@ fn leftover_checkpoint_is_remembered_across_allocations() {
 
 #[test]
 fn matching_checkpoint_that_an_offer_has_missed_is_unusable_once_an_attempt_may_overwrite_it() {
-    let mut world = World::start_campaign(14, |world| world.sites[0].settings.max_attempts = 1);
+    let mut world = World::start_campaign(14, |world| {
+        (world.sites[0].settings.max_attempts, world.sites[0].max_listed_checkpoint) = (1, 5)
+    });
     world.kill_ranks(0);
     world.expect_outcome(SiteFailed { site: 0 }, "--max-attempts (1)");
     // As behind the cache of a network file system, the checkpoint appears between the offer and the attempt.
-    let content = world.sites[0].disk.remove(&10).unwrap();
-    let appearance_time = world.now + Duration::from_secs(1);
-    (world.sites[0].settings.max_attempts, world.network.cut_ends[0]) = (2, appearance_time);
+    world.sites[0].settings.max_attempts = 2;
     world.submit_all_sites();
-    world.run_until(|world| world.now >= appearance_time);
-    world.sites[0].disk.insert(10, content);
+    world.run_until(|world| world.processes[SITE_COUNT].has_agreed);
+    world.sites[0].max_listed_checkpoint = u64::MAX;
     world.kill_during_checkpoint(1, SITE_COUNT, 10);
     world.expect_outcome(Finished, "attempt 3");
     assert_eq!(world.list_start_checkpoints(), [0, 5, 5]);
@@ -341,17 +343,6 @@ fn lost_record_stops_every_site_until_all_start_a_new_campaign() {
 }
 
 #[test]
-fn supplied_checkpoint_is_never_discarded() {
-    let mut world = World::start_campaign(1, |world| {
-        world.sites[0].settings.can_discard = true;
-        world.sites[0].disk.insert(1000, Content::Initial);
-    });
-    world.kill_ranks(0);
-    world.expect_outcome(Finished, "attempt 2");
-    assert!(world.sites[0].disk.contains_key(&1000));
-}
-
-#[test]
 fn empty_listing_of_one_site_stops_every_launch_until_the_user_starts_over() {
     let mut world = World::start_campaign(1, |world| world.sites[0].settings.can_discard = true);
     world.run_until(|world| world.sites[0].disk.contains_key(&15));
@@ -392,7 +383,7 @@ fn deleted_start_checkpoint_never_restarts_from_the_initial_state() {
         let mut world = fail_without_a_new_usable_checkpoint(can_discard, &[0]);
         let disk = world.sites[0].disk.clone();
         for _ in 0..2 {
-            world.expect_outcome(NoCheckpoint, "is 0, although an attempt has started from checkpoint 10");
+            world.expect_outcome(NoCheckpoint, r#"is 0, but site "ocean" no longer lists checkpoint 10"#);
             world.submit_all_sites();
         }
         assert_eq!((world.list_start_checkpoints(), &world.sites[0].disk), (vec![0, 10], &disk));
@@ -402,7 +393,8 @@ fn deleted_start_checkpoint_never_restarts_from_the_initial_state() {
 #[test]
 fn only_a_new_launch_starts_before_the_last_start_checkpoint() {
     let mut world = fail_without_a_new_usable_checkpoint(true, &[0, 5]);
-    world.expect_outcome(NoCheckpoint, "is 5, although an attempt has started from checkpoint 10");
+    world.expect_outcome(NoCheckpoint, r#"is 5, but site "ocean" no longer lists checkpoint 10"#);
+    world.sites[1].disk.remove(&10);
     world.submit_all_sites();
     world.expect_outcome(Finished, "attempt 3");
     assert_eq!(world.list_start_checkpoints(), [0, 10, 5]);

@@ -48,8 +48,8 @@ impl Command {
     }
 
     /// Returns the step of the checkpoint that the ranks, which have reached `step`, are writing or will write next.
-    pub fn find_next_checkpoint(&self, step: u64) -> u64 {
-        self.pending_checkpoint.map_or((step + 1).next_multiple_of(CHECKPOINT_INTERVAL), |(step, _)| step)
+    pub fn find_next_checkpoint(&self, step: u64, interval: u64) -> u64 {
+        self.pending_checkpoint.map_or((step + 1).next_multiple_of(interval), |(step, _)| step)
     }
 
     pub fn advance_checkpoint(&mut self, now: Time, disk: &mut Disk) {

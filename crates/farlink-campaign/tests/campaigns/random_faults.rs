@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farlink_campaign::{History, OutcomeKind};
-use farlink_proto::NoticeTable;
+use farlink_proto::{NoticeTable, Time};
 use rand::Rng;
 
+use crate::model::LAST_STEP;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,6 +24,8 @@ enum Fault {
     /// The file system has no locks between nodes.
     SubmitDuplicate,
     LoseRecord,
+    /// For up to a second, the first site's listing is short or fails.
+    BreakListing,
 }
 
 /// After these faults the campaign must finish.
@@ -60,6 +63,8 @@ fn inject_fault(world: &mut World, fault: Fault) {
         (Fault::SubmitDuplicate, _) => world.submit_site(site),
         // The loss of every site's record starts a new campaign.
         (Fault::LoseRecord, _) => world.sites[0].record = History::default(),
+        (Fault::BreakListing, _) if world.random.random() => world.sites[0].listing_error = Some("stale".to_owned()),
+        (Fault::BreakListing, _) => world.sites[0].max_listed_checkpoint = world.random.random_range(0..LAST_STEP),
         (_, None) => {}
     }
 }
@@ -67,6 +72,11 @@ fn inject_fault(world: &mut World, fault: Fault) {
 /// Runs a chain of allocations under a subset of `faults`, until a site finishes or finds no checkpoint. Returns the
 /// outcomes of all launches.
 fn run_campaign(seed: u64, faults: &[Fault]) -> Vec<OutcomeKind> {
+    run_configured_campaign(seed, faults, |_| {})
+}
+
+/// Like `run_campaign`. `configure` may also run the campaign's beginning.
+fn run_configured_campaign(seed: u64, faults: &[Fault], configure: impl FnOnce(&mut World)) -> Vec<OutcomeKind> {
     // The harness prints the output of a failed test.
     println!("seed {seed}");
     let mut world = World::new(seed, 2 + seed as usize % 2);
@@ -75,16 +85,22 @@ fn run_campaign(seed: u64, faults: &[Fault]) -> Vec<OutcomeKind> {
     let fault_probability = [0.005, 0.02, 0.05][world.random.random_range(0..3)];
     world.network.fault_probability = [0.0, 0.1, 0.4][world.random.random_range(0..3)];
     world.sites.iter_mut().for_each(|site| site.settings.can_discard = world.random.random());
+    configure(&mut world);
     let list_outcomes =
         |world: &World| Vec::from_iter(world.processes.iter().flat_map(|process| Some(process.outcome.as_ref()?.kind)));
     world.run_until(|world| {
         let is_over =
             list_outcomes(world).iter().any(|kind| matches!(kind, OutcomeKind::Finished | OutcomeKind::NoCheckpoint));
+        // A broken listing works for 9 of every 10 s.
+        let is_listing_reliable = (world.now - Time(0)).as_secs() % 10 > 0;
         if world.now > fault_end_time {
             world.network.fault_probability = 0.0;
         } else if !faults.is_empty() && world.random.random_bool(fault_probability) {
             let fault = faults[world.random.random_range(0..faults.len())];
             inject_fault(world, fault);
+        }
+        if is_listing_reliable {
+            (world.sites[0].listing_error, world.sites[0].max_listed_checkpoint) = (None, u64::MAX);
         }
         for site in (0..world.sites.len()).filter(|_| !is_over) {
             let is_active = world.processes.iter().any(|process| process.site == site && process.is_active());
@@ -132,5 +148,41 @@ fn duplicates_and_a_lost_record_never_combine_checkpoints() {
     let outcomes = Vec::from_iter(list_seeds().flat_map(|seed| run_campaign(seed, &faults)));
     for kind in [OutcomeKind::Finished, OutcomeKind::Duplicate, OutcomeKind::NoCheckpoint] {
         assert!(outcomes.contains(&kind), "no launch has ended with {kind:?}");
+    }
+}
+
+/// Gives the sites unequal intervals, several files and scripts that hide a status, and the first site a late listing.
+/// Runs the campaign until every site has shown its interval.
+fn start_irregular_campaign(world: &mut World) {
+    world.use_several_files();
+    for site in &mut world.sites {
+        (site.checkpoint_interval, site.hides_status) =
+            ([5, 15][world.random.random_range(0..2)], world.random.random());
+    }
+    world.sites[0].listing_delay = Duration::from_secs(world.random.random_range(0..2));
+    let fault_probability = std::mem::take(&mut world.network.fault_probability);
+    world.submit_all_sites();
+    world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 22));
+    world.network.fault_probability = fault_probability;
+}
+
+#[test]
+fn irregular_campaign_finishes_and_loses_no_matching_checkpoint() {
+    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::BreakListing; 6]].concat();
+    for seed in list_seeds() {
+        let outcomes = run_configured_campaign(seed, &faults, |world| {
+            world.forbids_loss = true;
+            start_irregular_campaign(world)
+        });
+        assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn irregular_campaign_with_late_writers_finishes_from_matching_checkpoints() {
+    let faults = [&RECOVERABLE_FAULTS[..], &[Fault::PauseRank; 3]].concat();
+    for seed in list_seeds() {
+        let outcomes = run_configured_campaign(seed, &faults, start_irregular_campaign);
+        assert!(!outcomes.contains(&OutcomeKind::NoCheckpoint), "{outcomes:?}");
     }
 }

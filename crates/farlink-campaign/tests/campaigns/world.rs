@@ -23,6 +23,14 @@ pub struct Site {
     pub listing_error: Option<String>,
     /// The greatest checkpoint that the site's listing shows.
     pub max_listed_checkpoint: u64,
+    /// The delay until the listing shows a new checkpoint, and when each checkpoint on the disk has appeared.
+    pub listing_delay: Duration,
+    appearance_times: BTreeMap<u64, Time>,
+    pub checkpoint_interval: u64,
+    /// Present if each checkpoint has several files: the steps of which the disk has any, each with the id of its attempt.
+    pub partial_files: Option<BTreeMap<u64, u64>>,
+    /// Whether the site's script exits with 0 after any failure before the finalize.
+    pub hides_status: bool,
     /// Since when the relays hear no rank of the site. No run progresses meanwhile.
     pub silence_time: Option<Time>,
     pub paused_ranks: Vec<PausedRank>,
@@ -33,8 +41,22 @@ pub struct Site {
 }
 
 impl Site {
-    fn list_checkpoints(&self) -> Listing {
-        let listing = self.disk.range(..=self.max_listed_checkpoint).map(|(checkpoint, _)| *checkpoint).collect();
+    fn has_lock(&self, attempt: Attempt) -> bool {
+        self.paused_ranks.iter().any(|rank| rank.has_lock && rank.attempt == attempt)
+    }
+
+    fn list_checkpoints(&self, now: Time) -> Listing {
+        let is_visible = |checkpoint: &u64| {
+            *checkpoint == 0
+                || self.appearance_times.get(checkpoint).map_or(Duration::ZERO, |time| now - *time)
+                    >= self.listing_delay
+        };
+        let listing = self
+            .disk
+            .range(..=self.max_listed_checkpoint)
+            .map(|(checkpoint, _)| *checkpoint)
+            .filter(is_visible)
+            .collect();
         self.listing_error.clone().map_or(Ok(listing), Err)
     }
 }
@@ -49,6 +71,8 @@ pub struct Process {
     pub resume_time: Time,
     /// Each attempt with its start time.
     pub attempts: Vec<(Time, Attempt)>,
+    /// Whether the launcher has begun to prepare an attempt.
+    pub has_agreed: bool,
     listing_time: Option<Time>,
     views: Vec<CampaignView>,
 }
@@ -71,6 +95,9 @@ pub struct World {
     pub failing_finalize: Option<usize>,
     /// The longest time of a site's script, and of a command's exit after SIGTERM.
     pub max_script_seconds: f64,
+    /// Whether no attempt may start before a checkpoint that matches at all sites. A late writer or the lack of a discard
+    /// command can make such a checkpoint unusable.
+    pub forbids_loss: bool,
     attempts_by_id: BTreeMap<u64, Attempt>,
 }
 
@@ -102,6 +129,11 @@ impl World {
             record: History::default(),
             listing_error: None,
             max_listed_checkpoint: u64::MAX,
+            listing_delay: Duration::ZERO,
+            appearance_times: BTreeMap::new(),
+            checkpoint_interval: CHECKPOINT_INTERVAL,
+            partial_files: None,
+            hides_status: false,
             silence_time: None,
             paused_ranks: Vec::new(),
             ignores_termination: false,
@@ -116,6 +148,7 @@ impl World {
             runs: Vec::new(),
             failing_finalize: None,
             max_script_seconds: 0.2,
+            forbids_loss: false,
             attempts_by_id: BTreeMap::new(),
         }
     }
@@ -134,6 +167,7 @@ impl World {
             command: None,
             resume_time: self.now,
             attempts: Vec::new(),
+            has_agreed: false,
             listing_time: None,
             views: Vec::new(),
         });
@@ -160,7 +194,7 @@ impl World {
         else {
             return;
         };
-        let step = command.find_next_checkpoint(run.step);
+        let step = command.find_next_checkpoint(run.step, self.sites[site].checkpoint_interval);
         command.pending_checkpoint = None;
         self.sites[site].paused_ranks.push(PausedRank { attempt: run.attempt, step, resume_time, has_lock });
         if has_lock {
@@ -176,9 +210,11 @@ impl World {
         while !is_done(self) {
             assert!(self.now < deadline, "the campaign hangs");
             self.now = self.now + TICK;
-            for Site { paused_ranks, disk, .. } in &mut self.sites {
+            for Site { paused_ranks, disk, appearance_times, .. } in &mut self.sites {
                 let resumed = paused_ranks.extract_if(.., |rank| rank.resume_time <= self.now);
                 disk.extend(resumed.map(|rank| (rank.step, Content::WrittenBy(rank.attempt.id))));
+                appearance_times.retain(|step, _| disk.contains_key(step));
+                disk.keys().for_each(|step| _ = appearance_times.entry(*step).or_insert(self.now));
             }
             self.deliver_messages();
             self.join_commands();
@@ -224,6 +260,7 @@ impl World {
             run_labels,
             unnamed_run_ages: Vec::new(),
             submission_labels: Vec::new(),
+            early_exit: None,
             relay_time_left: None,
         }
     }
@@ -309,8 +346,13 @@ impl World {
         for (site, process) in run.processes.clone().into_iter().enumerate() {
             let end_time = self.draw_time(2.0);
             let command = self.processes[process].command.as_mut().expect("no command is lost");
-            if is_new_step && (has_ended || step % CHECKPOINT_INTERVAL == 0) {
-                command.begin_checkpoint(&mut self.sites[site].disk, step, end_time);
+            if is_new_step && (has_ended || step % self.sites[site].checkpoint_interval == 0) {
+                let Site { disk, partial_files, .. } = &mut self.sites[site];
+                // The files of two attempts look like one complete checkpoint.
+                if partial_files.as_mut().and_then(|files| files.insert(step, command.attempt.id)).is_some() {
+                    disk.insert(step, Content::Mixed);
+                }
+                command.begin_checkpoint(disk, step, end_time);
             }
             if has_ended && failing_site == Some(site) {
                 command.schedule_failure(end_time);
@@ -336,11 +378,12 @@ impl World {
         views.iter().for_each(|view| launcher.handle_view(now, view));
         if let Some(Command { attempt, exit: Some((_, exit)), .. }) = ended {
             let run = self.runs.iter_mut().find(|run| run.attempt == attempt);
+            let is_hidden = site.hides_status && run.as_ref().is_none_or(|run| run.run_log.settled.is_empty());
             run.into_iter().for_each(|run| run.success_count += usize::from(exit == CommandExit::Success));
-            launcher.handle_exit(now, exit);
+            launcher.handle_exit(now, if is_hidden { CommandExit::Success } else { exit });
         }
         if process.listing_time.take_if(|time| *time <= now).is_some() {
-            launcher.handle_listing(now, site.list_checkpoints());
+            launcher.handle_listing(now, site.list_checkpoints(now));
         }
         while let Some(action) = self.processes[index].launcher.as_mut().and_then(|launcher| launcher.poll_action(now))
         {
@@ -355,14 +398,28 @@ impl World {
         }
     }
 
+    fn check_loss(&self, attempt: Attempt) {
+        let is_matching = |(step, content): &(&u64, &Content)| {
+            **content != Content::Mixed && self.sites.iter().all(|site| site.disk.get(step) == Some(content))
+        };
+        let lost = self.sites[0].disk.range(attempt.checkpoint + 1..).find(is_matching);
+        assert!(!self.forbids_loss || lost.is_none(), "{attempt:?} destroys {lost:?}");
+    }
+
     fn apply_action(&mut self, index: usize, action: Action) {
+        if let Action::DiscardCheckpoints(attempt) | Action::StartAttempt(attempt, ..) = action {
+            self.check_loss(attempt);
+        }
         let Process { site, launcher: Some(launcher), .. } = &mut self.processes[index] else { unreachable!() };
-        // These two draw no random time.
+        // These draw no random time.
         match action {
-            Action::ListInterimCheckpoints => {
-                return launcher.handle_interim_listing(self.now, self.sites[*site].list_checkpoints());
+            Action::ListInterimCheckpoints(attempts) => {
+                let site = &self.sites[*site];
+                let is_locked = attempts.iter().any(|attempt| site.has_lock(*attempt));
+                return launcher.handle_interim_listing(self.now, site.list_checkpoints(self.now), is_locked);
             }
             Action::SaveHistory(history) => return self.sites[*site].record = history,
+            Action::ReportWarning(_) => return,
             _ => {}
         }
         let (end_time, site_count) = (self.draw_time(self.max_script_seconds), self.sites.len());
@@ -375,12 +432,13 @@ impl World {
         match action {
             Action::ListCheckpoints => process.listing_time = Some(end_time),
             Action::FindRunningAttempts(mut attempts) => {
-                attempts
-                    .retain(|attempt| site.paused_ranks.iter().any(|rank| rank.has_lock && rank.attempt == *attempt));
+                process.has_agreed = true;
+                attempts.retain(|attempt| site.has_lock(*attempt));
                 process.launcher.as_mut().expect("it has requested the action").handle_running_attempts(&attempts);
             }
             Action::DiscardCheckpoints(attempt) => {
                 site.disk.retain(|step, _| *step <= attempt.checkpoint);
+                site.partial_files.iter_mut().for_each(|files| files.retain(|step, _| *step <= attempt.checkpoint));
                 process.listing_time = Some(end_time);
             }
             Action::StartAttempt(attempt, history, _) => {
@@ -398,10 +456,18 @@ impl World {
                 let end_time = if site.ignores_termination { self.now + kill_delay } else { end_time };
                 process.command.as_mut().expect("a command runs").schedule_failure(end_time);
             }
-            Action::ReportRestart(_) | Action::ListInterimCheckpoints | Action::SaveHistory(_) => {}
+            Action::ReportRestart(_)
+            | Action::ListInterimCheckpoints(_)
+            | Action::SaveHistory(_)
+            | Action::ReportWarning(_) => {}
             Action::Exit(outcome) => {
-                let has_finished = |run: &Run| run.step == LAST_STEP && run.success_count == site_count;
+                let has_finished = |run: &Run| {
+                    run.step == LAST_STEP && run.run_log.failures.is_empty() && run.success_count == site_count
+                };
                 assert!(outcome.kind != OutcomeKind::Finished || self.runs.iter().any(has_finished), "an early finish");
+                if outcome.kind == OutcomeKind::NoCheckpoint {
+                    println!("{}", outcome.message);
+                }
                 (process.launcher, process.outcome) = (None, Some(outcome));
             }
         }

@@ -37,7 +37,7 @@ fn listing_that_loses_its_only_checkpoint_stops_every_site() {
         world.run_until(|world| world.now >= world.network.cut_ends[0] - Duration::from_secs(1));
         world.hide_checkpoints(sites);
         world.kill_ranks(1);
-        world.expect_stop_for_wrong_listing("has listed a checkpoint during the last attempt", 5);
+        world.expect_stop_for_wrong_listing("no longer lists checkpoint 5", 5);
     }
 }
 
@@ -65,14 +65,39 @@ fn listing_without_the_checkpoint_of_a_finished_attempt_stops_every_site() {
     world.runs[0].step = crate::model::LAST_STEP - 1;
     world.expect_outcome(Finished, "attempt 1");
     world.submit_all_sites();
-    world.expect_stop_for_wrong_listing("has completed an attempt that wrote a checkpoint", crate::model::LAST_STEP);
+    world
+        .expect_stop_for_wrong_listing("has completed its last attempt without checkpoint 60", crate::model::LAST_STEP);
 }
 
 #[test]
 fn outdated_listing_stops_every_site_beside_three_later_checkpoints() {
     let mut world = World::start_campaign(24, |world| world.sites[1].max_listed_checkpoint = 5);
     world.kill_ranks(1);
-    world.expect_outcome(NoCheckpoint, "is 5, although a site has written 3 checkpoints after it");
+    world.expect_stop_for_wrong_listing(r#"is 5, but site "atmosphere" would then lack all 3 checkpoints"#, 20);
+}
+
+#[test]
+fn short_or_failed_listing_is_repeated() {
+    for (error, max_listed_checkpoint) in [(None, 0), (None, 10), (Some("stale file handle".to_owned()), 0)] {
+        let mut world = World::start_campaign(24, |world| world.hide_checkpoints(0..0));
+        (world.forbids_loss, world.sites[1].listing_error, world.sites[1].max_listed_checkpoint) =
+            (true, error, max_listed_checkpoint);
+        world.kill_ranks(1);
+        let end_time = world.now + Duration::from_secs(10);
+        world.run_until(|world| world.now >= end_time);
+        (world.sites[1].listing_error, world.sites[1].max_listed_checkpoint) = (None, u64::MAX);
+        world.expect_outcome(Finished, "attempt 2");
+        assert_eq!(world.list_start_checkpoints(), [0, 20]);
+    }
+}
+
+#[test]
+fn late_listing_loses_no_checkpoint() {
+    let mut world = World::start_campaign(34, |world| world.hide_checkpoints(0..0));
+    (world.forbids_loss, world.sites[1].listing_delay) = (true, Duration::from_secs(12));
+    world.kill_ranks(1);
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 30]);
 }
 
 #[test]
@@ -125,5 +150,13 @@ fn known_issue_late_second_checkpoint_beside_a_site_without_one_stops_the_campai
     world.processes[0].command.as_mut().unwrap().pending_checkpoint = None;
     world.run_until(|world| world.sites[1].disk.contains_key(&5));
     world.pause_rank(1, world.now, true);
+    world.expect_outcome(NoCheckpoint, "lack all 2 checkpoints of another site");
+}
+
+/// The sites should restart from the initial state, because every listing is correct.
+#[test]
+fn known_issue_kill_before_the_first_checkpoint_of_a_site_with_a_longer_interval_stops_the_campaign() {
+    let mut world = World::start_campaign(14, |world| world.sites[0].checkpoint_interval = 20);
+    world.kill_ranks(1);
     world.expect_outcome(NoCheckpoint, "lack all 2 checkpoints of another site");
 }

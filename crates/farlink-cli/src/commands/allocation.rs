@@ -2,6 +2,7 @@
 
 use std::env;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -25,8 +26,18 @@ fn convert_unix_time(seconds: &str) -> Option<SystemTime> {
 /// Returns the time until `deadline`, or without it, until the end of this process's Slurm job.
 pub fn find_time_left(deadline: Option<SystemTime>) -> Option<Duration> {
     // Slurm has set the variable since release 23.02.
-    let find_job_end = || convert_unix_time(&env::var("SLURM_JOB_END_TIME").ok().or_else(|| query_job("%e"))?);
-    deadline.or_else(find_job_end).map(|time| time.duration_since(SystemTime::now()).unwrap_or_default())
+    let find_job_end =
+        || env::var("SLURM_JOB_END_TIME").map_or_else(|_| query_job_end(), |text| convert_unix_time(&text));
+    deadline.or_else(find_job_end).map(compute_time_left)
+}
+
+pub fn compute_time_left(time: SystemTime) -> Duration {
+    time.duration_since(SystemTime::now()).unwrap_or_default()
+}
+
+/// Returns the present end of this process's Slurm job, which `scontrol update` can change.
+pub fn query_job_end() -> Option<SystemTime> {
+    convert_unix_time(&query_job("%e")?)
 }
 
 /// Returns the node count of this process's Slurm job. With `--no-kill`, Slurm removes a failed node from the job.
@@ -40,6 +51,10 @@ fn query_job(field: &str) -> Option<String> {
     let run_query = || {
         let mut command = Command::new("squeue");
         command.args(["--noheader", &format!("--jobs={job_id}"), &format!("--format=%A {field}")]);
+        // Slurm applies the user's default filters, such as SQUEUE_PARTITION, also to --jobs.
+        for (name, _) in env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_")) {
+            command.env_remove(name);
+        }
         let output = command.env("SLURM_TIME_FORMAT", "%s").stdin(Stdio::null()).output()?;
         ensure!(output.status.success(), "{:?}", String::from_utf8_lossy(&output.stderr).trim());
         // The id of an array's last job selects all of its jobs.
@@ -47,7 +62,12 @@ fn query_job(field: &str) -> Option<String> {
         let value = text.lines().find_map(|line| line.strip_prefix(&job_id)?.strip_prefix(' '));
         value.map(str::to_owned).context("the job is not listed")
     };
-    run_query().inspect_err(|error| tracing::warn!("squeue cannot describe Slurm job {job_id:?}: {error}")).ok()
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let result = run_query();
+    if let (false, Err(error)) = (HAS_FAILED.swap(result.is_err(), Ordering::Relaxed), &result) {
+        tracing::warn!("squeue cannot describe Slurm job {job_id:?}: {error}");
+    }
+    result.ok()
 }
 
 #[cfg(test)]

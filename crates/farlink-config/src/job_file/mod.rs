@@ -26,6 +26,11 @@ const RANK_SIGNALS: [(&str, i32); 6] = [
     ("SIGXCPU", libc::SIGXCPU),
 ];
 
+/// Returns whether a program may take the signal `number` for a request to end early.
+pub fn is_stop_signal(number: i32) -> bool {
+    RANK_SIGNALS.iter().any(|(_, known)| *known == number)
+}
+
 /// Returns the number of a signal that ranks may get, from its name in either case, with or without `SIG`.
 pub fn parse_signal(name: &str) -> Result<i32, ConfigError> {
     let name = name.to_ascii_uppercase();

@@ -13,6 +13,7 @@ use libc::{SA_RESETHAND, SA_SIGINFO, sighandler_t, siginfo_t};
 
 use super::call_activity::suspend_call;
 use crate::loader::NextFunction;
+use farlink_runtime::RunRecord;
 use farlink_runtime::deferral::store_or_handle_signal;
 
 type Action = libc::sigaction;
@@ -58,6 +59,7 @@ fn update_action(signal: c_int, edit: impl FnOnce(&mut Action) -> bool) {
 }
 
 unsafe extern "C-unwind" fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    RunRecord::note_signal(signal);
     // SAFETY: `wrap_handler` has stored a handler. One without `SA_SIGINFO` ignores the surplus arguments.
     let call_handler = || unsafe {
         mem::transmute::<usize, Handler>(HANDLERS[signal as usize].load(Acquire))(signal, info, context);

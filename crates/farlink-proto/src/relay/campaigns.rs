@@ -7,6 +7,7 @@ use farlink_config::RunLabel;
 use super::RelayEngine;
 use crate::wire::campaign::{CampaignRequest, CampaignView, Notice};
 use crate::wire::hop::RouteMessage;
+use crate::wire::launch::StartFailure;
 use crate::wire::routed::RunKey;
 use crate::{Cause, Failure, RunLog, SignalRequest, Time};
 
@@ -73,6 +74,12 @@ impl RelayEngine {
             run_labels: self.list_run_labels(now),
             unnamed_run_ages,
             submission_labels: submissions.map(|submission| (submission.age, submission.label)).collect(),
+            early_exit: self.slot.membership.launches.get_labelled_exit().map(
+                |(label, StartFailure { rank, status })| {
+                    let site = &self.context.job.sites[self.context.site].name;
+                    (label.clone(), format!("rank {rank} of site {site:?} ended before it joined ({status})"))
+                },
+            ),
             relay_time_left: self.end_time.map(|time| time - now),
         }
     }

@@ -53,6 +53,8 @@ pub struct CampaignView {
     pub unnamed_run_ages: Vec<Duration>,
     /// The age and the label of the latest submissions that no run has followed.
     pub submission_labels: Vec<(Duration, Option<RunLabel>)>,
+    /// The label and the description of this site's latest labelled rank that has ended before its join.
+    pub early_exit: Option<(RunLabel, String)>,
     /// The time until the relay's own batch job ends, if the relay knows it.
     pub relay_time_left: Option<Duration>,
 }

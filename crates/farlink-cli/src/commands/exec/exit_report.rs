@@ -2,9 +2,10 @@
 
 use std::thread::{self, Scope};
 
+use farlink_campaign::OBSERVED_SIGNAL_ID;
 use farlink_config::{Job, Secret};
 use farlink_net::OperatorClient;
-use farlink_proto::{Network, OperatorRequest};
+use farlink_proto::{Network, OperatorRequest, SignalRequest};
 
 use super::REPORT_TIMEOUT;
 use super::launch_report::LaunchIdentity;
@@ -34,6 +35,20 @@ impl<'a> ExitReporter<'a> {
                 send_request();
             }
         }
+    }
+
+    /// Adds to the log of the run `run_id` that a rank has got the signal `number`. Returns whether a relay has answered.
+    pub fn report_signal(&self, run_id: u64, number: i32) -> bool {
+        let signals = vec![SignalRequest { id: OBSERVED_SIGNAL_ID, site: self.job.sites.len(), number }];
+        let request = &OperatorRequest::SendSignals { run_id, signals };
+        thread::scope(|scope| {
+            let send_request = |relay| move || self.client.send_report(relay, Network::Lan, request.clone());
+            let relays = self.job.sites[self.site].relays.clone();
+            let threads = Vec::from_iter(
+                relays.flat_map(|relay| thread::Builder::new().spawn_scoped(scope, send_request(relay))),
+            );
+            threads.into_iter().any(|thread| thread.join().expect("a request does not panic"))
+        })
     }
 
     /// Reports the world ranks that were killed with the process `supervisor`. It ends the calling process after

@@ -262,7 +262,22 @@ fn supervise_ranks(arguments: Arguments) -> anyhow::Result<(u8, Option<i32>)> {
                 file.disable_cleanup(read_join_marker(marker) == JoinStage::Started);
             }
         }
-        Ok((outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher), fatal_signal))
+        // A program that a signal has stopped early also finalizes, which `farlink launch` must not take for its end.
+        let mut is_signal_lost = false;
+        if attempt.is_some() {
+            supervisor.handle_pending_signals()?;
+            let mut records = join_markers.keys().flat_map(|rank| outcome.read_record(*rank));
+            let signal = records.find_map(|record| {
+                let handled_signal = Some(record.handled_signal.into()).filter(|signal| *signal != 0);
+                record.run_id.filter(|_| record.has_succeeded()).zip(supervisor.stop_signal.or(handled_signal))
+            });
+            is_signal_lost = signal.is_some_and(|(run_id, signal)| !reporter.report_signal(run_id, signal));
+        }
+        if is_signal_lost {
+            print_diagnostic("no relay answers the report that the program has got a signal, so the attempt fails");
+        }
+        let exit_code = outcome.wait_for_exit_code(&job, &secret, site, launch.has_launcher);
+        Ok((exit_code.max(is_signal_lost.into()), fatal_signal))
     })
 }
 

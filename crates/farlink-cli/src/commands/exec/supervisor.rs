@@ -43,6 +43,8 @@ pub struct Supervisor {
     /// The last signal for the children, which may have ended a script and missed its rank, and the process groups to which
     /// it was forwarded.
     last_delivery: Option<(Delivery, Vec<Pid>)>,
+    /// The last signal for the children that may ask a program to end early.
+    pub stop_signal: Option<i32>,
     /// What the launcher gave this process, and what its children get.
     inherited_mask: sigset_t,
     inherited_child_action: libc::sighandler_t,
@@ -62,6 +64,7 @@ impl Supervisor {
             children: Vec::new(),
             signals: SignalQueue::default(),
             last_delivery: None,
+            stop_signal: None,
             inherited_mask,
             inherited_child_action,
         }
@@ -124,6 +127,12 @@ impl Supervisor {
         Ok(None)
     }
 
+    /// Handles the signals that have arrived together with the last exit.
+    pub fn handle_pending_signals(&mut self) -> io::Result<()> {
+        std::iter::from_fn(|| take_signal(&create_signal_set(None), Some(Duration::ZERO)))
+            .try_for_each(|information| self.handle_signal(&information))
+    }
+
     pub fn has_received_signal(&self) -> bool {
         self.last_delivery.is_some() || self.signals.compute_timeout().is_some()
     }
@@ -155,6 +164,8 @@ impl Supervisor {
             return Ok(());
         }
         self.signals.add_signal(information.si_signo);
+        self.stop_signal =
+            Some(information.si_signo).filter(|signal| farlink_config::is_stop_signal(*signal)).or(self.stop_signal);
         // The terminal has stopped the ranks, and its shell waits for this process to stop too.
         if information.si_code == libc::SI_KERNEL && STOP_SIGNALS.contains(&information.si_signo) {
             process::kill_process(process::getpid(), Signal::STOP)?;

@@ -3,8 +3,8 @@
 use std::ffi::OsStr;
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use farlink_campaign::{
@@ -13,15 +13,18 @@ use farlink_campaign::{
 use farlink_config::{Job, LABEL_VARIABLE, RUN_VARIABLE, Secret};
 use farlink_net::read_clock;
 use farlink_proto::{RankSet, Time};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 
 use super::Arguments;
 use super::checkpoints::{CheckpointCommand, parse_listing};
 use super::nodes::NodeMonitor;
+use super::periodic_query::PeriodicQuery;
 use super::process_group::ProcessGroup;
 use super::record::CampaignRecord;
 use super::relays::RelayClients;
+use super::session::is_signal_ignored;
 use super::summary::AttemptSummary;
+use crate::commands::allocation::{compute_time_left, query_job_end};
 use crate::commands::attempt_lock::is_attempt_locked;
 use crate::commands::operator::escape_controls;
 
@@ -38,7 +41,8 @@ const TEMPORARY_FAILURE_CODE: i32 = 75;
 enum CheckpointStep {
     Discard,
     List,
-    InterimList,
+    /// With whether an earlier attempt held a lock before it.
+    InterimList(bool),
 }
 
 pub struct Driver<'a> {
@@ -58,6 +62,10 @@ pub struct Driver<'a> {
     nodes: NodeMonitor,
     /// The number of a signal that cancels the launch, or 0.
     cancellation_signal: Arc<AtomicUsize>,
+    /// Whether a signal has warned of the end of the allocation.
+    has_warning_signal: Arc<AtomicBool>,
+    /// Absent with `--deadline`.
+    job_end: Option<PeriodicQuery<SystemTime>>,
     /// The sites without a launch, and when to log them.
     awaited_sites: (Vec<usize>, Option<Time>),
 }
@@ -71,8 +79,12 @@ impl<'a> Driver<'a> {
     ) -> anyhow::Result<Self> {
         nix::sys::prctl::set_child_subreaper(true)?;
         let cancellation_signal = Arc::<AtomicUsize>::default();
-        for signal in [SIGTERM, SIGINT] {
+        for signal in [SIGTERM, SIGINT].into_iter().chain((!is_signal_ignored(SIGHUP)).then_some(SIGHUP)) {
             signal_hook::flag::register_usize(signal, cancellation_signal.clone(), signal as usize)?;
+        }
+        let has_warning_signal = Arc::<AtomicBool>::default();
+        for signal in [SIGUSR1, SIGUSR2] {
+            signal_hook::flag::register(signal, has_warning_signal.clone())?;
         }
         let history = record.load_history();
         Ok(Self {
@@ -89,6 +101,8 @@ impl<'a> Driver<'a> {
             is_terminated: false,
             nodes: NodeMonitor::new(arguments.min_nodes)?,
             cancellation_signal,
+            has_warning_signal,
+            job_end: arguments.deadline.is_none().then(|| PeriodicQuery::new(query_job_end)),
             awaited_sites: Default::default(),
         })
     }
@@ -108,7 +122,12 @@ impl<'a> Driver<'a> {
                     Action::StartAttempt(attempt, history, silent_ranks) => {
                         self.start_attempt(attempt, history, &silent_ranks)
                     }
-                    Action::ListInterimCheckpoints => self.start_checkpoint_step(CheckpointStep::InterimList, None),
+                    Action::ListInterimCheckpoints(attempts) => {
+                        let is_locked = attempts.into_iter().any(|attempt| self.may_be_running(attempt));
+                        self.start_checkpoint_step(CheckpointStep::InterimList(is_locked), None)
+                    }
+                    Action::ReportWarning(message) => tracing::warn!("{message}"),
+                    Action::SaveHistory(_) if self.record_error.is_some() => {}
                     Action::SaveHistory(history) => {
                         self.record.save_history(history).unwrap_or_else(|error| tracing::warn!("{error:#}"))
                     }
@@ -139,6 +158,12 @@ impl<'a> Driver<'a> {
                 && let Some(description) = self.nodes.poll_shortage()
             {
                 self.launcher.handle_node_shortage(read_clock(), &description);
+            }
+            let warning_time_left =
+                self.has_warning_signal.swap(false, Ordering::Relaxed).then_some(self.arguments.deadline_margin);
+            let job_time_left = self.job_end.as_mut().and_then(PeriodicQuery::poll_result).map(compute_time_left);
+            for time_left in warning_time_left.into_iter().chain(job_time_left) {
+                self.launcher.shorten_allocation(read_clock() + time_left);
             }
             if let signal @ 1.. = self.cancellation_signal.swap(0, Ordering::Relaxed) {
                 self.launcher.handle_cancellation(read_clock(), &format!("signal {signal}"));
@@ -223,7 +248,9 @@ impl<'a> Driver<'a> {
             tracing::error!("{}", escape_controls(error));
         }
         match step {
-            CheckpointStep::InterimList => self.launcher.handle_interim_listing(read_clock(), listing),
+            CheckpointStep::InterimList(is_locked) => {
+                self.launcher.handle_interim_listing(read_clock(), listing, is_locked)
+            }
             CheckpointStep::Discard | CheckpointStep::List => self.launcher.handle_listing(read_clock(), listing),
         }
     }

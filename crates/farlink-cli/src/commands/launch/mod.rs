@@ -3,9 +3,12 @@
 mod checkpoints;
 mod driver;
 mod nodes;
+mod periodic_query;
 mod process_group;
 mod record;
 mod relays;
+#[allow(unsafe_code)]
+mod session;
 mod summary;
 
 use std::ffi::OsString;
@@ -41,8 +44,8 @@ With --run it also gets FARLINK_RUN, and the label includes the name.
 
 Exit status:
    0  finished at every site              6  no common checkpoint, a failed listing, or no label
-   1  a duplicate, or another error       7  stopped after `farlink signal`
-   2  bad usage or a bad file             8  cancelled by SIGTERM or SIGINT
+   1  a duplicate, or another error       7  stopped after a signal for the ranks
+   2  bad usage or a bad file             8  cancelled by SIGTERM, SIGINT or SIGHUP
    3  this site failed                   75  stopped for a deadline: submit again
    4  another site failed                76  a site has too few nodes: submit again
    5  the link failed";
@@ -62,7 +65,7 @@ pub struct Arguments {
     /// A shell command that prints one number a line for each complete checkpoint; 0 is the initial state [default: echo 0]
     #[arg(long, value_name = "COMMAND")]
     list_checkpoints: Option<OsString>,
-    /// A shell command that removes all checkpoints after FARLINK_CHECKPOINT, also incomplete ones, before an attempt
+    /// A shell command that removes all checkpoints after FARLINK_CHECKPOINT, also incomplete ones, before each attempt
     // Off by default, because only the user knows the files. Without it, the number of a checkpoint that a failed attempt
     // has left at one site is never used again. See `journal/campaigns.md`.
     #[arg(long, value_name = "COMMAND")]
@@ -73,7 +76,7 @@ pub struct Arguments {
     /// The most attempts of this launch
     #[arg(long, value_name = "COUNT", default_value = "20", value_parser = clap::value_parser!(u32).range(1..))]
     max_attempts: u32,
-    /// The most consecutive failed attempts without a newer common checkpoint
+    /// The most consecutive failed attempts, or launches that end with status 75 or 76, without a newer common checkpoint
     #[arg(long, value_name = "COUNT", default_value = "3", value_parser = clap::value_parser!(u32).range(1..))]
     max_repeated_failures: u32,
     /// The nodes that the command needs; the Slurm job's other nodes are spares [default: all nodes of the job]
@@ -150,7 +153,10 @@ fn print_summary(summary: &Summary, is_json: bool) -> anyhow::Result<ExitCode> {
     if is_json {
         // The command's output may lack its last newline.
         let separator = if summary.attempts.is_empty() { "" } else { "\n" };
-        writeln!(io::stdout(), "{separator}{}", serde_json::to_string(summary)?)?;
+        // The other sites act on the same status, so a full disk must not change it.
+        if let Err(error) = writeln!(io::stdout(), "{separator}{}", serde_json::to_string(summary)?) {
+            print_diagnostic(&format!("cannot print the outcome for --json: {error}"));
+        }
     }
     Ok(ExitCode::from(summary.exit_status))
 }

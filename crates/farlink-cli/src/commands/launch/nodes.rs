@@ -1,20 +1,14 @@
 //! Notices that the Slurm job has lost too many nodes. `srun` does not fail then: it waits for them without an end.
 
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
-
 use farlink_config::{ConfigError, parse_variable};
 
+use super::periodic_query::PeriodicQuery;
 use crate::commands::allocation::count_nodes;
-
-/// Each query loads Slurm's controller.
-const QUERY_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct NodeMonitor {
     /// Absent outside Slurm.
     min_node_count: Option<u32>,
-    next_query_time: Instant,
-    query: Option<JoinHandle<Option<u32>>>,
+    query: PeriodicQuery<u32>,
 }
 
 impl NodeMonitor {
@@ -28,22 +22,18 @@ impl NodeMonitor {
             }
             (_, count) => count.map(|count| min_nodes.unwrap_or(count)),
         };
-        Ok(Self { min_node_count, next_query_time: Instant::now() + QUERY_INTERVAL, query: None })
+        Ok(Self { min_node_count, query: PeriodicQuery::new(count_nodes) })
     }
 
     /// Makes the next query start at once.
     pub fn request_query(&mut self) {
-        self.next_query_time = Instant::now();
+        self.query.request_query();
     }
 
     /// Starts a query if one is due. Returns a description if the last one has found too few nodes.
     pub fn poll_shortage(&mut self) -> Option<String> {
         let min_count = self.min_node_count?;
-        if self.query.is_none() && Instant::now() >= self.next_query_time {
-            self.next_query_time = Instant::now() + QUERY_INTERVAL;
-            self.query = thread::Builder::new().spawn(count_nodes).ok();
-        }
-        let count = self.query.take_if(|query| query.is_finished())?.join().expect("a query does not panic")?;
+        let count = self.query.poll_result()?;
         (count < min_count).then(|| format!("has {count} of the {min_count} nodes that it needs (--min-nodes)"))
     }
 }

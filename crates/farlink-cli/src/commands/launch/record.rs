@@ -92,3 +92,18 @@ impl CampaignRecord {
         let _ = self.lock_file.unlock();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_of_release_be13269d_is_loaded_and_saved_unchanged() {
+        let text = include_str!("../../../../farlink-campaign/tests/campaigns/be13269d.campaign");
+        let directory = tempfile::tempdir().unwrap();
+        let record = CampaignRecord::lock_record(directory.path().join("record"), "ocean").unwrap().unwrap();
+        fs::write(record.get_path(), text).unwrap();
+        record.save_history(record.load_history().unwrap()).unwrap();
+        assert_eq!(fs::read_to_string(record.get_path()).unwrap(), text);
+    }
+}

@@ -60,7 +60,7 @@ impl<'a> Summary<'a> {
         Self {
             outcome: name,
             exit_status,
-            submit_again: matches!(outcome.kind, Deadline | TooFewNodes { .. }),
+            submit_again: outcome.requests_successor(),
             message: &outcome.message,
             site: site.map(|site| site.name.as_str()),
             aborted: matches!(outcome.kind, Aborted { .. }),

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
-use farlink_campaign::DEADLINE_SIGNAL_ID;
+use farlink_campaign::{Attempt, DEADLINE_SIGNAL_ID};
 use farlink_config::{describe_label, parse_signal};
 use farlink_proto::{OperatorRequest, RunStatus, SignalRequest};
 use farlink_relay::health::list_run_names;
@@ -47,6 +47,10 @@ pub fn run_command(Arguments { connection, signal: number }: Arguments) -> anyho
         let advice = if names.is_empty() { names } else { format!("; --run selects one of {names}") };
         format!("no run is in progress: its ranks have ended, or have not all joined{advice}")
     })?;
+    ensure!(
+        run.run_log.failures.is_empty() || run.label.as_ref().and_then(Attempt::parse_label).is_none(),
+        "the last attempt of `farlink launch` has failed; repeat this command once the next one runs"
+    );
     ensure!(
         run.run_log.signals.len() < MAX_REQUEST_COUNT * job.sites.len(),
         "the run has had {MAX_REQUEST_COUNT} signals, which is the limit"

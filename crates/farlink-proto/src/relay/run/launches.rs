@@ -58,6 +58,8 @@ pub(crate) struct Launches {
     /// The launches of this site's first rank, and the one of `failure`.
     records: Vec<LaunchRecord>,
     failure: Option<Failure>,
+    /// The first exit before a join with the label of the latest such exit. It fails that attempt of `farlink launch`.
+    labelled_exit: Option<(RunLabel, StartFailure)>,
     /// The time since the latest run was heard, at the last refresh, if that run may still be alive.
     run_idle_time: Option<Duration>,
     /// By index into `Job::relays`: the last report of another relay, and a lower bound of when it was made.
@@ -81,6 +83,10 @@ impl Launches {
 
     pub fn mark_change(&mut self) {
         self.has_changed = true;
+    }
+
+    pub fn get_labelled_exit(&self) -> Option<&(RunLabel, StartFailure)> {
+        self.labelled_exit.as_ref()
     }
 
     pub fn find_record(&self, id: u64) -> Option<&LaunchRecord> {
@@ -133,6 +139,11 @@ impl Launches {
     /// submission of the site is alive, the other sites keep waiting for that one.
     pub fn record_exit(&mut self, exit_time: Time, launch: &LaunchRecord, cause: StartFailure, is_duplicate: bool) {
         let launch = self.find_record(launch.id).unwrap_or(launch).clone();
+        if let Some(label) =
+            launch.label.as_ref().filter(|label| self.labelled_exit.as_ref().is_none_or(|(last, _)| last != *label))
+        {
+            self.labelled_exit = Some((label.clone(), cause.clone()));
+        }
         let is_earlier_submission = |record: &LaunchRecord| {
             !record.has_ended
                 && exit_time - record.alive_time < LAUNCH_LIFETIME

@@ -1,0 +1,94 @@
+//! When a launch asks for a successor, and when it releases its allocation.
+
+use std::time::Duration;
+
+use farlink_campaign::OutcomeKind::*;
+use farlink_campaign::{CommandExit, OBSERVED_SIGNAL_ID};
+use farlink_proto::{Cause, SignalRequest, Time};
+
+use crate::SITE_COUNT;
+use crate::model::LAST_STEP;
+use crate::world::World;
+
+impl World {
+    fn set_time_limits(&mut self, seconds: u64) {
+        let deadline = self.now + Duration::from_secs(seconds);
+        self.sites.iter_mut().for_each(|site| site.settings.deadline = Some(deadline));
+    }
+
+    /// Returns a campaign whose ranks have just got the signal, 30 s before the deadline.
+    fn start_margin() -> Self {
+        let mut world = Self::start_campaign(1, |world| {
+            world.set_time_limits(40);
+            world.sites[0].settings.deadline_margin = Duration::from_secs(30);
+        });
+        world.run_until(|world| !world.runs[0].run_log.signals.is_empty());
+        world
+    }
+}
+
+#[test]
+fn abort_or_cancellation_within_the_margin_asks_for_no_successor() {
+    let mut world = World::start_margin();
+    world.fail_run(0, Cause::Aborted { rank: 1, site: String::new(), code: 9 });
+    world.expect_outcome(Aborted { site: 1 }, "code 9");
+    let mut world = World::start_margin();
+    world.sites[1].ignores_termination = true;
+    world.processes[1].launcher.as_mut().unwrap().handle_cancellation(world.now, "a test");
+    world.fail_run(0, Cause::Exited { rank: 1, site: String::new(), status: String::new() });
+    world.expect_outcome(Cancelled { site: 1 }, "a test");
+}
+
+#[test]
+fn chain_without_a_newer_checkpoint_ends_at_every_site() {
+    let mut world = World::new(1, SITE_COUNT);
+    for kind in [Deadline, Deadline, Deadline, SiteFailed { site: 0 }, Deadline] {
+        world.set_time_limits(4);
+        world.submit_all_sites();
+        world.run_until(|world| !world.processes.iter().any(|process| process.is_active()));
+        assert_eq!(world.processes[world.processes.len() - SITE_COUNT].outcome.as_ref().unwrap().kind, kind);
+        assert_eq!(world.processes.last().unwrap().outcome.as_ref().unwrap().requests_successor(), kind == Deadline);
+    }
+    for _ in 0..5 {
+        world.set_time_limits(8);
+        world.submit_all_sites();
+        world.expect_outcome(Deadline, "");
+    }
+    assert!(world.list_start_checkpoints().is_sorted_by(|earlier, later| earlier < later));
+}
+
+#[test]
+fn signal_by_another_route_is_no_finish_and_prevents_no_restart() {
+    let signal = SignalRequest { id: OBSERVED_SIGNAL_ID, site: SITE_COUNT, number: 10 };
+    let mut world = World::start_campaign(7, |_| {});
+    world.runs[0].run_log.signals.push(signal);
+    world.kill_ranks(0);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == LAST_STEP - 1));
+    world.runs[1].run_log.signals.push(signal);
+    world.expect_outcome(Signaled, "ranks have got signal 10");
+}
+
+#[test]
+fn exit_status_0_without_a_join_is_a_failure_and_the_attempts_back_off() {
+    let mut world = World::new(1, SITE_COUNT);
+    world.submit_all_sites();
+    world.run_until(|world| {
+        world.processes[0].command.iter_mut().for_each(|command| command.exit = Some((Time(0), CommandExit::Success)));
+        !world.processes.iter().any(|process| process.is_active())
+    });
+    world.expect_outcome(SiteFailed { site: 0 }, "no relay has reported that its ranks joined");
+    let [first, second, third] = world.processes[0].attempts[..] else { panic!("{:?}", world.processes[0].attempts) };
+    assert!(second.0 - first.0 > Duration::from_secs(5) && third.0 - second.0 > Duration::from_secs(20));
+}
+
+#[test]
+fn launcher_that_is_lost_before_the_join_costs_only_the_restart_timeout() {
+    let mut world = World::new(1, 2);
+    world.submit_all_sites();
+    world.run_until(|world| world.processes[0].command.is_some());
+    (world.processes[0].launcher, world.processes[0].command) = (None, None);
+    let kill_time = world.now;
+    world.run_until(|world| !world.processes[1].is_active());
+    assert_eq!(world.processes[1].outcome.as_ref().unwrap().kind, SiteFailed { site: 0 });
+    assert!(world.now - kill_time < Duration::from_secs(80), "{:?}", world.now - kill_time);
+}

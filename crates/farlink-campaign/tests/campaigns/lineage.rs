@@ -1,0 +1,164 @@
+//! Which checkpoints an attempt may read and give up: unequal intervals, several files, and the user's own changes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use farlink_campaign::OutcomeKind::*;
+use farlink_proto::{SignalRequest, Time};
+
+use crate::SITE_COUNT;
+use crate::model::{Content, LAST_STEP};
+use crate::world::World;
+
+impl World {
+    /// Gives every site a discard command, and several files for each checkpoint.
+    pub fn use_several_files(&mut self) {
+        for site in &mut self.sites {
+            (site.settings.can_discard, site.partial_files) = (true, Some(BTreeMap::new()));
+        }
+    }
+
+    fn signal_run(&mut self, run: usize) {
+        self.runs[run].run_log.signals.extend((0..SITE_COUNT).map(|site| SignalRequest { id: 7, site, number: 12 }));
+        self.expect_outcome(Signaled, "signal 12");
+    }
+
+    /// A new launch must stop with `text`, and change no disk.
+    #[track_caller]
+    fn expect_refusal(&mut self, text: &str) {
+        let disks = Vec::from_iter(self.sites.iter().map(|site| site.disk.clone()));
+        for _ in 0..2 {
+            self.submit_all_sites();
+            self.expect_outcome(NoCheckpoint, text);
+        }
+        assert!(self.sites.iter().map(|site| &site.disk).eq(&disks));
+    }
+}
+
+#[test]
+fn checkpoint_of_a_site_with_a_shorter_interval_does_not_pass_a_late_writer() {
+    let mut world = World::start_campaign(22, |world| {
+        world.use_several_files();
+        world.sites[0].checkpoint_interval = 20;
+    });
+    world.run_until(|world| world.sites.iter().all(|site| site.disk.contains_key(&20)));
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 44));
+    world.sites[0].paused_ranks[0].resume_time = world.now;
+    world.kill_ranks(1);
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 20, 20]);
+}
+
+#[test]
+fn partial_files_are_discarded_however_far_a_site_is_ahead() {
+    let mut world = World::start_campaign(1, |world| {
+        world.use_several_files();
+        (world.forbids_loss, world.sites[0].checkpoint_interval) = (true, 20);
+    });
+    world.kill_during_checkpoint(0, 1, 40);
+    world.kill_during_checkpoint(1, 1, 40);
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 20, 20]);
+}
+
+#[test]
+fn rollback_needs_the_removal_at_every_site_and_discards_partial_files() {
+    let mut world = World::start_campaign(1, |world| {
+        world.use_several_files();
+        world.sites[0].settings.max_attempts = 1;
+    });
+    world.kill_during_checkpoint(0, 1, 30);
+    world.expect_outcome(SiteFailed { site: 1 }, "--max-attempts (1)");
+    for site in 0..SITE_COUNT {
+        world.sites[site].disk.retain(|step, _| *step <= 10);
+        if site + 1 < SITE_COUNT {
+            world.expect_refusal("no longer lists checkpoint 25, which every site has had");
+        }
+    }
+    world.sites[0].settings.max_attempts = 2;
+    world.submit_all_sites();
+    let process = world.processes.len() - 2;
+    world.kill_during_checkpoint(1, process, 30);
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [0, 10, 25]);
+}
+
+#[test]
+fn sites_of_two_campaigns_never_start_an_attempt() {
+    let run_campaign = |seed, kill_count| {
+        let mut world = World::new(seed, SITE_COUNT);
+        world.sites.iter_mut().for_each(|site| site.disk.extend([(10, Content::Initial)]));
+        world.submit_all_sites();
+        for run in 0..kill_count {
+            world.run_until(|world| world.runs.len() > run);
+            world.kill_ranks(0);
+        }
+        world.expect_outcome(Finished, "");
+        world
+    };
+    for kill_count in [0, 1] {
+        let (mut world, mut other) = (run_campaign(1, kill_count), run_campaign(2, 0));
+        std::mem::swap(&mut world.sites[1], &mut other.sites[1]);
+        world.expect_refusal("belongs to another campaign");
+    }
+}
+
+#[test]
+fn supplied_checkpoint_is_never_discarded_or_overwritten() {
+    for launch_end in [None, Some(Signaled), Some(SiteFailed { site: 0 })] {
+        let mut world = World::new(1, SITE_COUNT);
+        world.use_several_files();
+        world.sites[0].settings.max_attempts = 1;
+        if let Some(kind) = launch_end {
+            world.submit_all_sites();
+            world.run_until(|world| world.runs.first().is_some_and(|run| run.step == 14));
+            if kind == Signaled {
+                world.signal_run(0)
+            } else {
+                world.kill_ranks(0)
+            }
+            world.expect_outcome(kind, "");
+        }
+        world.sites[0].disk.insert(50, Content::Initial);
+        world.expect_refusal(r#"site "ocean" has checkpoint 50, which no attempt has written"#);
+        world.sites[1..].iter_mut().for_each(|site| site.disk.extend([(50, Content::Initial)]));
+        world.submit_all_sites();
+        world.expect_outcome(Finished, "");
+        assert_eq!(world.list_start_checkpoints().last(), Some(&50));
+    }
+}
+
+#[test]
+fn last_checkpoint_of_a_completed_attempt_is_used_unless_a_late_writer_had_its_lock() {
+    for (has_lock, expected) in [(false, LAST_STEP), (true, LAST_STEP - 5)] {
+        let mut world = World::start_campaign(LAST_STEP - 1, World::use_several_files);
+        world.pause_rank(0, Time(u64::MAX), has_lock);
+        world.expect_outcome(Finished, "attempt 2");
+        world.sites[0].paused_ranks.retain(|rank| rank.has_lock);
+        let resume_time = world.now + Duration::from_secs(1);
+        world.sites[0].paused_ranks.iter_mut().for_each(|rank| rank.resume_time = resume_time);
+        world.run_until(|world| world.now >= resume_time);
+        world.submit_all_sites();
+        world.expect_outcome(Finished, "attempt 3");
+        assert_eq!(world.list_start_checkpoints(), [0, LAST_STEP - 5, expected]);
+    }
+}
+
+/// That release has skipped the discard for the supplied checkpoint 500, and has recorded it as ambiguous.
+#[test]
+fn record_of_release_be13269d_continues_and_protects_its_supplied_checkpoint() {
+    let record: serde_json::Value = serde_json::from_str(include_str!("be13269d.campaign")).unwrap();
+    let mut world = World::new(1, SITE_COUNT);
+    world.use_several_files();
+    for site in &mut world.sites {
+        site.record = serde_json::from_value(record["history"].clone()).unwrap();
+        site.disk.extend([(20, Content::WrittenBy(1)), (40, Content::WrittenBy(1))]);
+    }
+    world.sites[0].disk.insert(500, Content::Initial);
+    world.expect_refusal("has checkpoint 500, which no attempt has written");
+    world.sites[0].disk.remove(&500);
+    world.submit_all_sites();
+    world.expect_outcome(Finished, "attempt 3");
+    assert_eq!(world.list_start_checkpoints(), [40]);
+}

@@ -1,0 +1,12 @@
+#!/bin/sh
+# Submits the next job of campaign.sbatch, once. The arguments are those of that script.
+# It keeps this job's partition, account and QOS. Put any other option of sbatch into campaign.sbatch.
+set -eu
+state_directory=nodes-$SLURM_JOB_ID
+mkdir "$state_directory/submitted"
+for delay in 5 15 45 120 0; do
+  sbatch --partition "$SLURM_JOB_PARTITION" ${SLURM_JOB_ACCOUNT:+--account "$SLURM_JOB_ACCOUNT"} \
+    ${SLURM_JOB_QOS:+--qos "$SLURM_JOB_QOS"} "$state_directory/successor.sbatch" "$@" && exit
+  sleep $delay
+done
+exit 1

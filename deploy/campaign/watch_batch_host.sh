@@ -1,0 +1,30 @@
+#!/bin/sh
+# With --no-kill, a job outlives even the node of its batch script, and would idle until its time limit. So a step on
+# another node then submits the successor, and cancels the job. The arguments are those of campaign.sbatch.
+set -u
+list_nodes() {
+  node_list=$(squeue --noheader --jobs "$SLURM_JOB_ID" --format %N) && [ -n "$node_list" ] && scontrol show hostnames "$node_list"
+}
+
+if [ -z "${BATCH_HOST:-}" ]; then
+  # On the batch host. The step ends if its own node fails, and another node then takes over.
+  while sleep 1; do
+    nodes=$(list_nodes) || { sleep 30; continue; }
+    node=$(echo "$nodes" | grep -vxF "$SLURMD_NODENAME" | tail -n 1)
+    [ -n "$node" ] || exit 0
+    BATCH_HOST=$SLURMD_NODENAME srun --overlap --mem 0 --mpi none --export ALL --nodelist "$node" --nodes 1 --ntasks 1 "$0" "$@" < /dev/null
+    sleep 30
+  done
+fi
+
+batch_host=$BATCH_HOST
+unset BATCH_HOST
+# The output passes through the batch host.
+exec >> "nodes-$SLURM_JOB_ID/watcher.log" 2>&1
+until nodes=$(list_nodes) && ! echo "$nodes" | grep -qxF "$batch_host"; do sleep 30; done
+echo "job $SLURM_JOB_ID has lost its batch host $batch_host"
+# The variables of this step would override the options of the successor's steps.
+# shellcheck disable=SC2046
+env $(env | sed -n 's/^\(SLURM_[A-Z_]*\)=.*/\1/p' | grep -vx 'SLURM_\(CONF\|JOB_ID\|JOB_PARTITION\|JOB_ACCOUNT\|JOB_QOS\)' | sed 's/^/-u /') \
+  ./submit_successor.sh "$@"
+scancel "$SLURM_JOB_ID"

@@ -1,0 +1,51 @@
+# Which checkpoints an attempt may give up
+
+## Problem
+
+Three independent, model-run tests found that `launch` mixed or destroyed checkpoints under plain use. Each earlier find had added a case: a protected checkpoint, a limit of two
+for the discard, three kinds of recorded progress, and rules that applied only to checkpoint 0. The cases worked against each other. The limit of two skipped the discard, which left
+partial files that the next attempt completed. The next version stopped instead, and so could not restart at all if one site wrote checkpoints more often than another.
+
+The protection was also aimed at the wrong step. An attempt from 100 destroys 120 whether or not a discard runs, because the model overwrites it. Only the choice of the start can protect anything.
+
+## The rules
+
+1. **The discard always runs.** If it must not, the attempt must not start.
+2. **The record has every checkpoint that the site has listed**, from listings beside the model and at the end of a launch. A start is refused if it precedes a checkpoint that all
+   records have from one attempt, or one that no attempt has written. Records name their campaign.
+3. **A listing that would give anything up is repeated first**, and a site offers the union. No site proposes until the offers agree or all are final.
+
+One observation stays ambiguous: site A lists checkpoints that B never has. B may have been killed, may write less often, or may have a listing that is late or stuck.
+
+| Evidence | Use |
+| --- | --- |
+| Time | Rule 3 waits as long as the attempt has run, since waiting longer costs more than the work at risk. The limits are 5 s and the 60 s for which NFS caches a directory by default |
+| B's command has succeeded | No kill explains the gap, so every site stops |
+| The number of A's checkpoints between two common ones | A lead of over twice that stops every site. With equal intervals, that is the former limit of two |
+| B has never listed a checkpoint | Its script is unproven, so two at A stop every site, or three after a signal |
+
+## Options that were rejected
+
+| Option | Why not |
+| --- | --- |
+| No limit on the lead | A listing that is stuck, or has a wrong path from the start, would cost every checkpoint of the attempt |
+| Always wait for late listings | It would add 5 to 60 s to every restart. Without it, a checkpoint that is late at all sites at once is lost, which costs one interval |
+| Start beside a supplied checkpoint, and skip the discard | The model overwrites it when it gets there, and the partial files stay |
+| An option that confirms a rollback | It would stay in the job script. Removal at every site is the confirmation: one stale listing cannot imitate it |
+| Distrust the first new checkpoint after every failure, for sites without a discard command | A model that completes one checkpoint for each attempt would never progress |
+
+## What failed
+
+- Counting the lead between the checkpoints of two sites stopped one of 302 seeds with three sites, where the slowest sets the pace. It now counts between common ones.
+- Treating every checkpoint that appears after the launch's last listing as supplied stopped healthy chains whose listing was a second late. The record is now sealed only if
+  no successor follows, and by a second listing after 2 s.
+- Counting the wait from the agreement added 60 s to a restart that had already waited 100 s for a lock. It now counts from the site's own exit.
+
+## Cost and limits
+
+A restart beside a leftover waits 5 to 60 s, which is most restarts if the intervals differ: at most 0.16% of a week with 16 failures. The listing runs once a minute.
+A kill before the first checkpoint of the site with the longest interval can stop the campaign, and so can sites that exchange nothing for three checkpoints.
+A site's only checkpoint that no listing has ever shown is still given up, since a kill during it gives the same observations.
+
+The two seeded tests with unequal intervals, several files, hidden statuses and wrong listings check each start and discard against the contents of the disks. In 1,500 seeds each, none mixed or lost a
+checkpoint, and one stopped needlessly: a late writer's checkpoint, which a late listing had hidden, followed that of a signal.
