@@ -177,11 +177,11 @@ impl History {
         }
     }
 
-    /// Adds the checkpoints of the last attempt in `listing`.
-    pub(crate) fn record_listing(&mut self, listing: &BTreeSet<u64>) {
+    /// Adds the unknown checkpoints of `listing` after that of the last attempt, with `origin`.
+    pub(crate) fn record_listing(&mut self, listing: &BTreeSet<u64>, origin: Origin) {
         let Some(attempt) = self.last_attempt.filter(|_| !self.is_sealed) else { return };
         for checkpoint in listing.iter().filter(|checkpoint| **checkpoint > attempt.checkpoint) {
-            self.origins.entry(*checkpoint).or_insert(attempt.into());
+            self.origins.entry(*checkpoint).or_insert(origin);
         }
     }
 

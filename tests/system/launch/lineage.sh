@@ -162,6 +162,21 @@ command_without_a_join_is_no_finish() {
   expect_outcome atmosphere 4 '"site":"ocean"'
 }
 
+# The launches are paused until their scripts have run a second program.
+failed_run_before_a_successful_one_is_no_finish() {
+  echo 15 kill > fault-1-atmosphere-1
+  create_checkpoint_scripts
+  start_launches --max-attempts 1 --grace-period 1m -- sh -c 'touch "$FARLINK_SITE.started"; until [ -e paused ]; do sleep 0.1; done
+    ./run_ranks farlink exec -- ./lineage_model 100 10 >&2; ./finalize_ranks; touch "$FARLINK_SITE.ended"'
+  wait_for_output 'atmosphere.started ocean.started' sh -c 'echo *.started'
+  kill -STOP "${launch_pids[@]}"
+  touch paused
+  wait_for_output 'atmosphere.ended ocean.ended' sh -c 'echo *.ended'
+  kill -CONT "${launch_pids[@]}"
+  expect_outcome atmosphere 3 'rank 3 of site ..atmosphere.. ended'
+  expect_outcome ocean 4 'rank 3 of site ..atmosphere.. ended'
+}
+
 # The ocean's command outlasts its ended ranks, as srun does.
 rank_that_ends_before_its_join_starts_another_attempt() {
   start_launch ocean -- sh -c '[ "$FARLINK_ATTEMPT" = 1 ] || exec ./finalize_ranks; farlink exec -n 2 false; sleep 1000'

@@ -36,6 +36,7 @@ test_cases!(
     last_checkpoint_after_a_silent_rank_is_kept,
     signal_by_any_route_is_no_finish,
     command_without_a_join_is_no_finish,
+    failed_run_before_a_successful_one_is_no_finish,
     rank_that_ends_before_its_join_starts_another_attempt,
     abort_after_the_deadline_signal_ends_the_campaign,
     chain_of_allocations_without_progress_ends,

@@ -19,7 +19,7 @@ const LISTING_LIFETIME: Duration = Duration::from_secs(10);
 /// The *listing timeout* is how long a site repeats a listing that may be short, late or failed. It is the duration of the
 /// last attempt, which bounds the work that such a listing can lose, within these limits. The greater one is the
 /// default `acdirmax` of NFS.
-pub(super) const MIN_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const MAX_LISTING_TIMEOUT: Duration = Duration::from_mins(1);
 /// A listing that may be short is repeated for this long also if the command has ended long ago.
 pub(super) const MIN_REPETITION_TIME: Duration = Duration::from_secs(2);
@@ -88,6 +88,7 @@ impl Launcher {
 
     /// Handles the result of [`Action::ListCheckpoints`] or [`Action::DiscardCheckpoints`].
     pub fn handle_listing(&mut self, now: Time, listing: Listing) {
+        let listing_timeout = self.compute_listing_timeout();
         match &mut self.phase {
             Phase::Agreeing(agreement) => {
                 let listing = match (agreement.listing.take(), listing) {
@@ -97,7 +98,7 @@ impl Launcher {
                 };
                 let first_time = agreement.first_listing_time.unwrap_or(now);
                 let start_time = agreement.exit_time.filter(|_| listing.is_ok()).unwrap_or(first_time);
-                let final_time = (start_time + self.listing_timeout).max(first_time + MIN_REPETITION_TIME);
+                let final_time = (start_time + listing_timeout).max(first_time + MIN_REPETITION_TIME);
                 agreement.is_final |= agreement.pending_listing_time.take() >= Some(final_time);
                 let is_final = agreement.is_final;
                 agreement.listing = Some((now, listing.clone()));
@@ -118,6 +119,10 @@ impl Launcher {
             },
             _ => {}
         }
+    }
+
+    fn compute_listing_timeout(&self) -> Duration {
+        self.command_duration.unwrap_or_default().clamp(MIN_LISTING_TIMEOUT, MAX_LISTING_TIMEOUT)
     }
 
     fn create_offer(&self, listing: &Listing, is_final: bool) -> Offer {
@@ -217,7 +222,7 @@ impl Launcher {
             Ok(_) if self.is_deadline_near(now) => self.stop_launch(now, self.describe_deadline()),
             Ok((attempt, selection)) => {
                 self.actions.extend(selection.warning.clone().map(Action::ReportWarning));
-                let (earlier_ranks, next_listing_time, end_time) = (None, None, now + self.listing_timeout);
+                let (earlier_ranks, next_listing_time, end_time) = (None, None, now + self.compute_listing_timeout());
                 self.phase = Phase::Preparing(Preparation {
                     attempt,
                     selection,
@@ -256,6 +261,7 @@ impl Launcher {
         let may_exist = |checkpoint: &u64| !self.settings.can_discard || *checkpoint <= attempt.checkpoint;
         checkpoints.extend(listing.iter().copied().chain(recorded).filter(may_exist));
         let attempt = *attempt;
+        self.intervals.begin_attempt(now, self.command_duration);
         self.history.begin_attempt(attempt, selection, &checkpoints, earlier_ranks);
         (self.started_count, self.status.is_running, self.wait_start_time) = (self.started_count + 1, true, now);
         self.phase = Phase::Attempting(Box::new(AttemptState::new(now, attempt, is_locked)));

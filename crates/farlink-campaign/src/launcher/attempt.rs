@@ -5,7 +5,7 @@ use std::time::Duration;
 use farlink_config::{Job, LABEL_VARIABLE, RunLabel, describe_label};
 use farlink_proto::{RunLog, Time};
 
-use super::agreement::{Agreement, MAX_LISTING_TIMEOUT, MIN_LISTING_TIMEOUT};
+use super::agreement::Agreement;
 use super::listings::MIN_LISTING_INTERVAL;
 use super::silence::SilenceMonitor;
 use super::{Action, CommandExit, DEADLINE_SIGNAL_ID, Launcher, OBSERVED_SIGNAL_ID, Phase};
@@ -19,6 +19,8 @@ const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTART_KILL_DELAY: Duration = Duration::from_millis(500);
 /// The same if no attempt follows. A site's launcher may need it to end its ranks on other nodes.
 pub const FINAL_KILL_DELAY: Duration = Duration::from_secs(10);
+/// The silence after which the launcher of a running site counts as replaced by a new one: two missed notices.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(25);
 /// The delay after an attempt whose ranks have not joined, as during an outage of the file system or the batch system.
 const FIRST_BACKOFF: Duration = Duration::from_secs(5);
 /// Each further failure from the same checkpoint multiplies that delay by this, up to the maximum.
@@ -33,7 +35,9 @@ pub(super) struct AttemptState {
     /// The newest checkpoint of the first listing before which no earlier attempt held a lock at this site.
     pub unlocked_checkpoint: Option<u64>,
     has_joined: bool,
-    /// Whether a relay has reported a settled rank. Without a declared failure, all ranks have then called finalize.
+    /// The runs with the attempt's label, in the order in which relays have reported them. A script may start several.
+    run_ids: Vec<u64>,
+    /// Whether a relay has reported a settled rank of the last of those. Without a declared failure, all ranks have then called finalize.
     has_settled: bool,
     /// Whether a `farlink exec` of any site has reported the attempt's label.
     pub has_submission: bool,
@@ -71,6 +75,7 @@ impl AttemptState {
             next_listing_time: Some(now + MIN_LISTING_INTERVAL),
             unlocked_checkpoint: (!is_locked).then_some(attempt.checkpoint),
             has_joined: false,
+            run_ids: Vec::new(),
             has_settled: false,
             has_submission: false,
             has_unnamed_run: false,
@@ -103,15 +108,24 @@ impl AttemptState {
         self.has_deadline_signal || self.stop_request.as_ref().is_some_and(|stop| stop.kind == OutcomeKind::Signaled)
     }
 
+    /// Returns whether the ranks have been asked to end, or have finalized.
+    pub fn is_ending(&self) -> bool {
+        self.has_signal() || self.stop_request.is_some() || self.has_settled
+    }
+
     /// `early_exit` has the attempt's label, and describes a rank of `site` that has ended before its join.
     pub fn record_early_exit(&mut self, site: usize, early_exit: Option<&(RunLabel, String)>) {
         let outcome = early_exit.map(|(_, message)| Outcome::new(OutcomeKind::SiteFailed { site }, message.clone()));
         self.early_exit = self.early_exit.take().or(outcome);
     }
 
-    pub fn record_run_log(&mut self, job: &Job, run_log: &RunLog) {
+    pub fn record_run_log(&mut self, job: &Job, run_id: u64, run_log: &RunLog) {
         self.has_joined = true;
-        self.has_settled |= !run_log.settled.is_empty();
+        if !self.run_ids.contains(&run_id) {
+            self.run_ids.push(run_id);
+            self.has_settled = false;
+        }
+        self.has_settled |= self.run_ids.last() == Some(&run_id) && !run_log.settled.is_empty();
         if self.run_failure.is_none() {
             let failure = run_log.failures.first().map(|failure| Outcome::from_failure(job, failure));
             // A program's handler of SIGTERM may abort.
@@ -203,7 +217,7 @@ impl Launcher {
             if state.has_joined {
                 self.wait_start_time = now;
             }
-            self.listing_timeout = (now - state.start_time).clamp(MIN_LISTING_TIMEOUT, MAX_LISTING_TIMEOUT);
+            self.command_duration = Some(now - state.start_time);
         }
     }
 
@@ -300,9 +314,11 @@ impl Launcher {
             let stop = peer.status.stop.as_ref().filter(|(_, ids)| *ids == self.member_ids);
             Some(stop.map_or_else(|| blame_site("has not started the attempt"), |(outcome, _)| outcome.clone()))
         } else {
-            // Ranks that have joined notice by themselves when those of a killed launcher end.
+            // Ranks that have joined notice by themselves when those of a killed launcher end, unless its nodes are lost too.
+            let is_awaited =
+                is_running && has_joined && now - peer.heard_time.max(self.wait_start_time) < REPLACEMENT_TIMEOUT;
             let is_replaced = !peer.is_live(now) && self.peers.find_current(now, peer.site).is_some();
-            (is_replaced && !(is_running && has_joined)).then(|| blame_site("has ended, and another has started"))
+            (is_replaced && !is_awaited).then(|| blame_site("has ended, and another has started"))
         }
     }
 

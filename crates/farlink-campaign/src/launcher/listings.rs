@@ -3,13 +3,13 @@
 //! A later listing that lacks a recorded checkpoint is then known to be short, and one that has more after the launch
 //! shows what the user has supplied.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farlink_proto::Time;
 
-use super::agreement::MIN_REPETITION_TIME;
+use super::agreement::{MAX_LISTING_TIMEOUT, MIN_REPETITION_TIME};
 use super::{Action, Launcher, Listing, Phase};
+use crate::history::Origin;
 use crate::{History, Outcome, OutcomeKind};
 
 /// The interval between two interim listings is the attempt's age divided by this, within the next two limits.
@@ -29,6 +29,36 @@ pub(super) struct LastListings {
     pending_time: Option<Time>,
 }
 
+/// Measures a site's checkpoint interval from its listings. A checkpoint that appears much sooner after a restart is a
+/// leftover of the failed attempt, which a cache has hidden from the agreement and from the discard command.
+#[derive(Default)]
+pub(super) struct IntervalMonitor {
+    /// A lower bound of the shortest time to a checkpoint in this launch.
+    min_interval: Option<Duration>,
+    /// The first listing of the run or with the newest checkpoint, and the last listing since then.
+    quiet_period: Option<(Time, Time)>,
+    /// A checkpoint that is listed before this time may be a leftover.
+    leftover_end_time: Time,
+}
+
+impl IntervalMonitor {
+    /// `failed_duration` is that of this launch's previous attempt, if there is one.
+    pub fn begin_attempt(&mut self, now: Time, failed_duration: Option<Duration>) {
+        let window =
+            failed_duration.map(|duration| self.min_interval.map_or(duration / AGE_DIVISOR, |interval| interval / 2));
+        (self.quiet_period, self.leftover_end_time) = (None, now + window.unwrap_or_default().min(MAX_LISTING_TIMEOUT));
+    }
+
+    /// Records a listing after the join.
+    fn record_listing(&mut self, now: Time, has_new_checkpoint: bool) {
+        let (start_time, end_time) = self.quiet_period.unwrap_or((now, now));
+        if has_new_checkpoint {
+            self.min_interval = self.min_interval.into_iter().chain([end_time - start_time]).min();
+        }
+        self.quiet_period = Some((if has_new_checkpoint { now } else { start_time }, now));
+    }
+}
+
 impl Launcher {
     /// Handles the result of [`Action::ListInterimCheckpoints`]. `is_locked` is whether one of its attempts had a process
     /// before the listing. An error has no effect.
@@ -42,7 +72,19 @@ impl Launcher {
                 if !is_locked {
                     state.unlocked_checkpoint = state.unlocked_checkpoint.or(listing.last().copied());
                 }
-                self.record_listing(&listing);
+                let origin = Origin::from(state.attempt);
+                let newest_checkpoint =
+                    self.history.iter_checkpoints().rfind(|checkpoint| self.history.find_origin(*checkpoint) == origin);
+                // The last checkpoint of a run may come at any time.
+                if now < self.intervals.leftover_end_time && !state.is_ending() {
+                    return self.update_history(|history| history.record_listing(&listing, Origin::Ambiguous));
+                } else if self.has_joined() {
+                    let is_new = |checkpoint: &u64| {
+                        Some(*checkpoint) > newest_checkpoint && self.history.find_origin(*checkpoint) == origin
+                    };
+                    self.intervals.record_listing(now, listing.iter().any(is_new));
+                }
+                self.update_history(|history| history.record_listing(&listing, origin));
             }
             (Phase::Lingering { .. }, listing) => {
                 let Some(LastListings { seal_time, pending_time: Some(start_time), .. }) = self.last_listings else {
@@ -56,7 +98,10 @@ impl Launcher {
                 });
                 let Ok(listing) = listing else { return };
                 self.update_history(|history| {
-                    history.record_listing(&listing);
+                    history
+                        .get_last_attempt()
+                        .into_iter()
+                        .for_each(|attempt| history.record_listing(&listing, attempt.into()));
                     let has_writer = is_locked || is_silent || history.count_late_attempts() > 0;
                     history.is_sealed |= is_last && seal_time.is_some() && !has_writer;
                 });
@@ -90,10 +135,6 @@ impl Launcher {
             *pending_time = Some(now);
             self.actions.push_back(Action::ListInterimCheckpoints(self.history.iter_recent_attempts().collect()));
         }
-    }
-
-    pub(super) fn record_listing(&mut self, listing: &BTreeSet<u64>) {
-        self.update_history(|history| history.record_listing(listing));
     }
 
     /// Applies `update`, and saves the history if it has changed.

@@ -12,10 +12,10 @@ use std::time::Duration;
 use farlink_config::{Job, format_duration};
 use farlink_proto::{CampaignRequest, CampaignView, Notice, RankSet, SignalRequest, Time};
 
-use self::agreement::{Agreement, MIN_LISTING_TIMEOUT, Preparation};
+use self::agreement::{Agreement, Preparation};
 use self::attempt::AttemptState;
 pub use self::attempt::FINAL_KILL_DELAY;
-use self::listings::LastListings;
+use self::listings::{IntervalMonitor, LastListings};
 use crate::outcome::find_silent_ranks;
 use crate::peers::{Peer, Peers, SILENCE_THRESHOLD};
 use crate::status::Status;
@@ -147,8 +147,9 @@ pub struct Launcher {
     silent_ranks: RankSet,
     /// The checkpoint of the last failed attempt, the number of consecutive failures without a newer one, and the cause.
     repeated_failures: Option<(u64, u32, Outcome)>,
-    /// How long the next agreement repeats a listing that may be wrong.
-    listing_timeout: Duration,
+    /// The duration of this launcher's last command, once that has ended.
+    command_duration: Option<Duration>,
+    intervals: IntervalMonitor,
     /// Present until the listings at the end of the launch are complete.
     last_listings: Option<LastListings>,
     /// The last notice, its status and when it was made.
@@ -177,7 +178,8 @@ impl Launcher {
             ended_attempt: None,
             silent_ranks: RankSet::default(),
             repeated_failures: None,
-            listing_timeout: MIN_LISTING_TIMEOUT,
+            command_duration: None,
+            intervals: IntervalMonitor::default(),
             last_listings: None,
             publication: None,
             stored_sequence: 0,
@@ -207,7 +209,7 @@ impl Launcher {
         let site_ranks = self.settings.job.sites[self.settings.site].ranks.clone().into();
         state.silence.record_view(now, view, run_log, &site_ranks);
         if let Some(run_log) = run_log {
-            state.record_run_log(&self.settings.job, run_log);
+            state.record_run_log(&self.settings.job, view.run_id, run_log);
             run_log.failures.iter().for_each(|failure| self.silent_ranks.insert_all(&find_silent_ranks(failure)));
         }
         state.record_early_exit(

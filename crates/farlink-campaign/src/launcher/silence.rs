@@ -20,8 +20,9 @@ const LOCK_TEST_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the relays of a site have heard none of its ranks in one attempt.
 #[derive(Default)]
 pub(super) struct SilenceMonitor {
-    /// By relay, the start of the silence within its uninterrupted answers, and the time of the last answer.
-    intervals: BTreeMap<usize, (Time, Time)>,
+    /// By relay, the start of the silence within its uninterrupted answers, the time of the last answer, and whether the
+    /// relay has heard of the ranks. A restarted one has not, and may not know that they have finalized.
+    intervals: BTreeMap<usize, (Time, Time, bool)>,
     /// Present after a timeout, while the ranks may exist: the end of the wait for them, and the time of the next test.
     survivor_wait: Option<(Time, Time)>,
 }
@@ -30,21 +31,24 @@ impl SilenceMonitor {
     /// `run_log` is that of `view`, if it is from the attempt. `site_ranks` has the ranks of the relay's site.
     pub fn record_view(&mut self, now: Time, view: &CampaignView, run_log: Option<&RunLog>, site_ranks: &RankSet) {
         // Settled ranks may exit, while their command continues.
-        let is_running = run_log.is_some_and(|run_log| !run_log.settled.overlaps(site_ranks));
-        let previous = self.intervals.remove(&view.relay).filter(|(_, time)| now - *time < LINK_THRESHOLD);
-        if let Some(silence) = view.site_silence.filter(|_| is_running) {
-            let start_time = previous.map_or(now, |(start_time, _)| now - silence.min(now - start_time));
-            self.intervals.insert(view.relay, (start_time, now));
+        let has_settled = run_log.is_some_and(|run_log| run_log.settled.overlaps(site_ranks));
+        let previous = self.intervals.remove(&view.relay).filter(|(_, time, _)| now - *time < LINK_THRESHOLD);
+        let silence = run_log.and(view.site_silence);
+        if !has_settled {
+            let start_time =
+                previous.map_or(now, |(start_time, ..)| now - silence.unwrap_or(Duration::MAX).min(now - start_time));
+            self.intervals.insert(view.relay, (start_time, now, silence.is_some()));
         }
     }
 
     /// Returns the time for which every relay of `site` has shown the silence, up to its answer just before `now`.
     fn compute_silence(&self, now: Time, job: &Job, site: usize) -> Duration {
         let find_silence = |relay| {
-            let interval = self.intervals.get(&relay).filter(|(_, time)| now - *time < LINK_THRESHOLD);
-            interval.map_or(Duration::ZERO, |(start_time, time)| *time - *start_time)
+            let interval = self.intervals.get(&relay).filter(|(_, time, _)| now - *time < LINK_THRESHOLD);
+            interval.map_or(Duration::ZERO, |(start_time, time, _)| *time - *start_time)
         };
-        job.sites[site].relays.clone().map(find_silence).min().unwrap_or_default()
+        let knows_ranks = self.intervals.values().any(|(.., knows_ranks)| *knows_ranks);
+        job.sites[site].relays.clone().map(find_silence).min().filter(|_| knows_ranks).unwrap_or_default()
     }
 
     /// `attempts` has those that may still have a process, and at most the monitored one.

@@ -66,7 +66,9 @@ impl Network {
         }
         for other in (0..self.tables.len()).filter(|other| ![relay, sender].contains(other)) {
             let is_sibling = other / RELAYS_PER_SITE == site;
-            if notice.site == site || (is_sibling && sender / RELAYS_PER_SITE != site) {
+            if (notice.site == site && (sender == relay || !is_sibling))
+                || (is_sibling && sender / RELAYS_PER_SITE != site)
+            {
                 self.send_message(
                     now,
                     random,

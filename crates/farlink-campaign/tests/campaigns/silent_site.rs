@@ -83,3 +83,20 @@ fn restart_waits_for_silent_ranks_with_a_lock_until_failure_timeout() {
         assert!(expected.contains(&seconds), "{seconds}");
     }
 }
+
+#[test]
+fn restarted_relay_that_has_never_heard_the_ranks_confirms_their_silence() {
+    let (mut world, start_time) = start_silence(Some(RANK_TIMEOUT));
+    (world.forgets_silent_ranks, world.network.restart_times[0]) = (true, start_time + Duration::from_secs(1));
+    let seconds = measure_restart(world, start_time);
+    assert!((33.0..45.0).contains(&seconds), "{seconds}");
+}
+
+#[test]
+fn new_launch_replaces_one_that_was_lost_with_its_ranks() {
+    let (mut world, start_time) = start_silence(Some(RANK_TIMEOUT));
+    world.processes[0].launcher = None;
+    world.submit_site(0);
+    world.run_until(|world| world.processes[1].attempts.len() == 2);
+    assert!(world.now - start_time < Duration::from_secs(45), "{:?}", world.now - start_time);
+}

@@ -27,6 +27,8 @@ pub struct Site {
     pub listing_delay: Duration,
     appearance_times: BTreeMap<u64, Time>,
     pub checkpoint_interval: u64,
+    /// Whether the discard command misses a checkpoint that the listing does not show yet.
+    pub has_late_discard: bool,
     /// Present if each checkpoint has several files: the steps of which the disk has any, each with the id of its attempt.
     pub partial_files: Option<BTreeMap<u64, u64>>,
     /// Whether the site's script exits with 0 after any failure before the finalize.
@@ -98,6 +100,8 @@ pub struct World {
     /// Whether no attempt may start before a checkpoint that matches at all sites. A late writer or the lack of a discard
     /// command can make such a checkpoint unusable.
     pub forbids_loss: bool,
+    /// Whether a relay that has restarted during a site's silence reports nothing about its ranks.
+    pub forgets_silent_ranks: bool,
     attempts_by_id: BTreeMap<u64, Attempt>,
 }
 
@@ -132,6 +136,7 @@ impl World {
             listing_delay: Duration::ZERO,
             appearance_times: BTreeMap::new(),
             checkpoint_interval: CHECKPOINT_INTERVAL,
+            has_late_discard: false,
             partial_files: None,
             hides_status: false,
             silence_time: None,
@@ -149,6 +154,7 @@ impl World {
             failing_finalize: None,
             max_script_seconds: 0.2,
             forbids_loss: false,
+            forgets_silent_ranks: false,
             attempts_by_id: BTreeMap::new(),
         }
     }
@@ -253,10 +259,17 @@ impl World {
         let silence_time = self.sites[relay / RELAYS_PER_SITE].silence_time;
         CampaignView {
             relay,
-            site_silence: run.as_ref().map(|_| silence_time.map_or(Duration::ZERO, |time| self.now - time)),
+            site_silence: run
+                .as_ref()
+                .filter(|_| {
+                    silence_time
+                        .is_none_or(|time| time > self.network.restart_times[relay] || !self.forgets_silent_ranks)
+                })
+                .map(|_| silence_time.map_or(Duration::ZERO, |time| self.now - time)),
             notices: self.network.tables[relay].list_notices(self.now),
             linked_sites: (0..self.sites.len()).filter(is_linked).collect(),
             run,
+            run_id: 1,
             run_labels,
             unnamed_run_ages: Vec::new(),
             submission_labels: Vec::new(),
@@ -437,7 +450,10 @@ impl World {
                 process.launcher.as_mut().expect("it has requested the action").handle_running_attempts(&attempts);
             }
             Action::DiscardCheckpoints(attempt) => {
-                site.disk.retain(|step, _| *step <= attempt.checkpoint);
+                let listing = site.list_checkpoints(self.now).unwrap_or_default();
+                site.disk.retain(|step, _| {
+                    *step <= attempt.checkpoint || (site.has_late_discard && !listing.contains(step))
+                });
                 site.partial_files.iter_mut().for_each(|files| files.retain(|step, _| *step <= attempt.checkpoint));
                 process.listing_time = Some(end_time);
             }

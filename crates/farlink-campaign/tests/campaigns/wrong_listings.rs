@@ -6,6 +6,7 @@ use farlink_campaign::OutcomeKind::*;
 use farlink_proto::SignalRequest;
 
 use crate::SITE_COUNT;
+use crate::model::Content;
 use crate::world::World;
 
 impl World {
@@ -159,4 +160,39 @@ fn known_issue_kill_before_the_first_checkpoint_of_a_site_with_a_longer_interval
     let mut world = World::start_campaign(14, |world| world.sites[0].checkpoint_interval = 20);
     world.kill_ranks(1);
     world.expect_outcome(NoCheckpoint, "lack all 2 checkpoints of another site");
+}
+
+/// Attempt 1 completes checkpoint 40 only at the first site, which sees new files after `delay_seconds`, and attempt 2
+/// completes it only at the others. Returns once attempt 3 has started, with its checkpoint.
+fn restart_beside_a_hidden_leftover(delay_seconds: u64) -> (World, u64) {
+    let mut world = World::start_campaign(40, |world| {
+        world.hide_checkpoints(0..0);
+        world.sites.iter_mut().for_each(|site| site.checkpoint_interval = 20);
+        (world.sites[0].listing_delay, world.sites[0].has_late_discard) = (Duration::from_secs(delay_seconds), true);
+    });
+    let attempt = world.runs[0].attempt;
+    for process in &mut world.processes {
+        process.command.as_mut().unwrap().pending_checkpoint = None;
+    }
+    world.sites[0].disk.insert(40, Content::WrittenBy(attempt.id));
+    (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    world.kill_during_checkpoint(1, 0, 40);
+    world.run_until(|world| world.processes[0].attempts.len() == 3);
+    let checkpoint = world.processes[0].attempts[2].1.checkpoint;
+    (world, checkpoint)
+}
+
+#[test]
+fn leftover_that_is_listed_after_the_restart_is_not_attributed_to_it() {
+    let (mut world, checkpoint) = restart_beside_a_hidden_leftover(4);
+    assert_eq!(checkpoint, 20);
+    world.expect_outcome(Finished, "attempt 3");
+}
+
+/// Attempt 3 should start from 20. The launcher observes the same as if attempt 2 had written that checkpoint.
+#[test]
+fn known_issue_leftover_that_is_listed_a_whole_interval_late_is_attributed_to_the_next_attempt() {
+    let (world, checkpoint) = restart_beside_a_hidden_leftover(10);
+    assert_eq!(checkpoint, 40);
+    assert_ne!(world.sites[0].disk[&40], world.sites[1].disk[&40]);
 }

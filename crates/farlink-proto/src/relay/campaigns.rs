@@ -69,7 +69,11 @@ impl RelayEngine {
             relay: self.context.relay,
             notices: self.slot.notices.list_notices(now),
             linked_sites: linked.map(|link| link.get_site()).collect(),
-            run: label.zip(run.map(|run| run.run_log.clone())),
+            run: label.zip(run).map(|(label, run)| {
+                let run_log = self.add_earlier_runs(&label, &run.run_log);
+                (label, run_log)
+            }),
+            run_id: run_id.unwrap_or_default(),
             site_silence: heard_time.map(|time| now - time),
             run_labels: self.list_run_labels(now),
             unnamed_run_ages,
@@ -82,6 +86,18 @@ impl RelayEngine {
             ),
             relay_time_left: self.end_time.map(|time| time - now),
         }
+    }
+
+    /// Returns `latest` with the failures and signals of all runs with `label`. A script may start its next run before its
+    /// launcher has asked about a failed one.
+    fn add_earlier_runs(&self, label: &RunLabel, latest: &RunLog) -> RunLog {
+        let runs = self.slot.membership.runs.iter_runs().map(|(_, run)| run);
+        let mut runs = Vec::from_iter(runs.filter(|run| run.label.as_ref() == Some(label)));
+        runs.sort_by_key(|run| run.active_time);
+        let failed_log = runs.iter().map(|run| &run.run_log).find(|run_log| !run_log.failures.is_empty());
+        let mut run_log = RunLog { failures: failed_log.unwrap_or(latest).failures.clone(), ..latest.clone() };
+        runs.iter().for_each(|run| _ = run_log.merge_signals(&run.run_log.signals));
+        run_log
     }
 
     fn list_run_labels(&self, now: Time) -> Vec<(Duration, Option<RunLabel>)> {
@@ -127,9 +143,9 @@ impl RelayEngine {
         }
     }
 
-    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author. Each relay of the
-    /// author's site passes a new notice to all neighbors, because the author may reach only relays without a link. Each of
-    /// their peers passes it to its siblings.
+    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author. That relay passes a new
+    /// notice to all neighbors, and its siblings to their peers, because the author may reach only relays without a link. Each
+    /// peer passes it to its siblings. No path has a cycle, in which notices that evict each other would circulate.
     pub(crate) fn handle_notice(&mut self, now: Time, sender: usize, notice: &Notice) {
         let job = self.context.job.clone();
         if notice.site >= job.sites.len() || !self.slot.notices.store_notice(now, notice) {
@@ -137,7 +153,11 @@ impl RelayEngine {
         }
         let is_own_site = |relay: usize| job.relays[relay].site == self.context.site;
         let is_recipient = |relay: &usize| {
-            *relay != sender && (notice.site == self.context.site || (is_own_site(*relay) && !is_own_site(sender)))
+            *relay != sender
+                && match notice.site == self.context.site {
+                    true => sender == self.context.relay || !is_own_site(*relay),
+                    false => is_own_site(*relay) && !is_own_site(sender),
+                }
         };
         for relay in Vec::from_iter(self.list_neighbors(now).into_iter().filter(is_recipient)) {
             self.send_route_message(relay, RouteMessage::Notice(job.get_named_run(), Box::new(notice.clone())));

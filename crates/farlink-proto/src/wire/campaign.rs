@@ -42,8 +42,11 @@ pub struct CampaignView {
     pub notices: Vec<(Duration, Notice)>,
     /// The other sites of which the relay hears a relay.
     pub linked_sites: Vec<usize>,
-    /// The request's label and the log of that run, if its ranks have joined.
+    /// The request's label and the log of its latest run, if ranks have joined. It also has the failures and signals of
+    /// earlier runs with that label.
     pub run: Option<(RunLabel, RunLog)>,
+    /// The id of that run, or 0.
+    pub run_id: u64,
     /// The time since any relay has heard a rank of this site in that run, according to the reports that this relay has.
     /// Absent if it has none: a restarted relay may not know that the ranks have finalized.
     pub site_silence: Option<Duration>,

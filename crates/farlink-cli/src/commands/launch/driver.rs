@@ -268,7 +268,7 @@ impl<'a> Driver<'a> {
         tracing::info!("attempt {} starts from checkpoint {}", attempt.number, attempt.checkpoint);
         if history.has_late_writer() {
             tracing::warn!(
-                "a rank of an earlier attempt may still write a checkpoint, so no restart will use the first new one"
+                "a rank of an earlier attempt may still write a checkpoint, so no restart will use the first new common one"
             );
         }
         self.attempts.push(AttemptSummary::new(&self.job, attempt));
