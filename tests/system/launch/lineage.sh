@@ -185,6 +185,22 @@ rank_that_ends_before_its_join_starts_another_attempt() {
   wait_for_output 'ending the command: rank [01] of site "ocean" ended before it joined' cat ocean.log
 }
 
+abort_after_a_death_starts_another_attempt() {
+  touch check-errors
+  local attempt
+  for attempt in 1 2 3 4; do echo "${attempt}5 kill" > "fault-$attempt-ocean-$((attempt % 2))"; done
+  start_lineage_launches 50 10
+  expect_outcomes 0 '"attempt":5,'
+  expect_lineage '0 10 20 30 40'
+}
+
+transport_error_of_the_native_library_starts_another_attempt() {
+  echo 15 error > fault-1-atmosphere-0
+  start_lineage_launches 20 10
+  expect_outcomes 0 '"attempt":2,'
+  expect_lineage '0 10'
+}
+
 abort_after_the_deadline_signal_ends_the_campaign() {
   start_lineage_launches 1000000 1000000
   wait_for_output '^4$' grep -c '^1 ' starts

@@ -36,6 +36,8 @@ test_cases!(
     last_checkpoint_after_a_silent_rank_is_kept,
     signal_by_any_route_is_no_finish,
     command_without_a_join_is_no_finish,
+    abort_after_a_death_starts_another_attempt,
+    transport_error_of_the_native_library_starts_another_attempt,
     failed_run_before_a_successful_one_is_no_finish,
     rank_that_ends_before_its_join_starts_another_attempt,
     abort_after_the_deadline_signal_ends_the_campaign,

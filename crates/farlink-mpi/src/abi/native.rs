@@ -157,6 +157,7 @@ declare_functions! {
     pub fn free_error_handler = Errhandler_free(handler: &mut Variable<ErrorHandler>);
     pub fn call_error_handler = Comm_call_errhandler(comm: Comm, code: i32);
     pub fn add_error_code = Add_error_code(class: i32) -> (code: i32);
+    pub fn get_error_class = Error_class(code: i32) -> (class: i32);
 
     fn read_error_string = Error_string(code: i32, text: Address) -> (length: i32);
     fn read_library_version = Get_library_version(text: Address) -> (length: i32);

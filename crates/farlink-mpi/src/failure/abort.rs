@@ -351,8 +351,41 @@ fn abort_site(code: i32) -> ! {
     exit_process(convert_abort_code(code))
 }
 
+/// Returns whether a declared failure arrives in time. The loss of a rank can reach its peers' calls long before that.
+fn wait_for_failure(session: &Session) -> bool {
+    session.endpoint.wait_until(Some(Instant::now() + FAILURE_TIMEOUT), || session.has_failure());
+    session.has_failure()
+}
+
+/// Returns whether the native library may report a lost rank with the error `code`, and not a mistake of the program.
+fn is_transport_error(code: i32) -> bool {
+    // `MPI_ERR_UNKNOWN` and `MPI_ERR_INTERN`.
+    let internal_classes = get_abi().family.select_value([14, 17], [13, 16], [14, 17]);
+    let mut classes =
+        [ErrorClass::Other, ErrorClass::InStatus].map(ErrorClass::get_code).into_iter().chain(internal_classes);
+    native::get_error_class(code).is_ok_and(|class| classes.any(|other| other == class))
+}
+
+fn is_in_campaign() -> bool {
+    std::env::var_os("FARLINK_ATTEMPT").is_some()
+}
+
+/// Serves `MPI_Abort`. `farlink launch` ends its campaign if an abort is the first declared failure of a run, so one that
+/// may be the program's reaction to a lost rank must follow another in this rank's run log.
+pub fn abort_on_request(session: &Session, code: i32) -> ! {
+    // The native library returns the errors of site-local calls directly.
+    if is_in_campaign()
+        && has_error_handler()
+        && !wait_for_failure(session)
+        && HAS_RETURNED_FAILURE.load(Ordering::Relaxed)
+    {
+        session.endpoint.revoke_job();
+    }
+    abort_everywhere(&format!("MPI_Abort was called with code {code}"), code)
+}
+
 /// Prints `reason` and aborts every site, unless a lower rank with the same reason has done so.
-pub fn abort_everywhere(reason: &str, code: i32) -> ! {
+fn abort_everywhere(reason: &str, code: i32) -> ! {
     let stagger = compute_stagger();
     let Some(session) = find_session() else {
         thread::sleep(stagger.max(REPORT_DELAY * u32::from(!stagger.is_zero())));
@@ -379,15 +412,25 @@ pub fn abort_with_error(function: &str, error: &Error) -> ! {
     let (cause, code) = match error {
         Error::Reported(code) => (native::get_error_string(*code).unwrap_or_else(|_| format!("error code {code}")), 1),
         Error::Invalid { class, cause } => (cause.to_string(), class.get_code()),
-        Error::Failed(cause) => {
-            if let Some(session) = find_session() {
-                session.endpoint.wait_until(Some(Instant::now() + FAILURE_TIMEOUT), || session.has_failure());
-                if session.has_failure() {
-                    abort_after_failure(session, &session.endpoint.get_wide_area().get_failures());
-                }
-            }
-            (cause.to_string(), 1)
-        }
+        Error::Failed(cause) => (cause.to_string(), 1),
     };
-    abort_everywhere(&format!("{function} failed: {}", cause.replace('\n', " ")), code)
+    let reason = format!("{function} failed: {}", cause.replace('\n', " "));
+    let may_follow_loss = match error {
+        Error::Reported(code) => is_transport_error(*code),
+        Error::Invalid { .. } => false,
+        Error::Failed(_) => true,
+    };
+    if let Some(session) = find_session().filter(|_| may_follow_loss) {
+        if wait_for_failure(session) {
+            let failures = session.endpoint.get_wide_area().get_failures();
+            if matches!(error, Error::Reported(_)) && find_abort_code(&failures).is_none() {
+                print_line(&format!("rank {}: {reason}", session.rank));
+            }
+            abort_after_failure(session, &failures);
+        } else if is_in_campaign() {
+            // A dead node is declared only after a timeout. See `abort_on_request`.
+            session.endpoint.revoke_job();
+        }
+    }
+    abort_everywhere(&reason, code)
 }

@@ -7,7 +7,7 @@ use farlink_runtime::calls::ignore_started_threads;
 use super::call::Call;
 use crate::abi::error::{Error, Result, check_code};
 use crate::abi::{Address, Comm, ErrorClass, Slot, get_abi, native};
-use crate::failure::abort::{self, abort_everywhere};
+use crate::failure::abort;
 use crate::failure::{launcher, signal_handlers};
 use crate::lifecycle::background_finalize::{finalize_in_background, wait_for_finalizer};
 use crate::lifecycle::session::{FINALIZE_CODE, HAS_LEFT_JOB, join_job, leave_job};
@@ -36,7 +36,7 @@ pub fn end_native_session(call: &Call) -> Result<()> {
 /// `MPI_Abort` ends the whole job, whichever communicator it names.
 pub fn abort_job(call: &Call, _comm: Comm, code: i32) -> Result<()> {
     match find_session() {
-        Some(_) => abort_everywhere(&format!("MPI_Abort was called with code {code}"), code),
+        Some(session) => abort::abort_on_request(session, code),
         None => call.forward_natively(),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farlink_config::RunLabel;
+use farlink_config::{Job, RunLabel};
 
 use super::RelayEngine;
 use crate::wire::campaign::{CampaignRequest, CampaignView, Notice};
@@ -42,6 +42,19 @@ impl NoticeTable {
     pub fn list_notices(&self, now: Time) -> Vec<(Duration, Notice)> {
         self.0.iter().map(|(time, notice)| (now - *time, notice.clone())).collect()
     }
+}
+
+/// Returns whether `relay` passes a new `notice` from `sender` on to its neighbor `recipient`.
+///
+/// The author's relay passes it to all, and its siblings to their peers, because the author may reach only relays without a
+/// link. Each peer passes it to its siblings. No path has a cycle, in which notices that evict each other would circulate.
+fn passes_notice(job: &Job, notice: &Notice, [sender, relay, recipient]: [usize; 3]) -> bool {
+    let is_own_site = |other: usize| job.relays[other].site == job.relays[relay].site;
+    recipient != sender
+        && match notice.site == job.relays[relay].site {
+            true => sender == relay || !is_own_site(recipient),
+            false => is_own_site(recipient) && !is_own_site(sender),
+        }
 }
 
 impl RelayEngine {
@@ -143,22 +156,13 @@ impl RelayEngine {
         }
     }
 
-    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author. That relay passes a new
-    /// notice to all neighbors, and its siblings to their peers, because the author may reach only relays without a link. Each
-    /// peer passes it to its siblings. No path has a cycle, in which notices that evict each other would circulate.
+    /// Stores the `notice` from the relay `sender`, which is this relay for a notice from its author, and passes a new one on.
     pub(crate) fn handle_notice(&mut self, now: Time, sender: usize, notice: &Notice) {
         let job = self.context.job.clone();
         if notice.site >= job.sites.len() || !self.slot.notices.store_notice(now, notice) {
             return;
         }
-        let is_own_site = |relay: usize| job.relays[relay].site == self.context.site;
-        let is_recipient = |relay: &usize| {
-            *relay != sender
-                && match notice.site == self.context.site {
-                    true => sender == self.context.relay || !is_own_site(*relay),
-                    false => is_own_site(*relay) && !is_own_site(sender),
-                }
-        };
+        let is_recipient = |relay: &usize| passes_notice(&job, notice, [sender, self.context.relay, *relay]);
         for relay in Vec::from_iter(self.list_neighbors(now).into_iter().filter(is_recipient)) {
             self.send_route_message(relay, RouteMessage::Notice(job.get_named_run(), Box::new(notice.clone())));
         }
@@ -183,5 +187,25 @@ mod tests {
         let long_notice = Notice { body: vec![0; MAX_NOTICE_LENGTH + 1], ..create_notice(0, 6, 1) };
         assert!(!table.store_notice(Time(0), &long_notice));
         assert!(table.list_notices(Time(0)).iter().map(|(_, notice)| notice.author).eq([9, 2, 3, 4, 5]));
+    }
+
+    /// Every copy counts as new, as it does after its author's eviction.
+    #[test]
+    fn notices_of_many_duplicates_stop_circulating() {
+        let mut job = Job::new("job", "unused");
+        let address: farlink_config::Address = "127.0.0.1:1".parse().unwrap();
+        for name in ["ocean", "atmosphere"] {
+            job.add_site(name, 1);
+            (0..4).for_each(|index| _ = job.add_relay(format!("{name}-{index}"), address.clone(), address.clone()));
+        }
+        let (notice, mut hops, mut reached) = (create_notice(0, 1, 1), vec![(0, 0)], [false; 8]);
+        for _ in 0..4 {
+            hops.iter().for_each(|(_, relay)| reached[*relay] = true);
+            let next_hops =
+                hops.iter().flat_map(|&(sender, relay)| (0..8).map(move |recipient| [sender, relay, recipient]));
+            let next_hops = next_hops.filter(|hop| hop[1] != hop[2] && passes_notice(&job, &notice, *hop));
+            hops = next_hops.map(|[_, relay, recipient]| (relay, recipient)).collect();
+        }
+        assert_eq!((hops, reached), (Vec::new(), [true; 8]));
     }
 }
