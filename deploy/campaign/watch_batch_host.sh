@@ -6,19 +6,19 @@ list_nodes() {
   node_list=$(squeue --noheader --jobs "$SLURM_JOB_ID" --format %N) && [ -n "$node_list" ] && scontrol show hostnames "$node_list"
 }
 
-if [ -z "${BATCH_HOST:-}" ]; then
+if [ -z "${FARLINK_BATCH_HOST:-}" ]; then
   # On the batch host. The step ends if its own node fails, and another node then takes over.
   while sleep 1; do
     nodes=$(list_nodes) || { sleep 30; continue; }
     node=$(echo "$nodes" | grep -vxF "$SLURMD_NODENAME" | tail -n 1)
     [ -n "$node" ] || exit 0
-    BATCH_HOST=$SLURMD_NODENAME srun --overlap --mem 0 --mpi none --export ALL --nodelist "$node" --nodes 1 --ntasks 1 "$0" "$@" < /dev/null
+    FARLINK_BATCH_HOST=$SLURMD_NODENAME srun --overlap --mem 0 --mpi none --export ALL --nodelist "$node" --nodes 1 --ntasks 1 "$0" "$@" < /dev/null
     sleep 30
   done
 fi
 
-batch_host=$BATCH_HOST
-unset BATCH_HOST
+batch_host=$FARLINK_BATCH_HOST
+unset FARLINK_BATCH_HOST
 # The output passes through the batch host.
 exec >> "nodes-$SLURM_JOB_ID/watcher.log" 2>&1
 until nodes=$(list_nodes) && ! echo "$nodes" | grep -qxF "$batch_host"; do sleep 30; done

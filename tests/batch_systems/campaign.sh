@@ -164,11 +164,10 @@ test_slurm_campaign_lost_batch_host() {
   wait_for_output watch_batch_host squeue --steps --jobs "${job_ids[ocean]}" --format %j
   local node pids
   node=$(squeue --noheader --jobs "${job_ids[ocean]}" --format %B)
+  mapfile -t pids < <(grep -lsz "^SLURMD_NODENAME=$node\$" /proc/[0-9]*/environ | cut -d / -f 3)
+  mapfile -t -O ${#pids[@]} pids < <(ps -o ppid= -p "${pids[*]}" | tr -d ' ' | grep -xFf <(pgrep -x slurmstepd))
   # Children come first: the kernel would continue the stopped processes of a group whose parent has ended.
-  mapfile -t pids < <({
-    grep -lsz "^SLURMD_NODENAME=$node\$" /proc/[0-9]*/environ | cut -d / -f 3
-    pgrep --full "^slurmstepd: \[${job_ids[ocean]}.batch"
-  } | sort -rn)
+  mapfile -t pids < <(printf '%s\n' "${pids[@]}" | sort -rnu)
   kill -STOP "${pids[@]}" "$(< "../slurmd-$node.pid")" || true
   kill -KILL "${pids[@]}" "$(< "../slurmd-$node.pid")" || true
   touch finish
