@@ -12,7 +12,7 @@ pub const RELAYS_PER_SITE: usize = 2;
 #[derive(Clone)]
 pub enum Message {
     Request { relay: usize, process: usize, request: CampaignRequest },
-    Answer { process: usize, view: CampaignView },
+    Answer { process: usize, view: Box<CampaignView> },
     Forward { sender: usize, relay: usize, notice: Notice },
 }
 

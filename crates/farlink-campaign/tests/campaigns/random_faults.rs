@@ -92,7 +92,7 @@ fn run_configured_campaign(seed: u64, faults: &[Fault], configure: impl FnOnce(&
         let is_over =
             list_outcomes(world).iter().any(|kind| matches!(kind, OutcomeKind::Finished | OutcomeKind::NoCheckpoint));
         // A broken listing works for 9 of every 10 s.
-        let is_listing_reliable = (world.now - Time(0)).as_secs() % 10 > 0;
+        let is_listing_reliable = !(world.now - Time(0)).as_secs().is_multiple_of(10);
         if world.now > fault_end_time {
             world.network.fault_probability = 0.0;
         } else if !faults.is_empty() && world.random.random_bool(fault_probability) {

@@ -234,10 +234,10 @@ impl World {
             match message {
                 Message::Request { relay, .. } if self.network.restart_times[relay] > self.now => {}
                 Message::Request { relay, process, request } => {
-                    let view = self.answer_request(relay, request);
+                    let view = Box::new(self.answer_request(relay, request));
                     self.network.send_message(self.now, &mut self.random, Message::Answer { process, view });
                 }
-                Message::Answer { process, view } => self.processes[process].views.push(view),
+                Message::Answer { process, view } => self.processes[process].views.push(*view),
                 Message::Forward { sender, relay, notice } => {
                     self.network.handle_notice(self.now, &mut self.random, sender, relay, &notice);
                 }
