@@ -154,6 +154,9 @@ Bugs:
 Decisions:
 
 - [The local path](local-path.md)
+- [A failure detector with bounded work](bounded-failure-detector.md)
+- [A dial without a free descriptor excluded a healthy peer](bug-dial-without-a-descriptor.md)
+- [Idle pairs sent keepalives for the rest of the run](bug-keepalives-of-idle-pairs.md)
 - [The native channel](native-channel.md)
 
 Bugs:

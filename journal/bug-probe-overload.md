@@ -30,6 +30,8 @@ On separate machines, the same feedback [stalled real processes](target-size.md)
 
 ## The backoff
 
+The [bounded search](bounded-failure-detector.md) has replaced it within a site, with most of the tests below.
+
 A rank cannot tell "every answer is late" from "every other rank is lost", and a timeout needs a probe within 1.5 s of the fault. So no backoff keeps every deadline
 for every combination of faults. This one changes nothing while answers are timely, and keeps the deadline of a single fault at all times.
 

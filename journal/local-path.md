@@ -242,19 +242,18 @@ While the application computes, the `farlink-local` thread takes over after abou
 
 ## The rules of failure detection
 
-A closed Unix socket shows an exit. The preceding rank's probe, every 250 ms, shows a pause or a lost host, and TCP keepalive, every second, a cut. Successive sockets that deliver nothing in one direction for `failure_timeout` + 5 s are a stall.
+A closed Unix socket shows an exit. The preceding rank's probe, every 250 ms, shows a pause or a lost host, and TCP keepalive, every second while a rank waits for the peer, a cut. Successive sockets that deliver nothing in one direction for `failure_timeout` + 5 s are a stall.
 
-A child from `fork` does not keep the rank's sockets, so it hides no exit. A rank closes a socket after an unanswered keepalive or a second retransmission, and then dials every 100 ms and resumes the stream on the first
+A child from `fork` does not keep the rank's sockets, so it hides no exit. A rank closes a socket after an unanswered keepalive or a second retransmission, and then dials every 100 ms, or 300 ms with more than four dials, and resumes the stream on the first
 socket that connects, so TCP's backoff never delays the recovery. A firewall that rejects packets by ICMP is a cut too.
 So is one that answers with TCP resets: they count as an exit only once `farlink exec` has reported it to a relay, or at the end of finalize.
 
 After a socket that has delivered nothing, the next ones have a `TCP_MAXSEG` of 1,200. At least every 8 s, the rank then dials each address of its peer with a handshake
 that needs full-size segments. The first that completes continues the stream.
 
-While its probe has no answer, a rank probes four times as many successors every 100 ms, and closes those TCP sockets
-afterwards. It also names its silent successors to eight backup observers, its four nearest predecessors and four ranks
-spread over the site. Each probes and times them by itself, so a timeout continues as long as one of the nine ranks does.
-That expansion [waits](bug-probe-overload.md#the-backoff) while no backup observer answers, and after late answers.
+Once its probe is 0.1 s late, or 0.5 s after other late answers, a rank times all ranks behind its successor as one range, and [searches](bounded-failure-detector.md) for the first that answers.
+It also names the successor to eight backup observers, its four nearest predecessors and four ranks
+spread over the site. Each probes it and searches by itself, so a timeout continues as long as one of the nine ranks does.
 
 The rank that detects a failure forwards it along the ring and the tree, as one notice for each range of ranks. The failed rank's stored messages are discarded. The relays get the first timeout too, so `farlink status` reports it.
 

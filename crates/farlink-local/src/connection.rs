@@ -93,9 +93,9 @@ impl Connection {
     }
 
     /// See [`RecordStream::check_sockets`].
-    pub(crate) fn check_tcp_sockets(&mut self, report: impl FnMut(&SocketStatus)) {
+    pub(crate) fn check_tcp_sockets(&mut self, is_awaited: bool, report: impl FnMut(&SocketStatus)) {
         if let Transport::Tcp(stream) = &mut self.transport {
-            stream.check_sockets(report);
+            stream.check_sockets(is_awaited, report);
         }
     }
 

@@ -13,6 +13,7 @@ use socket2::{SockAddr, Socket, Type};
 
 use super::contact::Listeners;
 use super::contact_log::ContactLog;
+use super::dial_pacer::DialPacer;
 use super::directory::Directory;
 use super::handshake::{Handshake, Progress};
 use super::socket::{configure_socket, has_received_reset, read_socket_status, to_canonical_address};
@@ -24,13 +25,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of accepted handshakes, beyond one for each rank of the site, above which the oldest is closed.
 pub(crate) const SPARE_HANDSHAKE_COUNT: usize = 64;
 
-/// The most unsuccessful dials that get an attempt in one `RETRY_INTERVAL`. A rank that is cut off dials its whole site.
+/// The most unsuccessful dials that get an attempt in one `RETRY_INTERVAL`.
 const DIAL_BUDGET: usize = 512;
-/// The most repeated attempts in one `BACKOFF_RETRY_INTERVAL` during a backoff. Each attempt that gets an answer allows as many more,
-/// so the retries follow the rate that the network carries, and after a cut they double with each handshake.
-const BACKOFF_RETRY_BUDGET: usize = 2;
-/// Rounded up to three retry intervals, it lets an attempt use a gap of 0.5 s between two cuts.
-const BACKOFF_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// With more dials than this, an unanswered one is repeated only at each `SLOW_RETRY_FACTOR`th retry. That still lets an
+/// attempt use a gap of 0.5 s between two cuts.
+const MAX_FAST_DIAL_COUNT: usize = 4;
+const SLOW_RETRY_FACTOR: u32 = 3;
 /// The number of retries of a dial that lacks its contact or is refused, for each question through the relays.
 const RETRIES_PER_RELAY_QUERY: u32 = 4;
 /// The duration of TCP refusals, without an answer of the rank through the relays, for each [`Outcome::Reset`].
@@ -66,6 +66,10 @@ pub(crate) enum Observation {
     Input(u32, Instant),
     /// A handshake has advanced after a retransmission. A retransmitted SYN does not count: it also follows a cut.
     Congestion,
+    /// The dial of the rank waits for the [`DialPacer`].
+    Deferral(u32),
+    /// For this time, this process has lacked a descriptor or memory for each attempt to dial the rank.
+    LocalFailure(u32, Duration),
 }
 
 /// An address of a rank that is being dialed.
@@ -94,6 +98,10 @@ struct Dial {
     /// Empty until the rank's contact is known, and if that has no address.
     targets: Vec<DialTarget>,
     is_queued: bool,
+    /// The number of retries since the last attempt.
+    skipped_count: u32,
+    /// The time since which every attempt has failed for lack of this process's resources.
+    local_failure_time: Option<Instant>,
     options: DialOptions,
     /// The number of times that the contact was missing, which happens only during a join.
     miss_count: u32,
@@ -113,18 +121,14 @@ pub(crate) struct Connector {
     handshakes: BTreeMap<Token, Handshake>,
     last_token: Token,
     dials: BTreeMap<u32, Dial>,
-    /// The dials that are due for an attempt, and wait for `dial_budget`.
+    /// The dials that are due for an attempt, and wait for `dial_budget` or `pacer`.
     dial_queue: VecDeque<u32>,
     dial_budget: usize,
-    /// The same for the dials that have had an attempt. They also wait for `retry_budget`.
-    retry_queue: VecDeque<u32>,
-    retry_budget: usize,
-    /// The last time that `retry_budget` was renewed.
-    renewal_time: Instant,
     relay_lookup: RelayLookup,
     /// The ranks to ask through the relays. It is present, possibly empty, while answers are awaited.
     relay_queries: Option<Vec<u32>>,
     retry_time: Option<Instant>,
+    pacer: DialPacer,
     /// Whether the exhaustion of descriptors has been printed.
     has_reported_limit: bool,
     /// Results for the caller to drain.
@@ -154,12 +158,10 @@ impl Connector {
             dials: BTreeMap::new(),
             dial_queue: VecDeque::new(),
             dial_budget: DIAL_BUDGET,
-            retry_queue: VecDeque::new(),
-            retry_budget: DIAL_BUDGET,
-            renewal_time: Instant::now(),
             relay_lookup,
             relay_queries: None,
             retry_time: None,
+            pacer: DialPacer::default(),
             has_reported_limit: false,
             outcomes: Vec::new(),
             observations: Vec::new(),
@@ -190,20 +192,15 @@ impl Connector {
     fn dial_rank(&mut self, peer: u32) {
         let dial = self.dials.entry(peer).or_default();
         if !std::mem::replace(&mut dial.is_queued, true) {
-            if dial.targets.is_empty() { &mut self.dial_queue } else { &mut self.retry_queue }.push_back(peer);
+            self.dial_queue.push_back(peer);
         }
-    }
-
-    /// Returns whether the dial of `rank` waits for the budget or for its contact.
-    pub(crate) fn is_postponed(&self, rank: u32) -> bool {
-        self.dials.get(&rank).is_some_and(|dial| dial.is_queued || dial.targets.is_empty())
     }
 
     /// Starts no further attempt. A committed one continues, because the peer may already regard it as established.
     pub(crate) fn stop_dial(&mut self, peer: u32) {
         self.dials.remove(&peer);
+        self.pacer.record_completion();
         self.dial_budget = DIAL_BUDGET.min(self.dial_budget + 1);
-        self.retry_budget += BACKOFF_RETRY_BUDGET;
     }
 
     /// Passes overdue questions for contacts to the relays, and returns their answers. It takes the wide area's lock.
@@ -232,7 +229,6 @@ impl Connector {
         now: Instant,
         contacts: &ContactLog,
         is_needed: impl Fn(u32) -> bool,
-        is_backing_off: impl FnOnce() -> bool,
     ) -> Option<Instant> {
         if self.retry_time.take_if(|time| now >= *time).is_some() {
             self.accept_connections();
@@ -244,39 +240,33 @@ impl Connector {
                     || self.dials.contains_key(&handshake.peer)
             });
             for handshake in self.handshakes.values_mut().filter(|handshake| handshake.is_dialer) {
-                observe_handshake(handshake, false, &mut self.observations);
+                observe_handshake(handshake, false, &mut self.pacer, &mut self.observations);
             }
             self.dial_budget = DIAL_BUDGET;
-            Vec::from_iter(self.dials.keys().copied()).into_iter().for_each(|peer| self.dial_rank(peer));
-            self.renew_retry_budget(now, is_backing_off());
+            let deferred_peers =
+                self.dials.iter().filter(|(_, dial)| dial.is_queued && !self.pacer.permits_attempt(now));
+            self.observations.extend(deferred_peers.map(|(peer, _)| Observation::Deferral(*peer)));
+            let is_fast = self.dials.len() <= MAX_FAST_DIAL_COUNT;
+            let due_peers = self.dials.iter_mut().filter_map(|(peer, dial)| {
+                dial.skipped_count += 1;
+                let is_unanswered = !dial.targets.is_empty() && dial.refusals.is_none();
+                (is_fast || !is_unanswered || dial.skipped_count >= SLOW_RETRY_FACTOR).then_some(*peer)
+            });
+            Vec::from_iter(due_peers).into_iter().for_each(|peer| self.dial_rank(peer));
         }
         while self.dial_budget > 0
-            && let Some(peer) =
-                self.dial_queue.pop_front().or_else(|| self.retry_queue.pop_front_if(|_| self.retry_budget > 0))
+            && self.pacer.permits_attempt(now)
+            && let Some(peer) = self.dial_queue.pop_front()
         {
             if self.dials.get_mut(&peer).is_some_and(|dial| std::mem::take(&mut dial.is_queued)) {
                 self.dial_budget -= 1;
-                let last_token = self.last_token;
                 self.start_attempts(peer, contacts);
-                self.retry_budget = self.retry_budget.saturating_sub(usize::from(self.last_token != last_token));
             }
         }
         if !self.dials.is_empty() {
             self.start_retry_timer();
         }
         self.retry_time
-    }
-
-    fn renew_retry_budget(&mut self, now: Instant, is_backing_off: bool) {
-        if is_backing_off && now < self.renewal_time + BACKOFF_RETRY_INTERVAL {
-            self.retry_budget = 0;
-            return;
-        }
-        (self.retry_budget, self.renewal_time) = (if is_backing_off { BACKOFF_RETRY_BUDGET } else { DIAL_BUDGET }, now);
-        // The nearest successor goes first, because its answer ends the probes of the postponed ones.
-        if let Some((peer, _)) = self.dials.range(self.directory.rank..).chain(&self.dials).next() {
-            self.dial_queue.push_front(*peer);
-        }
     }
 
     fn schedule_retry(&mut self, error: &io::Error) {
@@ -293,6 +283,7 @@ impl Connector {
 
     fn start_attempts(&mut self, peer: u32, contacts: &ContactLog) {
         let dial = self.dials.get_mut(&peer).expect("the rank is being dialed");
+        dial.skipped_count = 0;
         if !self.directory.load_contact(peer, contacts) {
             // Every rank that has the contact may have failed.
             dial.miss_count += 1;
@@ -321,6 +312,7 @@ impl Connector {
                 delay_count: index * delay_step,
             }));
         }
+        let mut has_local_failure = false;
         targets.retain_mut(|target| {
             if target.delay_count > 0 {
                 target.delay_count -= 1;
@@ -336,15 +328,23 @@ impl Connector {
             match self.connect_socket(&target.address, peer, options.has_small_segments) {
                 Ok(token) => target.attempts.push(token),
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused && target.address.is_unix() => return false,
-                Err(error) => self.schedule_retry(&error),
+                Err(error) => {
+                    has_local_failure |= is_local_failure(&error);
+                    self.schedule_retry(&error);
+                }
             }
             true
         });
+        let lacks_attempt = has_local_failure && targets.iter().all(|target| target.attempts.is_empty());
+        let failure_time = &mut self.dials.entry(peer).or_default().local_failure_time;
+        *failure_time = lacks_attempt.then(|| failure_time.unwrap_or_else(Instant::now));
+        self.observations.extend(failure_time.map(|time| Observation::LocalFailure(peer, time.elapsed())));
         self.update_dial(peer, targets);
     }
 
     fn connect_socket(&mut self, address: &SockAddr, peer: u32, has_small_segments: bool) -> io::Result<Token> {
         address.as_socket().map(farlink_net::check_carrier).transpose()?;
+        address.as_socket().inspect(|_| self.pacer.record_attempt(Instant::now()));
         let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
         if has_small_segments {
             farlink_net::limit_segment_size(&socket);
@@ -402,7 +402,7 @@ impl Connector {
         loop {
             let progress = handshake.advance_handshake(&self.directory);
             let is_verified = matches!(progress, Ok(Progress::Verified | Progress::Established));
-            observe_handshake(&mut handshake, is_verified, &mut self.observations);
+            observe_handshake(&mut handshake, is_verified, &mut self.pacer, &mut self.observations);
             match progress {
                 Ok(Progress::Pending) => return drop(self.handshakes.insert(token, handshake)),
                 Ok(Progress::Established) => {
@@ -440,7 +440,6 @@ impl Connector {
         let Some(Dial { targets, refusals, is_excluded, .. }) = self.dials.get_mut(&peer) else { return };
         let Some(target) = targets.iter_mut().find(|target| target.attempts.contains(&token)) else { return };
         target.has_refused = true;
-        self.retry_budget += BACKOFF_RETRY_BUDGET;
         if target.address.is_unix() {
             return self.update_dial(peer, Vec::new());
         }
@@ -462,8 +461,18 @@ impl Connector {
     }
 }
 
+/// Returns whether `error` shows a lack of descriptors or memory. `EADDRNOTAVAIL` may also mean a lost address, which is a cut.
+fn is_local_failure(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOBUFS | libc::ENOMEM | libc::ENOSPC))
+}
+
 /// Appends what the socket of `handshake` shows. It `is_verified` if the peer has just proved its identity.
-fn observe_handshake(handshake: &mut Handshake, is_verified: bool, observations: &mut Vec<Observation>) {
+fn observe_handshake(
+    handshake: &mut Handshake,
+    is_verified: bool,
+    pacer: &mut DialPacer,
+    observations: &mut Vec<Observation>,
+) {
     if handshake.is_unix || handshake.is_size_test || handshake.is_connecting() {
         return;
     }
@@ -473,6 +482,9 @@ fn observe_handshake(handshake: &mut Handshake, is_verified: bool, observations:
     }
     if handshake.is_dialer {
         let is_accept = handshake.syn_retransmission_count.is_none();
+        if is_verified {
+            pacer.record_round_trip(status.min_round_trip, Instant::now());
+        }
         let syn_count = *handshake.syn_retransmission_count.get_or_insert(status.total_retransmission_count);
         if is_verified && status.total_retransmission_count > syn_count {
             observations.push(Observation::Congestion);

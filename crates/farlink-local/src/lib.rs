@@ -4,11 +4,11 @@
 //! lock, pool or queue with the wide area, except in a [`RelayLookup`], a [`FailureReporter`] and a [`StallHandler`], and
 //! detects failures by itself. Both paths count their use of the [`MessageBudgets`].
 
-mod backoff;
 mod connection;
 mod connector;
 mod contact;
 mod contact_log;
+mod dial_pacer;
 mod direct;
 mod directory;
 mod handshake;
@@ -22,6 +22,7 @@ mod protocol;
 mod quorum;
 mod record;
 mod ring;
+mod search;
 #[allow(unsafe_code)]
 mod segment;
 #[cfg(test)]
@@ -32,6 +33,7 @@ mod state;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod timeout;
 
 /// The primitives that `tests/loom.rs` replaces.
 mod sync {

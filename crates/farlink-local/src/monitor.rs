@@ -1,11 +1,10 @@
 //! Decides which ranks of the site to probe, and when a silent one has failed. It performs no I/O.
 //!
-//! Each rank probes its successor in rank order, so a site of any size needs one connection for each rank. While no
-//! probe is answered, the number of probed successors quadruples, so the ranks of a lost host time out together.
-//! An [`ExpansionBackoff`] keeps late answers from multiplying the probes.
+//! Each rank probes its successor in rank order, so a site of any size needs one connection for each rank. If that is silent,
+//! a [`Search`] times the ranks behind it too, so the ranks of a lost host time out together.
 //!
-//! A timeout must outlive the rank that runs it, so that rank names its silent successors to a few *backup observers*.
-//! Each probes and times them by itself. No time passes between ranks, so a stale request cannot shorten a timeout.
+//! A timeout must outlive the rank that runs it, so that rank names its silent successor to a few *backup observers*.
+//! Each probes it and searches by itself. No time passes between ranks, so a stale request cannot shorten a timeout.
 //!
 //! Only an answer ends a timeout, but any data from the rank restarts it: a probe and its answer may wait behind payload.
 //!
@@ -22,18 +21,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use farlink_proto::RankSet;
-
-use super::backoff::ExpansionBackoff;
 use super::quorum::QuorumCheck;
+use super::search::{Placement, Search};
+use super::timeout::Timeout;
 
 /// The time between two probes while every rank answers.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time without an answer after which further successors are probed.
-const EXPANSION_INTERVAL: Duration = Duration::from_millis(100);
-/// Lets eight expansions cover 87,381 ranks.
-const EXPANSION_FACTOR: usize = 4;
-/// Added to `failure_timeout` for the recovery from a cut: up to 1 s until ARP repeats its request, up to 0.1 s until
+/// The time between two rounds of the timers while a timeout runs.
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// The time for which the socket of an answered probe stays open, so that repeated false alarms need no handshakes.
+const LINGER_DURATION: Duration = Duration::from_secs(2);
+/// While answers are late, this many stay open for longer.
+const MAX_LINGERING_COUNT: usize = 24;
+/// Added to `failure_timeout` for the recovery from a cut: up to 1 s until ARP repeats its request, up to 0.3 s until
 /// the next connection attempt, and the handshake and answer.
 const FAILURE_SLACK: Duration = Duration::from_millis(1500);
 /// Added to `failure_timeout` for a payload stall, because each outage within it counts for up to 2 s.
@@ -47,8 +47,6 @@ const PAYLOAD_CHECK_LIFETIME: Duration = Duration::from_secs(10);
 /// The longest time for which an acknowledgment, or evidence of congestion, counts. A handshake that loses packets can
 /// take about 5 s to fail.
 pub(crate) const CONGESTION_SLACK: Duration = Duration::from_secs(8);
-/// The longest time by which congestion postpones a declared failure.
-pub(crate) const MAX_POSTPONEMENT: Duration = Duration::from_secs(30);
 /// A timer that is later than this shows a stall of this rank.
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 /// The number of backup observers among the nearest predecessors, and again of those spread evenly over the site. Under a
@@ -56,10 +54,6 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const BACKUP_COUNT: usize = 4;
 /// Delays the declared failure of a backup observer, so that the site normally gets one notice, from the predecessor.
 const BACKUP_DELAY: Duration = Duration::from_millis(200);
-/// Dials back off while more ranks than this have an outage, as at the backup observers of a silent host.
-const MAX_EAGER_DIAL_COUNT: usize = 16;
-/// They do not in this last part of a timeout, which is at most half of it.
-const EAGER_DIAL_DURATION: Duration = Duration::from_secs(3);
 
 /// What is due at one time.
 #[derive(Default)]
@@ -67,40 +61,13 @@ pub(crate) struct MonitorActions {
     pub probed_ranks: Vec<u32>,
     pub failed_ranks: Vec<u32>,
     /// The successors that have newly missed an answer.
-    pub suspected_ranks: RankSet,
+    pub suspected_ranks: Vec<u32>,
+    /// The result of [`Search::is_delayed`] for those.
+    pub is_search_delayed: bool,
     /// The ranks that must be told of `suspected_ranks`.
     pub backup_observers: Vec<u32>,
-    /// The ranks that are probed once, apart from the successors: other ranks' suspects, `backup_observers` and quorum peers.
+    /// The ranks that are probed once, apart from the successor: other ranks' suspects, those of a search, `backup_observers` and quorum peers.
     pub checked_ranks: Vec<u32>,
-}
-
-/// The timeout of one silent rank.
-struct Timeout {
-    /// The start of its `FAILURE_SLACK`.
-    expiry: Instant,
-    /// The part of `expiry` that is due to congestion.
-    postponement: Duration,
-    /// The last TCP acknowledgment from the rank, and the last one that opened a connection.
-    acknowledgment_time: Option<Instant>,
-    accept_time: Option<Instant>,
-}
-
-impl Timeout {
-    fn new(expiry: Instant) -> Self {
-        Self { expiry, postponement: Duration::ZERO, acknowledgment_time: None, accept_time: None }
-    }
-
-    /// Raises the expiry without `postponement` to `expiry`.
-    fn restart_timeout(&mut self, expiry: Instant) {
-        self.expiry = self.expiry.max(expiry);
-        self.postponement = self.postponement.min(self.expiry - expiry);
-    }
-
-    /// Moves the expiry toward `expiry`, until `postponement` is `MAX_POSTPONEMENT`.
-    fn postpone_expiry(&mut self, expiry: Instant) {
-        let delay = expiry.saturating_duration_since(self.expiry).min(MAX_POSTPONEMENT - self.postponement);
-        (self.expiry, self.postponement) = (self.expiry + delay, self.postponement + delay);
-    }
 }
 
 /// The failure detector of one rank.
@@ -108,37 +75,26 @@ pub(crate) struct Monitor {
     rank: u32,
     site_ranks: Range<u32>,
     failure_timeout: Duration,
-    /// The timeout of each unanswered probe.
-    probe_timeouts: BTreeMap<u32, Timeout>,
-    /// The same for each rank that was dialed or whose sockets failed, until it answers a probe.
+    /// The unanswered probes, by the result of `get_distance`.
+    search: Search,
+    /// The timeout of each rank that was dialed or whose sockets failed, until it answers a probe.
     outage_timeouts: BTreeMap<u32, Timeout>,
-    /// The ranks of the last round of probes.
-    last_probed_ranks: Vec<u32>,
-    /// The backup observers of the current expansion's last round.
-    last_backup_observers: Vec<u32>,
-    backoff: ExpansionBackoff,
-    /// The time of the last round of probes before an expansion has waited.
-    delayed_expansion_time: Instant,
-    /// The time of each probe whose timeout is backdated, by the result of `get_distance`.
-    backdated_probe_times: BTreeMap<u32, Instant>,
-    /// Other ranks' suspects, and backup observers, until their probes start.
-    due_checks: Vec<u32>,
-    /// The same from then on, until they answer. They are timed in `outage_timeouts`.
-    open_checks: BTreeSet<u32>,
-    /// Those of both that are only backup observers. Their checks end once every successor has answered.
-    observer_checks: BTreeSet<u32>,
+    /// The rank of the last periodic probe, until it answers or the backup observers are told of it.
+    probed_successor: Option<u32>,
+    /// Other ranks' suspects, until their probes start, and the delay of each one's timeout.
+    due_suspects: BTreeMap<u32, Duration>,
+    /// The backup observers that have not answered. They are timed in `outage_timeouts`, until no probe is outstanding.
+    silent_observers: BTreeSet<u32>,
     /// The latest one. Its quorum peers are not timed.
     quorum_check: Option<QuorumCheck>,
     /// The check for a payload stall. Only its start and its quorum peers count.
     payload_check: Option<QuorumCheck>,
-    /// The quorum peers whose probes are over, until `take_released_ranks`.
-    released_quorum_peers: Vec<u32>,
+    /// The ranks whose probes are over, until `take_released_ranks`.
+    released_ranks: Vec<u32>,
     /// No declared failure is due before this.
     next_failure_time: Option<Instant>,
-    /// The ranks that have answered since the last time that no probe was outstanding.
-    answered_ranks: BTreeSet<u32>,
-    /// The nearest rank that has answered since the last call of `take_released_ranks`.
-    nearest_answer: Option<u32>,
+    /// The ranks that have answered, and the round that began their `LINGER_DURATION`.
+    answer_times: BTreeMap<u32, Instant>,
     /// The result of `get_deadline` after the last call of `handle_timeout`.
     wake_time: Instant,
     /// The last time that a socket of this rank has lost packets, and still delivered data.
@@ -147,41 +103,36 @@ pub(crate) struct Monitor {
     socket_failure_time: Option<Instant>,
     /// The end of this rank's last stall.
     resume_time: Instant,
-    last_probe_time: Instant,
+    /// It advances in whole intervals, so a rank's two monitors share their wake-ups.
+    next_probe_time: Instant,
+    last_round_time: Instant,
     /// Whether the successor must be probed without waiting for the interval.
     is_probe_due: bool,
-    next_probe_count: usize,
 }
 
 impl Monitor {
     pub(crate) fn new(rank: u32, site_ranks: Range<u32>, failure_timeout: Duration, now: Instant) -> Self {
         Self {
             rank,
+            search: Search::new(site_ranks.len() as u32, failure_timeout, now),
             site_ranks,
             failure_timeout,
-            probe_timeouts: BTreeMap::new(),
             outage_timeouts: BTreeMap::new(),
-            last_probed_ranks: Vec::new(),
-            last_backup_observers: Vec::new(),
-            backoff: ExpansionBackoff::new(failure_timeout),
-            delayed_expansion_time: now,
-            backdated_probe_times: BTreeMap::new(),
-            due_checks: Vec::new(),
-            open_checks: BTreeSet::new(),
-            observer_checks: BTreeSet::new(),
+            probed_successor: None,
+            due_suspects: BTreeMap::new(),
+            silent_observers: BTreeSet::new(),
             quorum_check: None,
             payload_check: None,
-            released_quorum_peers: Vec::new(),
+            released_ranks: Vec::new(),
             next_failure_time: None,
-            answered_ranks: BTreeSet::new(),
-            nearest_answer: None,
+            answer_times: BTreeMap::new(),
             wake_time: now,
             congestion_time: None,
             socket_failure_time: None,
             resume_time: now,
-            last_probe_time: now,
+            next_probe_time: now,
             is_probe_due: true,
-            next_probe_count: 1,
+            last_round_time: now,
         }
     }
 
@@ -191,8 +142,26 @@ impl Monitor {
 
     /// Returns the time at which `handle_timeout` is due.
     pub(crate) fn get_deadline(&self) -> Instant {
-        let probe_time = if self.due_checks.is_empty() { self.get_probe_time() } else { self.last_probe_time };
-        self.next_failure_time.map_or(probe_time, |time| time.min(probe_time))
+        let is_due = self.is_probe_due || !self.due_suspects.is_empty();
+        let time = if is_due { self.last_round_time } else { self.get_round_time().min(self.next_probe_time) };
+        self.next_failure_time.map_or(time, |failure_time| failure_time.min(time))
+    }
+
+    pub(crate) fn has_placement(&self) -> bool {
+        !self.search.placement.own_host_ranks.is_empty()
+    }
+
+    /// Tells the search where the hosts begin.
+    pub(crate) fn set_placement<T: PartialEq>(&mut self, get_host: impl Fn(u32) -> T) {
+        let (distances, get_host) = (0..self.site_ranks.len() as u32, |distance| get_host(self.get_rank(distance)));
+        self.search.placement = Placement {
+            host_starts: distances
+                .clone()
+                .skip(1)
+                .filter(|distance| get_host(*distance) != get_host(distance - 1))
+                .collect(),
+            own_host_ranks: distances.filter(|distance| get_host(*distance) == get_host(0)).collect(),
+        };
     }
 
     /// Iterates over the other ranks, from the successor around the site.
@@ -201,9 +170,13 @@ impl Monitor {
     }
 
     pub(crate) fn is_probing(&self, rank: u32) -> bool {
-        self.probe_timeouts.contains_key(&rank)
-            || self.open_checks.contains(&rank)
+        self.search.probes.contains_key(&self.get_distance(rank))
+            || self.silent_observers.contains(&rank)
             || self.quorum_check.iter().chain(&self.payload_check).any(|check| check.silent_ranks.contains(&rank))
+    }
+
+    pub(crate) fn is_timing(&self, rank: u32) -> bool {
+        self.outage_timeouts.contains_key(&rank) || self.is_probing(rank)
     }
 
     /// Returns the duration and the rank of the longest silence that is being timed.
@@ -211,25 +184,16 @@ impl Monitor {
         let measure_silence = |timeout: &Timeout| {
             (now + self.failure_timeout + timeout.postponement).saturating_duration_since(timeout.expiry)
         };
-        self.probe_timeouts
-            .iter()
-            .chain(&self.outage_timeouts)
-            .map(|(rank, timeout)| (measure_silence(timeout), *rank))
-            .max()
+        let probes = self.search.probes.iter().map(|(distance, probe)| (self.get_rank(*distance), &probe.timeout));
+        let outages = self.outage_timeouts.iter().map(|(rank, timeout)| (*rank, timeout));
+        probes.chain(outages).map(|(rank, timeout)| (measure_silence(timeout), rank)).max()
     }
 
-    /// Returns whether a host may be overloaded, and no timeout is about to expire.
-    pub(crate) fn is_backing_off(&self, now: Instant) -> bool {
-        let max_silence = self.failure_timeout.saturating_sub(EAGER_DIAL_DURATION).max(self.failure_timeout / 2);
-        (self.backoff.is_active() || self.outage_timeouts.len() > MAX_EAGER_DIAL_COUNT)
-            && self.find_longest_silence(now).is_none_or(|(duration, _)| duration < max_silence)
-    }
-
-    /// Makes this rank a backup observer of `ranks`.
-    pub(crate) fn add_suspects(&mut self, ranks: Range<u32>) {
-        let site_ranks = ranks.start.max(self.site_ranks.start)..ranks.end.min(self.site_ranks.end);
-        self.observer_checks.retain(|rank| !site_ranks.contains(rank));
-        self.due_checks.extend(site_ranks.filter(|rank| *rank != self.rank));
+    /// Makes this rank a backup observer of `rank`. If the predecessor's search `is_delayed`, that replaces `BACKUP_DELAY`.
+    pub(crate) fn add_suspect(&mut self, rank: u32, is_delayed: bool) {
+        if rank != self.rank && self.site_ranks.contains(&rank) {
+            self.due_suspects.insert(rank, if is_delayed { Duration::ZERO } else { BACKUP_DELAY });
+        }
     }
 
     /// Starts the timeout of `rank` at `start`, unless it is running.
@@ -243,9 +207,7 @@ impl Monitor {
     pub(crate) fn record_input(&mut self, rank: u32, input_time: Instant) {
         let expiry = input_time + PROBE_INTERVAL + self.failure_timeout;
         self.iter_rank_timeouts(rank).for_each(|timeout| timeout.restart_timeout(expiry));
-        if input_time > self.delayed_expansion_time + EXPANSION_INTERVAL && self.probe_timeouts.contains_key(&rank) {
-            self.revert_backdating(rank);
-        }
+        self.search.record_activity(self.get_distance(rank), input_time);
     }
 
     pub(crate) fn record_socket_failure(&mut self, now: Instant) {
@@ -256,6 +218,10 @@ impl Monitor {
         self.congestion_time = Some(now);
     }
 
+    pub(crate) fn record_round_trip(&mut self, round_trip: Duration, time: Instant) {
+        self.search.record_round_trip(round_trip, time);
+    }
+
     /// Records a TCP acknowledgment from `rank` at `time`. If it `is_accept`, it has opened a connection.
     pub(crate) fn record_acknowledgment(&mut self, rank: u32, time: Instant, is_accept: bool) {
         for timeout in self.iter_rank_timeouts(rank) {
@@ -264,12 +230,19 @@ impl Monitor {
         }
     }
 
+    /// Leaves `rank` the whole `FAILURE_SLACK` for a dial that has been deferred until `now`.
+    pub(crate) fn postpone_failure(&mut self, rank: u32, now: Instant) {
+        self.iter_rank_timeouts(rank).for_each(|timeout| timeout.postpone_expiry(now));
+    }
+
     /// Postpones the declared failures of the ranks whose silence may be due to congestion. `find_host_input_time` returns the
     /// arrival time of the last data from a rank's host.
     pub(crate) fn postpone_failures(&mut self, find_host_input_time: impl Fn(u32) -> Option<Instant>) {
         // So evidence from before a fault never outlasts that fault's timeout.
         let evidence_slack = CONGESTION_SLACK.min(self.failure_timeout);
-        for (rank, timeout) in self.probe_timeouts.iter_mut().chain(&mut self.outage_timeouts) {
+        let ranks = Vec::from_iter(self.search.probes.keys().map(|distance| self.get_rank(*distance)));
+        let probe_timeouts = ranks.iter().zip(self.search.probes.values_mut().map(|probe| &mut probe.timeout));
+        for (rank, timeout) in probe_timeouts.chain(&mut self.outage_timeouts) {
             let Some(acknowledgment_time) = timeout.acknowledgment_time else { continue };
             let host_expiry = timeout.accept_time.max(self.socket_failure_time).and_then(|loss_time| {
                 let input_time = find_host_input_time(*rank).filter(|time| *time > loss_time)?;
@@ -279,6 +252,7 @@ impl Monitor {
                 timeout.postpone_expiry(expiry.min(acknowledgment_time + CONGESTION_SLACK));
             }
         }
+        self.search.postpone_ranges();
     }
 
     /// Returns whether a payload stall of `duration` is a failure.
@@ -304,58 +278,37 @@ impl Monitor {
 
     pub(crate) fn record_payload_answer(&mut self, rank: u32) {
         if self.payload_check.as_mut().is_some_and(|check| check.silent_ranks.remove(&rank)) {
-            self.released_quorum_peers.push(rank);
+            self.released_ranks.push(rank);
         }
     }
 
     pub(crate) fn record_answer(&mut self, rank: u32) {
-        self.outage_timeouts.remove(&rank);
-        if self.quorum_check.as_mut().is_some_and(|check| check.silent_ranks.remove(&rank)) {
-            self.released_quorum_peers.push(rank);
+        if self.is_probing(rank) {
+            self.answer_times.insert(rank, self.last_round_time);
         }
-        self.observer_checks.remove(&rank);
-        if self.open_checks.remove(&rank) {
-            self.answered_ranks.insert(rank);
-        }
-        if self.probe_timeouts.remove(&rank).is_some() {
-            self.answered_ranks.insert(rank);
-            self.nearest_answer =
-                self.nearest_answer.into_iter().chain([rank]).min_by_key(|rank| self.get_distance(*rank));
-            self.revert_backdating(rank);
-            if self.next_probe_count > 1 {
-                self.backoff.record_answer(self.next_probe_count > EXPANSION_FACTOR);
-            }
-            self.end_expansion();
-        }
+        self.quorum_check.iter_mut().for_each(|check| _ = check.silent_ranks.remove(&rank));
+        self.search.record_answer(self.get_distance(rank), self.last_round_time);
+        self.forget_rank(rank);
     }
 
-    /// Returns the ranks whose probes are over: quorum peers, those that have answered, once no probe is outstanding, and those
-    /// beyond an answering rank whose dials are postponed. Nothing has reached those, and they are that rank's task.
-    pub(crate) fn take_released_ranks(&mut self, is_postponed: impl Fn(u32) -> bool) -> Vec<u32> {
-        let Some(nearest) = self.nearest_answer.take() else { return self.take_answered_ranks() };
-        let is_released = |rank: &u32| self.get_distance(*rank) > self.get_distance(nearest) && is_postponed(*rank);
-        let mut ranks: Vec<u32> = self.probe_timeouts.keys().copied().filter(is_released).collect();
-        ranks.iter().for_each(|rank| _ = self.probe_timeouts.remove(rank));
-        ranks.extend(self.take_answered_ranks());
-        ranks
+    /// Returns the ranks whose probes are over.
+    pub(crate) fn take_released_ranks(&mut self) -> Vec<u32> {
+        std::mem::take(&mut self.released_ranks)
     }
 
     /// Ends the timeouts of `rank`. As a quorum peer it stays silent: a late quorum would delay the other declared failures.
     pub(crate) fn forget_rank(&mut self, rank: u32) {
-        self.probe_timeouts.remove(&rank);
+        self.search.probes.remove(&self.get_distance(rank));
         self.outage_timeouts.remove(&rank);
-        self.open_checks.remove(&rank);
-        self.backdated_probe_times.remove(&self.get_distance(rank));
+        self.silent_observers.remove(&rank);
+        self.probed_successor.take_if(|successor| *successor == rank);
     }
 
-    /// Forgets a failed rank. It may have been the successor, so the next one is probed at once, unless a probe is
-    /// outstanding: otherwise a burst of failures would multiply the number of probes with each one.
+    /// Forgets a failed rank. It may have been the successor, so the next one is probed at once.
     pub(crate) fn record_failure(&mut self, rank: u32) {
+        self.search.record_failure(self.get_distance(rank));
         self.forget_rank(rank);
-        if self.probe_timeouts.is_empty() {
-            self.is_probe_due = true;
-            self.end_expansion();
-        }
+        self.is_probe_due |= self.probed_successor.is_none();
     }
 
     /// Returns what is due, or `None` before the deadline. Only ranks for which `is_live` holds are probed.
@@ -370,63 +323,78 @@ impl Monitor {
 
     fn run_timers(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> MonitorActions {
         let mut actions = MonitorActions::default();
-        if now >= self.get_probe_time() && !self.delay_expansion(now) {
-            let unanswered = self.last_probed_ranks.iter().filter(|rank| self.probe_timeouts.contains_key(rank));
-            actions.suspected_ranks = unanswered.copied().collect();
-            if !actions.suspected_ranks.is_empty() {
-                actions.backup_observers = self.select_backup_observers(&is_live);
-                let is_new = |rank: &&u32| !self.open_checks.contains(rank) && !self.due_checks.contains(rank);
-                self.observer_checks.extend(actions.backup_observers.iter().filter(is_new));
-                self.due_checks.extend(&actions.backup_observers);
-                self.last_backup_observers.clone_from(&actions.backup_observers);
-            }
-            actions.probed_ranks = self.start_probes(now, &is_live);
-            self.last_probed_ranks.clone_from(&actions.probed_ranks);
+        if now >= self.get_round_time() {
+            self.last_round_time = now;
+            self.run_search(now, &is_live, &mut actions);
         }
-        for rank in std::mem::take(&mut self.due_checks) {
-            if is_live(rank) && self.open_checks.insert(rank) {
-                self.record_outage(rank, now + BACKUP_DELAY);
+        if std::mem::take(&mut self.is_probe_due) || now >= self.next_probe_time {
+            while now >= self.next_probe_time {
+                self.next_probe_time += PROBE_INTERVAL;
+            }
+            actions.probed_ranks.extend(self.start_periodic_probe(now, &is_live));
+        }
+        for (rank, delay) in std::mem::take(&mut self.due_suspects) {
+            if is_live(rank) && self.search.add_probe(self.get_distance(rank), now, delay) {
                 actions.checked_ranks.push(rank);
             }
         }
         if let Some(check) = self.payload_check.take_if(|check| now >= check.start_time + PAYLOAD_CHECK_LIFETIME) {
-            self.released_quorum_peers.extend(check.silent_ranks);
+            self.released_ranks.extend(check.silent_ranks);
         }
         actions.checked_ranks.extend(self.run_quorum_check(now, &is_live));
-        actions.failed_ranks = self.take_failed_ranks(now);
+        actions.failed_ranks = self.take_failed_ranks(now, &is_live);
         actions
     }
 
-    /// Returns whether the round of probes that is due must wait, and then counts the time since the last one.
-    fn delay_expansion(&mut self, now: Instant) -> bool {
-        let observers = &self.last_backup_observers;
-        let is_silent = !observers.is_empty() && observers.iter().all(|rank| self.open_checks.contains(rank));
-        if self.probe_timeouts.is_empty() || !self.backoff.must_wait(is_silent) {
-            return false;
-        }
-        if self.backoff.get_delay().is_zero() {
-            self.delayed_expansion_time = self.last_probe_time;
-        }
-        // A stall of this rank backdates no timeout.
-        self.backoff.add_delay((now - self.last_probe_time).min(EXPANSION_INTERVAL + STALL_THRESHOLD), is_silent);
-        self.last_probe_time = now;
-        true
-    }
-
-    fn end_expansion(&mut self) {
-        self.next_probe_count = 1;
-        self.last_backup_observers.clear();
-        self.backoff.reset_delay();
-    }
-
-    /// Times the ranks beyond `rank`, which has run, from their own probes. So a backdated timeout expires only together
-    /// with those of all nearer ranks.
-    fn revert_backdating(&mut self, rank: u32) {
-        for (distance, probe_time) in self.backdated_probe_times.split_off(&self.get_distance(rank)) {
-            if let Some(timeout) = self.probe_timeouts.get_mut(&self.rank.wrapping_add(distance)) {
-                timeout.restart_timeout(probe_time + self.failure_timeout);
+    /// Starts and continues the searches, and names a silent successor to the backup observers.
+    fn run_search(&mut self, now: Instant, is_live: impl Fn(u32) -> bool, actions: &mut MonitorActions) {
+        actions.is_search_delayed = self.search.is_delayed(now);
+        self.search.start_ranges(now, self.probed_successor.map(|rank| self.get_distance(rank)));
+        let successor = self.probed_successor.filter(|rank| self.search.find_range(self.get_distance(*rank)).is_some());
+        let (rank, site_ranks) = (self.rank, self.site_ranks.clone());
+        let round = self.search.run_round(now, |distance| is_live(add_distance(rank, distance, &site_ranks)));
+        actions.checked_ranks.extend(round.started.iter().map(|distance| self.get_rank(*distance)));
+        self.released_ranks.extend(round.replaced.iter().map(|distance| add_distance(rank, *distance, &site_ranks)));
+        if let Some(successor) = successor {
+            self.probed_successor = None;
+            actions.suspected_ranks.push(successor);
+            actions.backup_observers = self.select_backup_observers(|rank| rank != successor && is_live(rank));
+            self.search.take_tokens(actions.backup_observers.len(), now);
+            for &observer in &actions.backup_observers {
+                if self.silent_observers.insert(observer) {
+                    self.record_outage(observer, now + BACKUP_DELAY);
+                    actions.checked_ranks.push(observer);
+                }
             }
         }
+        self.release_sockets(now);
+    }
+
+    /// While answers are late, the next search would need the same sockets again.
+    fn release_sockets(&mut self, now: Instant) {
+        if self.search.has_late_answer && self.answer_times.len() <= MAX_LINGERING_COUNT {
+            return;
+        }
+        if self.search.probes.is_empty() {
+            self.released_ranks.extend(std::mem::take(&mut self.silent_observers));
+        }
+        let lingering_ranks = self.answer_times.extract_if(.., |_, time| now >= *time + LINGER_DURATION);
+        self.released_ranks.extend(lingering_ranks.map(|(rank, _)| rank));
+    }
+
+    /// Returns the first live rank that is in no silent range, unless the last such probe is outstanding.
+    fn start_periodic_probe(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> Option<u32> {
+        let mut distance = 1;
+        let rank = loop {
+            match self.search.find_range(distance) {
+                Some(range) => distance = range.distances.end,
+                None if distance >= self.site_ranks.len() as u32 => return None,
+                None if is_live(self.get_rank(distance)) => break self.get_rank(distance),
+                None => distance += 1,
+            }
+        };
+        let is_new = self.search.add_probe(distance, now, Duration::ZERO);
+        (self.probed_successor.replace(rank) != Some(rank) || is_new).then_some(rank)
     }
 
     /// Starts a check for the first expiry that the last one does not cover, and then returns its quorum peers.
@@ -436,7 +404,7 @@ impl Monitor {
             if now < check.end_time {
                 return Vec::new();
             }
-            self.released_quorum_peers.extend(std::mem::take(&mut check.silent_ranks));
+            self.released_ranks.extend(std::mem::take(&mut check.silent_ranks));
         }
         let is_uncovered = |expiry: &Instant| self.quorum_check.as_ref().is_none_or(|check| *expiry > check.end_time);
         let first_expiry = self.iter_expiries().filter(is_uncovered).min();
@@ -447,87 +415,83 @@ impl Monitor {
     }
 
     fn select_backup_observers(&self, is_live: impl Fn(u32) -> bool) -> Vec<u32> {
-        let is_candidate = |rank: &u32| is_live(*rank) && !self.probe_timeouts.contains_key(rank);
+        let is_candidate = |rank: &u32| is_live(*rank);
         let mut candidates: Vec<u32> = self.iter_successors().filter(is_candidate).collect();
         let mut observers = candidates.split_off(candidates.len().saturating_sub(BACKUP_COUNT));
-        observers.extend(candidates.iter().step_by(candidates.len().div_ceil(BACKUP_COUNT).max(1)));
+        let (length, count) = (candidates.len(), candidates.len().min(BACKUP_COUNT));
+        observers.extend((0..count).map(|index| candidates[(2 * index + 1) * length / (2 * count)]));
         observers
     }
 
     /// While a timeout runs, the short interval also measures this rank's stalls.
-    fn get_probe_time(&self) -> Instant {
-        let is_idle = self.probe_timeouts.is_empty() && self.outage_timeouts.is_empty();
-        match (self.is_probe_due, is_idle) {
-            (true, _) => self.last_probe_time,
-            (false, true) => self.last_probe_time + PROBE_INTERVAL,
-            (false, false) => self.last_probe_time + EXPANSION_INTERVAL,
+    fn get_round_time(&self) -> Instant {
+        if self.search.probes.is_empty() && self.search.ranges.is_empty() && self.outage_timeouts.is_empty() {
+            self.next_probe_time
+        } else {
+            self.last_round_time + ROUND_INTERVAL
         }
     }
 
     /// Extends each `FAILURE_SLACK` by the part of `stall` that follows its start.
     fn exclude_stall(&mut self, stall: Range<Instant>) {
-        for Timeout { expiry, .. } in self.probe_timeouts.values_mut().chain(self.outage_timeouts.values_mut()) {
+        self.search.exclude_stall(&stall);
+        let probe_timeouts = self.search.probes.values_mut().map(|probe| &mut probe.timeout);
+        for Timeout { expiry, .. } in probe_timeouts.chain(self.outage_timeouts.values_mut()) {
             *expiry += stall.end.saturating_duration_since(stall.start.max(*expiry));
         }
         self.quorum_check.iter_mut().for_each(|check| check.exclude_stall(&stall));
         self.resume_time = stall.end;
     }
 
-    fn start_probes(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> Vec<u32> {
-        let candidates =
-            self.iter_successors().filter(|rank| is_live(*rank) && !self.probe_timeouts.contains_key(rank));
-        let ranks: Vec<u32> = candidates.take(self.next_probe_count).collect();
-        let delay = self.backoff.get_delay();
-        for rank in &ranks {
-            self.probe_timeouts.insert(*rank, Timeout::new(now + self.failure_timeout - delay));
-            if !delay.is_zero() {
-                self.backdated_probe_times.insert(self.get_distance(*rank), now);
-            }
-        }
-        self.next_probe_count = self.next_probe_count.saturating_mul(EXPANSION_FACTOR);
-        (self.last_probe_time, self.is_probe_due) = (now, false);
-        ranks
-    }
-
-    fn take_failed_ranks(&mut self, now: Instant) -> Vec<u32> {
+    fn take_failed_ranks(&mut self, now: Instant, is_live: impl Fn(u32) -> bool) -> Vec<u32> {
         let get_failure_time = |expiry: Instant| match &self.quorum_check {
             Some(check) if expiry >= check.start_time => check.end_time.max(expiry + FAILURE_SLACK),
             _ => expiry + FAILURE_SLACK,
         };
-        let is_due = |_: &u32, timeout: &mut Timeout| now >= get_failure_time(timeout.expiry);
-        let failed = self.probe_timeouts.extract_if(.., is_due).chain(self.outage_timeouts.extract_if(.., is_due));
-        let ranks = failed.map(|(rank, _)| rank).collect();
+        let is_due = |expiry: Instant| now >= get_failure_time(expiry);
+        let probes = self.search.probes.extract_if(.., |_, probe| is_due(probe.timeout.expiry));
+        let ranges = self.search.ranges.extract_if(.., |range| is_due(range.expiry));
+        let distances =
+            Vec::from_iter(probes.map(|(distance, _)| distance).chain(ranges.flat_map(|range| range.distances)));
+        let mut ranks =
+            Vec::from_iter(distances.into_iter().map(|distance| self.get_rank(distance)).filter(|rank| is_live(*rank)));
+        ranks.extend(self.outage_timeouts.extract_if(.., |_, timeout| is_due(timeout.expiry)).map(|(rank, _)| rank));
+        ranks.sort_unstable();
+        ranks.dedup();
         self.next_failure_time = self.iter_expiries().min().map(get_failure_time);
         ranks
     }
 
     fn iter_expiries(&self) -> impl Iterator<Item = Instant> {
-        self.probe_timeouts.values().chain(self.outage_timeouts.values()).map(|timeout| timeout.expiry)
+        let timeouts = self.search.probes.values().map(|probe| &probe.timeout).chain(self.outage_timeouts.values());
+        timeouts.map(|timeout| timeout.expiry).chain(self.search.ranges.iter().map(|range| range.expiry))
     }
 
     fn iter_rank_timeouts(&mut self, rank: u32) -> impl Iterator<Item = &mut Timeout> {
-        self.probe_timeouts.get_mut(&rank).into_iter().chain(self.outage_timeouts.get_mut(&rank))
+        let probe = self.search.probes.get_mut(&self.get_distance(rank));
+        probe.map(|probe| &mut probe.timeout).into_iter().chain(self.outage_timeouts.get_mut(&rank))
     }
 
-    fn take_answered_ranks(&mut self) -> Vec<u32> {
-        let mut ranks = std::mem::take(&mut self.released_quorum_peers);
-        if self.probe_timeouts.is_empty() {
-            ranks.extend(std::mem::take(&mut self.answered_ranks));
-            let observers = std::mem::take(&mut self.observer_checks);
-            ranks.extend(observers.into_iter().filter(|rank| self.open_checks.remove(rank)));
-        }
-        ranks
-    }
-
-    /// Returns a number that ascends along `iter_successors`.
+    /// Returns the position of `rank` in `iter_successors`, which starts at 1.
     fn get_distance(&self, rank: u32) -> u32 {
-        rank.wrapping_sub(self.rank)
+        if rank >= self.rank { rank - self.rank } else { rank + self.site_ranks.len() as u32 - self.rank }
     }
+
+    fn get_rank(&self, distance: u32) -> u32 {
+        add_distance(self.rank, distance, &self.site_ranks)
+    }
+}
+
+/// Returns the rank that is `distance` after `rank`, around the site.
+fn add_distance(rank: u32, distance: u32, site_ranks: &Range<u32>) -> u32 {
+    if distance < site_ranks.end - rank { rank + distance } else { rank + distance - site_ranks.len() as u32 }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::search::MAX_PROBE_COUNT;
+    use crate::timeout::MAX_POSTPONEMENT;
 
     const FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -587,14 +551,14 @@ mod tests {
     }
 
     #[test]
-    fn silent_successors_go_once_to_at_most_eight_observers_on_other_hosts() {
+    fn silent_successor_goes_once_to_at_most_eight_observers_on_other_hosts() {
         let start = Instant::now();
         let (mut monitor, mut suspected_ranks) = (Monitor::new(47, 0..480, FAILURE_TIMEOUT, start), Vec::new());
-        for now in (0..50).map(|step| start + step * EXPANSION_INTERVAL) {
+        for now in (0..50).map(|step| start + step * ROUND_INTERVAL) {
             let actions = monitor.handle_timeout(now, |_| true).unwrap();
             let answers = actions.probed_ranks.iter().chain(&actions.checked_ranks);
             answers.filter(|rank| !(48..96).contains(*rank)).for_each(|rank| monitor.record_answer(*rank));
-            suspected_ranks.extend(actions.suspected_ranks.iter_ranks());
+            suspected_ranks.extend(actions.suspected_ranks.iter().copied());
             let observers = &actions.backup_observers;
             assert_eq!(observers.len(), if actions.suspected_ranks.is_empty() { 0 } else { 8 });
             for get_host in [|rank: u32| rank / 48, |rank: u32| rank % 10] {
@@ -602,7 +566,7 @@ mod tests {
                 assert!(observers.is_empty() || hosts.len() >= 5, "{observers:?}");
             }
         }
-        assert_eq!(suspected_ranks, Vec::from_iter(48..96));
+        assert_eq!(suspected_ranks, [48]);
     }
 
     /// Returns when a silent successor fails, if this rank sees congestion throughout, and has its acknowledgments for
@@ -616,7 +580,7 @@ mod tests {
             monitor.postpone_failures(|_| None);
             monitor.handle_timeout(start + *elapsed, |_| true).is_some_and(|actions| actions.failed_ranks == [1])
         };
-        (0..1000).map(|step| step * EXPANSION_INTERVAL).find(has_failure).expect("a failure is made within 100 s")
+        (0..1000).map(|step| step * ROUND_INTERVAL).find(has_failure).expect("a failure is made within 100 s")
     }
 
     #[test]
@@ -656,6 +620,7 @@ mod tests {
         (probe_times, failures)
     }
 
+    /// Above 0.5 s, each late answer of the successor adds eight observers and the first round of a search.
     #[test]
     fn late_answers_do_not_multiply_the_probes() {
         for failure_timeout in [30, 600].map(Duration::from_secs) {
@@ -666,13 +631,10 @@ mod tests {
                 times.len()
             };
             let normal_count = count_probes(10);
-            for latency in [150, 300, 500, 1000, 3000, 7000] {
+            for latency in [150, 300, 500, 600, 1000, 3000, 7000] {
+                let max_count = if latency <= 500 { normal_count + 30 } else { 5 * normal_count };
                 let late_count = count_probes(latency);
-                // The excess is that of the first false alarms.
-                assert!(
-                    late_count <= normal_count + 30,
-                    "{late_count} probes at {latency} ms, {normal_count} at 10 ms"
-                );
+                assert!(late_count <= max_count, "{late_count} probes at {latency} ms, {normal_count} at 10 ms");
             }
         }
     }
@@ -710,29 +672,97 @@ mod tests {
         }
     }
 
-    /// Correct: only rank 1 fails, because the pause of rank 2 is no longer than the timeout.
     #[test]
-    fn known_issue_backdated_timeout_excludes_a_paused_rank_together_with_a_lost_one() {
+    fn pause_of_exactly_the_timeout_behind_a_lost_rank_is_no_failure_after_an_overload() {
         let pause_start = FAULT_TIME + Duration::from_secs(4);
         let failures = collect_failures_after_overload(|rank| match rank {
             1 => FAULT_TIME..Duration::MAX,
             2 => pause_start..pause_start + OVERLOAD_TIMEOUT,
             _ => Range::default(),
         });
-        assert_eq!(Vec::from_iter(failures.into_keys()), [1, 2]);
+        assert_eq!(Vec::from_iter(failures.into_keys()), [1]);
+    }
+
+    /// Runs the monitor of rank 0 of 480 hosts of 32 ranks, whose ranks are silent in the times of `get_silence`. Returns the
+    /// time of each declared failure, and the largest number of outstanding probes before the first timeout.
+    fn run_large_site(
+        failure_timeout: Duration,
+        get_host: fn(u32) -> u32,
+        get_silence: impl Fn(u32) -> Range<Duration>,
+    ) -> (BTreeMap<u32, Duration>, usize) {
+        let start = Instant::now();
+        let mut monitor = Monitor::new(0, 0..15_360, failure_timeout, start);
+        monitor.set_placement(get_host);
+        let (mut failures, mut unanswered, mut max_count) = (BTreeMap::new(), BTreeSet::new(), 0);
+        let times = (0..).map(|step| Duration::from_millis(10 * step));
+        for elapsed in times.take_while(|elapsed| *elapsed < FAULT_TIME + 3 * failure_timeout) {
+            let actions = monitor.handle_timeout(start + elapsed, |rank| !failures.contains_key(&rank));
+            let MonitorActions { probed_ranks, checked_ranks, failed_ranks, .. } = actions.unwrap_or_default();
+            unanswered.extend(probed_ranks.into_iter().chain(checked_ranks));
+            for rank in failed_ranks {
+                failures.insert(rank, elapsed);
+                monitor.record_failure(rank);
+            }
+            unanswered.retain(|rank| monitor.is_probing(*rank));
+            if elapsed < FAULT_TIME + failure_timeout {
+                max_count = max_count.max(unanswered.len());
+            }
+            unanswered
+                .extract_if(.., |rank| !get_silence(*rank).contains(&elapsed))
+                .for_each(|rank| monitor.record_answer(rank));
+        }
+        (failures, max_count)
+    }
+
+    /// Checks that exactly the ranks for which `is_lost` holds fail, up to the first other one, which must not.
+    #[track_caller]
+    fn check_loss(get_host: fn(u32) -> u32, is_lost: impl Fn(u32) -> bool) {
+        for failure_timeout in [3, 600].map(Duration::from_secs) {
+            let get_silence = |rank| if is_lost(rank) { FAULT_TIME..Duration::MAX } else { Range::default() };
+            let (failures, max_count) = run_large_site(failure_timeout, get_host, get_silence);
+            assert!(max_count <= MAX_PROBE_COUNT + 2 * BACKUP_COUNT + 1, "max_count is {max_count}");
+            assert_eq!(failures.keys().find(|rank| !is_lost(**rank)), None);
+            let expected = FAULT_TIME + failure_timeout..FAULT_TIME + failure_timeout + Duration::from_secs(3);
+            for rank in (1..15_360).take_while(|rank| is_lost(*rank)) {
+                assert!(expected.contains(&failures[&rank]), "rank {rank} fails at {:?}", failures[&rank]);
+            }
+        }
     }
 
     #[test]
-    fn backup_observer_of_a_silent_host_dials_sparingly_until_shortly_before_the_timeout() {
-        let start = Instant::now();
-        let mut monitor = Monitor::new(0, 0..480, FAILURE_TIMEOUT, start);
-        monitor.add_suspects(128..256);
-        monitor.handle_timeout(start, |_| true);
-        monitor.record_answer(1);
-        assert_eq!(
-            [1, 7, 8].map(|seconds| monitor.is_backing_off(start + Duration::from_secs(seconds))),
-            [true, true, false]
-        );
+    fn bounded_probes_find_the_end_of_any_loss() {
+        for end in [2, 3, 17, 32, 33, 1000, 5120, 15_359, 15_360] {
+            check_loss(|rank| rank / 32, |rank| rank < end);
+        }
+        check_loss(|rank| rank % 480, |rank| rank % 480 != 0);
+        check_loss(|rank| rank % 480, |rank| (1..160).contains(&(rank % 480)));
+    }
+
+    #[test]
+    fn live_host_or_rank_among_lost_ones_is_not_excluded() {
+        for live_host in [1, 2, 77, 158] {
+            check_loss(|rank| rank / 32, |rank| rank < 5120 && rank / 32 != live_host);
+        }
+        for live_rank in [2, 45, 126] {
+            check_loss(|rank| rank / 32, |rank| rank < 128 && rank != live_rank);
+        }
+    }
+
+    #[test]
+    fn hosts_that_stop_at_different_times_have_their_own_timeouts() {
+        let (lost, end_time) = (FAULT_TIME..Duration::MAX, FAULT_TIME + FAILURE_TIMEOUT);
+        for offset in (0..20).map(|step| step * Duration::from_millis(250)) {
+            // A host pauses for the whole timeout behind a lost one, or is lost behind one that resumes.
+            let cases =
+                [[lost.clone(), FAULT_TIME + offset..end_time + offset], [FAULT_TIME..end_time - offset, lost.clone()]];
+            for (lost_ranks, silences) in [1..32, 32..64].into_iter().zip(cases) {
+                let get_silence = |rank: u32| silences.get(rank as usize / 32).cloned().unwrap_or_default();
+                let (failures, _) = run_large_site(FAILURE_TIMEOUT, |rank| rank / 32, get_silence);
+                assert!(failures.keys().copied().eq(lost_ranks), "with an offset of {offset:?}: {failures:?}");
+                let expected = end_time..end_time + Duration::from_secs(3);
+                assert!(failures.values().all(|time| expected.contains(time)), "{failures:?}");
+            }
+        }
     }
 
     #[test]

@@ -101,9 +101,9 @@ impl ProgressThread {
             }
         }
         let protocol = &state.protocol;
-        let (is_needed, is_backing_off) = (|peer| protocol.is_connecting(peer), || protocol.is_backing_off(now));
-        let retry_time = self.connector.handle_timeout(now, protocol.get_contacts(), is_needed, is_backing_off);
-        state.release_probed_ranks(|rank| self.connector.is_postponed(rank));
+        let retry_time =
+            self.connector.handle_timeout(now, protocol.get_contacts(), |peer| protocol.is_connecting(peer));
+        state.release_probed_ranks();
         while let Some(outcome) = self.connector.outcomes.pop() {
             let (peer, result) = match outcome {
                 Outcome::Established(handshake) => {
@@ -128,6 +128,10 @@ impl ProgressThread {
                     state.protocol.handle_acknowledgment_time(rank, time, is_accept);
                 }
                 Observation::Input(rank, time) => state.protocol.handle_input_time(rank, time),
+                Observation::LocalFailure(rank, duration) => {
+                    state.protocol.handle_local_dial_failure(rank, duration, now)
+                }
+                Observation::Deferral(rank) => state.protocol.handle_deferred_dial(rank, now),
                 Observation::Congestion => state.protocol.handle_congestion(now),
             }
         }

@@ -131,8 +131,11 @@ pub(crate) enum Control {
     PayloadProbe,
     PayloadProbeAnswer,
     Padding(Box<[u8]>),
-    /// Asks the peer to probe and time these ranks too, which have not answered the sender's probes.
-    Suspect(Range<u32>),
+    /// Asks the peer to probe and time `rank` too, and the ranks behind it. The sender's search for them `is_delayed`.
+    Suspect {
+        rank: u32,
+        is_delayed: bool,
+    },
     Notice(Notice),
     Summary(Box<Summary>),
     /// A front end's token, which circulates also among ranks that are finalizing.

@@ -1,6 +1,6 @@
 //! The socket to another rank, and what the kernel knows about it.
 //!
-//! The kernel watches a TCP socket, so that an idle connection does not wake the process. A socket ends once the kernel
+//! While a rank awaits its peer, the kernel's keepalives watch their TCP socket without waking the process. A socket ends once the kernel
 //! backs off, and at the latest after about 2 s of silence. That is no failure: the [stream](super::stream) continues on
 //! a new socket.
 
@@ -42,9 +42,18 @@ pub(crate) fn to_canonical_address(address: &SockAddr) -> Option<SocketAddr> {
 }
 
 pub(crate) fn configure_socket(socket: &Socket) -> io::Result<()> {
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL))?;
+    set_keepalive(socket, true)?;
     socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
     socket.set_tcp_nodelay(true)
+}
+
+/// Enabling it on a socket that has been silent for `KEEPALIVE_INTERVAL` sends a keepalive at once.
+pub(crate) fn set_keepalive(socket: &Socket, is_enabled: bool) -> io::Result<()> {
+    match is_enabled {
+        true => socket
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL)),
+        false => socket.set_keepalive(false),
+    }
 }
 
 /// Returns the latest time at which the outage that ended `socket` can have begun: that of the first missing answer.
@@ -62,8 +71,14 @@ pub(crate) struct SocketStatus {
     /// Whether the kernel lacks an answer, and sends nothing for 0.8 s or more: after the second retransmission, or after a
     /// keepalive. The socket would so miss a gap between two cuts.
     pub is_backing_off: bool,
+    /// Whether a segment has no TCP acknowledgment yet.
+    pub has_unacknowledged_data: bool,
     /// The number of retransmitted segments, SYNs included.
     pub total_retransmission_count: u32,
+    /// The kernel's estimate, which the scheduling of neither process affects.
+    pub round_trip: Duration,
+    /// Its least sample, or zero before Linux 4.6.
+    pub min_round_trip: Duration,
 }
 
 pub(crate) fn read_socket_status(socket: &Socket) -> Option<SocketStatus> {
@@ -74,7 +89,10 @@ pub(crate) fn read_socket_status(socket: &Socket) -> Option<SocketStatus> {
         input_time: Instant::now() - Duration::from_millis(info[LAST_DATA_RECV_INDEX].into()),
         acknowledgment_time: Instant::now() - Duration::from_millis(info[LAST_ACK_RECV_INDEX].into()),
         is_backing_off: retransmission_count >= 2 || (keepalive_count > 0 && get_silence(&info) > keepalive_timeout),
+        has_unacknowledged_data: info[UNACKED_INDEX] > 0,
         total_retransmission_count: info[TOTAL_RETRANS_INDEX],
+        round_trip: Duration::from_micros(info[RTT_INDEX].into()),
+        min_round_trip: Duration::from_micros(info[MIN_RTT_INDEX].into()),
     })
 }
 
@@ -88,20 +106,23 @@ pub(crate) fn has_received_reset(socket: &Socket) -> bool {
     read_tcp_info(socket).is_none_or(|info| info[SEGS_IN_INDEX] > 0)
 }
 
-/// The start of `struct tcp_info` in `linux/tcp.h`, as of Linux 4.2. The C library's definition lacks `tcpi_segs_in`.
-type TcpInfo = [u32; SEGS_IN_INDEX + 1];
+/// The start of `struct tcp_info` in `linux/tcp.h`, as of Linux 4.6. The C library's definition lacks `tcpi_segs_in`.
+type TcpInfo = [u32; MIN_RTT_INDEX + 1];
 const RTO_INDEX: usize = 2;
+const UNACKED_INDEX: usize = 6;
 const LAST_DATA_RECV_INDEX: usize = 13;
 const LAST_ACK_RECV_INDEX: usize = 14;
+const RTT_INDEX: usize = 17;
 const TOTAL_RETRANS_INDEX: usize = 25;
 const SEGS_IN_INDEX: usize = 35;
+const MIN_RTT_INDEX: usize = 37;
 
 #[allow(unsafe_code)]
 fn read_tcp_info(socket: &Socket) -> Option<TcpInfo> {
-    let (mut info, mut size) = ([0u32; SEGS_IN_INDEX + 1], size_of::<TcpInfo>() as libc::socklen_t);
+    let (mut info, mut size) = ([0u32; MIN_RTT_INDEX + 1], size_of::<TcpInfo>() as libc::socklen_t);
     // SAFETY: the kernel writes at most `size` bytes to `info`, for which any value is valid.
     let result = unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
     };
-    (result == 0 && size as usize == size_of::<TcpInfo>()).then_some(info)
+    (result == 0 && size as usize > SEGS_IN_INDEX * size_of::<u32>()).then_some(info)
 }

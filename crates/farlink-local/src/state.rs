@@ -11,11 +11,12 @@ use slab::Slab;
 use super::connection::Connection;
 use super::connector::DialOptions;
 use super::handshake::Handshake;
-use super::monitor::{CONGESTION_SLACK, MAX_POSTPONEMENT};
+use super::monitor::CONGESTION_SLACK;
 use super::native::Activity;
 use super::protocol::Protocol;
 use super::stall_reporter::StallReporter;
 use super::stream::{Directions, MIN_STALL_DURATION, StallTimer};
+use super::timeout::MAX_POSTPONEMENT;
 
 /// A system call in every pass would delay shared-memory messages.
 const PASSES_PER_TCP_POLL: u8 = 8;
@@ -268,9 +269,10 @@ impl State {
         let may_test = !self.is_congested(now);
         for (_, connection) in self.connections.iter_mut().filter(|entry| entry.1.is_tcp() && entry.1.has_socket()) {
             let peer = connection.peer;
-            connection.check_tcp_sockets(|status| {
+            connection.check_tcp_sockets(self.protocol.is_awaiting(peer), |status| {
                 self.protocol.handle_input_time(peer, status.input_time);
                 self.protocol.handle_acknowledgment_time(peer, status.acknowledgment_time, false);
+                self.protocol.handle_round_trip(status.round_trip, status.acknowledgment_time);
             });
             self.protocol.handle_stall(peer, connection.get_stall_duration(postponements), now);
             if !self.protocol.get_membership().has_failed(peer) {
@@ -323,8 +325,8 @@ impl State {
     }
 
     /// Closes the TCP sockets that only finished probes have used.
-    pub(crate) fn release_probed_ranks(&mut self, is_postponed: impl Fn(u32) -> bool) {
-        for key in self.protocol.release_probed_ranks(is_postponed).iter().filter_map(|rank| self.routes.get(rank)) {
+    pub(crate) fn release_probed_ranks(&mut self) {
+        for key in self.protocol.release_probed_ranks().iter().filter_map(|rank| self.routes.get(rank)) {
             self.connections[*key].close_tcp_sockets();
         }
     }

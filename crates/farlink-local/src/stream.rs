@@ -11,14 +11,14 @@ mod stall;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read};
 use std::net::Shutdown;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use farlink_proto::is_small_segment_size;
 use socket2::Socket;
 
 pub(crate) use self::segment_limit::SegmentLimit;
 pub(crate) use self::stall::{Directions, MIN_STALL_DURATION, StallTimer};
-use super::socket::{PeerSocket, SocketStatus, estimate_outage_start, read_socket_status};
+use super::socket::{PeerSocket, SocketStatus, estimate_outage_start, read_socket_status, set_keepalive};
 
 /// The largest record length on a TCP connection.
 pub(crate) const MAX_RECORD_LENGTH: usize = 64 * 1024 + 64;
@@ -39,6 +39,8 @@ const WINDOW_SIZE: u64 = 1 << 20;
 /// The number of received bytes that are acknowledged at once. Fewer wait for a record in the other direction, or for
 /// `check_sockets`.
 const ACKNOWLEDGMENT_INTERVAL: u64 = WINDOW_SIZE / 4;
+/// The time for which a replaced socket has keepalives. They end it if the peer's close has been lost behind its payload.
+const REPLACED_KEEPALIVE_DURATION: Duration = Duration::from_secs(4);
 /// The most blocks in one system call.
 const BLOCKS_PER_WRITE: usize = 16;
 
@@ -128,6 +130,9 @@ struct StreamSocket {
     read_offset: u64,
     is_readable: bool,
     has_small_segments: bool,
+    has_keepalive: bool,
+    /// The time at which the next socket was added.
+    replacement_time: Option<Instant>,
 }
 
 impl StreamSocket {
@@ -186,6 +191,10 @@ pub(crate) struct RecordStream {
     delivered_offset: u64,
     write_offset: u64,
     is_writable: bool,
+    /// The end offsets of the input and the output at the last check, if the sockets then had nothing to deliver.
+    checked_offsets: Option<[u64; 2]>,
+    /// The time since which the sockets have been checked. An idle stream is not, so its silence shows no outage.
+    check_start_time: Option<Instant>,
     /// The start of an outage that has closed all sockets, until the owner takes it.
     pub outage_start: Option<Instant>,
     pub stall_timer: StallTimer,
@@ -197,9 +206,19 @@ impl RecordStream {
     pub(crate) fn add_socket(&mut self, socket: PeerSocket) {
         let has_small_segments = is_small_segment_size(socket.tcp_mss().ok());
         self.segment_limit.record_socket(has_small_segments);
-        let entry = StreamSocket { socket, header: Vec::new(), read_offset: 0, is_readable: true, has_small_segments };
+        let entry = StreamSocket {
+            socket,
+            header: Vec::new(),
+            read_offset: 0,
+            is_readable: true,
+            has_small_segments,
+            has_keepalive: true,
+            replacement_time: None,
+        };
         entry.send_header(&[self.input.end_offset, self.output.end_offset]);
+        self.sockets.last_mut().into_iter().for_each(|entry| entry.replacement_time = Some(Instant::now()));
         self.sockets.push(entry);
+        (self.checked_offsets, self.check_start_time) = (None, Some(Instant::now()));
         self.set_ready();
     }
 
@@ -226,10 +245,27 @@ impl RecordStream {
     /// Ends the output's socket if the kernel backs off, and passes the status of each socket to `report`.
     ///
     /// It also acknowledges the input. On a slow network, that is all the data that its sender gets for a long time.
-    pub(crate) fn check_sockets(&mut self, mut report: impl FnMut(&SocketStatus)) {
+    ///
+    /// Unless the peer `is_awaited`, the sockets send no keepalives, and an idle stream needs no system call.
+    pub(crate) fn check_sockets(&mut self, is_awaited: bool, mut report: impl FnMut(&SocketStatus)) {
+        for entry in &mut self.sockets {
+            entry.replacement_time.take_if(|time| time.elapsed() > REPLACED_KEEPALIVE_DURATION);
+            let needs_keepalive = is_awaited || entry.replacement_time.is_some();
+            if entry.has_keepalive != needs_keepalive && set_keepalive(&entry.socket, needs_keepalive).is_ok() {
+                entry.has_keepalive = needs_keepalive;
+            }
+        }
+        let offsets = [self.input.end_offset, self.output.end_offset];
+        if !is_awaited && self.checked_offsets == Some(offsets) {
+            self.check_start_time = None;
+            return;
+        }
+        self.check_start_time.get_or_insert_with(Instant::now);
+        self.checked_offsets = Some(offsets).filter(|_| self.write_offset == self.output.end_offset);
         for (index, entry) in self.sockets.iter().enumerate() {
             let Some(status) = read_socket_status(&entry.socket) else { continue };
             report(&status);
+            self.checked_offsets.take_if(|_| status.has_unacknowledged_data);
             if status.is_backing_off && index + 1 == self.sockets.len() {
                 entry.socket.shutdown(Shutdown::Both).ok();
             }
@@ -347,7 +383,8 @@ impl RecordStream {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.sockets[index].is_readable = false,
             Err(_) if index + 1 < self.sockets.len() => drop(self.sockets.remove(index)),
             Err(_) => {
-                self.outage_start.get_or_insert(estimate_outage_start(&self.sockets[index].socket));
+                let earliest_start = self.check_start_time.unwrap_or_else(Instant::now);
+                self.outage_start.get_or_insert(earliest_start.max(estimate_outage_start(&self.sockets[index].socket)));
                 self.sockets.clear();
             }
         }

@@ -2,6 +2,7 @@
 
 mod bounded_work;
 mod lan_faults;
+mod resources;
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -490,7 +491,8 @@ fn sockets_of_probes_are_closed_after_a_pause() {
     let endpoints = site.start_with_contacts(0);
     // Rank 1 has no child in the tree, so it needs only ranks 0 and 2.
     assert_delivery(&endpoints, 1, 2);
-    run_while_paused(&endpoints[2..24], || wait_until(|| visit_sockets(&endpoints[1], 24, |_| {}) > 0));
+    let count_dials = || (2..24).filter(|rank| endpoints[1].core.lock_state().protocol.is_connecting(*rank)).count();
+    run_while_paused(&endpoints[2..24], || wait_until(|| count_dials() > 10));
     wait_until(|| endpoints[1].core.lock_state().routes.len() > 10);
     wait_until(|| (3..40).all(|rank| visit_sockets(&endpoints[1], rank, |_| {}) == 0));
     (2..40).for_each(|rank| assert_delivery(&endpoints, rank, 1));

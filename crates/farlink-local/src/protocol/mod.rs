@@ -52,6 +52,8 @@ struct Peer {
     has_connected: bool,
     /// Whether this rank keeps its subscription to the peer for good.
     is_watched: bool,
+    /// The value of `next_incoming_sequence` when a receive or a probe last waited for the peer.
+    awaited_sequence: Option<u64>,
 }
 
 impl Peer {
@@ -73,6 +75,7 @@ impl Peer {
             is_connecting: false,
             has_connected: false,
             is_watched: false,
+            awaited_sequence: None,
         })
     }
 
@@ -647,7 +650,7 @@ impl Protocol {
             Control::PayloadProbe => self.push_padded_control(source, Control::PayloadProbeAnswer),
             Control::PayloadProbeAnswer => self.monitor.record_payload_answer(source),
             Control::Padding(_) => {}
-            Control::Suspect(ranks) => self.monitor.add_suspects(ranks),
+            Control::Suspect { rank, is_delayed } => self.monitor.add_suspect(rank, is_delayed),
             Control::Token(token) => self.token = Some(token),
             Control::Notice(notice) => self.add_notice(notice),
             Control::Summary(summary) => self.has_new_summary |= self.membership.add_summary(&summary),

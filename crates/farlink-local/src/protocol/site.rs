@@ -76,6 +76,19 @@ impl Protocol {
         }
     }
 
+    /// Reports that congestion has kept this rank from dialing `rank`.
+    pub(crate) fn handle_deferred_dial(&mut self, rank: u32, now: Instant) {
+        self.iter_monitors().for_each(|monitor| monitor.postpone_failure(rank, now));
+    }
+
+    /// Reports that this rank has lacked the resources to dial `rank` for `duration`, which is no evidence about `rank`.
+    pub(crate) fn handle_local_dial_failure(&mut self, rank: u32, duration: Duration, now: Instant) {
+        self.iter_monitors().for_each(|monitor| monitor.record_input(rank, now));
+        if duration > self.get_failure_timeout() {
+            self.add_notice(Notice { ranks: self.rank..self.rank + 1, observer: Some(rank) });
+        }
+    }
+
     /// Reports the arrival time of the last data from `rank`. A handshake counts, and so does part of a record.
     pub(crate) fn handle_input_time(&mut self, rank: u32, input_time: Instant) {
         self.monitor.record_input(rank, input_time);
@@ -94,6 +107,11 @@ impl Protocol {
     /// If it `is_accept`, it has opened a connection.
     pub(crate) fn handle_acknowledgment_time(&mut self, rank: u32, time: Instant, is_accept: bool) {
         self.monitor.record_acknowledgment(rank, time, is_accept);
+    }
+
+    /// Reports the kernel's estimate for a socket whose last TCP acknowledgment arrived at `time`.
+    pub(crate) fn handle_round_trip(&mut self, round_trip: Duration, time: Instant) {
+        self.monitor.record_round_trip(round_trip, time);
     }
 
     /// Reports that for `duration`, sockets to `rank` have connected, and have delivered nothing in one direction.
@@ -135,11 +153,6 @@ impl Protocol {
         self.monitor.find_longest_silence(now)
     }
 
-    /// Returns whether connection attempts must be repeated sparingly.
-    pub(crate) fn is_backing_off(&self, now: Instant) -> bool {
-        self.monitor.is_backing_off(now)
-    }
-
     /// Returns whether `handle_timeout` would probe or declare a failure.
     pub(crate) fn is_monitor_due(&self, now: Instant) -> bool {
         now >= self.monitor.get_deadline()
@@ -165,8 +178,8 @@ impl Protocol {
             candidates.find(is_neighbor).filter(|neighbor| host_id.is_some() && !self.monitor.is_probing(*neighbor))
         {
             // The probe of `neighbor` makes this rank dial it.
-            self.monitor.add_suspects(neighbor..neighbor + 1);
-            self.schedule_peer(neighbor).outbox.push_control(Control::Suspect(rank..rank + 1));
+            self.monitor.add_suspect(neighbor, false);
+            self.schedule_peer(neighbor).outbox.push_control(Control::Suspect { rank, is_delayed: false });
         }
     }
 
@@ -176,9 +189,8 @@ impl Protocol {
     }
 
     /// Ends the probes that have served their purpose, and returns the ranks whose sockets may be closed.
-    pub(crate) fn release_probed_ranks(&mut self, is_postponed: impl Fn(u32) -> bool) -> Vec<u32> {
-        let mut ranks =
-            Vec::from_iter(self.iter_monitors().flat_map(|monitor| monitor.take_released_ranks(&is_postponed)));
+    pub(crate) fn release_probed_ranks(&mut self) -> Vec<u32> {
+        let mut ranks = Vec::from_iter(self.iter_monitors().flat_map(Monitor::take_released_ranks));
         ranks.retain(|rank| !self.needs_socket(*rank) && !self.membership.has_failed(*rank));
         for rank in &ranks {
             self.iter_monitors().for_each(|monitor| monitor.forget_rank(*rank));
@@ -211,9 +223,14 @@ impl Protocol {
         }
     }
 
-    /// Subscribes to `rank` for good, unless it is this rank.
+    /// Subscribes to `rank` for good, unless it is this rank, and awaits it until its next message.
     pub(crate) fn watch_rank(&mut self, rank: u32) {
-        if rank != self.rank && !std::mem::replace(&mut self.get_peer(rank).is_watched, true) {
+        if rank == self.rank {
+            return;
+        }
+        let peer = self.get_peer(rank);
+        peer.awaited_sequence = Some(peer.next_incoming_sequence);
+        if !std::mem::replace(&mut peer.is_watched, true) {
             self.subscribe_peer(rank).outbox.push_control(Control::Subscribe);
         }
     }
@@ -232,6 +249,9 @@ impl Protocol {
         let is_finished = self.membership.is_site_finished();
         let is_live = |rank| !is_finished && !self.membership.has_failed(rank);
         if self.is_monitor_due(now) {
+            if !self.monitor.has_placement() && self.has_all_contacts() {
+                self.monitor.set_placement(|rank| self.contacts.find_host_id(rank));
+            }
             self.monitor
                 .postpone_failures(|rank| self.host_input_times.get(self.contacts.find_host_id(rank)?).copied());
         }
@@ -258,7 +278,9 @@ impl Protocol {
         }
         for rank in actions.backup_observers {
             let outbox = &mut self.schedule_peer(rank).outbox;
-            actions.suspected_ranks.iter_ranges().for_each(|ranks| outbox.push_control(Control::Suspect(ranks)));
+            for &rank in &actions.suspected_ranks {
+                outbox.push_control(Control::Suspect { rank, is_delayed: actions.is_search_delayed });
+            }
         }
         for rank in actions.checked_ranks {
             self.schedule_peer(rank).outbox.push_control(Control::Probe);
@@ -387,6 +409,13 @@ impl Protocol {
                 || self.monitor.is_probing(rank)
                 || self.host_monitor.as_ref().is_some_and(|monitor| monitor.is_probing(rank))
                 || find_successor() == Some(rank))
+    }
+
+    /// Returns whether an operation or a timeout waits for `rank`, so that this rank must notice a cut without sending.
+    pub(crate) fn is_awaiting(&self, rank: u32) -> bool {
+        let is_awaited =
+            |peer: &Peer| peer.awaited_sequence == Some(peer.next_incoming_sequence) || peer.outbox.count_sends() > 0;
+        self.peers.get(&rank).is_some_and(|peer| is_awaited(peer)) || self.monitor.is_timing(rank)
     }
 
     /// Subscribes to the source of each posted receive, and for a wildcard to one member that is not closed.

@@ -78,6 +78,15 @@ impl Network {
         self.hosts[rank] != self.hosts[peer]
     }
 
+    pub(super) fn count_tcp_sockets(&self) -> usize {
+        let count_sockets = |rank: usize| {
+            (0..self.hosts.len())
+                .filter(|peer| self.is_tcp(rank, *peer) && self.ends[rank][*peer].socket.is_some())
+                .count()
+        };
+        (0..self.hosts.len()).map(count_sockets).sum()
+    }
+
     pub(super) fn has_path(&self, rank: usize, peer: usize) -> bool {
         self.cut_counts[rank][peer] == 0
     }

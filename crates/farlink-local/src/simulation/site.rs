@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::native::NativeLibrary;
 use super::network::{LATENCY, Network, StreamWriter};
+use super::processor::{ATTEMPT_COST, HANDSHAKE_COST, Load, Processors, RECORD_COST, WAKE_COST};
 use super::program::Program;
 use super::scenario::{ERROR_MARGIN, Effect, Scenario};
 use super::wide_area::find_relayed_error;
@@ -44,6 +45,7 @@ pub(super) struct Site<'a> {
     scenario: &'a Scenario,
     ranks: Vec<Rank>,
     network: Network,
+    processors: Processors,
     library: Option<NativeLibrary>,
     random: ChaCha8Rng,
     origin: Instant,
@@ -83,11 +85,22 @@ impl<'a> Site<'a> {
         };
         let (ranks, random) = ((0..rank_count).map(create_rank).collect(), ChaCha8Rng::seed_from_u64(scenario.seed));
         let library = scenario.native.as_ref().map(|native| NativeLibrary::new(native, scenario.seed));
-        Self { scenario, ranks, network: Network::new(scenario.hosts.clone()), library, random, origin, now: 0 }
+        let (network, processors) = (Network::new(scenario.hosts.clone()), Processors::default());
+        Self { scenario, ranks, network, processors, library, random, origin, now: 0 }
     }
 
     /// Runs until no rank can act, or long after the last call. Returns each rank's program, and whether it is running.
-    pub(super) fn run_ranks(mut self) -> Vec<(Program, bool)> {
+    pub(super) fn run_ranks(self) -> Vec<(Program, bool)> {
+        self.run_until_end().0
+    }
+
+    /// Like `run_ranks`, but the ranks of each host share one processor.
+    pub(super) fn run_with_limited_processors(mut self) -> (Vec<(Program, bool)>, Load) {
+        self.processors = Processors::new(self.scenario.count_hosts());
+        self.run_until_end()
+    }
+
+    fn run_until_end(mut self) -> (Vec<(Program, bool)>, Load) {
         let scenario = self.scenario;
         let list_steps = |(effect, times): &(Effect, std::ops::Range<u64>)| {
             [(times.start, false, *effect), (times.end, true, *effect)]
@@ -102,28 +115,40 @@ impl<'a> Site<'a> {
             last_call_time + (2 + self.ranks.len() as u64) * (scenario.failure_timeout + ERROR_MARGIN) + 60_000;
         let is_running = |rank: &Rank| !rank.has_ended && rank.pause_count == 0;
         loop {
-            let wake_times = self.ranks.iter().filter(|rank| is_running(rank)).map(|rank| rank.wake_time);
+            let wake_times = (0..self.ranks.len())
+                .filter(|rank| is_running(&self.ranks[*rank]))
+                .map(|rank| self.get_ready_time(rank));
             let next_time = wake_times.chain(steps.peek().map(|step| step.0)).min().unwrap_or(u64::MAX);
             if next_time > end_time {
                 self.add_relayed_errors();
-                return self
-                    .ranks
-                    .into_iter()
-                    .map(|rank| (is_running(&rank), rank))
-                    .map(|(is_running, rank)| (rank.program, is_running))
-                    .collect();
+                let programs = self.ranks.into_iter().map(|rank| (is_running(&rank), rank));
+                return (programs.map(|(is_running, rank)| (rank.program, is_running)).collect(), self.processors.load);
             }
             let elapsed = next_time - std::mem::replace(&mut self.now, next_time);
             self.ranks.iter_mut().filter(|rank| rank.clock_stop_count > 0).for_each(|rank| rank.clock_lag += elapsed);
             while let Some((_, is_end, effect)) = steps.next_if(|step| step.0 == next_time) {
                 self.apply_step(effect, is_end);
             }
-            for rank in 0..self.ranks.len() {
-                if is_running(&self.ranks[rank]) && self.ranks[rank].wake_time <= self.now {
+            self.processors.sample_load(self.now, || self.network.count_tcp_sockets());
+            let mut ranks = Vec::from_iter(0..self.ranks.len());
+            if self.processors.is_limited() {
+                ranks.sort_by_key(|rank| self.ranks[*rank].wake_time);
+            }
+            for rank in ranks {
+                if is_running(&self.ranks[rank]) && self.get_ready_time(rank) <= self.now {
+                    self.add_work(rank, WAKE_COST);
                     self.run_rank(rank);
                 }
             }
         }
+    }
+
+    fn get_ready_time(&self, rank: usize) -> u64 {
+        self.ranks[rank].wake_time.max(self.processors.get_ready_time(self.scenario.hosts[rank]))
+    }
+
+    fn add_work(&mut self, rank: usize, duration: u64) {
+        self.processors.add_work(self.scenario.hosts[rank], self.now, duration);
     }
 
     /// Completes the reports as the endpoint does, with the outcome of the wide-area finalize.
@@ -262,6 +287,14 @@ impl<'a> Site<'a> {
 
     /// Reports a socket that the peer has closed or that the kernel has aborted.
     fn check_socket(&mut self, rank: usize, peer: usize) {
+        let end = &mut self.network.ends[rank][peer];
+        // Without keepalives, a cut shows only once the stream is in use.
+        if let Some(abort) = end.abort.as_mut().filter(|abort| abort.time > self.now)
+            && end.output.is_empty()
+            && !self.ranks[rank].protocol.is_awaiting(peer as u32)
+        {
+            (abort.time, abort.outage_start) = (self.now + 1500, self.now + 250);
+        }
         let abort = self.network.ends[rank][peer].abort.filter(|abort| abort.time <= self.now);
         if abort.is_none() && !self.network.is_closed_by_peer(rank, peer) {
             return;
@@ -304,11 +337,7 @@ impl<'a> Site<'a> {
                 self.attempt_connection(rank, peer);
             }
         }
-        // A third of the dials wait for the connector's budget.
-        let (ends, seed) = (&self.network.ends[rank], self.scenario.seed);
-        let is_postponed =
-            |peer: u32| ends[peer as usize].dial_time.is_some() && (seed + u64::from(peer)).is_multiple_of(3);
-        for peer in self.ranks[rank].protocol.release_probed_ranks(is_postponed) {
+        for peer in self.ranks[rank].protocol.release_probed_ranks() {
             if self.network.is_tcp(rank, peer as usize) {
                 self.close_socket(rank, peer as usize);
             }
@@ -316,11 +345,13 @@ impl<'a> Site<'a> {
     }
 
     fn attempt_connection(&mut self, rank: usize, peer: usize) {
+        self.add_work(rank, ATTEMPT_COST);
         let has_contact = self.ranks[rank].protocol.get_contacts().find_contact(peer as u32).is_some();
         let is_reachable = has_contact && self.network.has_path(rank, peer);
         if is_reachable && !self.ranks[peer].is_listening() {
             self.ranks[rank].protocol.handle_exit(peer as u32);
         } else if is_reachable && self.ranks[peer].pause_count == 0 {
+            [rank, peer].into_iter().for_each(|rank| self.add_work(rank, HANDSHAKE_COST));
             self.network.connect_ranks(rank, peer, self.now);
             self.ranks[peer].protocol.handle_connected(rank as u32, false);
             self.wake_rank(peer);
@@ -340,6 +371,7 @@ impl<'a> Site<'a> {
             if let Ok(Record::Envelope { payload, .. } | Record::Fragment { payload, .. }) = decode_record(0, &record) {
                 self.ranks[rank].program.tcp_payload_byte_count += if self.now > 100 { payload.len() } else { 0 };
             }
+            self.add_work(rank, RECORD_COST);
             self.ranks[rank].protocol.handle_record(peer as u32, &record).unwrap();
             self.wake_rank(peer);
         }

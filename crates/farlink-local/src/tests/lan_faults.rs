@@ -1,7 +1,7 @@
 //! Faults of the network between two hosts that are no lasting cut.
 
 #[path = "../../tests/common/namespace.rs"]
-mod namespace;
+pub(super) mod namespace;
 
 use self::namespace::{NETWORK_ADDRESSES, run_in_namespace, run_script, set_input_rule};
 use super::*;
@@ -235,10 +235,14 @@ fn exchange_of_all_pairs_that_saturates_the_network_is_no_failure() {
 
 /// Returns the number of TCP connection attempts in this network namespace so far.
 fn count_connection_attempts() -> u64 {
+    read_tcp_counter("ActiveOpens")
+}
+
+pub(super) fn read_tcp_counter(counter_name: &str) -> u64 {
     let text = std::fs::read_to_string("/proc/self/net/snmp").unwrap();
     let mut rows = text.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
     let mut columns = rows.next().unwrap().zip(rows.next().unwrap());
-    columns.find(|(name, _)| *name == "ActiveOpens").unwrap().1.parse().unwrap()
+    columns.find(|(name, _)| *name == counter_name).unwrap().1.parse().unwrap()
 }
 
 /// The network carries the idle site's probes several times over, but not a handshake for each of them.

@@ -1,0 +1,90 @@
+//! The sockets and packets of the failure detector and of idle pairs.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::lan_faults::namespace::{run_in_namespace, set_input_rule};
+use super::lan_faults::read_tcp_counter;
+use super::*;
+
+fn start_separate_hosts(rank_count: u32, failure_timeout: Duration) -> Vec<LocalEndpoint> {
+    let mut site = Site::bind_ranks(&Vec::from_iter(0..rank_count));
+    site.set_failure_timeout(failure_timeout);
+    let endpoints = site.start_ranks();
+    (0..rank_count).for_each(|rank| assert_delivery(&endpoints, rank, (rank + 1) % rank_count));
+    endpoints
+}
+
+#[test]
+fn idle_pairs_send_no_packets() {
+    const RANK_COUNT: u32 = 24;
+    let count_segments = || {
+        let start_count = read_tcp_counter("OutSegs");
+        thread::sleep(Duration::from_secs(2));
+        read_tcp_counter("OutSegs") - start_count
+    };
+    run_in_namespace(|| {
+        let endpoints = start_separate_hosts(RANK_COUNT, TEST_TIMEOUT);
+        let pairs = (0..RANK_COUNT).flat_map(|source| (0..source).map(move |destination| (source, destination)));
+        pairs.clone().for_each(|(source, destination)| assert_delivery(&endpoints, source, destination));
+        // Each rank sends eight probes of at most four segments in 2 s. Keepalives would add at least 1,104.
+        wait_until(|| count_segments() < u64::from(RANK_COUNT) * 8 * 4);
+        pairs.for_each(|(source, destination)| assert_delivery(&endpoints, destination, source));
+    });
+}
+
+/// The pair's silence before the cut must not count as part of it.
+#[test]
+fn cut_of_an_idle_pair_fails_a_later_operation_in_time() {
+    run_idle_and_busy(|message_count| {
+        let site = CuttableSite::start_ranks(FAILURE_TIMEOUT);
+        thread::sleep(2 * FAILURE_TIMEOUT);
+        let (start, [(endpoint, peer), _]) = (Instant::now(), site.get_pair());
+        site.cut_pair();
+        let request = match message_count {
+            0 => post_receive(endpoint, peer),
+            _ => post_send(endpoint, peer, Layout::BYTES, create_payload(0, 1 << 20)),
+        };
+        assert!(matches!(wait_result(endpoint, &request), Err(Error::Failed(_))));
+        let elapsed = start.elapsed();
+        assert!((FAILURE_TIMEOUT..FAILURE_TIMEOUT + Duration::from_secs(3)).contains(&elapsed), "{elapsed:?}");
+    });
+}
+
+#[test]
+fn isolated_ranks_dial_a_bounded_number_of_peers() {
+    const RANK_COUNT: u32 = 64;
+    run_in_namespace(|| {
+        let endpoints = start_separate_hosts(RANK_COUNT, Duration::from_secs(20));
+        set_input_rule("drop");
+        thread::sleep(Duration::from_secs(12));
+        let count_dials = |endpoint: &LocalEndpoint| {
+            let state = endpoint.core.lock_state();
+            (0..RANK_COUNT).filter(|rank| state.protocol.is_connecting(*rank)).count()
+        };
+        let dial_counts = Vec::from_iter(endpoints.iter().map(count_dials));
+        set_input_rule("");
+        // Besides the search, a rank dials eight observers, its predecessor and its parent.
+        assert!(dial_counts.iter().all(|count| (9..=search::MAX_PROBE_COUNT + 10).contains(count)), "{dial_counts:?}");
+        (0..RANK_COUNT).for_each(|rank| assert_delivery(&endpoints, rank, (rank + 1) % RANK_COUNT));
+    });
+}
+
+#[test]
+fn rank_without_a_free_descriptor_does_not_exclude_its_peer() {
+    run_in_namespace(|| {
+        let endpoints = start_separate_hosts(6, FAILURE_TIMEOUT);
+        // The dials of the tree have ended by then.
+        wait_until(|| {
+            (0..6).all(|rank| (0..6).all(|peer| !endpoints[rank].core.lock_state().protocol.is_connecting(peer)))
+        });
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        let result =
+            wait_result(&endpoints[1], &post_send(&endpoints[1], 3, Layout::BYTES, create_payload(0, 1 << 20)));
+        setrlimit(Resource::Nofile, limit).unwrap();
+        let error = result.unwrap_err();
+        let is_own_failure = |cause: &Cause| matches!(cause, Cause::Unreachable { source: 3, destination: 1, .. });
+        assert!(matches!(&error, Error::Failed(cause) if is_own_failure(cause)), "{error}");
+        assert_delivery(&endpoints, 2, 3);
+    });
+}
