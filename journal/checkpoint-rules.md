@@ -49,3 +49,15 @@ A site's only checkpoint that no listing has ever shown is still given up, since
 
 The two seeded tests with unequal intervals, several files, hidden statuses and wrong listings check each start and discard against the contents of the disks. In 1,500 seeds each, none mixed or lost a
 checkpoint, and one stopped needlessly: a late writer's checkpoint, which a late listing had hidden, followed that of a signal.
+
+## What listings of numbers cannot decide
+
+In each row, two executions give `launch` the same listings, locks and run logs. One needs the checkpoint kept, and the other needs it refused, so no rule serves both.
+
+| Harmless execution | Harmful execution | What the user can do |
+| --- | --- | --- |
+| Without a discard command, attempt 2 completes checkpoint 40 and then fails | Attempts 1 and 2 each write half of its files | Give `--discard-checkpoints` |
+| A paused rank returns, and ends | It returns, and overwrites two checkpoints first, or its lock was invisible | Write into a directory of each attempt, as the example does |
+| A new campaign starts from supplied checkpoints | Every record was lost beside a leftover | Keep the records with the checkpoints. A later checkpoint that some site lacks now stops the adoption |
+
+Each would be decided by a listing that names the writer of each checkpoint, or a digest of its files. That is a new interface, which restart files of real models do not support without a wrapper.

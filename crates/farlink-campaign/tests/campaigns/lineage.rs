@@ -162,3 +162,35 @@ fn record_of_release_be13269d_continues_and_protects_its_supplied_checkpoint() {
     world.expect_outcome(Finished, "attempt 3");
     assert_eq!(world.list_start_checkpoints(), [40]);
 }
+
+impl World {
+    /// Returns the checkpoint of the first site's attempt with `index`, and whether it has one writer at all sites.
+    fn inspect_start(&mut self, index: usize) -> (u64, bool) {
+        self.run_until(|world| world.processes.iter().any(|process| process.attempts.len() > index));
+        let (_, attempt) = self.processes.iter().find_map(|process| process.attempts.get(index)).unwrap();
+        let contents = Vec::from_iter(self.sites.iter().map(|site| site.disk[&attempt.checkpoint]));
+        (attempt.checkpoint, contents.iter().all(|content| *content == contents[0] && *content != Content::Mixed))
+    }
+}
+
+/// Attempt 3 should start from 5. The listings are the same as if attempt 2 had completed checkpoint 10.
+#[test]
+fn known_issue_partial_files_without_a_discard_command_are_combined() {
+    let mut world = World::start_campaign(10, |world| world.sites[0].partial_files = Some(BTreeMap::new()));
+    world.processes.iter_mut().for_each(|process| process.command.as_mut().unwrap().pending_checkpoint = None);
+    (0..SITE_COUNT).for_each(|process| world.kill_ranks(process));
+    world.kill_during_checkpoint(1, 0, 10);
+    assert_eq!(world.inspect_start(2), (10, false));
+}
+
+/// Attempt 3 should start from 5. The listings are the same as without the second write.
+#[test]
+fn known_issue_second_checkpoint_of_a_late_writer_is_read() {
+    let mut world = World::start_campaign(9, World::use_several_files);
+    world.pause_rank(0, Time(u64::MAX), true);
+    world.run_until(|world| world.runs.get(1).is_some_and(|run| run.step == 19));
+    let late_content = Content::WrittenBy(world.runs[0].attempt.id);
+    world.sites[0].disk.extend([(10, late_content), (15, late_content)]);
+    world.kill_ranks(1);
+    assert_eq!(world.inspect_start(2), (15, false));
+}
