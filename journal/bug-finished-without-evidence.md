@@ -7,7 +7,7 @@
 **Cause.** Status 0 was a success unless something contradicted it, and `launch` knew only the signals that the relays had sent.
 
 **Fix.** A success needs a relay's report that the attempt's ranks have finalized. `exec` adds a stop signal to the run log before it exits, whether it got the signal itself or
-the rank's handler did, and fails if no relay answers. That entry only turns a success into status 7: a launcher also sends SIGTERM after a death, which must lead to a restart.
+the rank's handler got it from another process, and fails if no relay answers. That entry only turns a success into status 7: a launcher also sends SIGTERM after a death, which must lead to a restart.
 
 **Cost.** A program that uses SIGUSR2 for diagnostics ends with 7, and needs another launch.
 

@@ -15,7 +15,8 @@ pub(crate) struct Peer {
     pub site: usize,
     pub status: Status,
     pub deadline: Option<Time>,
-    /// When the last notice reached the relays.
+    /// When the first known notice, and the last one, reached the relays.
+    pub first_heard_time: Time,
     pub heard_time: Time,
     sequence: u64,
 }
@@ -41,7 +42,8 @@ impl Peers {
             let estimates = [previous.and_then(|peer| peer.deadline), time_left.map(|time_left| time + time_left)];
             let (deadline, &Notice { author: id, site, sequence, .. }) =
                 (estimates.into_iter().flatten().min(), notice);
-            self.0.insert(id, Peer { id, site, status, deadline, heard_time: time, sequence });
+            let first_heard_time = previous.map_or(time, |peer| peer.first_heard_time);
+            self.0.insert(id, Peer { id, site, status, deadline, first_heard_time, heard_time: time, sequence });
         }
     }
 

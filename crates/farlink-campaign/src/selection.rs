@@ -208,7 +208,9 @@ impl<'a> Survey<'a> {
         if newest_checkpoint == 0 && self.lacks_signal_checkpoint(site) {
             return Some("has completed an attempt after the signal for a checkpoint".to_owned());
         }
-        let completed_origin = offer.last_attempt.map(Origin::from).filter(|_| offer.evidence.has_succeeded);
+        // A restart after another site's failure must not depend on a last checkpoint that no signal has requested.
+        let is_completed = offer.evidence.has_succeeded && offer.started_count == 0;
+        let completed_origin = offer.last_attempt.map(Origin::from).filter(|_| is_completed);
         (0..self.offers.len()).find_map(|other| {
             let later = Vec::from_iter(iter_later(&self.listed[other], newest_checkpoint.max(checkpoint)));
             // A listing that has never had a checkpoint may be unable to show one.

@@ -8,7 +8,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::{env, io};
 
 use farlink_config::preload::JOIN_MARKER_VARIABLE;
@@ -19,8 +19,6 @@ const RECORD_LENGTH: usize = 16;
 
 /// The last stop signal that a handler of this process has got, or 0.
 static HANDLED_SIGNAL: AtomicU8 = AtomicU8::new(0);
-/// Whether this process has raised a signal of the run log, which `farlink launch` reads itself.
-pub(crate) static HAS_REQUESTED_SIGNAL: AtomicBool = AtomicBool::new(false);
 
 /// How far a rank has come in its latest run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,14 +43,14 @@ pub struct RunRecord {
     pub run_id: Option<u64>,
     /// Whether an earlier run ended without `RunStage::Finalized`.
     pub has_earlier_failure: bool,
-    /// The number of a stop signal that a program has handled although no relay has requested one, or 0.
+    /// The number of a stop signal that a program has got from another process and handled, or 0.
     pub handled_signal: u8,
 }
 
 impl RunRecord {
-    /// Notes for this process's next record that a handler of the program gets `signal`. It is async-signal-safe.
+    /// Notes for this process's next record that a handler of the program gets `signal` from elsewhere. It is async-signal-safe.
     pub fn note_signal(signal: i32) {
-        if farlink_config::is_stop_signal(signal) && !HAS_REQUESTED_SIGNAL.load(Ordering::SeqCst) {
+        if farlink_config::is_stop_signal(signal) {
             HANDLED_SIGNAL.store(signal as u8, Ordering::SeqCst);
         }
     }

@@ -155,6 +155,13 @@ signal_by_any_route_is_no_finish() {
   expect_lineage '0 16 [0-9]+'
 }
 
+# Language runtimes send SIGUSR2 to their own threads.
+signal_of_a_program_to_itself_is_no_stop() {
+  echo 5 own-signal > fault-1-ocean-0
+  start_lineage_launches 10 10
+  expect_outcomes 0 '"attempts":\[\{"attempt":1,[^{]*$'
+}
+
 command_without_a_join_is_no_finish() {
   start_launch ocean --max-attempts 1 -- sh -c './missing_launcher | cat'
   start_launch atmosphere -- ./finalize_ranks

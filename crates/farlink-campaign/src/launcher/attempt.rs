@@ -19,8 +19,6 @@ const CAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTART_KILL_DELAY: Duration = Duration::from_millis(500);
 /// The same if no attempt follows. A site's launcher may need it to end its ranks on other nodes.
 pub const FINAL_KILL_DELAY: Duration = Duration::from_secs(10);
-/// The silence after which the launcher of a running site counts as replaced by a new one: two missed notices.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(25);
 /// The delay after an attempt whose ranks have not joined, as during an outage of the file system or the batch system.
 const FIRST_BACKOFF: Duration = Duration::from_secs(5);
 /// Each further failure from the same checkpoint multiplies that delay by this, up to the maximum.
@@ -314,11 +312,11 @@ impl Launcher {
             let stop = peer.status.stop.as_ref().filter(|(_, ids)| *ids == self.member_ids);
             Some(stop.map_or_else(|| blame_site("has not started the attempt"), |(outcome, _)| outcome.clone()))
         } else {
-            // Ranks that have joined notice by themselves when those of a killed launcher end, unless its nodes are lost too.
-            let is_awaited =
-                is_running && has_joined && now - peer.heard_time.max(self.wait_start_time) < REPLACEMENT_TIMEOUT;
-            let is_replaced = !peer.is_live(now) && self.peers.find_current(now, peer.site).is_some();
-            (is_replaced && !is_awaited).then(|| blame_site("has ended, and another has started"))
+            // A launcher that still runs answers the first notice of a duplicate at once. Joined ranks are worth that wait.
+            let successor = self.peers.find_current(now, peer.site).filter(|_| !peer.is_live(now))?;
+            let silence = now - successor.first_heard_time.max(self.wait_start_time);
+            (!(is_running && has_joined) || silence > SILENCE_THRESHOLD)
+                .then(|| blame_site("has ended, and another has started"))
         }
     }
 
@@ -377,6 +375,9 @@ impl Launcher {
             self.iter_members().flat_map(|peer| self.find_member_fault(now, peer, attempt, has_joined, false));
         let fault = own_fault.into_iter().chain(member_faults).min_by_key(Outcome::compute_precedence);
         let is_overdue = self.settings.deadline.is_some_and(|deadline| now >= deadline);
+        // The rest of the margin is for the submission of the successor.
+        let has_time_left =
+            self.settings.deadline.is_none_or(|deadline| now + self.settings.deadline_margin / 2 < deadline);
         let is_awaited = |peer: &Peer| {
             let silence = now - peer.heard_time.max(self.wait_start_time);
             peer.status.takes_part(attempt.id)
@@ -385,7 +386,9 @@ impl Launcher {
         };
         let outcome = match fault {
             // An abort or a cancellation at another site must keep every site from submitting a successor.
-            Some(Outcome { kind: OutcomeKind::Deadline, .. }) if !is_overdue && self.iter_members().any(is_awaited) => {
+            Some(Outcome { kind: OutcomeKind::Deadline, .. })
+                if has_time_left && self.iter_members().any(is_awaited) =>
+            {
                 None
             }
             Some(fault) if !fault.permits_restart() => Some(fault),

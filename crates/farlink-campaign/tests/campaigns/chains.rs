@@ -40,6 +40,15 @@ fn abort_or_cancellation_within_the_margin_asks_for_no_successor() {
 }
 
 #[test]
+fn site_leaves_half_the_margin_for_its_successor_although_another_command_hangs() {
+    let mut world = World::start_margin();
+    world.processes[1].command.as_mut().unwrap().exit = Some((Time(u64::MAX), CommandExit::Success));
+    world.run_until(|world| !world.processes[0].is_active());
+    assert_eq!(world.processes[0].outcome.as_ref().unwrap().kind, Deadline);
+    assert!(world.sites[0].settings.deadline.unwrap() - world.now > Duration::from_secs(10));
+}
+
+#[test]
 fn chain_without_a_newer_checkpoint_ends_at_every_site() {
     let mut world = World::new(1, SITE_COUNT);
     for kind in [Deadline, Deadline, Deadline, SiteFailed { site: 0 }, Deadline] {

@@ -63,6 +63,17 @@ fn partial_files_are_discarded_however_far_a_site_is_ahead() {
 }
 
 #[test]
+fn failure_after_the_success_of_a_site_without_a_last_checkpoint_restarts() {
+    let mut world = World::start_campaign(LAST_STEP, |world| {
+        world.use_several_files();
+        (world.failing_finalize, world.sites[0].checkpoint_interval) = (Some(1), 25);
+    });
+    world.processes[0].command.as_mut().unwrap().pending_checkpoint = None;
+    world.expect_outcome(Finished, "attempt 2");
+    assert_eq!(world.list_start_checkpoints(), [0, 50]);
+}
+
+#[test]
 fn rollback_needs_the_removal_at_every_site_and_discards_partial_files() {
     let mut world = World::start_campaign(1, |world| {
         world.use_several_files();

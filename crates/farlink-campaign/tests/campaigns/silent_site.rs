@@ -98,5 +98,5 @@ fn new_launch_replaces_one_that_was_lost_with_its_ranks() {
     world.processes[0].launcher = None;
     world.submit_site(0);
     world.run_until(|world| world.processes[1].attempts.len() == 2);
-    assert!(world.now - start_time < Duration::from_secs(45), "{:?}", world.now - start_time);
+    assert!(world.now - start_time < Duration::from_secs(15), "{:?}", world.now - start_time);
 }

@@ -59,7 +59,13 @@ fn update_action(signal: c_int, edit: impl FnOnce(&mut Action) -> bool) {
 }
 
 unsafe extern "C-unwind" fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
-    RunRecord::note_signal(signal);
+    // Language runtimes suspend their threads with SIGUSR2, and `farlink launch` knows the signals of the run log.
+    // SAFETY: the wrapper is installed with `SA_SIGINFO`, and a signal with such a code has its sender's id.
+    let is_own_signal =
+        unsafe { info.as_ref().is_some_and(|info| info.si_code <= 0 && info.si_pid() == libc::getpid()) };
+    if !is_own_signal {
+        RunRecord::note_signal(signal);
+    }
     // SAFETY: `wrap_handler` has stored a handler. One without `SA_SIGINFO` ignores the surplus arguments.
     let call_handler = || unsafe {
         mem::transmute::<usize, Handler>(HANDLERS[signal as usize].load(Acquire))(signal, info, context);
