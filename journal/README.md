@@ -210,6 +210,19 @@ Decisions:
 - [Restarting all sites together](campaigns.md)
 - [Several runs on one set of relays](named-runs.md)
 - [Ranks that write a checkpoint after their attempt](late-writers.md)
+- [Which checkpoints an attempt may give up](checkpoint-rules.md)
+- [`launch` reported `finished` without a join, or after a signal](bug-finished-without-evidence.md)
+- [A late writer was trusted if another site wrote checkpoints more often](bug-late-writer-beside-a-shorter-interval.md)
+- [A skipped discard mixed files, or prevented all progress](bug-skipped-discard.md)
+- [The sites of two campaigns were coupled](bug-crossed-campaigns.md)
+- [A short listing, or a supplied checkpoint, led to a discard](bug-short-listing-discards.md)
+- [The next launch deleted the final checkpoint after a silent rank](bug-discard-after-a-silent-rank.md)
+- [Chains of jobs ran without progress](bug-chain-without-progress.md)
+- [Allocations idled when an attempt failed before its join](bug-allocation-idles-before-the-join.md)
+- [Ranks behind `timeout` outlived their launch](bug-ranks-outlive-launch.md)
+- [The example's chain broke on ordinary events of Slurm](bug-campaign-example-under-slurm.md)
+- [A rank's death ended the campaign as an abort](bug-death-taken-for-abort.md)
+- [`launch` missed a failed run, a late leftover, and a lost site](bug-launch-misses-an-earlier-run.md)
 
 Bugs:
 
