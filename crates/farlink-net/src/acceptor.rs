@@ -15,7 +15,7 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use crate::connection::{Connection, Transport};
-use crate::operator::SECRET_NOTICE;
+use crate::operator::parse_secret_notice;
 use crate::probe::{ProbeTransport, is_probe_start};
 use crate::sealed::SectionSocket;
 use crate::shared::{Command, Shared, WAKER_TOKEN};
@@ -52,9 +52,10 @@ enum Stage {
     Started(Box<dyn Transport>),
 }
 
-fn has_secret_notice(stage: &Stage) -> bool {
-    let mut bytes = [0; SECRET_NOTICE.len()];
-    matches!(stage, Stage::Silent(socket) if socket.peek(&mut bytes).is_ok() && bytes == SECRET_NOTICE)
+fn peek_secret_notice(stage: &Stage) -> Option<Option<farlink_config::RunName>> {
+    let (Stage::Silent(socket), mut bytes) = (stage, [0; 128]) else { return None };
+    let length = socket.peek(&mut bytes).ok()?;
+    parse_secret_notice(&bytes[..length])
 }
 
 struct Handshake {
@@ -206,10 +207,12 @@ impl<E: Engine> Acceptor<E> {
     fn continue_handshake(&mut self, port_index: usize, event: &mio::event::Event) {
         let Some(handshake) = self.ports[port_index].handshakes.remove(&event.token()) else { return };
         let (Handshake { stage, peer, start_time }, network) = (handshake, self.ports[port_index].listener.network);
-        if network == Network::Lan && has_secret_notice(&stage) {
-            return self
-                .shared
-                .access_state(None, |state, now| state.engine.handle_secret_notice(now, peer.ip().to_canonical()));
+        if network == Network::Lan
+            && let Some(run_name) = peek_secret_notice(&stage)
+        {
+            return self.shared.access_state(None, |state, now| {
+                state.engine.handle_secret_notice(now, peer.ip().to_canonical(), run_name.as_ref())
+            });
         }
         let mut stage = match self.select_protocol(stage) {
             Ok(stage) => stage,

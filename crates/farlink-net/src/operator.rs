@@ -6,7 +6,7 @@ use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use farlink_config::{Address, Job, Secret};
+use farlink_config::{Address, Job, RunName, Secret};
 use farlink_proto::{CloseReason, ConnectError, Frame, Network, OperatorRequest, RelayStatus};
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
@@ -19,8 +19,8 @@ use crate::{ConnectionError, Credentials};
 /// A name whose addresses are known is given this long to resolve again.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// What `farlink exec` sends in place of a TLS handshake once the relay has shown another secret.
-pub(crate) const SECRET_NOTICE: &[u8] = b"farlink: another secret\n";
+/// What `farlink exec` sends in place of a TLS handshake once the relay has shown another secret. The run name follows.
+const SECRET_NOTICE: &[u8] = b"farlink: another secret\n";
 
 /// Sends requests to the relays of a job, each on a new connection.
 #[derive(Debug)]
@@ -158,11 +158,11 @@ impl<'a> OperatorClient<'a> {
         for &address in addresses {
             let (sender, request, credentials, timeout) =
                 (sender.clone(), request.clone(), self.credentials.clone(), self.timeout);
-            let has_small_segments = self.has_small_segments;
+            let (has_small_segments, run_name) = (self.has_small_segments, self.job.run_name.clone());
             let send_request = move || {
                 let result = exchange_frames(address, &request, &credentials, timeout, has_small_segments);
                 if matches!(result, Err(ConnectionError::Authentication)) {
-                    let _ = send_secret_notice(address, timeout);
+                    let _ = send_secret_notice(address, run_name.as_ref(), timeout);
                 }
                 let _ = sender.send(result.is_ok());
             };
@@ -175,11 +175,19 @@ impl<'a> OperatorClient<'a> {
 }
 
 /// Returns once the relay has handled the notice, which it shows by closing the connection.
-fn send_secret_notice(address: SocketAddr, timeout: Duration) -> io::Result<()> {
+fn send_secret_notice(address: SocketAddr, run_name: Option<&RunName>, timeout: Duration) -> io::Result<()> {
     let mut socket = TcpStream::connect_timeout(&address, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
-    socket.write_all(SECRET_NOTICE)?;
+    socket.write_all(&[SECRET_NOTICE, run_name.map_or("", RunName::as_str).as_bytes()].concat())?;
     socket.read(&mut [0]).map(drop)
+}
+
+/// Returns the run name, or its absence, if `bytes` are a notice of another secret. A notice fits one packet.
+pub(crate) fn parse_secret_notice(bytes: &[u8]) -> Option<Option<RunName>> {
+    match str::from_utf8(bytes.strip_prefix(SECRET_NOTICE)?).ok()? {
+        "" => Some(None),
+        name => name.parse().ok().map(Some),
+    }
 }
 
 fn exchange_frames(

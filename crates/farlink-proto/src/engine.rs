@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use farlink_config::RunName;
+
 use crate::{Frame, Task, Time, TransportSample};
 
 /// Identifies a connection of one engine. The engine assigns it and never reuses it.
@@ -140,7 +142,7 @@ pub trait Engine {
     }
 
     /// A client at `address` on the LAN claims to be a `farlink exec` with another secret. Nothing authenticates that claim.
-    fn handle_secret_notice(&mut self, _now: Time, _address: std::net::IpAddr) {}
+    fn handle_secret_notice(&mut self, _now: Time, _address: std::net::IpAddr, _run_name: Option<&RunName>) {}
 
     /// Answers [`Action::SampleTransport`].
     fn handle_transport_sample(&mut self, _now: Time, _connection: ConnectionId, _sample: TransportSample) {}
@@ -187,8 +189,13 @@ pub trait Engine {
 #[macro_export]
 macro_rules! forward_listener_events {
     ($field:ident) => {
-        fn handle_secret_notice(&mut self, now: $crate::Time, address: std::net::IpAddr) {
-            self.$field.handle_secret_notice(now, address);
+        fn handle_secret_notice(
+            &mut self,
+            now: $crate::Time,
+            address: std::net::IpAddr,
+            run_name: Option<&farlink_config::RunName>,
+        ) {
+            self.$field.handle_secret_notice(now, address, run_name);
         }
 
         fn handle_transport_sample(

@@ -3,9 +3,8 @@
 use farlink_proto::{DrainState, RelayStatistics};
 use serde::{Deserialize, Serialize};
 
-/// A relay's counters and measured memory at one time.
+/// A relay's counters and measured memory at one time. Only the fields that the first release lacked have defaults.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct Sample {
     /// The reading of `CLOCK_MONOTONIC`.
     pub monotonic_nanoseconds: u64,
@@ -20,6 +19,7 @@ pub struct Sample {
     /// The kernel memory in the queues of the relay's sockets.
     pub socket_bytes: u64,
     /// The total bytes of sealed payloads that the process has sent with `splice`.
+    #[serde(default)]
     pub spliced_bytes: u64,
     /// The progress of a drain.
     pub drain_state: DrainState,

@@ -110,9 +110,9 @@ fn list_statistics_names(directory: &Path) -> io::Result<BTreeSet<String>> {
 /// Returns whether any line of the file at `path` is a relay's sample. The file may be another tool's, in any encoding.
 fn has_relay_sample(path: &Path) -> anyhow::Result<bool> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut samples = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice::<Sample>(line).ok());
-    // Any JSON object parses as a sample.
-    Ok(samples.any(|sample| sample.monotonic_nanoseconds > 0))
+    // A damaged sample counts too, so that its file is refused.
+    let has_key = |key: &[u8]| bytes.windows(key.len()).any(|window| window == key);
+    Ok(has_key(b"\"monotonic_nanoseconds\":") || has_key(b"\"peak_held_bytes\":"))
 }
 
 /// Returns whether a rank called finalize, or failed to join.

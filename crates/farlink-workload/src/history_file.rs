@@ -97,7 +97,7 @@ pub fn merge_history_files(scenario: &Scenario, directory: &Path) -> Result<Merg
 
 #[cfg(test)]
 mod tests {
-    use farlink_scenario::{Event, EventKind, Operation};
+    use farlink_scenario::{Event, EventKind, Operation, Outcome};
 
     use super::*;
     use crate::protocol::Log;
@@ -109,11 +109,9 @@ mod tests {
             let path = get_history_path(directory.path(), rank);
             let file = create_history_file(&path, Duration::from_secs(launch_seconds)).unwrap();
             for seconds in [1, 2] {
-                let event = Event {
-                    time: Duration::from_secs(seconds),
-                    operation_id: 0,
-                    kind: EventKind::Post(Operation::Join),
-                };
+                let kind =
+                    if seconds == 1 { EventKind::Post(Operation::Join) } else { EventKind::Complete(Outcome::Done) };
+                let event = Event { time: Duration::from_secs(seconds), operation_id: 0, kind };
                 write_value(&file, &Update::Log(Log { events: vec![event], ..Log::default() })).unwrap();
             }
             file.set_len(file.metadata().unwrap().len() - u64::from(rank)).unwrap();

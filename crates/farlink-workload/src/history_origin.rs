@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use farlink_scenario::workload::Workload;
-use farlink_scenario::{Event, EventKind, Outcome, Scenario};
+use farlink_scenario::{Event, EventKind, Operation, Outcome, Scenario};
 
 use crate::protocol::Update;
 use crate::recorder::compute_reduction_id;
@@ -18,15 +18,18 @@ pub(crate) struct OriginChecker {
     workload: String,
     /// The first rank that has an agreed start, and that Unix time.
     first_start: Option<(u32, Duration)>,
+    /// The first rank that has a log, and whether its history has the records of the settings.
+    first_format: Option<(u32, bool)>,
 }
 
 impl OriginChecker {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { workload: encode_workload(scenario.seed, &scenario.workload), first_start: None }
+        Self { workload: encode_workload(scenario.seed, &scenario.workload), first_start: None, first_format: None }
     }
 
     /// Compares the history of `rank` with the scenario, and with the histories of earlier calls.
     pub fn check_history(&mut self, rank: u32, unix_launch: Duration, updates: &[Update]) -> io::Result<()> {
+        self.check_first_records(rank, updates)?;
         for update in updates {
             let Update::Workload(text) = update else { continue };
             // Decoding gives a key that the recording release lacked its default.
@@ -46,6 +49,30 @@ impl OriginChecker {
             )));
         }
         Ok(())
+    }
+
+    /// Refuses a history that lacks one of its first records. The first release recorded no settings, at any rank.
+    fn check_first_records(&mut self, rank: u32, updates: &[Update]) -> io::Result<()> {
+        let logs = updates.iter().filter_map(|update| if let Update::Log(log) = update { Some(log) } else { None });
+        let mut events = logs.flat_map(|log| &log.events);
+        let Some(first) = events.next() else { return Ok(()) };
+        let is_completion =
+            |event: &Event| event.operation_id == first.operation_id && matches!(event.kind, EventKind::Complete(_));
+        if first.kind != EventKind::Post(Operation::Join) || !events.next().is_none_or(is_completion) {
+            return Err(io::Error::other("it lacks the record of the rank's join"));
+        }
+        let has_settings = match updates {
+            [Update::JoinTimeout(_), Update::Workload(_), ..] => true,
+            [Update::JoinTimeout(_), ..] => return Err(io::Error::other("it lacks the record of the workload")),
+            [Update::Workload(_), ..] => return Err(io::Error::other("it lacks the record of join_timeout")),
+            _ => false,
+        };
+        let (first_rank, expected) = *self.first_format.get_or_insert((rank, has_settings));
+        (has_settings == expected).then_some(()).ok_or_else(|| {
+            io::Error::other(format!(
+                "only one of the histories of rank {first_rank} and rank {rank} has the records of join_timeout and the workload"
+            ))
+        })
     }
 }
 

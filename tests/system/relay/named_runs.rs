@@ -1,14 +1,18 @@
 //! Several runs on one set of relays.
 
-use farlink_config::Job;
+use std::os::unix::process::CommandExt;
+use std::time::Duration;
+
+use farlink_config::{Job, Secret};
 use farlink_net::OperatorClient;
 use farlink_proto::{MAX_NAMED_RUN_COUNT, Network, OperatorRequest};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::json;
 
 use crate::alerts::assert_alerts;
-use crate::fixture::{Deployment, TEST_TIMEOUT, assert_contains, wait_until};
+use crate::fixture::{Deployment, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
+use crate::site_process::{RANK_COMMAND, SiteProcess, create_exec_command};
 
 fn derive_job(deployment: &Deployment, name: &str, rank_counts: [u32; 2]) -> Job {
     deployment.job.derive_run_job(Some(&name.parse().unwrap()), &rank_counts).unwrap()
@@ -108,4 +112,113 @@ fn run_beyond_a_limit_is_refused() {
     let excess = with_run(&mut deployment, "excess", [1, 1], |deployment| Rank::start(deployment, 0));
     assert_contains(&excess.wait_for_join_error(), "the relays serve 32 named runs, which is their limit");
     assert_contains(&deployment.run_command(&["status", "--run", "a/b"], 2), "invalid name");
+}
+
+/// Completes a run with the name `member` and 1 + 1 ranks.
+fn finish_member(deployment: &mut Deployment) {
+    finalize_ranks(with_run(deployment, "member", [1, 1], join_ranks));
+    let report = deployment.wait_for_command_output(&["status", "--run", "member"], "HEALTHY: finished");
+    assert_contains(report.lines().next().unwrap(), "not any later submission that reached no relay");
+}
+
+#[test]
+fn submission_beyond_a_limit_replaces_the_previous_success() {
+    for rank_counts in [[1, 1], [2, 1]] {
+        let mut deployment = Deployment::new([1, 1], [1, 1]);
+        let descriptor_limit = farlink_relay::count_required_descriptors(&deployment.job, 0);
+        let wrapper = ["prlimit", &format!("--nofile={descriptor_limit}")];
+        let _relays = [deployment.start_wrapped_relay(&wrapper, &deployment.job, 0, &[]), deployment.start_relay(1)];
+        finish_member(&mut deployment);
+        wait_until(|| deployment.get_status(0).run_names.iter().all(|run| run.idle_time > Duration::from_secs(3)));
+        let other = with_run(&mut deployment, "other", [1, 1], join_ranks);
+        let refused = with_run(&mut deployment, "member", rank_counts, |deployment| Rank::start(deployment, 0));
+        assert_contains(&refused.wait_for_join_error(), "limit on open files");
+        assert_contains(&deployment.run_command(&["status", "--run", "member"], 1), "limit on open files");
+        finalize_ranks(other);
+    }
+}
+
+#[test]
+fn launch_with_another_secret_or_job_file_replaces_the_previous_success_of_its_name() {
+    for (has_other_secret, expected) in [(true, "which has another secret"), (false, "FAILED: rank 0")] {
+        let mut deployment = Deployment::new([1, 1], [1, 1]);
+        let _relays = deployment.start_relays();
+        finish_member(&mut deployment);
+        let mut job = deployment.job.clone();
+        if has_other_secret {
+            job.secret_file = deployment.directory.path().join("other.secret");
+            Secret::generate().save(&job.secret_file).unwrap();
+        } else {
+            job.failure_timeout *= 2;
+        }
+        let mut command = deployment.create_command(&[], &job, &["exec", "--site", "ocean", "--run", "member"]);
+        command.args(["-n", "1", "--", "false"]).env("TMPDIR", deployment.directory.path());
+        expect_output(command, 1);
+        assert_contains(&deployment.run_command(&["status", "--run", "member"], 1), expected);
+        deployment.wait_for_report("HEALTHY: idle");
+    }
+}
+
+/// Starts both sites of the run `member`, whose processes can be paused.
+fn start_member_processes(deployment: &mut Deployment) -> [SiteProcess; 2] {
+    let start_site = |site| {
+        let arguments = ["--run", "member", "--", "sh", "-c", RANK_COMMAND];
+        SiteProcess(
+            create_exec_command(deployment, &deployment.job, site, &arguments).process_group(0).spawn().unwrap(),
+        )
+    };
+    let sites = [0, 1].map(start_site);
+    deployment.wait_for_command_output(&["status", "--run", "member"], "HEALTHY: running, 2 of 2 ranks");
+    sites
+}
+
+fn signal_sites(sites: &[SiteProcess], signal: Signal) {
+    sites.iter().for_each(|site| kill_process_group(Pid::from_child(&site.0), signal).unwrap());
+}
+
+#[test]
+fn submission_with_other_rank_counts_waits_beside_a_paused_run_and_is_refused_when_that_resumes() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let sites = start_member_processes(&mut deployment);
+    signal_sites(&sites, Signal::STOP);
+    let list_names = |deployment: &Deployment| [0, 1].map(|relay| deployment.get_status(relay).run_names).concat();
+    wait_until(|| list_names(&deployment).iter().all(|run| run.idle_time > Duration::from_secs(4)));
+
+    let start_ranks = |deployment: &Deployment| Vec::from_iter((0..3).map(|rank| Rank::start(deployment, rank)));
+    let duplicates = with_run(&mut deployment, "member", [2, 1], start_ranks);
+    wait_until(|| list_names(&deployment).iter().filter(|run| run.rank_counts == [2, 1]).count() == 2);
+    std::thread::sleep(Duration::from_secs(2));
+    signal_sites(&sites, Signal::CONT);
+    for rank in &duplicates {
+        assert_contains(&rank.wait_for_join_error(), "ranks of site ocean (1 at that relay, 2 here)");
+    }
+    deployment.wait_for_command_output(&["status", "--run", "member"], "HEALTHY: running, 2 of 2 ranks");
+}
+
+#[test]
+fn status_without_a_name_is_not_healthy_while_a_named_run_is_stalled() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let _relays = deployment.start_relays();
+    let sites = start_member_processes(&mut deployment);
+    deployment.wait_for_report("HEALTHY: idle");
+    signal_sites(&sites[..1], Signal::STOP);
+    deployment.wait_for_command_output(&["status", "--run", "member"], "STALLED");
+    let report = deployment.run_command(&["status"], 0);
+    assert!(report.starts_with("DEGRADED: ") && report.lines().next().unwrap().contains("run member"), "{report}");
+    signal_sites(&sites[..1], Signal::CONT);
+    deployment.wait_for_report("HEALTHY: idle");
+}
+
+#[test]
+fn check_fails_for_a_relay_that_the_ranks_of_a_named_run_do_not_reach() {
+    let mut deployment = Deployment::new([1, 1], [2, 1]);
+    let _relays = deployment.start_relays();
+    let closed_address = deployment.reserve_port().into();
+    let address = std::mem::replace(&mut deployment.job.relays[1].lan_address, closed_address);
+    let _ranks = with_run(&mut deployment, "member", [1, 1], join_ranks);
+    deployment.job.relays[1].lan_address = address;
+    let expected = "in run member, no rank reaches relay ocean-2";
+    deployment.wait_for_report(&format!("DEGRADED: {expected}"));
+    assert_contains(&deployment.run_command(&["check"], 1), expected);
 }

@@ -183,7 +183,7 @@ fn verify_skips_a_truncated_sample_only_in_the_last_line() {
     let deployment = create_deployment("survives", 1);
     let _relays = deployment.start_relays();
     assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
-    let sample = r#"{"monotonic_nanoseconds":1,"resident_bytes":1000}"#;
+    let sample = create_sample().to_string();
     let truncated_sample = r#"{"monotonic_nanoseconds":2,"resident_bytes":900000000,"sock"#;
     for name in ["ocean-1", "gateway"] {
         let path = deployment.directory.path().join(format!("run/{name}.jsonl"));
@@ -194,5 +194,42 @@ fn verify_skips_a_truncated_sample_only_in_the_last_line() {
         }
         fs::write(&path, format!("{sample}\n{truncated_sample}")).unwrap();
         verify_run(&deployment, "", 0);
+    }
+}
+
+fn create_sample() -> serde_json::Value {
+    serde_json::json!(farlink_relay::Sample { monotonic_nanoseconds: 1, resident_bytes: 1000, ..Default::default() })
+}
+
+#[test]
+fn verify_refuses_a_sample_or_a_history_that_lacks_a_part() {
+    let deployment = create_deployment("survives", 1);
+    let get_path = |name: &str| deployment.directory.path().join("run").join(name);
+    let _relays = deployment.start_relays();
+    assert_eq!(list_exit_codes(start_ranks(&deployment)), [Some(0); 4]);
+    let sample = create_sample().to_string();
+    let keys = ["monotonic_nanoseconds", "resident_bytes", "socket_bytes", "peak_held_bytes"];
+    let damaged_samples = keys.map(|key| sample.replace(key, "other"));
+    for line in damaged_samples.iter().map(String::as_str).chain(["{}", "[]"]) {
+        fs::write(get_path("ocean-1.jsonl"), format!("{sample}\n{line}\n")).unwrap();
+        assert_contains(&verify_run(&deployment, "", 1), "ocean-1.jsonl: line 2 is no complete sample");
+    }
+    fs::write(get_path("ocean-1.jsonl"), format!("{sample}\n")).unwrap();
+    verify_run(&deployment, "", 0);
+
+    let history = fs::read(get_path("rank-1.history")).unwrap();
+    let (mut records, mut remainder) = (Vec::new(), &history[..]);
+    while let Some(length) = remainder.first_chunk().map(|bytes| u32::from_le_bytes(*bytes) as usize) {
+        records.push(remainder.split_off(..4 + length).unwrap());
+    }
+    for (indexes, expected) in [
+        (1..2, "lacks the record of join_timeout"),
+        (2..3, "lacks the record of the workload"),
+        (1..3, "only one of the histories of rank 0 and rank 1"),
+        (3..4, "lacks the record of the rank's join"),
+    ] {
+        fs::write(get_path("rank-1.history"), [&records[..indexes.start], &records[indexes.end..]].concat().concat())
+            .unwrap();
+        assert_contains(&verify_run(&deployment, "", 2), expected);
     }
 }

@@ -251,7 +251,6 @@ pub enum RelayEvent {
 
 /// Counters and gauges of a relay engine. Byte counts are frame bytes, without TLS or packet headers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct RelayStatistics {
     /// Bulk bytes forwarded to other sites.
     pub outbound_bytes: u64,
@@ -278,6 +277,7 @@ pub struct RelayStatistics {
     /// The maximum of `held_bytes`.
     pub peak_held_bytes: u64,
     /// Gauge: the memory that the relay divides among its queues and windows at present.
+    #[serde(default)]
     pub memory_budget_bytes: u64,
 }
 
@@ -420,8 +420,8 @@ pub struct RelayStatus {
     pub join_wait_time: Option<Duration>,
     /// The ranks that last waited to join, and the time since, unless a run has followed.
     pub last_wait: Option<(RankSet, Duration)>,
-    /// The last refusal of a process of this site that has another job file or release, and the time since, unless a
-    /// rank has been admitted after it.
+    /// The last refusal of a process of this site for its job file, release or secret, or for a limit, and the time
+    /// since, unless a rank has been admitted after it.
     pub last_mismatch: Option<(String, Duration)>,
     /// Recent runs, the most recently active first.
     pub runs: Vec<RunStatus>,

@@ -38,7 +38,7 @@ mod waits;
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::{Address, Job};
+use farlink_config::{Address, Job, RunName};
 
 use self::clock::Clock;
 use self::context::{Context, PeerRole, Role};
@@ -50,6 +50,7 @@ use self::prober::{Answer, Prober};
 use self::routes::RouteTable;
 use self::run::membership::{REPORT_INTERVAL, Refresh};
 use self::run::ranks::RankInput;
+use self::run::refusals::SubmissionReport;
 use self::run::sharing::share_grants;
 use self::run::slot::{RunSlot, SlotList};
 use self::run::slot_table::SlotAccess;
@@ -198,18 +199,25 @@ impl RelayEngine {
         mut hello: Hello,
     ) -> Result<(Role, Frame), Refusal> {
         let (run, access) = (hello.run.take(), SlotAccess::classify_client(&hello.client));
-        self.enter_slot(now, (run.as_ref(), access), |engine| {
+        let submission = SubmissionReport::describe_client(&hello.client).filter(|_| network == Network::Lan);
+        let result = self.enter_slot(now, (run.as_ref(), access), |engine| {
             if access != SlotAccess::Query {
                 engine.slot.record_own_use(now);
             }
-            let conflict = engine.find_name_conflict(now).filter(|_| access == SlotAccess::Submission);
-            let refusal =
-                check_hello((&engine.context, engine.slot.job_digest), &engine.siblings, network, &hello).err();
-            let Some(refusal) = refusal.or(conflict) else { return engine.admit_client(now, id, hello.client) };
-            if network == Network::Lan {
-                engine.record_lan_refusal(now, Some(&hello.client), &refusal);
-            }
-            Err(refusal)
+            check_hello((&engine.context, engine.slot.job_digest), &engine.siblings, network, &hello)
+                .and_then(|()| engine.check_run_name(now, &hello.client))
+                .inspect_err(|refusal| {
+                    submission.iter().for_each(|submission| engine.record_refused_submission(now, submission, refusal))
+                })?;
+            engine.admit_client(now, id, hello.client)
+        });
+        result.inspect_err(|refusal| {
+            // The submission has no slot in use, so a query of its name gets the outcome of an earlier run.
+            self.for_each_slot_with_name(run.as_ref().map(|run| &run.name), |engine| {
+                if let Some(submission) = submission.as_ref().filter(|_| !engine.slot.is_active(now)) {
+                    engine.record_refused_submission(now, submission, refusal);
+                }
+            });
         })?
     }
 
@@ -248,7 +256,7 @@ impl RelayEngine {
             Role::Accepted(network) => {
                 let hello = decode_hello(&frame)?;
                 if let (Err(refusal), Network::Lan) = (&hello, network) {
-                    self.record_lan_refusal(now, None, refusal);
+                    self.record_other_release(now, refusal);
                 }
                 let result = hello.and_then(|hello| self.handle_hello(now, id, network, hello));
                 self.listener.answer_client(now, &mut self.context, id, network, result);
@@ -620,9 +628,9 @@ impl Engine for RelayEngine {
         connection
     }
 
-    fn handle_secret_notice(&mut self, reading: Time, address: std::net::IpAddr) {
+    fn handle_secret_notice(&mut self, reading: Time, address: std::net::IpAddr, run_name: Option<&RunName>) {
         let now = self.context.clock.set_reading(reading);
-        self.report_other_secret(now, address);
+        self.report_other_secret(now, address, run_name);
         self.apply_effects(now);
     }
 

@@ -11,9 +11,9 @@ use super::link::SiteLink;
 use super::run::launches::LaunchRecord;
 use super::run::runs::RunState;
 use super::timers::Timer;
-use crate::wire::handshake::{Client, RankIdentity};
+use crate::wire::handshake::RankIdentity;
 use crate::wire::routed::{Body, JoinMessage, Route, encode_routed_frame, list_join_recipients};
-use crate::{Cause, Lane, RankSet, Refusal, RunLog, RunTotals, Startup, Time};
+use crate::{Cause, Lane, RankSet, RunLog, RunTotals, Startup, Time};
 
 impl RelayEngine {
     /// Sets the lines, such as sensor readings, that [`get_status`](Self::get_status) passes on.
@@ -24,23 +24,6 @@ impl RelayEngine {
     /// Records the cause for which a client was refused, for [`get_status`](Self::get_status).
     pub fn record_refusal(&mut self, now: Time, description: String) {
         self.listener.record_refusal(self.context.clock.convert_reading(now), description);
-    }
-
-    /// Records the `refusal` of a LAN `client`, if that may be a rank with another release or job file. The latter ends,
-    /// and the report of its supervisor is refused too, so this counts as its exit.
-    pub(crate) fn record_lan_refusal(&mut self, now: Time, client: Option<&Client>, refusal: &Refusal) {
-        let subject = match (refusal, client) {
-            (Refusal::VersionMismatch { .. }, _) => "a rank or a command",
-            (Refusal::JobMismatch { .. }, Some(Client::Rank { identity, launch, .. })) => {
-                let (job, ranks) = (&self.context.job, &self.context.job.sites[self.context.site].ranks);
-                let status = format!("relay {} refused it, because {refusal}", job.relays[self.context.relay].name);
-                let rank = if ranks.contains(&identity.rank) { identity.rank } else { ranks.start };
-                self.report_early_exit(now, rank, status, &LaunchRecord::new(now, launch.clone()));
-                "a rank"
-            }
-            _ => return,
-        };
-        self.slot.last_mismatch = Some((now, format!("{subject} of its site, because {refusal}")));
     }
 
     /// Returns the counters and gauges.

@@ -7,7 +7,8 @@ use farlink_proto::{LAUNCH_LIFETIME, LaunchStatus, RelayStatus, RunStatus, Start
 use serde::Serialize;
 
 use super::{
-    Answer, Condition, Evaluator, Finding, JobHealth, STALL_THRESHOLD, Subject, find_latest_run, format_seconds,
+    Answer, Condition, Evaluator, Finding, JobHealth, RankHealth, STALL_THRESHOLD, Subject, find_latest_run,
+    format_seconds,
 };
 
 /// A run, or the submission of one site that has not joined.
@@ -90,6 +91,16 @@ fn list_pending_launches<'a>(statuses: impl Iterator<Item = &'a RelayStatus> + C
 
 fn find_run_age<'a>(views: impl Iterator<Item = &'a RunStatus>, run_id: u64) -> Duration {
     views.filter(|view| view.run_id == run_id).map(|view| view.age).max().unwrap_or_default()
+}
+
+/// Names the run that has ended, whose outcome must not pass for that of a submission that has reached no relay.
+pub(super) fn describe_ended_run(runs: &[RunIdentity], ranks: &RankHealth) -> Option<String> {
+    let (run, age) = (runs.iter().find(|run| run.site.is_none())?, format_seconds(ranks.idle_seconds?));
+    Some(format!(
+        "; this is the run with {} that began at {} and ended {age} ago, not any later submission that reached no relay",
+        describe_label(run.label.as_ref()),
+        run.start_time
+    ))
 }
 
 fn get_launch_state(launch: &LaunchStatus) -> &'static str {

@@ -27,6 +27,7 @@ use farlink_proto::{
 pub use delays::{Delay, DelayCause};
 pub use drain::find_dependent_ranks;
 pub use launches::RunIdentity;
+use launches::describe_ended_run;
 pub use limit::LinkLimit;
 pub use report::{Condition, Finding, JobHealth, LinkHealth, RankHealth, RelayHealth, SiteTotals, Subject};
 use route_findings::{PAYLOAD_LOSS, WAN_ADVICE};
@@ -85,7 +86,8 @@ impl JobHealth {
             Some(finding) => (finding.condition, finding.message.clone()),
             None if ranks.missing.is_empty() => {
                 let counts = format!("{} of {} ranks connected", ranks.connected.count_ranks(), job.get_world_size());
-                (Condition::Healthy, format!("{}, {counts}, all {} relays up", ranks.phase, job.relays.len()))
+                let subject = describe_ended_run(&runs, &ranks).unwrap_or_default();
+                (Condition::Healthy, format!("{}, {counts}, all {} relays up{subject}", ranks.phase, job.relays.len()))
             }
             None => {
                 let wait_time = format_seconds(ranks.join_wait_seconds.unwrap_or(0));

@@ -6,7 +6,7 @@ use farlink_config::{Job, RunName};
 use farlink_proto::{OperatorRequest, RunNameStatus};
 use serde::Serialize;
 
-use super::{Answer, Condition, JobHealth, Surveyor};
+use super::{Answer, Condition, Finding, JobHealth, Subject, Surveyor};
 
 /// The latest run or submission with one name.
 #[derive(Clone, Debug, Serialize)]
@@ -19,6 +19,9 @@ pub struct NamedRunHealth {
     pub condition: Condition,
     /// The summary of that report.
     pub summary: String,
+    /// The findings of that report, if the run is in progress or waits to join.
+    #[serde(skip)]
+    current_findings: Vec<Finding>,
 }
 
 /// Returns the run names in `answers`, sorted by name. Of the rank counts of one name, those in use come first.
@@ -65,17 +68,45 @@ impl Surveyor {
         new_answers
     }
 
-    /// Evaluates each named run in `answers`, which are the result of [`test_routes`](Self::test_routes).
+    /// Evaluates each named run in `answers`, which are the result of [`test_routes`](Self::test_routes), unless this
+    /// surveyor selects one of them.
     pub fn evaluate_named_runs(&self, answers: &[Option<Answer>]) -> Vec<NamedRunHealth> {
-        let mut names = list_run_names(answers);
+        let mut names = if self.job.run_name.is_none() { list_run_names(answers) } else { Vec::new() };
         names.dedup_by(|later, earlier| later.name == earlier.name);
         let evaluate_run = |run: RunNameStatus| {
             let (surveyor, name) = (self.select_run(&run)?, run.name?);
-            let JobHealth { condition, summary, .. } =
+            let JobHealth { condition, summary, findings, ranks, .. } =
                 JobHealth::evaluate_answers(&surveyor.job, &surveyor.repeat_survey(answers));
-            Some(NamedRunHealth { name, rank_counts: run.rank_counts, condition, summary })
+            let is_current = (run.is_running || ranks.phase == "joining") && condition != Condition::Failed;
+            let current_findings = if is_current { findings } else { Vec::new() };
+            Some(NamedRunHealth { name, rank_counts: run.rank_counts, condition, summary, current_findings })
         };
         names.into_iter().filter_map(evaluate_run).collect()
+    }
+}
+
+impl JobHealth {
+    /// Lists `named_runs`, and adds the problems of those in progress, so that `Healthy` holds for all runs. They count as
+    /// `Degraded`, because a job script takes a worse condition for that of its own run.
+    pub fn add_named_runs(&mut self, named_runs: Vec<NamedRunHealth>) {
+        let common_findings = self.findings.clone();
+        for NamedRunHealth { name, current_findings, .. } in &named_runs {
+            let is_common = |finding: &Finding| {
+                matches!(finding.subject, Subject::Relay | Subject::Drain)
+                    || (finding.subject == Subject::Link && self.links.iter().any(|link| link.is_stalled))
+                    || (finding.subject != Subject::Run && common_findings.contains(finding))
+            };
+            for Finding { condition, subject, message } in
+                Vec::from_iter(current_findings.iter().filter(|finding| !is_common(finding)))
+            {
+                let message = match condition {
+                    Condition::Stalled => format!("run {name} is stalled: {message}"),
+                    _ => format!("in run {name}, {message}"),
+                };
+                self.add_finding(Finding { condition: Condition::Degraded, subject: *subject, message });
+            }
+        }
+        self.named_runs = named_runs;
     }
 }
 

@@ -220,7 +220,9 @@ fn finished_run_is_healthy() {
         (run_log.closed, run_log.settled) = ((0..8).into(), (0..8).into());
         (status.runs[0].heard, status.reachable) = Default::default();
     });
-    assert_condition(&health, Condition::Healthy, "finished, 0 of 8 ranks connected, all 4 relays up");
+    assert_eq!(health.condition, Condition::Healthy);
+    let expected = "finished, 0 of 8 ranks connected, all 4 relays up; this is the run with no label that began at ";
+    assert!(health.summary.starts_with(expected), "{}", health.summary);
 }
 
 #[test]

@@ -162,7 +162,12 @@ fn find_started_ranks(status: &RelayStatus) -> RankSet {
 
 /// Asks again after `SETTLING_TIME` if a relay may have just started.
 fn survey_settled_relays(surveyor: &Surveyor) -> JobHealth {
-    let survey_health = || JobHealth::evaluate_answers(&surveyor.job, &surveyor.test_routes());
+    let survey_health = || {
+        let answers = surveyor.test_routes();
+        let mut health = JobHealth::evaluate_answers(&surveyor.job, &answers);
+        health.add_named_runs(surveyor.evaluate_named_runs(&answers));
+        health
+    };
     let health = survey_health();
     let has_just_started =
         health.relays.iter().flat_map(|relay| &relay.status).any(|status| status.uptime < SETTLING_TIME);

@@ -25,8 +25,8 @@ Examples:
   farlink status --config job.toml --site ocean --ranks
 
 Exit status: 0 if the job is healthy or degraded; 1 if it is stalled, is deadlocked or has failed, if no relay
-answers, or if the relays know nothing with the given label or run name. Without --run, the named runs are listed,
-and do not affect the exit status.";
+answers, or if the relays know nothing with the given label or run name. Without --run, the named runs are listed;
+a problem of one that is in progress makes the job degraded, and so does not affect the exit status.";
 
 /// Show the health of a job's relays, links and ranks
 #[derive(clap::Args)]
@@ -53,12 +53,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     loop {
         let surveyor = file_surveyor.adopt_rank_counts();
         let answers = if arguments.watch { surveyor.monitor_routes() } else { surveyor.test_routes() };
-        let named_runs =
-            if surveyor.job.run_name.is_none() { surveyor.evaluate_named_runs(&answers) } else { Vec::new() };
+        let named_runs = surveyor.evaluate_named_runs(&answers);
         let unknown_run = find_unknown_run(&surveyor.job, &answers);
         let mut health = JobHealth::evaluate_label(&surveyor.job, answers, arguments.label.as_ref());
         unknown_run.into_iter().for_each(|finding| health.add_finding(finding));
-        health.named_runs = named_runs;
+        health.add_named_runs(named_runs);
         super::totals::complete_totals(&surveyor, &mut health);
         let report = if arguments.json {
             serde_json::to_string(&health)?
@@ -155,7 +154,7 @@ fn format_run(RunIdentity { site, label, start_time, state }: &RunIdentity) -> [
     [sites, label.as_ref().map_or("none".to_owned(), RunLabel::to_string), start_time.clone(), (*state).to_owned()]
 }
 
-fn format_named_run(NamedRunHealth { name, rank_counts, condition, summary }: &NamedRunHealth) -> [String; 3] {
+fn format_named_run(NamedRunHealth { name, rank_counts, condition, summary, .. }: &NamedRunHealth) -> [String; 3] {
     let rank_counts = Vec::from_iter(rank_counts.iter().map(u32::to_string)).join(" + ");
     [name.to_string(), rank_counts, format_condition(*condition, summary)]
 }

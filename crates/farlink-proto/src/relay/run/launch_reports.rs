@@ -14,7 +14,7 @@ impl RelayEngine {
 
     /// Marks the ended runs that have the label of `launch`, and began before it. Without a `launch`, whose label is
     /// then unknown, it marks every ended run that has a label.
-    fn supersede_runs(&mut self, now: Time, launch: Option<&LaunchRecord>) {
+    pub(super) fn supersede_runs(&mut self, now: Time, launch: Option<&LaunchRecord>) {
         let (context, runs) = (&self.context, &self.slot.membership.runs);
         let is_superseded = |(run_id, run): &(u64, &RunState)| {
             let is_later_launch = |launch: &LaunchRecord| {
@@ -77,16 +77,6 @@ impl RelayEngine {
             self.slot.membership.startup.report_early_exit(now, rank, status);
             self.context.invalidate_routes();
         }
-    }
-
-    /// Records a launch at `address` that could not authenticate. Anyone can claim that, so it fails no submission.
-    pub(crate) fn report_other_secret(&mut self, now: Time, address: std::net::IpAddr) {
-        let name = &self.context.job.relays[self.context.relay].name;
-        let status = format!("relay {name} refused a launch from {address}, which has another secret");
-        self.slot.membership.startup.report_early_exit(now, self.get_first_rank(), status);
-        self.supersede_runs(now, None);
-        self.slot.membership.launches.mark_change();
-        self.context.invalidate_routes();
     }
 
     pub(crate) fn report_script_failure(&mut self, now: Time, rank: u32, status: String, launch: Launch) {

@@ -4,6 +4,7 @@ pub(crate) mod launch_reports;
 pub(crate) mod launches;
 pub(crate) mod membership;
 pub(crate) mod ranks;
+pub(crate) mod refusals;
 pub(crate) mod runs;
 pub(crate) mod sharing;
 pub(crate) mod site_end;

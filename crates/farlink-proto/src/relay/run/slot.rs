@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use farlink_config::Job;
 
-use crate::Time;
 use crate::relay::campaigns::NoticeTable;
 use crate::relay::context::Context;
 use crate::relay::routes::RankReports;
-use crate::relay::run::membership::Membership;
+use crate::relay::run::membership::{MAX_REPORT_AGE, Membership};
 use crate::relay::run::ranks::Attachments;
+use crate::relay::run::runs::RunState;
 use crate::relay::run::views::Views;
 use crate::wire::hop::NamedRunUse;
 use crate::wire::routed::RunKey;
+use crate::{Refusal, Time};
 
 /// A slot is in use for this long after a rank's connection, or a request of `farlink exec` or `launch`, at any relay.
 const USE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -114,15 +115,33 @@ impl RunSlot {
         self.has_open_run(now) || (self.is_in_use(now) && !has_just_ended)
     }
 
-    /// Returns whether the processes that wait in this slot must fail, because `other` is in use under the same name.
-    /// The two then have different rank counts. A use that only outlasts its run is no conflict.
-    pub fn conflicts_with(&self, now: Time, other: &Self) -> bool {
-        let start_time = self.use_start_time.max(other.use_start_time);
+    /// Returns whether the latest run has ended only by its silence, so that its ranks may still return.
+    pub fn has_expired_run(&self, now: Time) -> bool {
+        let latest = self.membership.runs.iter_runs().map(|(_, run)| run).max_by_key(|run| run.active_time);
+        latest.is_some_and(|run| run.has_ended(now, &self.job) && !run.has_ended(run.active_time, &self.job))
+    }
+
+    /// Returns why the processes that wait in this slot, from `first_rank` on, must fail or keep waiting. `other` has the same
+    /// name and other rank counts. A use that only outlasts its run is no conflict.
+    pub fn find_conflict(&self, now: Time, other: &Self, first_rank: u32) -> Option<Refusal> {
+        if self.membership.runs.find_active_time() >= Some(self.use_start_time) {
+            return None;
+        }
+        let mismatch = || Refusal::JobMismatch { settings: other.job.list_shared_settings() };
+        let other_run_time = other.membership.runs.find_active_time().unwrap_or_default();
+        if other.has_open_run(now) {
+            let is_heard = now - other_run_time < MAX_REPORT_AGE && other.is_in_use(now);
+            return Some(if is_heard { mismatch() } else { Refusal::RunPaused { rank: first_rank } });
+        }
+        // The ranks of a failed run may be writing checkpoints.
+        let is_ending = |run: &RunState| !run.run_log.failures.is_empty() && now - run.active_time < EXIT_DURATION;
+        if other.membership.runs.iter_runs().any(|(_, run)| is_ending(run)) {
+            return Some(Refusal::RunEnding { rank: first_rank });
+        }
+        let start_time = self.use_start_time.max(other.use_start_time).max(other_run_time);
         let overlap = self.use_time.min(other.use_time).unwrap_or_default() - start_time;
-        self.job.run_name == other.job.run_name
-            && self.membership.runs.find_active_time() < Some(self.use_start_time)
-            && other.is_in_use(now)
-            && ((overlap > USE_TIMEOUT && now - start_time > USE_TIMEOUT + CONFLICT_MARGIN) || other.has_open_run(now))
+        (other.is_in_use(now) && overlap > USE_TIMEOUT && now - start_time > USE_TIMEOUT + CONFLICT_MARGIN)
+            .then(mismatch)
     }
 }
 

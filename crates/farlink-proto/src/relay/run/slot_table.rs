@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use farlink_config::{Job, NamedRun};
+use farlink_config::{Job, NamedRun, RunName};
 
 use crate::relay::RelayEngine;
 use crate::relay::api::{MAX_NAMED_RUN_COUNT, OperatorRequest, RunNameStatus};
@@ -80,6 +80,15 @@ impl RelayEngine {
             action(self);
             self.swap_slot(index);
         }
+    }
+
+    /// Like [`with_slot`](Self::with_slot), for each slot of `name`. Those differ in their rank counts.
+    pub(crate) fn for_each_slot_with_name(&mut self, name: Option<&RunName>, mut action: impl FnMut(&mut Self)) {
+        self.for_each_slot(|engine| {
+            if engine.slot.job.run_name.as_ref() == name {
+                action(engine);
+            }
+        });
     }
 
     fn swap_slot(&mut self, index: usize) {
@@ -178,10 +187,27 @@ impl RelayEngine {
         self.other_slots.retain(|slot| slot.key != key);
     }
 
+    /// Refuses a `client` of the selected slot while a run with the same name and other rank counts has the name.
+    pub(crate) fn check_run_name(&self, now: Time, client: &Client) -> Result<(), Refusal> {
+        let refusal = match (client, SlotAccess::classify_client(client)) {
+            (_, SlotAccess::Submission) => self.find_name_conflict(now),
+            // Its run was silent for `failure_timeout`, and another has begun since.
+            (Client::Rank { identity, .. }, _) if self.slot.has_expired_run(now) => {
+                let is_successor = |other: &&RunSlot| other.has_open_run(now);
+                self.iter_slots_with_same_name().find(is_successor).map(|_| Refusal::RankInUse { rank: identity.rank })
+            }
+            _ => None,
+        };
+        refusal.map_or(Ok(()), Err)
+    }
+
+    fn iter_slots_with_same_name(&self) -> impl Iterator<Item = &RunSlot> {
+        self.other_slots.iter().map(Box::as_ref).filter(|other| other.job.run_name == self.slot.job.run_name)
+    }
+
     /// Returns the refusal of the submissions in the selected slot, if its name is in use with other rank counts.
     pub(crate) fn find_name_conflict(&self, now: Time) -> Option<Refusal> {
-        let other = self.other_slots.iter().find(|other| self.slot.conflicts_with(now, other))?;
-        Some(Refusal::JobMismatch { settings: other.job.list_shared_settings() })
+        self.iter_slots_with_same_name().find_map(|other| self.slot.find_conflict(now, other, self.get_first_rank()))
     }
 
     /// Omits the slot of a query, which has never been used.
