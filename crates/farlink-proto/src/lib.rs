@@ -59,5 +59,5 @@ pub use wire::launch::{Launch, LaunchStatus};
 pub use wire::routed::Selector;
 pub use wire::{
     BIG_PACKET_LENGTH, Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, Hop, INITIAL_SEQUENCE, MAX_PAYLOAD_LENGTH,
-    PooledBuffer, WireError, decode_operator_response, describe_frame, encode_operator_request,
+    MIN_SEALED_LENGTH, PooledBuffer, WireError, decode_operator_response, describe_frame, encode_operator_request,
 };

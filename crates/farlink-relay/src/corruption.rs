@@ -19,9 +19,11 @@ impl Engine for CorruptibleEngine {
 
     fn poll_frame(&mut self, now: Time, connection: ConnectionId) -> Option<Frame> {
         let mut frame = self.engine.poll_frame(now, connection)?;
-        if self.corruption_count > 0 && frame.is_routed() && frame.get_payload_length() >= MIN_CHUNK_SIZE {
+        let is_chunk = frame.is_routed() && frame.get_payload_length() >= MIN_CHUNK_SIZE;
+        // Faulty memory does not spare the frame of a route test, which leaves the count to the job's chunks.
+        if self.corruption_count > 0 && (is_chunk || frame.is_path_test()) {
             frame.open_payload();
-            self.corruption_count -= 1;
+            self.corruption_count -= u64::from(is_chunk);
             let mut payload = frame.payload.to_vec();
             payload[frame.payload.len() / 2] ^= 1;
             frame.payload = payload.into();

@@ -48,6 +48,9 @@ fn log_event(job: &Job, event: &RelayEvent, live_peers: &mut HashSet<usize>) {
             tracing::debug!(site = job.sites[*site].name, ?limit, "the limit of the rate changed");
         }
         RelayEvent::Refused(refusal) => tracing::warn!(error = refusal.to_string(), "refused a connection"),
+        RelayEvent::CorruptDelivery { rank } => {
+            tracing::warn!(rank, "a rank got a corrupt frame from this relay; test the memory of the gateways");
+        }
         RelayEvent::DrainChanged(state) => tracing::info!(?state, "drain state changed"),
         RelayEvent::Failure { run_name, failure } => {
             let run = run_name.as_ref().map(RunName::as_str);

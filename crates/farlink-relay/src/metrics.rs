@@ -19,7 +19,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::health::{JobHealth, Subject};
+use crate::health::{JobHealth, Subject, is_run_of_job, merge_run_names};
 use crate::log_limit::SUPPRESSED_LINE_COUNT;
 use crate::memory;
 
@@ -102,7 +102,7 @@ impl Snapshot {
             ("converted_bytes", "Bytes whose byte order was converted.", engine.converted_bytes),
             ("control_frames", "Control frames forwarded.", engine.control_frames),
             ("dropped_frames", "Frames dropped for lack of a route or of memory.", engine.dropped_frames),
-            ("corrupt_frames", "Frames that failed a checksum.", engine.corrupt_frames),
+            ("corrupt_frames", "Frames that failed a checksum, here or at a rank.", engine.corrupt_frames),
             ("expired_grants", "Grants that a rank did not use in time.", engine.expired_grants),
             ("replaced_connections", "Stalled wide-area connections replaced.", engine.replaced_connections),
             ("peer_suspicions", "Times that a peer relay fell silent.", engine.peer_suspicions),
@@ -143,9 +143,13 @@ impl Snapshot {
         Ok(())
     }
 
-    /// The series of a named run have the label `run`.
+    /// The series of a named run have the label `run`. Of the rank counts of one name, they describe those that `status` selects.
     fn encode_run_gauges(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let runs = Vec::from_iter(self.statuses.iter().map(|(job, status)| (job, list_run_gauges(job, status))));
+        let names = merge_run_names(std::iter::once(&self.statuses[0].1));
+        let is_selected =
+            |job: &Job| names.iter().find(|run| run.name == job.run_name).is_some_and(|run| is_run_of_job(run, job));
+        let statuses = self.statuses.iter().filter(|(job, _)| is_selected(job));
+        let runs = Vec::from_iter(statuses.map(|(job, status)| (job, list_run_gauges(job, status))));
         for (index, (name, help, _)) in runs[0].1.iter().enumerate() {
             let mut values = runs.iter().filter_map(|(job, gauges)| Some((job, gauges[index].2?))).peekable();
             if values.peek().is_none() {
@@ -189,8 +193,12 @@ impl Snapshot {
         })?;
         family.encode_gauge(
             "link_payload_stall_seconds",
-            "Time in which this relay's ranks have waited for an acknowledgment of payload.",
-            |link| Some(link.payload_wait.unwrap_or_default().as_secs_f64()),
+            "Time in which this relay's ranks of any run have waited for an acknowledgment of payload.",
+            |link| {
+                let views =
+                    self.statuses.iter().flat_map(|(_, status)| &status.links).filter(|view| view.site == link.site);
+                Some(views.filter_map(|view| view.payload_wait).max().unwrap_or_default().as_secs_f64())
+            },
         )?;
 
         let sensors: Vec<_> = sensors.iter().map(|(name, level, reading)| (&**name, (*level, *reading))).collect();

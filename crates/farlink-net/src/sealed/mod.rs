@@ -16,6 +16,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub(crate) use farlink_proto::MIN_SEALED_LENGTH;
 use farlink_proto::{Ciphertext, Frame, PayloadCipher, PooledBuffer};
 use parking_lot::Mutex;
 
@@ -26,8 +27,6 @@ pub(crate) use self::pipe::close_idle_pipes;
 pub use self::pipe::{get_piped_bytes, get_spliced_bytes};
 pub(crate) use self::socket::{SectionSocket, encode_plain_records};
 
-/// A shorter payload does not repay a key schedule and three more system calls.
-pub(crate) const MIN_SEALED_LENGTH: usize = 32 << 10;
 const KEY_LENGTH: usize = 16;
 const TAG_LENGTH: usize = 16;
 /// The length of a sealed frame's `payload`: the key, the tag, and the length of the ciphertext.

@@ -243,6 +243,8 @@ pub enum RelayEvent {
     RateLimitChanged { site: usize, limit: Option<RateLimit> },
     /// This relay refused a connection.
     Refused(Refusal),
+    /// A frame from this relay has failed a checksum at the world rank `rank`.
+    CorruptDelivery { rank: u32 },
     /// The drain state changed.
     DrainChanged(DrainState),
     /// The relay learned a declared failure.
@@ -264,7 +266,7 @@ pub struct RelayStatistics {
     pub converted_bytes: u64,
     /// Frames dropped for lack of a route or of memory, except join frames for a rank that has not connected.
     pub dropped_frames: u64,
-    /// Frames that failed a checksum or were malformed.
+    /// Frames that failed a checksum or were malformed, here or at the rank to which this relay delivered them.
     pub corrupt_frames: u64,
     /// Grants that a rank did not use in time.
     pub expired_grants: u64,

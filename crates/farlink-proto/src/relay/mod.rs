@@ -335,6 +335,7 @@ impl RelayEngine {
                 self.slot.rank_reports.record_stall(now, &self.context, [rank, peer], duration)?
             }
             RankInput::Padding => {}
+            RankInput::CorruptFrame => self.record_corrupt_delivery(now, rank),
             RankInput::Activity(report) => self.record_activity(now, rank, *report),
             RankInput::LoanRequest { site, count } => self.answer_loan_request(now, rank, site, count)?,
         }

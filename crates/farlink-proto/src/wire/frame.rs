@@ -19,6 +19,8 @@ pub const HEADER_LENGTH: usize = 22;
 pub const MAX_PAYLOAD_LENGTH: usize = 2 << 20;
 /// A frame with this payload fits the largest packet of BIG TCP. The rest of a longer one waits for TCP's pacing timer.
 pub const BIG_PACKET_LENGTH: usize = 504 << 10;
+/// A payload of this length is sealed. A shorter one does not repay a key schedule and three more system calls.
+pub const MIN_SEALED_LENGTH: usize = 32 << 10;
 /// The most bytes of a message that one step copies or encodes.
 pub(crate) const MAX_PIECE_LENGTH: u64 = 512 << 10;
 /// The largest metadata of a frame. A report with fragmented rank sets is the largest message.

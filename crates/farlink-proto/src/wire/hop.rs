@@ -12,7 +12,7 @@ use crate::waits::{ActivityReport, SiteWaits};
 use crate::wire::launch::{LabelMismatch, LaunchReport, StartFailure};
 use crate::wire::routed::RunKey;
 use crate::wire::{INITIAL_BYTE_COUNT, MAX_PAYLOAD_LENGTH};
-use crate::{ConnectError, Frame, Lane, RankSet, RouteRow, RunLog, RunTotals, Time};
+use crate::{ConnectError, Frame, Lane, RankSet, RouteRow, RunLog, RunTotals, Time, WireError};
 
 /// The interval of a rank's heartbeats. A relay answers each with a [`Status`].
 pub(crate) const RANK_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,6 +28,20 @@ fn deserialize_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Durat
 
 pub(crate) fn encode_hop_message(message: &impl Serialize) -> Frame {
     Frame::encode_message(false, message)
+}
+
+/// Verifies the payload of a [`PeerMessage::PathTest`].
+pub(crate) fn verify_test_payload(mut frame: Frame) -> Result<(), WireError> {
+    frame.open_payload();
+    frame.decode_message::<PeerMessage>()?;
+    PADDING.starts_with(&frame.payload).then_some(()).ok_or(WireError("the payload of a route test is damaged"))
+}
+
+impl Frame {
+    /// Returns whether this frame stands for a chunk in the route test between two relays.
+    pub fn is_path_test(&self) -> bool {
+        !self.is_routed && self.get_payload_length() > 0 && matches!(self.decode_message(), Ok(PeerMessage::PathTest))
+    }
 }
 
 /// Returns `message` with a payload of `length` bytes.
@@ -67,6 +81,8 @@ pub(crate) enum RankMessage {
     LoanRequest { site: usize, count: u32 },
     /// On the control connection, after every other heartbeat.
     Activity(Box<ActivityReport>),
+    /// On the control connection, for each frame from the relay that fails a checksum. It only informs operators.
+    CorruptFrame,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -274,6 +290,8 @@ pub(crate) enum PeerMessage {
     Routes(RouteMessage),
     /// On the control connections. It passes on an operator's request for padding.
     PaddingRequest(Duration),
+    /// On a bulk stream, for a route test. Its payload is zeros, which the receiver verifies.
+    PathTest,
 }
 
 /// Between peers and between siblings. See `relay::routes`, `relay::campaigns` and `relay::waits`.

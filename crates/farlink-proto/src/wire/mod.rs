@@ -13,7 +13,9 @@ pub(crate) mod routed;
 mod suffix;
 
 pub use describe::{Hop, describe_frame};
-pub use frame::{BIG_PACKET_LENGTH, Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, MAX_PAYLOAD_LENGTH, WireError};
+pub use frame::{
+    BIG_PACKET_LENGTH, Ciphertext, Frame, FrameDecoder, HEADER_LENGTH, MAX_PAYLOAD_LENGTH, MIN_SEALED_LENGTH, WireError,
+};
 pub use handshake::{decode_operator_response, encode_operator_request};
 pub use pool::PooledBuffer;
 

@@ -11,6 +11,9 @@ use super::{Answer, find_latest_run};
 /// A rank whose relay has closed its connections looks up the host name and connects again within this time.
 const RECONNECTION_TIME: Duration = Duration::from_secs(5);
 
+/// A relay is no route for this long after it has delivered a corrupt frame.
+const CORRUPTION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Returns the ranks that need a route: the connected ones, and the unfinished ones of a run that can continue.
 fn find_required_ranks(job: &Job, statuses: &[&RelayStatus], table: &RouteTable) -> RankSet {
     let mut ranks = table.collect_tested_ranks();
@@ -30,7 +33,7 @@ fn find_required_ranks(job: &Job, statuses: &[&RelayStatus], table: &RouteTable)
 
 /// Returns the ranks for which the route test in `answers` shows no route without `relay`.
 ///
-/// A path counts only if payload has passed in both directions. A sibling that drains is no route, because its own stop
+/// A path counts only if payload has passed intact in both directions. A sibling that drains is no route, because its own stop
 /// may have been approved. For the same reason, a peer that drains counts only for a sibling that has every path of `relay`.
 pub fn find_dependent_ranks(job: &Job, relay: usize, answers: &[Option<Answer>]) -> RankSet {
     let statuses = Vec::from_iter(answers.iter().flatten().flatten());
@@ -41,7 +44,10 @@ pub fn find_dependent_ranks(job: &Job, relay: usize, answers: &[Option<Answer>])
     table.iter_rows().for_each(|row| unknown.remove_all(&row.passed_ranks));
     ranks.remove_all(&unknown);
     for site in (0..job.sites.len()).filter(|site| *site != own_site) {
-        let has_two_way_path = |row: &RouteRow, peer: &RouteRow| row.has_path(peer.relay) && peer.has_path(row.relay);
+        let is_intact = |row: &RouteRow| row.corruption_age.is_none_or(|age| age > CORRUPTION_TIMEOUT);
+        let has_two_way_path = |row: &RouteRow, peer: &RouteRow| {
+            row.has_path(peer.relay) && peer.has_path(row.relay) && is_intact(row) && is_intact(peer)
+        };
         let has_same_paths = |sibling: &RouteRow| {
             let mut peers =
                 table.iter_site_rows(site).filter(|peer| !peer.passed_ranks.is_empty() || !peer.is_draining);

@@ -30,8 +30,9 @@ pub use launches::RunIdentity;
 use launches::describe_ended_run;
 pub use limit::LinkLimit;
 pub use report::{Condition, Finding, JobHealth, LinkHealth, RankHealth, RelayHealth, SiteTotals, Subject};
-use route_findings::{PAYLOAD_LOSS, WAN_ADVICE};
+use route_findings::{LOSS_ADVICE, PAYLOAD_LOSS};
 use routes::{RouteTable, find_attached_ranks};
+pub(crate) use run_names::merge_run_names;
 pub use run_names::{NamedRunHealth, is_run_of_job, list_run_names};
 use survey::describe_dial_error;
 pub use survey::{Answer, RequestError, Surveyor};
@@ -265,7 +266,7 @@ impl<'a> Evaluator<'a> {
             if peers().map(|peer| is_udp_blocked(job, peer)).min() == Some(true) {
                 message += "; TCP passes but UDP does not";
             } else if self.has_lost_path(source, destination) {
-                message += &format!("; {PAYLOAD_LOSS} ({WAN_ADVICE})");
+                message += &format!("; {PAYLOAD_LOSS} ({LOSS_ADVICE})");
             } else if let Some(cause) = all_peers.filter_map(|peer| describe_mismatch(job, peer)).next() {
                 message += &format!(": {cause}");
             }

@@ -1,5 +1,7 @@
 //! The findings that follow from the route table.
 
+use std::time::Duration;
+
 use farlink_proto::{PathState, PeerStatus, RankSet, RouteRow, RunLog, RunStatus, Stall, StallSubject};
 
 use super::routes::Separation;
@@ -10,7 +12,11 @@ use super::{
 pub(super) const PAYLOAD_LOSS: &str = "small packets pass but large packets are lost";
 const SMALL_SEGMENTS: &str = "large packets are lost, so the connections use small segments";
 const LAN_ADVICE: &str = "give the site's nodes, switches and gateways one MTU";
-pub(super) const WAN_ADVICE: &str = "lower the MTU of the gateways to that of the path";
+const WAN_ADVICE: &str = "lower the MTU of the gateways to that of the path";
+pub(super) const LOSS_ADVICE: &str = "lower the MTU of the gateways to that of the path, or exempt their ports from a \
+                                      firewall that validates TLS records";
+/// `status` reports a corrupt frame for this long.
+const CORRUPTION_REPORT_DURATION: Duration = Duration::from_mins(1);
 
 impl Evaluator<'_> {
     /// Returns whether the table shows a path from the site `source` to the site `destination` that passes only heartbeats.
@@ -37,6 +43,7 @@ impl Evaluator<'_> {
         for row in Vec::from_iter(self.table.iter_rows()) {
             self.evaluate_wan_paths(row);
             self.evaluate_lan_paths(row);
+            self.evaluate_corruption(row);
         }
         (0..self.job.sites.len()).for_each(|site| self.evaluate_redundancy(site, &members));
         self.evaluate_local_stalls(health);
@@ -83,7 +90,7 @@ impl Evaluator<'_> {
             if self.table.is_link_blocked(source, destination) {
                 let mut message = describe_link_stall(job, source, destination);
                 if self.has_lost_path(source, destination) {
-                    message += &format!("; {PAYLOAD_LOSS} ({WAN_ADVICE})");
+                    message += &format!("; {PAYLOAD_LOSS} ({LOSS_ADVICE})");
                 }
                 self.add_finding(Condition::Stalled, Subject::Link, message);
                 continue;
@@ -114,7 +121,7 @@ impl Evaluator<'_> {
                 // Blocked UDP has its own finding.
                 PathState::Lost if !self.list_views([row.relay, peer]).iter().any(|view| is_udp_blocked(job, view)) => {
                     let [source, destination] = [row.relay, peer].map(|relay| &job.relays[relay].name);
-                    let message = format!("from relay {source} to relay {destination}, {PAYLOAD_LOSS} ({WAN_ADVICE})");
+                    let message = format!("from relay {source} to relay {destination}, {PAYLOAD_LOSS} ({LOSS_ADVICE})");
                     self.add_finding(Condition::Degraded, Subject::Path, message);
                 }
                 PathState::SmallSegments => self.report_small_segments([row.relay, peer], WAN_ADVICE),
@@ -133,6 +140,17 @@ impl Evaluator<'_> {
             let message =
                 format!("relay {source} had no connection to relay {destination} during the test of its routes");
             self.add_finding(Condition::Degraded, Subject::Relay, message);
+        }
+    }
+
+    fn evaluate_corruption(&mut self, row: &RouteRow) {
+        if row.corruption_age.is_some_and(|age| age.saturating_add(row.age) < CORRUPTION_REPORT_DURATION) {
+            let message = format!(
+                "ranks got corrupt frames from relay {} within the last minute (test the memory of its gateway, and of \
+                 the other sites' gateways)",
+                self.job.relays[row.relay].name
+            );
+            self.add_finding(Condition::Degraded, Subject::Path, message);
         }
     }
 

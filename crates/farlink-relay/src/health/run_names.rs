@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use farlink_config::{Job, RunName};
-use farlink_proto::{OperatorRequest, RunNameStatus};
+use farlink_proto::{OperatorRequest, RelayStatus, RunNameStatus};
 use serde::Serialize;
 
 use super::{Answer, Condition, Finding, JobHealth, Subject, Surveyor};
@@ -26,7 +26,12 @@ pub struct NamedRunHealth {
 
 /// Returns the run names in `answers`, sorted by name. Of the rank counts of one name, those in use come first.
 pub fn list_run_names(answers: &[Option<Answer>]) -> Vec<RunNameStatus> {
-    let mut views = Vec::from_iter(answers.iter().flatten().flatten().flat_map(|status| &status.run_names));
+    merge_run_names(answers.iter().flatten().flatten())
+}
+
+/// Like [`list_run_names`], for `statuses`.
+pub(crate) fn merge_run_names<'a>(statuses: impl Iterator<Item = &'a RelayStatus>) -> Vec<RunNameStatus> {
+    let mut views = Vec::from_iter(statuses.flat_map(|status| &status.run_names));
     views.sort_by_key(|view| (&view.name, !view.is_running, view.idle_time));
     let mut names: Vec<RunNameStatus> = Vec::new();
     for view in views {

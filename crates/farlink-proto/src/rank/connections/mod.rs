@@ -408,6 +408,9 @@ impl RelayConnections {
     ) {
         let Some(ConnectionRole { relay_index, .. }) = self.get_role(connection) else { return };
         self.sessions[relay_index].quarantine_end = extend_quarantine(now, self.sessions[relay_index].quarantine_end);
+        if let Some(control) = self.sessions[relay_index].get_connection(Lane::Control) {
+            self.table.send_frame(control, encode_hop_message(&RankMessage::CorruptFrame));
+        }
         // A routed frame is resent by its originator. The grant protocol has no resend, so it starts anew.
         if !frame.is_routed {
             self.close_connection(now, connection, error.into(), timers);

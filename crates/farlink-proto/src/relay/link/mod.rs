@@ -378,6 +378,7 @@ impl SiteLink {
                 Some(LinkInput::Reports { time, echo_time, slots })
             }
             PeerMessage::Padding => None,
+            PeerMessage::PathTest => crate::wire::hop::verify_test_payload(frame).map(|()| None)?,
             PeerMessage::Routes(message) => Some(LinkInput::Routes(message)),
             PeerMessage::PaddingRequest(duration) => {
                 self.request_padding(now, duration);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::state::LinkState;
 use super::{Peer, SiteLink};
 use crate::relay::context::Context;
-use crate::wire::hop::{PeerMessage, RouteMessage, encode_hop_message};
+use crate::wire::hop::{PeerMessage, RouteMessage, encode_hop_message, encode_padding};
 use crate::{ConnectionId, Time};
 
 /// A shorter silence of a peer may be a lost packet or a busy gateway.
@@ -44,8 +44,8 @@ impl SiteLink {
         Some((stream.get_unconfirmed().get_confirmed_offset(), stream.get_progress_time()))
     }
 
-    /// Returns the stream and the end offset of an unconfirmed frame of at least `length` to the peer `relay`. If the job
-    /// has no such frame in flight, this sends padding.
+    /// Sends a frame with `length` bytes of payload to the peer `relay`, on a stream that a chunk would take. Returns that
+    /// stream and the frame's end offset. The peer closes the stream, and so confirms nothing, if the payload is damaged.
     pub(crate) fn send_test_frame(
         &mut self,
         now: Time,
@@ -55,12 +55,12 @@ impl SiteLink {
     ) -> Option<(ConnectionId, u64)> {
         let index = self.find_peer_index(relay);
         let is_usable = self.peers[index].is_live() && self.state.get_state() != LinkState::Down;
-        let streams = self.peers[index].get_streams_mut();
-        if is_usable && streams.find_frame_end(length).is_none() {
-            let (id, _) = streams.iter_streams().min_by_key(|(_, stream)| stream.get_unconfirmed_bytes())?;
-            streams.send_frame(now, context, id, super::sender::create_padding(length), None);
-        }
-        streams.find_frame_end(length)
+        let streams = is_usable.then(|| self.peers[index].get_streams_mut())?;
+        let loads = streams.iter_streams().map(|(id, stream)| (id, stream.get_unconfirmed_bytes()));
+        let usable = streams.iter_usable_streams(length).min_by_key(|(_, load)| *load);
+        let (id, _) = usable.or_else(|| loads.min_by_key(|(_, load)| *load))?;
+        streams.send_frame(now, context, id, encode_padding(&PeerMessage::PathTest, length), None);
+        Some((id, streams.get_written_bytes(id)))
     }
 
     pub(crate) fn send_route_message(&mut self, context: &mut Context, relay: usize, message: RouteMessage) {

@@ -24,7 +24,7 @@ use super::run::slot_table::SlotAccess;
 use super::timers::Timer;
 use crate::wire::hop::{MAX_TEST_FRAME_LENGTH, RouteMessage, RowVersion, SlotRows};
 use crate::wire::routed::RunKey;
-use crate::{ConnectionId, Network, Time, WireError};
+use crate::{ConnectionId, Network, RelayEvent, Time, WireError};
 
 /// The interval at which a running test checks its evidence.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -73,6 +73,8 @@ pub(crate) struct RouteTable {
     /// The end of the last test, and the neighbors at its start.
     last_test: (Time, Vec<usize>),
     trunks: Trunks,
+    /// When a rank of any run last reported a corrupt frame from this relay.
+    corruption_time: Option<Time>,
     /// The greatest segment size of any connection so far.
     lan_segment_size: Option<u32>,
     wan_segment_size: Option<u32>,
@@ -118,6 +120,13 @@ impl RelayEngine {
             self.routes.rows.retain(|_, (arrival_time, ..)| now - *arrival_time < MONITORING_INTERVAL);
         }
         self.context.timers.schedule_timer(Timer::Routes, now);
+    }
+
+    /// Records that `rank` has got a corrupt frame from this relay. The fault may be on any earlier hop.
+    pub(crate) fn record_corrupt_delivery(&mut self, now: Time, rank: u32) {
+        self.routes.corruption_time = Some(now);
+        self.context.statistics.corrupt_frames += 1;
+        self.context.push_event(RelayEvent::CorruptDelivery { rank });
     }
 
     /// Records that the accepted connection `channel` is a part of `trunk`.
@@ -316,6 +325,7 @@ impl RelayEngine {
             neighbors,
             age: now - start_time,
             is_draining: self.drain.is_requested(),
+            corruption_age: routes.corruption_time.map(|time| now - time),
             small_segment_siblings: siblings.map(|(relay, _)| relay).collect(),
             ..row
         };

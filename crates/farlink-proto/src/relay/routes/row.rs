@@ -29,6 +29,8 @@ pub struct RouteRow {
     pub age: Duration,
     /// Whether the relay was draining or drained when the test ended.
     pub is_draining: bool,
+    /// When the test ended, the time since a rank of any run had got a corrupt frame from the relay.
+    pub corruption_age: Option<Duration>,
     /// The peers and the siblings that the relay heard when the test ended.
     pub neighbors: Vec<usize>,
     /// The ranks with which payload has passed in both directions.
@@ -52,8 +54,10 @@ pub struct RouteRow {
 impl RouteRow {
     /// Returns this row with the fields of `other` that are about ranks.
     pub(crate) fn replace_ranks(self, other: Self) -> Self {
-        let Self { relay, test_ids, age, is_draining, neighbors, peers, small_segment_siblings, .. } = self;
-        Self { relay, test_ids, age, is_draining, neighbors, peers, small_segment_siblings, ..other }
+        let Self {
+            relay, test_ids, age, is_draining, corruption_age, neighbors, peers, small_segment_siblings, ..
+        } = self;
+        Self { relay, test_ids, age, is_draining, corruption_age, neighbors, peers, small_segment_siblings, ..other }
     }
 
     /// Returns the state of the path to the peer `relay`, if that was connected.

@@ -1,7 +1,7 @@
 //! The test of the paths from a relay to its peers. Each peer tests the reverse direction.
 //!
-//! The job's own frames count if they are long enough. Otherwise one frame of padding goes to the peer, whatever the
-//! cost of its path.
+//! One frame goes to the peer, whatever the cost of its path. The job's own frames do not count: no relay can verify them,
+//! and they become longer when another relay stops.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use super::row::{PathState, RouteRow};
 use super::{FULL_FRAME_LENGTH, MAX_TEST_DURATION, PATH_TIMEOUT};
 use crate::relay::context::Context;
 use crate::relay::link::SiteLink;
-use crate::{ConnectionId, Time};
+use crate::{ConnectionId, MIN_SEALED_LENGTH, Time};
 
 /// The round trips that a new stream may need for its handshake and its first frame.
 const STREAM_ROUND_TRIP_COUNT: u32 = 10;
@@ -21,6 +21,11 @@ const UTILIZATION: f64 = 0.3;
 /// packets, which the job's chunks do not fill there either.
 const MAX_FRAME_DURATION: Duration = Duration::from_millis(200);
 const ETHERNET_MTU: u64 = 1500;
+/// In bytes per second: from this capacity on, the frame is sealed like a long chunk. Chunks are that long from about ten
+/// times this rate, which leaves room for a low estimate.
+const MIN_SEALING_CAPACITY: u64 = 1_600_000;
+/// A frame may be what has closed its stream, with the job's frames in it, so the next one waits this long.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A frame of the required length on one stream.
 struct Attempt {
@@ -52,7 +57,8 @@ impl WanTest {
         let (round_trip_time, capacity) = link.estimate_path();
         let frame_length = match link.has_slow_direction() {
             true => segment_size.min(ETHERNET_MTU.max((capacity as f64 * MAX_FRAME_DURATION.as_secs_f64()) as u64)),
-            false => segment_size.max(FULL_FRAME_LENGTH),
+            false if capacity < MIN_SEALING_CAPACITY => segment_size.max(FULL_FRAME_LENGTH),
+            false => segment_size.max(MIN_SEALED_LENGTH as u64),
         };
         let turn_duration =
             Duration::from_secs_f64(frame_length as f64 / (UTILIZATION * (capacity as f64).max(MIN_CAPACITY)));
@@ -94,7 +100,10 @@ impl WanTest {
                 _ if now - *start_time > timeout => PathState::Lost,
                 Some((false, _)) => return true,
                 None => {
-                    if now >= attempt.as_ref().map_or(*start_time, |attempt| attempt.time + spacing)
+                    if now
+                        >= attempt
+                            .as_ref()
+                            .map_or(*start_time, |attempt| attempt.time + spacing.max(MIN_RETRY_INTERVAL))
                         && let Some((stream, end_offset)) = link.send_test_frame(now, context, *relay, frame_length)
                     {
                         *attempt = Some(Attempt { time: now, stream, end_offset });

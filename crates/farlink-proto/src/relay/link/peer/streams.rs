@@ -212,9 +212,9 @@ impl Streams {
         self.streams[&connection].unconfirmed.find_frame_end(SMALL_SEGMENT_SIZE.into()).is_some()
     }
 
-    /// Returns the stream and the end offset of an unconfirmed frame that is longer than `min_length`.
-    pub fn find_frame_end(&self, min_length: u64) -> Option<(ConnectionId, u64)> {
-        self.iter_streams().find_map(|(id, stream)| Some((id, stream.unconfirmed.find_frame_end(min_length)?)))
+    /// Returns the end offset of the last frame on `connection`.
+    pub fn get_written_bytes(&self, connection: ConnectionId) -> u64 {
+        self.streams[&connection].written_bytes
     }
 
     pub fn add_stream(&mut self, now: Time, connection: ConnectionId, id: u64, is_inbound: bool) {

@@ -145,6 +145,7 @@ pub(crate) enum RankInput {
         duration: Duration,
     },
     Padding,
+    CorruptFrame,
     Activity(Box<crate::waits::ActivityReport>),
     LoanRequest {
         site: usize,
@@ -295,6 +296,7 @@ impl Attachments {
             }
             RankMessage::Stall { peer, duration } => Ok(RankInput::Stall { peer, duration }),
             RankMessage::Activity(report) => Ok(RankInput::Activity(report)),
+            RankMessage::CorruptFrame => Ok(RankInput::CorruptFrame),
             RankMessage::Padding => Ok(RankInput::Padding),
             RankMessage::LoanRequest { site, count } => Ok(RankInput::LoanRequest { site, count }),
         }
