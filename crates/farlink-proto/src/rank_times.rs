@@ -57,6 +57,25 @@ impl RankTimes {
         self.0 = merged;
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns at most `entry_count` entries for each of `parts`, which are consecutive and cover all ranks. Each has the
+    /// least time of its ranks.
+    pub fn compute_lower_bounds(&self, parts: impl Iterator<Item = Range<u32>>, entry_count: usize) -> Self {
+        let mut bounds = Vec::new();
+        for part in parts {
+            let entries = self.iter_overlapping(part.clone()).map(|(range, time)| (range.end.min(part.end), time));
+            let entries = Vec::from_iter(entries);
+            let merge_entries = |entries: &[(u32, Time)]| {
+                entries.iter().fold(entries[0], |(_, least_time), (end, time)| (*end, least_time.min(*time)))
+            };
+            bounds.extend(entries.chunks(entries.len().div_ceil(entry_count)).map(merge_entries));
+        }
+        Self(bounds)
+    }
+
     pub fn encode_ages(&self, now: Time) -> RankAges {
         let convert_time = |time: Time| (time > Time(0)).then(|| (now - time).as_nanos().div_ceil(1_000_000) as u64);
         RankAges(self.iter_entries().map(|(range, time)| (range.len() as u32, convert_time(time))).collect())
@@ -101,6 +120,13 @@ mod tests {
             }
             let entries = (0..12).flat_map(|rank| times.iter_overlapping(rank..rank + 1));
             prop_assert!(entries.map(|(_, time)| time).eq(expected));
+
+            let bounds = times.compute_lower_bounds([0..5, 5..12].into_iter(), 2);
+            let actual = Vec::from_iter(bounds.iter_entries().flat_map(|(ranks, time)| ranks.map(move |_| time)));
+            prop_assert!(bounds.count_entries() <= 4 && actual.iter().zip(expected).all(|(bound, time)| *bound <= time));
+            for part in [0..5, 5..12] {
+                prop_assert_eq!(actual[part.clone()].iter().min(), expected[part].iter().min());
+            }
         }
     }
 }

@@ -5,8 +5,9 @@
 //! whichever can only delay a decision: too many ranks are reachable, and too few have finalized. It stays exact about
 //! the ranks that the receiver deals with. A few ranks of each site, the monitor ranks, get exact sets.
 //!
-//! Heard times are never summarized, because a rank must outlive every other holder of them. Fragmented ones are
-//! encoded once for all ranks, and cross a forwarder's trunk once.
+//! Fragmented heard times are summarized by lower bounds, whose minimum for each site is exact. So the first deadline of a
+//! silence is exact in every status. The exact times, which name the silent ranks, follow within the budget of
+//! `relay::run::status_budget`. They are encoded once for all ranks, and cross a forwarder's trunk once.
 
 use std::cell::OnceCell;
 use std::ops::Range;
@@ -23,6 +24,10 @@ const MONITOR_RANK_COUNT: u32 = 32;
 const MAX_COMPACT_RANGE_COUNT: usize = 16;
 /// More entries of heard times than this get a frame of their own.
 const MAX_INLINE_TIME_COUNT: usize = 2 * MAX_COMPACT_RANGE_COUNT;
+/// A summary of heard times has at most this many entries for each site.
+const SUMMARY_TIME_COUNT: usize = 4;
+/// The typical length of an entry of heard times on the wire.
+const TIME_ENTRY_LENGTH: usize = 4;
 /// The ranks with the same first relay have at most this many different second relays.
 pub(crate) const MAX_SUBSETS_PER_RELAY: usize = 4;
 
@@ -43,16 +48,18 @@ pub(crate) struct HeardTimes {
     times: RankTimes,
     /// The encoded `times`, once a rank has needed them.
     frame: OnceCell<Frame>,
+    summary: OnceCell<RankTimes>,
 }
 
 impl HeardTimes {
     pub fn new(job: &Job) -> Self {
-        Self { times: RankTimes::new(job.get_world_size(), Time(0)), frame: OnceCell::new() }
+        Self { times: RankTimes::new(job.get_world_size(), Time(0)), frame: OnceCell::new(), summary: OnceCell::new() }
     }
 
     pub fn record_ranks(&mut self, heard: &RankSet, time: Time) {
         self.times.advance_times(heard, time);
         self.frame.take();
+        self.summary.take();
     }
 
     /// Returns when the last of `ranks` was heard, if any was.
@@ -60,18 +67,31 @@ impl HeardTimes {
         self.times.iter_overlapping(ranks).map(|(_, time)| time).max().filter(|time| *time > Time(0))
     }
 
-    /// Returns the ages for a status, or if they are long, the frame that follows it instead.
-    pub fn encode_times(&self, now: Time) -> (RankAges, Option<Frame>) {
-        if self.times.iter_entries().nth(MAX_INLINE_TIME_COUNT).is_none() {
-            return (self.times.encode_ages(now), None);
+    /// Returns the approximate length of [`encode_frame`](Self::encode_frame), unless a status has the exact times.
+    pub fn estimate_frame_length(&self) -> Option<usize> {
+        let entry_count = self.times.count_entries();
+        (entry_count > MAX_INLINE_TIME_COUNT).then_some(entry_count * TIME_ENTRY_LENGTH)
+    }
+
+    /// Returns the ages for a status: the exact ones, or if those are long, upper bounds.
+    pub fn encode_ages(&self, now: Time, job: &Job) -> RankAges {
+        let create_summary =
+            || self.times.compute_lower_bounds(job.sites.iter().map(|site| site.ranks.clone()), SUMMARY_TIME_COUNT);
+        match self.estimate_frame_length() {
+            Some(_) => self.summary.get_or_init(create_summary).encode_ages(now),
+            None => self.times.encode_ages(now),
         }
+    }
+
+    /// Returns the frame with the exact times.
+    pub fn encode_frame(&self, now: Time) -> Frame {
         let encode_frame = || {
             mark_as_shared(encode_hop_message(&RelayMessage::HeardAges {
                 time: now,
                 ages: self.times.encode_ages(now),
             }))
         };
-        (RankAges::default(), Some(self.frame.get_or_init(encode_frame).clone()))
+        self.frame.get_or_init(encode_frame).clone()
     }
 }
 
@@ -149,9 +169,9 @@ mod tests {
         let [first, second, third] = [1, 2, 3].map(|milliseconds| Time(milliseconds * 1_000_000));
         let mut heard = HeardTimes::new(&job);
         heard.record_ranks(&(0..1000).into(), first);
-        assert!(heard.encode_times(first).1.is_none());
+        assert!(heard.estimate_frame_length().is_none());
         heard.record_ranks(&(0..1000).step_by(2).collect(), second);
-        let [frame, later_frame] = [second, third].map(|now| heard.encode_times(now).1.unwrap());
+        let [frame, later_frame] = [second, third].map(|now| heard.encode_frame(now));
         assert_eq!(frame.metadata.as_ptr(), later_frame.metadata.as_ptr());
         let Ok(RelayMessage::HeardAges { time, ages }) = frame.decode_message() else { panic!("{frame:?}") };
         assert!(
@@ -159,7 +179,7 @@ mod tests {
                 .eq((0..1000).map(|rank| (rank..rank + 1, if rank % 2 == 0 { second } else { first })))
         );
         heard.record_ranks(&1.into(), third);
-        assert_ne!(heard.encode_times(third).1.unwrap(), frame);
+        assert_ne!(heard.encode_frame(third), frame);
     }
 
     #[test]

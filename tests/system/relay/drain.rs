@@ -1,15 +1,19 @@
 //! The three ways to drain a relay.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use farlink_config::{Alarm, Sensor, SensorSource, Thresholds};
+use farlink_config::{Alarm, BulkTransport, Sensor, SensorSource, Thresholds};
 use farlink_proto::DrainState;
 use farlink_relay::Sample;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::fixture::{Deployment, assert_contains, wait_until};
 use crate::ranks::join_ranks;
+use crate::security::{create_tampering_filter, start_proxy};
 
 fn create_sensor(name: &str, source: SensorSource) -> Sensor {
     let thresholds = Thresholds { clear: 75.0, warning: 85.0, critical: 95.0 };
@@ -112,4 +116,71 @@ fn command_sensor_is_read_although_the_parent_ignores_sigchld() {
     deployment.job.sensors = vec![create_sensor("cpu", SensorSource::Command(vec!["echo".into(), "99".into()]))];
     let _relay = deployment.start_wrapped_relay(&["env", "--ignore-signal=CHLD"], &deployment.job, 0, &[]);
     deployment.wait_for_report("ocean-1 sensor cpu: 99 (Critical)");
+}
+
+/// Waits until `drain` refuses the stop of ocean-1, whose sibling is faulty, and returns the output of `check`.
+fn assert_refused_drain(deployment: &Deployment) -> String {
+    let output = deployment.run_command(&["drain", "--name", "ocean-1", "--timeout", "5s"], 1);
+    assert_contains(&output, "cannot stop after 5s");
+    deployment.run_command(&["check"], 1)
+}
+
+/// The job is idle, so only the route test can show that the short frames of heartbeats prove nothing.
+#[test]
+fn path_that_damages_only_sealed_payloads_is_no_route() {
+    let mut deployment = Deployment::new([1, 1], [2, 1]);
+    deployment.job.bulk_transport = BulkTransport::Tcp;
+    let (closed_address, remaining_count) = (deployment.reserve_port(), Arc::new(AtomicU64::new(0)));
+    let relay = &mut deployment.job.relays[1];
+    relay.wan_listen = Some(relay.wan_address.clone());
+    relay.wan_address = start_proxy(relay.wan_address.clone(), create_tampering_filter(remaining_count.clone()));
+    // Only the atmosphere dials, so every connection of ocean-2 passes the proxy.
+    let mut ocean_job = deployment.job.clone();
+    ocean_job.relays[2].wan_address = closed_address.into();
+    let _relays = [0, 1].map(|relay| deployment.start_relay_with(&ocean_job, relay, &[]));
+    let _peer = deployment.start_relay(2);
+    let _ranks = join_ranks(&deployment);
+    wait_for_measured_links(&deployment);
+    deployment.run_command(&["drain", "--name", "ocean-1"], 0);
+
+    remaining_count.store(u64::MAX, Relaxed);
+    assert_contains(&assert_refused_drain(&deployment), "from relay ocean-2 to relay atmosphere-1, small packets pass");
+    remaining_count.store(0, Relaxed);
+    deployment.run_command(&["drain", "--name", "ocean-1"], 0);
+}
+
+/// Waits until every relay has measured a capacity at which its route test is sealed.
+fn wait_for_measured_links(deployment: &Deployment) {
+    wait_until(|| {
+        (0..deployment.job.relays.len()).all(|relay| deployment.get_status(relay).links[0].capacity > 4_000_000)
+    });
+}
+
+#[test]
+fn relay_that_damages_its_output_is_no_route_while_the_job_is_idle() {
+    let deployment = Deployment::new([1, 1], [2, 1]);
+    let relays = [0, 1, 2].map(|relay| deployment.start_relay_with(&deployment.job, relay, &["--corrupt-on-sigusr1"]));
+    let _ranks = join_ranks(&deployment);
+    wait_for_measured_links(&deployment);
+    kill_process(relays[1].get_pid(), Signal::USR1).unwrap();
+    deployment.wait_for_report("from relay ocean-2 to relay atmosphere-1");
+    assert_refused_drain(&deployment);
+    deployment.run_command(&["drain", "--name", "ocean-1", "--resume"], 0);
+    assert_contains(&deployment.run_command(&["drain", "--name", "ocean-2"], 0), "is drained");
+}
+
+#[test]
+fn corrupt_frame_at_a_rank_reaches_status_metrics_and_the_log() {
+    let deployment = Deployment::new([1, 1], [1, 1]);
+    let options = ["--corrupt-on-sigusr1", "--metrics", "0"];
+    let relays = [0, 1].map(|relay| deployment.start_relay_with(&deployment.job, relay, &options));
+    let ranks = join_ranks(&deployment);
+    kill_process(relays[1].get_pid(), Signal::USR1).unwrap();
+    wait_until(|| {
+        ranks[0].transfer_message(&ranks[1]);
+        ranks[1].count_corrupt_frames() > 0
+    });
+    wait_until(|| relays[1].fetch_metric("farlink_corrupt_frames_total") == ranks[1].count_corrupt_frames() as f64);
+    wait_until(|| relays[1].read_log().contains("a rank got a corrupt frame from this relay"));
+    deployment.wait_for_report("DEGRADED: ranks got corrupt frames from relay atmosphere-1");
 }

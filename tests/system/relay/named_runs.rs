@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::json;
 
 use crate::alerts::assert_alerts;
-use crate::fixture::{Deployment, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
+use crate::fixture::{Deployment, RelayProcess, TEST_TIMEOUT, assert_contains, expect_output, wait_until};
 use crate::ranks::{Rank, finalize_ranks, join_ranks};
 use crate::site_process::{RANK_COMMAND, SiteProcess, create_exec_command};
 
@@ -221,4 +221,21 @@ fn check_fails_for_a_relay_that_the_ranks_of_a_named_run_do_not_reach() {
     let expected = "in run member, no rank reaches relay ocean-2";
     deployment.wait_for_report(&format!("DEGRADED: {expected}"));
     assert_contains(&deployment.run_command(&["check"], 1), expected);
+}
+
+#[test]
+fn failure_of_a_run_fires_its_alert_after_a_success_with_other_rank_counts() {
+    let mut deployment = Deployment::new([1, 1], [1, 1]);
+    let relays = [0, 1].map(|relay| deployment.start_relay_with(&deployment.job, relay, &["--metrics", "0"]));
+    finish_member(&mut deployment);
+    let ranks = with_run(&mut deployment, "member", [2, 2], join_ranks);
+    ranks[0].abort_job(7);
+    deployment.wait_for_command_output(&["status", "--run", "member"], "FAILED: rank 0");
+    let list_series = |relay: &RelayProcess| {
+        Vec::from_iter(
+            relay.fetch_metrics().lines().filter(|line| line.starts_with("farlink_verdicts{")).map(str::to_owned),
+        )
+    };
+    wait_until(|| relays.iter().all(|relay| list_series(relay) == [r#"farlink_verdicts{run="member"} 1.0"#]));
+    assert_alerts(&relays, "FarlinkRunFailed", &[json!(r#"{alertname="FarlinkRunFailed",run="member"}"#)]);
 }

@@ -16,7 +16,7 @@ use crate::fixture::{Deployment, TEST_TIMEOUT, assert_contains, expect_output, w
 use crate::ranks::{Rank, create_payload, join_ranks};
 
 /// Forwards connections to `target`. The bytes of each connection and direction pass through a clone of `filter`.
-fn start_proxy(target: Address, filter: impl FnMut(&mut [u8]) + Clone + Send + 'static) -> Address {
+pub fn start_proxy(target: Address, filter: impl FnMut(&mut [u8]) + Clone + Send + 'static) -> Address {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().into();
     let start_copy = move |mut source: TcpStream, mut destination: TcpStream| {
@@ -43,7 +43,7 @@ fn start_proxy(target: Address, filter: impl FnMut(&mut [u8]) + Clone + Send + '
 }
 
 /// Returns a filter that changes the last byte of each ciphertext, while it can decrement `remaining_count`.
-fn create_tampering_filter(remaining_count: Arc<AtomicU64>) -> impl FnMut(&mut [u8]) + Clone {
+pub fn create_tampering_filter(remaining_count: Arc<AtomicU64>) -> impl FnMut(&mut [u8]) + Clone {
     let (mut header, mut missing_length, mut is_section) = (Vec::new(), 0, false);
     move |bytes| {
         for byte in bytes {

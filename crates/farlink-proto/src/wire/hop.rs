@@ -91,7 +91,7 @@ pub(crate) enum RelayMessage {
     Status(Box<Status>),
     /// On the bulk connection.
     Grant(Grant),
-    /// Follows a status whose `heard` would be long. The ages are relative to `time` in the relay's clock.
+    /// Follows some of the statuses whose `heard` is a summary. The ages are relative to `time` in the relay's clock.
     HeardAges { time: Time, ages: RankAges },
     /// On the bulk connection, for a route test. The rank confirms it like any payload.
     Padding,
@@ -184,7 +184,7 @@ pub(crate) struct Status {
     pub routes: Routes,
     /// Changes whenever the relay learns that another relay went silent, which may have lost frames.
     pub disruption_count: u64,
-    /// The age of the last report that heard each rank. Empty if [`RelayMessage::HeardAges`] follows.
+    /// The age of the last report that heard each rank, or an upper bound. See `crate::summary`.
     pub heard: RankAges,
     pub run_log: RunLog,
     /// The index in the relay's run log of the first declared failure of `run_log`.

@@ -11,6 +11,7 @@ use crate::relay::run::launches::Launches;
 use crate::relay::run::ranks::Attachments;
 use crate::relay::run::runs::{RunState, Runs};
 use crate::relay::run::startup::{Startup, StartupReports};
+use crate::relay::run::status_budget::compute_push_spacing;
 use crate::relay::timers::Timer;
 use crate::wire::hop::{ContactAges, RunReport};
 use crate::wire::probe::SlotProbe;
@@ -271,18 +272,21 @@ impl Membership {
         let (waiting, heard_time) = self.collect_heard_ranks(now, |run_id| run_id.is_none());
         self.startup.update_wait(now, waiting, heard_time, &self.runs);
         self.runs.record_confirmed_ranks(now);
-        Refresh { is_report_due, has_grown, needs_status_push: self.poll_announcement(now, attachments.count_ranks()) }
+        Refresh {
+            is_report_due,
+            has_grown,
+            needs_status_push: self.poll_announcement(now, compute_push_spacing(context, attachments.count_ranks())),
+        }
     }
 
     /// Returns, at a bounded rate, whether more ranks are heard, or the finalize of a run with a declared failure has advanced.
-    fn poll_announcement(&mut self, now: Time, rank_count: usize) -> bool {
+    fn poll_announcement(&mut self, now: Time, spacing: Duration) -> bool {
         let (heard, _) = self.collect_heard_ranks(now, |run_id| run_id.is_some());
         self.has_unannounced_change |= self.runs.take_change() | !self.heard.contains_all(&heard);
         self.heard = heard;
         let is_due = self.has_unannounced_change && now >= self.next_announcement_time;
         if is_due {
-            (self.has_unannounced_change, self.next_announcement_time) =
-                (false, now + REFRESH_COST_PER_RANK * rank_count as u32);
+            (self.has_unannounced_change, self.next_announcement_time) = (false, now + spacing);
         }
         is_due
     }

@@ -16,5 +16,8 @@ mod slot_tests;
 pub(crate) mod startup;
 #[cfg(test)]
 mod startup_tests;
+mod status_budget;
+#[cfg(test)]
+mod status_tests;
 pub(crate) mod views;
 pub(crate) mod waits;

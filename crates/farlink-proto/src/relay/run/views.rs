@@ -9,6 +9,7 @@ use crate::relay::listener::Listener;
 use crate::relay::prober::Prober;
 use crate::relay::run::membership::Membership;
 use crate::relay::run::ranks::{Attachments, send_rank_control};
+use crate::relay::run::status_budget::{StatusBudget, compute_push_spacing};
 use crate::relay::siblings::Siblings;
 use crate::relay::timers::Timer;
 use crate::summary::Summarizer;
@@ -21,9 +22,6 @@ use crate::{ConnectError, Frame, Lane, RunLog, Time};
 /// A push to many ranks is spread over time, so that it does not delay the heartbeats to other relays.
 const PUSH_BATCH_LENGTH: usize = 512;
 const PUSH_INTERVAL: Duration = Duration::from_millis(1);
-/// Routes change whenever any rank reconnects. Their pushes are this far apart for each attached rank, so that a busy
-/// relay does not become busier. The answers to heartbeats have the current routes anyway.
-const ROUTE_PUSH_SPACING: Duration = Duration::from_micros(100);
 
 /// What the ranks of one run, or those that have not joined, were last told.
 #[derive(Default)]
@@ -64,6 +62,7 @@ pub(crate) struct Views {
     next_route_push_time: Time,
     /// The last status that no subscription has changed. It serves the other ranks of a push, or of a forwarder's write.
     common_status: Option<(StatusKey, Frame)>,
+    budget: StatusBudget,
 }
 
 /// The time, the run and the index of the first declared failure.
@@ -189,7 +188,7 @@ impl Views {
                     context.invalidate_routes();
                     continue;
                 }
-                self.next_route_push_time = now + ROUTE_PUSH_SPACING * sources.attachments.count_ranks() as u32;
+                self.next_route_push_time = now + compute_push_spacing(context, sources.attachments.count_ranks());
             }
             self.pushed.insert(*run_id, summary);
             let members =
@@ -223,7 +222,12 @@ impl Views {
         let is_exact = subscription.is_exact;
         let mut summarizer = Summarizer { job: &context.job, subscription, is_exact, is_summary: false };
         let heard_times = run_id.and_then(|run_id| sources.membership.runs.get_run(run_id)?.heard_times.as_ref());
-        let (heard, heard_frame) = heard_times.map(|times| times.encode_times(now)).unwrap_or_default();
+        let heard_frame = heard_times.and_then(|times| {
+            let ranks = (rank, sources.attachments.count_ranks());
+            self.budget
+                .poll_heard_times(now, context, ranks, times.estimate_frame_length())
+                .then(|| times.encode_frame(now))
+        });
         let (timestamp, bulk_counts) = attachment.create_status_prefix(context);
         let is_leader = rank == context.job.sites[context.site].ranks.start;
         let sets = ([&exact.routes.reachable, &exact.routes.preferred], exact.run_log.list_sets());
@@ -244,7 +248,7 @@ impl Views {
             run_time: sources.membership.runs.find_run_time(context, run_id, now),
             routes: view.routes,
             disruption_count: view.disruption_count,
-            heard,
+            heard: heard_times.map(|times| times.encode_ages(now, &context.job)).unwrap_or_default(),
             run_log: view.run_log,
             first_failure_index,
             is_summary: summarizer.is_summary,
@@ -267,6 +271,10 @@ impl Views {
         if is_common {
             self.common_status = Some((key, frame.clone()));
         }
-        [frame].into_iter().chain(heard_frame).for_each(|frame| send_rank_control(context, connection, frame));
+        let is_required =
+            is_answer || is_common || heard_frame.is_some() || first_failure_index < exact.run_log.failures.len();
+        if is_required || self.budget.admit_push(now, context, frame.get_length()) {
+            [frame].into_iter().chain(heard_frame).for_each(|frame| send_rank_control(context, connection, frame));
+        }
     }
 }
